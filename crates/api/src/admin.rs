@@ -1,0 +1,51 @@
+use async_trait::async_trait;
+use gridvault_block::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::{Result, Status};
+
+/// What an operator may ask.
+#[async_trait]
+pub trait AdminApi: Send + Sync + 'static {
+    /// Asks every node afresh. Needs no coordinator.
+    async fn status(&self) -> Result<Status>;
+
+    /// Returns once the order is in the map. The grid then carries it out, whatever fails in the meantime.
+    async fn order(&self, order: Order) -> Result<Ticket>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Order {
+    /// Collect and compact all that has been retired so far.
+    Collect { audit: bool },
+    /// Check every fragment, and mend those that are rotten.
+    Scrub,
+    /// Move everything off a live node.
+    Drain { node: String },
+    /// Give up a dead node, or the missing disks of a live one.
+    Forget { node: String },
+    /// How fast each node may do background work.
+    SetBudget { bytes_per_second: u64 },
+}
+
+/// Says, from a later status, whether an order has been carried out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ticket {
+    Done,
+    Collected { epoch: Epoch },
+    Scrubbed { pass: u64 },
+    Drained { node: String },
+}
+
+impl Ticket {
+    pub fn is_done(&self, status: &Status) -> bool {
+        match self {
+            Self::Done => true,
+            Self::Collected { epoch } => status.collection.compacted >= *epoch,
+            Self::Scrubbed { pass } => status.scrubbed >= *pass,
+            Self::Drained { node } => status.nodes.iter().all(|other| other.name != *node || other.drained),
+        }
+    }
+}

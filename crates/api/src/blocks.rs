@@ -1,0 +1,87 @@
+use async_trait::async_trait;
+use gridvault_block::{Address, BadBlock, Block, Domain, Epoch, Packed, Receipt, Verified};
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, ListRequest, Listing, Result, Root, RootRequest, Version};
+
+/// The most addresses, receipts or blocks in one request.
+pub const MAX_ADDRESSES: usize = 4096;
+/// The most that one write may weigh. See [`NewBlock::weight`].
+pub const MAX_WRITE_BYTES: usize = 4 << 20;
+/// A reply to a read ends with the block that takes it past this many bytes.
+pub const MAX_READ_BYTES: usize = 8 << 20;
+
+/// Blocks and roots. Every call may be repeated safely, and answers come in the order of the questions.
+///
+/// A gateway rides out a change of leader by itself, and gives up with a retryable error after a few seconds.
+#[async_trait]
+pub trait BlockApi: Send + Sync + 'static {
+    async fn hello(&self) -> Result<Welcome>;
+
+    /// A receipt for each block that is stored, with all that lies under it. The others must be written.
+    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>>;
+
+    /// Returns once every block is durable on 12 nodes. After an error, any of them may have been stored.
+    async fn write(&self, blocks: Vec<NewBlock>) -> Result<Vec<Receipt>>;
+
+    /// Exchanges receipts that are still honoured for ones of the present epoch.
+    ///
+    /// Supernodes enter an epoch one by one, so for a moment a renewed receipt may bear the one before.
+    async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>>;
+
+    /// Says that the caller still holds receipts as old as `oldest`, and returns the grid's epoch.
+    ///
+    /// Call it every second or so while a backup is open, and renew when the epoch has passed `oldest`. The grid
+    /// waits for that, for a bounded time, before it lets the receipts expire.
+    async fn hold(&self, oldest: Epoch) -> Result<Epoch>;
+
+    /// The first of the blocks asked for: at least one, and all unless they pass [`MAX_READ_BYTES`].
+    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>>;
+
+    /// Returns the new version, if the request retains one. A request is applied once, however often it is sent.
+    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>>;
+
+    /// That version of the key, or else its newest, unless retired.
+    async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root>;
+
+    /// Roots in the order of their keys, then of their versions.
+    async fn list(&self, request: ListRequest) -> Result<Listing>;
+}
+
+/// What a client must know before it starts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// Goes into every address that the caller computes.
+    pub domain: Domain,
+    pub epoch: Epoch,
+    /// Where other gateways listen, as `host:port`.
+    pub gateways: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewBlock {
+    pub address: Address,
+    /// A receipt for each child, in order (R1).
+    pub children: Vec<Receipt>,
+    pub packed: Packed,
+}
+
+impl NewBlock {
+    /// A little more than it takes in a message.
+    pub fn weight(&self) -> usize {
+        self.packed.bytes.len() + 96 * (1 + self.children.len())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredBlock {
+    pub children: Vec<Address>,
+    pub packed: Packed,
+}
+
+impl StoredBlock {
+    /// Unpacks the block and checks it against the address by which it was asked for (R2).
+    pub fn verify(self, domain: Domain, address: Address) -> Result<Verified, BadBlock> {
+        Block { data: self.packed.unpack()?, children: self.children }.verify(domain, address)
+    }
+}

@@ -1,0 +1,45 @@
+use gridvault_block::BadBlock;
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Each kind tells its caller what to do next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// The request is wrong in itself.
+    #[error("{0}")]
+    Invalid(String),
+    /// There is no such key, version or block.
+    #[error("{0}")]
+    NotFound(String),
+    #[error("not allowed: {0}")]
+    Denied(String),
+    /// A receipt or a root request is more than one epoch old. Its blocks must be asked for, or written, again.
+    #[error("the receipts have expired, because they were not renewed in time; start the backup again")]
+    Expired,
+    /// Every disk that could hold a fragment has answered or been given up, and too few had one.
+    #[error("{0}")]
+    Lost(String),
+    /// Try again, here or at another gateway. A write may or may not have happened.
+    #[error("{0}")]
+    Unavailable(String),
+    /// Try again once space has been freed or added.
+    #[error("the grid is full; remove old backups and run `gridvault gc`, or add nodes")]
+    Full,
+}
+
+impl Error {
+    /// False if the same request would fail again.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Unavailable(_) | Self::Full => true,
+            Self::Invalid(_) | Self::NotFound(_) | Self::Denied(_) | Self::Expired | Self::Lost(_) => false,
+        }
+    }
+}
+
+impl From<BadBlock> for Error {
+    fn from(bad: BadBlock) -> Self {
+        Self::Invalid(bad.to_string())
+    }
+}

@@ -1,0 +1,150 @@
+use std::{fmt, str::FromStr};
+
+use bytes::Bytes;
+use gridvault_block::{Address, Domain, Epoch, Receipt};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+pub const MAX_KEY_BYTES: usize = 2048;
+pub const MAX_METADATA_BYTES: usize = 8 << 10;
+/// The most roots in one page of a listing.
+pub const MAX_LISTED: usize = 1000;
+
+/// The name of a backup: 1 to [`MAX_KEY_BYTES`] bytes of UTF-8, without NUL.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Key(String);
+
+impl Key {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// The hash that decides which supernode keeps this key's roots.
+    pub fn address(&self) -> Address {
+        Address::of(Domain::SHARED, &[], self.0.as_bytes())
+    }
+}
+
+impl TryFrom<String> for Key {
+    type Error = Error;
+
+    fn try_from(key: String) -> Result<Self, Error> {
+        match key.len() {
+            0 => Err(Error::Invalid("a key must not be empty".into())),
+            _ if key.contains('\0') => Err(Error::Invalid("a key must not contain NUL".into())),
+            1..=MAX_KEY_BYTES => Ok(Self(key)),
+            bytes => Err(Error::Invalid(format!("a key of {bytes} bytes is over the limit of {MAX_KEY_BYTES}"))),
+        }
+    }
+}
+
+impl FromStr for Key {
+    type Err = Error;
+
+    fn from_str(key: &str) -> Result<Self, Error> {
+        key.to_owned().try_into()
+    }
+}
+
+impl std::borrow::Borrow<str> for Key {
+    fn borrow(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Rises with each retention root of a key, and is never used for that key again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Version(pub u64);
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// One version of a key. It keeps the tree under `address` from being collected until it is retired.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Root {
+    pub key: Key,
+    pub version: Version,
+    pub address: Address,
+    /// The data in the tree's leaves.
+    pub bytes: u64,
+    /// When its leader took it, in milliseconds since 1970. For people to read: nothing is ordered by it.
+    pub time_ms: u64,
+    pub metadata: Bytes,
+}
+
+/// Drawn at random by the client, once for each root request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub [u8; 16]);
+
+/// Retains a tree, retires versions, or does both in one step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RootRequest {
+    /// With `epoch`, the same in every retry. The grid remembers it for as long as it honours that epoch.
+    pub id: RequestId,
+    /// The grid's epoch just before the first attempt.
+    pub epoch: Epoch,
+    pub key: Key,
+    pub retain: Option<Retention>,
+    pub retire: Option<Retire>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// For the top of the tree.
+    pub receipt: Receipt,
+    /// The client's own, returned with the root. At most [`MAX_METADATA_BYTES`].
+    pub metadata: Bytes,
+}
+
+/// Names versions that the client has seen, so that a late delivery cannot retire a newer backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Retire {
+    Only(Version),
+    Through(Version),
+}
+
+impl Retire {
+    pub fn names(self, version: Version) -> bool {
+        match self {
+            Self::Only(only) => version == only,
+            Self::Through(highest) => version <= highest,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListRequest {
+    /// Only keys that begin with this.
+    pub prefix: String,
+    /// Every live version of each key, not just its newest.
+    pub all_versions: bool,
+    /// The last root of the page before.
+    pub after: Option<(Key, Version)>,
+    /// At most this many roots. Zero, or anything over [`MAX_LISTED`], means that limit.
+    pub limit: u32,
+}
+
+impl ListRequest {
+    pub fn page_size(&self) -> usize {
+        if self.limit == 0 { MAX_LISTED } else { MAX_LISTED.min(self.limit as usize) }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub roots: Vec<Root>,
+    /// Whether another page may follow.
+    pub more: bool,
+}

@@ -1,0 +1,117 @@
+//! What `gridvault status --json` prints. Scripts rely on these names: add fields, but rename none.
+
+use gridvault_block::Epoch;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub health: Health,
+    /// No repair, split or migration is pending.
+    pub settled: bool,
+    /// Every supernode takes writes.
+    pub writable: bool,
+    pub margin: Margin,
+    pub epoch: Epoch,
+    pub blocks: u64,
+    /// Blocks that a backup may need, with fewer than 9 fragments in reach.
+    pub lost_blocks: u64,
+    /// The size of all live backups, as their owners see them.
+    pub logical_bytes: u64,
+    /// The size of all blocks after deduplication and compression, before coding.
+    pub packed_bytes: u64,
+    /// What the grid takes on its disks.
+    pub stored_bytes: u64,
+    /// Fragments that are still to be rebuilt or moved.
+    pub pending_bytes: u64,
+    pub collection: CollectionStatus,
+    /// The last scrub pass that is complete everywhere.
+    pub scrubbed: u64,
+    /// How fast each node may do background work.
+    pub budget_bytes_per_second: u64,
+    /// The active coordinator, if nodes have heard from one lately.
+    pub coordinator: Option<String>,
+    pub nodes: Vec<NodeStatus>,
+    pub supernodes: Vec<SupernodeStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    /// Some block or root cannot be read.
+    #[default]
+    Unavailable,
+    Degraded,
+    /// Every block has 12 fragments on live, caught-up nodes.
+    Healthy,
+}
+
+/// How many more of each may be lost right now, in the worst case, with every block still readable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Margin {
+    pub nodes: u32,
+    pub hosts: u32,
+    pub racks: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectionStatus {
+    /// How many supernodes have their verdict for the present epoch's round.
+    pub verdicts: u32,
+    /// Blocks that no root reaches and that are waiting to be killed, before coding.
+    pub condemned_bytes: u64,
+    /// Killed blocks that are waiting for compaction, before coding.
+    pub garbage_bytes: u64,
+    /// The epoch of the last collection order for which compaction has finished and the space is free.
+    pub compacted: Epoch,
+    /// The last epoch whose counts an audit has recounted.
+    pub audited: Epoch,
+    /// An audit disagreed with the counts, so killing has stopped.
+    pub audit_failed: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub up: bool,
+    pub used_bytes: u64,
+    pub capacity_bytes: u64,
+    pub host: String,
+    pub rack: String,
+    pub disks: u32,
+    pub failed_disks: u32,
+    pub slots: u32,
+    pub draining: bool,
+    /// It is draining, and nothing depends on it any more.
+    pub drained: bool,
+    /// What its process has used since it started. Zero while it is down.
+    pub usage: Usage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub cpu_ms: u64,
+    pub peak_memory_bytes: u64,
+    pub disk_reads: u64,
+    pub disk_syncs: u64,
+    pub disk_written_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SupernodeStatus {
+    /// Its bits, such as `0110`.
+    pub prefix: String,
+    pub term: u64,
+    pub leader: String,
+    /// The owners of its 12 slots.
+    pub peers: Vec<String>,
+    pub health: Health,
+    pub writable: bool,
+    /// The fewest fragments that any of its blocks has on live, caught-up nodes.
+    pub fragments: u32,
+    pub blocks: u64,
+    pub packed_bytes: u64,
+    /// It still uses containers from before it split.
+    pub splitting: bool,
+    /// Slots that are being rebuilt or moved.
+    pub moving_slots: u32,
+}

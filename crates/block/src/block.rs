@@ -1,0 +1,113 @@
+use std::ops::Deref;
+
+use bytes::Bytes;
+
+use crate::{Address, Domain};
+
+/// The most bytes in one block, before compression.
+pub const MAX_DATA_BYTES: usize = 1 << 20;
+/// The most children of one block.
+pub const MAX_CHILDREN: usize = 1024;
+/// The greatest height of a tree. A leaf has height 0.
+pub const MAX_HEIGHT: u8 = 32;
+
+/// Bytes, and the addresses of the blocks that they depend on. A block without children is a leaf.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Block {
+    pub children: Vec<Address>,
+    pub data: Bytes,
+}
+
+impl Block {
+    pub fn leaf(data: impl Into<Bytes>) -> Self {
+        Self { children: Vec::new(), data: data.into() }
+    }
+
+    pub fn address(&self, domain: Domain) -> Address {
+        Address::of(domain, &self.children, &self.data)
+    }
+
+    pub fn verify(self, domain: Domain, expected: Address) -> Result<Verified, BadBlock> {
+        let actual = self.address(domain);
+        if actual == expected { Ok(Verified(self)) } else { Err(BadBlock::WrongAddress { expected, actual }) }
+    }
+}
+
+impl Address {
+    /// The address of the block that has these children and this data.
+    pub fn of(domain: Domain, children: &[Address], data: &[u8]) -> Self {
+        // The domain and the number of children go into the key rather than in front of the data. That keeps the
+        // encoding unambiguous, and a leaf aligned to BLAKE3's chunks, which it needs for its full speed.
+        let mut key = *b"gridvault block, v1\0\0\0\0\0\0\0\0\0\0\0\0\0";
+        key[20..24].copy_from_slice(&domain.0.to_le_bytes());
+        key[24..].copy_from_slice(&(children.len() as u64).to_le_bytes());
+        let mut hasher = blake3::Hasher::new_keyed(&key);
+        hasher.update(data);
+        for child in children {
+            hasher.update(&child.0);
+        }
+        Self(hasher.finalize().into())
+    }
+}
+
+/// A block that is known to hash to the address by which it was asked for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified(Block);
+
+impl Verified {
+    pub fn into_block(self) -> Block {
+        self.0
+    }
+}
+
+impl Deref for Verified {
+    type Target = Block;
+
+    fn deref(&self) -> &Block {
+        &self.0
+    }
+}
+
+/// Why a block is refused. Sending it again would not help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadBlock {
+    #[error("the block named {expected} hashes to {actual}")]
+    WrongAddress { expected: Address, actual: Address },
+    #[error("a block of {0} bytes is over the limit of {MAX_DATA_BYTES}")]
+    TooLarge(usize),
+    #[error("a block with {0} children is over the limit of {MAX_CHILDREN}")]
+    TooManyChildren(usize),
+    #[error("the tree is higher than the limit of {MAX_HEIGHT}")]
+    TooHigh,
+    #[error("the tree holds more bytes than 64 bits can count")]
+    TreeTooLarge,
+    #[error("the block's bytes do not unpack to the {0} bytes that it declares")]
+    WillNotUnpack(usize),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_child_cannot_pose_as_data() {
+        let child = Address([7; 32]);
+        let parent = Block { children: vec![child], data: Bytes::new() };
+        assert_ne!(parent.address(Domain::SHARED), Block::leaf(child.0.to_vec()).address(Domain::SHARED));
+    }
+
+    #[test]
+    fn domains_share_no_addresses() {
+        let block = Block::leaf("ledger");
+        assert!(block.clone().verify(Domain(1), block.address(Domain::SHARED)).is_err());
+    }
+
+    #[test]
+    fn addresses_are_a_format() {
+        let block = Block { children: vec![Address([7; 32])], data: "ledger".into() };
+        assert_eq!(
+            block.address(Domain(1)).to_string(),
+            "7edc02041cb090093114f010555759abddefad85b4801cde791aa9fcf42bb9fc"
+        );
+    }
+}

@@ -1,0 +1,13 @@
+//! Blocks, their addresses and their receipts: the words that clients and the grid have in common.
+//!
+//! This crate knows nothing of nodes, chains or streams.
+
+mod address;
+mod block;
+mod packed;
+mod receipt;
+
+pub use address::{Address, Domain};
+pub use block::{BadBlock, Block, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Verified};
+pub use packed::{Codec, Packed};
+pub use receipt::{Epoch, Receipt, ReceiptKey, Subtree};

@@ -1,0 +1,128 @@
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, BadBlock, Domain, MAX_CHILDREN, MAX_HEIGHT};
+
+/// The grid's unit of collection time. Reference counts are brought up to date once in each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Epoch(pub u64);
+
+impl Epoch {
+    pub const FIRST: Self = Self(1);
+
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// R14: what was issued in one epoch is honoured until the end of the next.
+    pub fn honours(self, issued: Epoch) -> bool {
+        issued.next() >= self
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The shape of what lies under a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subtree {
+    pub height: u8,
+    /// The data in its leaves, counted as often as it is reached. A pointer block's own data does not count.
+    pub bytes: u64,
+}
+
+impl Subtree {
+    pub fn of(data_bytes: usize, children: &[Receipt]) -> Result<Self, BadBlock> {
+        let Some(highest) = children.iter().map(|child| child.subtree.height).max() else {
+            return Ok(Self { height: 0, bytes: data_bytes as u64 });
+        };
+        if children.len() > MAX_CHILDREN {
+            return Err(BadBlock::TooManyChildren(children.len()));
+        }
+        if highest >= MAX_HEIGHT {
+            return Err(BadBlock::TooHigh);
+        }
+        let bytes = children.iter().try_fold(0u64, |sum, child| sum.checked_add(child.subtree.bytes));
+        Ok(Self { height: highest + 1, bytes: bytes.ok_or(BadBlock::TreeTooLarge)? })
+    }
+}
+
+/// The grid's word that a block and all that lies under it are stored, and stay so while `epoch` is honoured.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub address: Address,
+    pub domain: Domain,
+    pub subtree: Subtree,
+    pub epoch: Epoch,
+    pub mac: [u8; 16],
+}
+
+/// The secret with which a grid signs its receipts. Clients never see it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptKey(pub [u8; 32]);
+
+impl ReceiptKey {
+    pub fn sign(&self, address: Address, domain: Domain, subtree: Subtree, epoch: Epoch) -> Receipt {
+        let mut signed = [0; 53];
+        signed[..32].copy_from_slice(&address.0);
+        signed[32..36].copy_from_slice(&domain.0.to_le_bytes());
+        signed[36] = subtree.height;
+        signed[37..45].copy_from_slice(&subtree.bytes.to_le_bytes());
+        signed[45..].copy_from_slice(&epoch.0.to_le_bytes());
+        let mut mac = [0; 16];
+        mac.copy_from_slice(&blake3::keyed_hash(&self.0, &signed).as_bytes()[..16]);
+        Receipt { address, domain, subtree, epoch, mac }
+    }
+
+    /// Whether this grid issued `receipt` to `domain`. Its age is for a chain to judge.
+    pub fn issued(&self, receipt: &Receipt, domain: Domain) -> bool {
+        let genuine = self.sign(receipt.address, domain, receipt.subtree, receipt.epoch);
+        // Compared as one integer, so the time taken says nothing of how many bytes were right.
+        receipt.domain == domain && u128::from_ne_bytes(genuine.mac) == u128::from_ne_bytes(receipt.mac)
+    }
+}
+
+impl fmt::Debug for ReceiptKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("ReceiptKey(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: ReceiptKey = ReceiptKey([1; 32]);
+
+    fn receipt(height: u8, bytes: u64) -> Receipt {
+        KEY.sign(Address([2; 32]), Domain(3), Subtree { height, bytes }, Epoch(4))
+    }
+
+    #[test]
+    fn no_field_of_a_receipt_can_be_changed() {
+        let good = receipt(1, 10);
+        assert!(KEY.issued(&good, Domain(3)));
+        for forged in [
+            Receipt { address: Address([9; 32]), ..good },
+            Receipt { domain: Domain(9), ..good },
+            Receipt { subtree: Subtree { height: 0, bytes: 10 }, ..good },
+            Receipt { subtree: Subtree { height: 1, bytes: 9 }, ..good },
+            Receipt { epoch: Epoch(9), ..good },
+        ] {
+            assert!(!KEY.issued(&forged, Domain(3)) && !KEY.issued(&forged, Domain(9)));
+        }
+    }
+
+    #[test]
+    fn trees_are_bounded() {
+        assert_eq!(Subtree::of(5, &[receipt(0, 10), receipt(2, 1)]), Ok(Subtree { height: 3, bytes: 11 }));
+        assert_eq!(Subtree::of(0, &[receipt(MAX_HEIGHT, 1)]), Err(BadBlock::TooHigh));
+        assert_eq!(Subtree::of(0, &[receipt(0, u64::MAX); 2]), Err(BadBlock::TreeTooLarge));
+        assert_eq!(Subtree::of(0, &[receipt(0, 1); 1025]), Err(BadBlock::TooManyChildren(1025)));
+    }
+}

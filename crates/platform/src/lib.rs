@@ -1,0 +1,26 @@
+//! All that a node or a coordinator may touch outside itself: tasks, disks, the network and the registry.
+//!
+//! Each is a trait, filled once for real machines and once by the simulator. Timers are tokio's, which the simulator
+//! runs on virtual time. This crate knows nothing of blocks or chains.
+
+mod disk;
+mod host;
+mod network;
+mod registry;
+
+use std::sync::Arc;
+
+pub use disk::{Disk, Files, Space};
+pub use host::{Host, ProcessUsage};
+pub use network::{Endpoint, Lane, MAX_MESSAGE_BYTES, Network, Service, Unreachable};
+pub use registry::{Registry, RegistryError, Revision};
+
+/// The world of one process.
+#[derive(Clone)]
+pub struct Platform {
+    pub host: Arc<dyn Host>,
+    pub network: Arc<dyn Network>,
+}
+
+/// Blocking work, to be done away from the threads that run tasks.
+pub type Job = Box<dyn FnOnce() + Send>;

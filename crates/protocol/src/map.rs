@@ -1,0 +1,237 @@
+//! The map: which nodes there are, and which of their disks make up each supernode.
+//!
+//! Only the coordinator changes it, by compare-and-swap in the registry. Every node keeps the newest that it has seen
+//! on its disks, and no peer joins a term before it has saved a map that names that term.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use gridvault_block::{Address, Epoch, ReceiptKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{SLOTS, prefix::Prefix};
+
+/// Drawn at random when a grid is formed, so that two grids cannot be mixed up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GridId(pub u64);
+
+/// A node's number in the map. Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u32);
+
+/// Drawn at random when a node finds a disk empty: an empty disk is a new disk (R8).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DiskId(pub u64);
+
+/// Drawn at random each time a node opens a disk. Between two mounts, anything may have happened to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Mount(pub u64);
+
+/// A disk, and the node that it is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Holder {
+    pub node: NodeId,
+    pub disk: DiskId,
+}
+
+/// One leader with one set of 12 mounted disks. The children of a split carry on from their parent's number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Term(pub u64);
+
+impl Term {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl fmt::Display for Term {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A batch's place in its chain. Numbers run on across terms and splits; the default is the empty chain's.
+///
+/// A term has one author, so two logs of a chain that share a position share all that comes before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
+    pub term: Term,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Map {
+    pub grid: GridId,
+    /// Rises with every change.
+    pub version: u64,
+    pub receipt_key: ReceiptKey,
+    pub settings: Settings,
+    pub nodes: BTreeMap<NodeId, Member>,
+    /// Their prefixes cover every address once.
+    pub supernodes: BTreeMap<Prefix, Supernode>,
+    pub collection: Collection,
+    pub scrub: Scrub,
+    /// R10: some block may be lost, so no pointer block is offered to writers.
+    pub loss_suspected: bool,
+}
+
+impl Map {
+    pub fn supernode_of(&self, address: &Address) -> Option<&Supernode> {
+        let (_, supernode) = self.supernodes.range(..=Prefix::of(address)).next_back()?;
+        supernode.prefix.contains(address).then_some(supernode)
+    }
+
+    /// The supernodes that share addresses with `prefix`: itself, or what it has split into.
+    pub fn heirs(&self, prefix: Prefix) -> impl Iterator<Item = &Supernode> {
+        self.supernodes.range(prefix..).map(|(_, heir)| heir).take_while(move |heir| prefix.covers(heir.prefix))
+    }
+
+    /// Where `node` listens for its peers.
+    pub fn endpoint(&self, node: NodeId) -> Option<&str> {
+        self.nodes.get(&node).map(|member| member.card.peer_endpoint.as_str())
+    }
+
+    /// Whether an operator has given this disk up.
+    pub fn is_forgotten(&self, holder: Holder) -> bool {
+        self.nodes.get(&holder.node).is_none_or(|member| !member.disks.contains_key(&holder.disk))
+    }
+}
+
+/// What a node says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Card {
+    /// Unique in the grid.
+    pub name: String,
+    pub peer_endpoint: String,
+    pub gateway_endpoint: String,
+    pub host: String,
+    pub rack: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub card: Card,
+    /// Each disk's capacity in bytes. A disk that has vanished stays until no slot names it, or it is forgotten.
+    pub disks: BTreeMap<DiskId, u64>,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Active,
+    Draining,
+    /// Given up, with all its disks.
+    Forgotten,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Supernode {
+    pub prefix: Prefix,
+    pub term: Term,
+    /// Where the term before ended (R5). For a child of a split, that is a position in its parent's chain.
+    pub start: Position,
+    /// The slot whose owner leads.
+    pub leader: u8,
+    pub slots: [Slot; SLOTS],
+}
+
+impl Supernode {
+    pub fn leading_slot(&self) -> &Slot {
+        &self.slots[usize::from(self.leader) % SLOTS]
+    }
+
+    /// The node that leads, and what to call it in a request.
+    pub fn leader(&self) -> Option<(NodeId, Leader)> {
+        let slot = self.leading_slot();
+        Some((slot.owner.node, Leader { prefix: self.prefix, mount: slot.mount? }))
+    }
+}
+
+/// Addresses a request to a supernode's leader. The mount keeps a stranger on a reused port from answering it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leader {
+    pub prefix: Prefix,
+    pub mount: Mount,
+}
+
+/// Where fragment *i* of each of a supernode's blocks belongs, and where else it may still be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slot {
+    /// Takes this term's batches. Changes only with the term, as `mount` does.
+    pub owner: Holder,
+    /// The owner's mount when the term was made, if it was up. No other mount can join the term.
+    pub mount: Option<Mount>,
+    /// Earlier owners, oldest first. They are dropped once the owner has caught up.
+    pub formers: Vec<Holder>,
+    /// Set while the owner only stands in for this former, which is expected back. Nothing is rebuilt meanwhile,
+    /// unless it has no fragment to spare.
+    pub home: Option<Holder>,
+}
+
+impl Slot {
+    /// The owner, then the formers from the newest back.
+    pub fn holders(&self) -> impl Iterator<Item = Holder> {
+        std::iter::once(self.owner).chain(self.formers.iter().rev().copied())
+    }
+}
+
+/// What the coordinator asks of collection. Leaders follow it by themselves.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Collection {
+    /// Each supernode advances to this as soon as it can.
+    pub epoch: Epoch,
+    /// When that was opened, by the clock of the coordinator of the time.
+    pub opened_ms: u64,
+    /// An operator is waiting for this epoch: rounds follow each other at once until it is reached, and leaders then
+    /// compact until little is left to gain.
+    pub ordered: Epoch,
+    /// The round of this epoch is to be audited, or the next round if it has passed.
+    pub audit_due: Epoch,
+    pub audited: Epoch,
+    /// While set, advances kill nothing.
+    pub audit_failed: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scrub {
+    /// Every fragment is to be checked once after this number was raised.
+    pub pass: u64,
+    pub started_ms: u64,
+    /// An operator is waiting for it, so it may use the whole budget.
+    pub ordered: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// A supernode splits at about this size, before coding.
+    pub split_at_bytes: u64,
+    /// Supernodes also split until each node can have this many slots.
+    pub slots_per_node: u32,
+    /// How long a stand-in waits for the disk that it replaced before that disk's fragments are rebuilt.
+    pub rebuild_after: Duration,
+    pub epoch_every: Duration,
+    /// The longest that an epoch is held back for backups that have not renewed their receipts.
+    pub hold_at_most: Duration,
+    pub scrub_every: Duration,
+    /// How fast each node may do background work while it has nothing else to do (R13).
+    pub budget_bytes_per_second: u64,
+    /// A container is closed at this size, before coding.
+    pub container_bytes: u64,
+    /// A log shorter than this is not worth a checkpoint.
+    pub checkpoint_after_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            split_at_bytes: 1 << 40,
+            slots_per_node: 12,
+            rebuild_after: Duration::from_secs(600),
+            epoch_every: Duration::from_secs(4 * 3600),
+            hold_at_most: Duration::from_secs(30),
+            scrub_every: Duration::from_secs(30 * 24 * 3600),
+            budget_bytes_per_second: 200 << 20,
+            container_bytes: 64 << 20,
+            checkpoint_after_bytes: 4 << 20,
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! What nodes say of themselves and of the supernodes that they lead. All of it is a hint, and may be stale.
+
+use gridvault_api::Usage;
+use gridvault_block::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    SLOTS,
+    map::{Card, DiskId, GridId, Holder, Mount, Term},
+    prefix::Prefix,
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub card: Card,
+    /// The grid and the version of the newest map that it has, if any.
+    pub map: Option<(GridId, u64)>,
+    /// Those that it could open.
+    pub disks: Vec<DiskReport>,
+    pub leading: Vec<ChainReport>,
+    /// The epoch of the oldest receipt that a backup has lately said it holds, through this gateway.
+    pub oldest_hold: Option<Epoch>,
+    /// The coordinator that has probed it lately.
+    pub coordinator: Option<String>,
+    /// It has not yet asked, under its present map, which of its files it may delete.
+    pub sweep_due: bool,
+    pub usage: Usage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub id: DiskId,
+    pub mount: Mount,
+    pub capacity_bytes: u64,
+    pub used_bytes: u64,
+    /// Only its reserve is left: its supernodes refuse new blocks, but take every other record.
+    pub full: bool,
+    /// A write or a sync has failed. It may still be read, but promises nothing under this mount.
+    pub failed: bool,
+}
+
+/// From a supernode's leader.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ChainReport {
+    pub prefix: Prefix,
+    pub term: Term,
+    pub condition: Condition,
+    /// Slots that have kept a batch, or the term's opening, waiting long after 9 others answered.
+    pub laggards: Vec<u8>,
+    /// Fewer than 9 peers have answered for a long time: the fault may be the leader's.
+    pub isolated: bool,
+    /// `None` until the leader has loaded the supernode's state.
+    pub contents: Option<Contents>,
+    /// `None` until the leader has compared, in this term, what its peers hold with what they should.
+    pub survey: Option<Survey>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// Not all 12 peers have taken the term's first batch. Lookups are answered if 9 confirm the term (R7).
+    #[default]
+    Opening,
+    Open,
+    /// It has been fenced, or a peer or the leader has lost its place. Only a new term helps.
+    Broken,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    pub epoch: Epoch,
+    /// The verdict of `epoch`'s round is complete and durable.
+    pub has_verdict: bool,
+    pub blocks: u64,
+    pub packed_bytes: u64,
+    pub logical_bytes: u64,
+    pub condemned_bytes: u64,
+    pub garbage_bytes: u64,
+    /// In containers from before a split, before coding.
+    pub inherited_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    /// Each different way in which containers are spread, the one for new blocks included.
+    pub spreads: Vec<Spread>,
+    /// For each slot, whether its owner has joined the term and holds, checked, all that it should.
+    pub caught_up: [bool; SLOTS],
+    /// Fragments that owners lack.
+    pub pending_bytes: u64,
+    /// Blocks that a backup may need, with fewer than 9 fragments in reach.
+    pub lost_blocks: u64,
+    /// Blocks adopted at the end of a term, or fragments that a reader found bad, are still to be looked at.
+    pub mending: bool,
+    /// The last [`crate::map::Collection::ordered`] for which compaction has finished and the space is free.
+    pub compacted: Epoch,
+    /// The last scrub pass that is complete.
+    pub scrubbed: u64,
+}
+
+/// Who holds the fragments of some containers. A slot is `None` if nobody in reach does.
+pub type Spread = [Option<(Holder, Mount)>; SLOTS];

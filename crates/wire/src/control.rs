@@ -1,0 +1,66 @@
+//! Between coordinators and nodes.
+
+use std::sync::Arc;
+
+use gridvault_api::{Order, Ticket};
+use gridvault_protocol::{
+    map::{Holder, Map, Position, Term},
+    prefix::Prefix,
+    report::NodeReport,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::rpc::requests;
+
+requests! {
+    1: Register => (), on Control;
+    2: Submit => Ticket, on Background;
+    3: Probe => NodeReport, on Control;
+    4: SavedMap => Option<Arc<Map>>, on Control;
+    5: Fence => Position, on Control;
+    6: Adopt => (), on Append;
+}
+
+/// To every coordinator, from a node that has not been probed lately. Those that stand by may ignore it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Register(pub NodeReport);
+
+/// To every coordinator, from a gateway. Those that stand by answer `NotNow`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submit(pub Order);
+
+/// The heartbeat, which also carries changes of the map. It never waits for a disk.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Probe {
+    /// The active coordinator's name, or `None` from a gateway that only wants the report.
+    pub coordinator: Option<String>,
+    /// Ignored unless it is of the node's grid and newer than the one that it has (R8).
+    pub map: Option<Arc<Map>>,
+}
+
+/// The newest map that a node has, for rebuilding a lost registry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedMap;
+
+/// R5: has a disk durably refuse all further batches of a term. The reply is where its log ends.
+///
+/// That may be short of the term's start, or in a void tail of an earlier term. Fails with `Fenced` if the disk has
+/// already joined a later term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fence {
+    pub holder: Holder,
+    pub prefix: Prefix,
+    pub term: Term,
+}
+
+/// R5: has a disk that is fenced for `term` make its log durably reach `end`, copying from the first of `sources`
+/// that has it. A log that already passes through `end` is left as it is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Adopt {
+    pub holder: Holder,
+    pub prefix: Prefix,
+    pub term: Term,
+    pub end: Position,
+    /// With where they listen, since the receiver's map may be older.
+    pub sources: Vec<(Holder, String)>,
+}

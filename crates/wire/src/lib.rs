@@ -1,0 +1,9 @@
+//! The messages between the processes of a grid, and how they are put on the wire.
+//!
+//! A request is a protocol version, a kind and a body. Each kind of request names its lane and its type of reply.
+
+pub mod control;
+pub mod round;
+mod rpc;
+
+pub use rpc::{Fault, Incoming, Request, ask, reject};

@@ -1,0 +1,72 @@
+//! A collection round, between the coordinator and the leaders, and among the leaders.
+//!
+//! A round is a list of levels. In each, every supernode applies what was sent to it in the level before, and works
+//! out what it sends in turn. All of that is a pure function of frozen state (R18), so any message may be repeated, by
+//! any coordinator, and a new leader replays its own part from what the others have kept.
+
+use gridvault_block::{Address, Epoch};
+use gridvault_protocol::{map::Leader, prefix::Prefix};
+use serde::{Deserialize, Serialize};
+
+use crate::rpc::requests;
+
+requests! {
+    10: Step => bool, on Background;
+    11: Conclude => Conclusion, on Background;
+    12: Pull => Pulled, on Copy;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    Up,
+    Down,
+    /// Optional: counts again from the roots, for comparison.
+    Audit,
+}
+
+/// A phase begins with a level that has no senders, and ends with one in which nobody sends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Level {
+    pub phase: Phase,
+    /// The supernodes that sent something in the level before. They may have split since.
+    pub senders: Vec<Prefix>,
+}
+
+/// Has a leader work through `levels`, as far as it has not yet. The reply is whether it sends anything in the last.
+///
+/// The first step may be sent only once every supernode has entered `epoch`. `NotNow` means that some sender has a
+/// new leader, which has yet to replay its part: send the step to all leaders again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Step {
+    pub leader: Leader,
+    pub epoch: Epoch,
+    pub levels: Vec<Level>,
+}
+
+/// The same for the whole round, after which the leader makes its verdict durable, unless it is already.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Conclude(pub Step);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conclusion {
+    /// True if the round had no audit.
+    pub audit_agrees: bool,
+}
+
+/// Asks a leader what it sent, in one level, to the blocks under `prefix`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pull {
+    pub leader: Leader,
+    pub epoch: Epoch,
+    pub level: u32,
+    pub prefix: Prefix,
+    /// How many have been pulled already.
+    pub skip: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pulled {
+    /// Each block, and by how much its count changes.
+    pub changes: Vec<(Address, u64)>,
+    pub more: bool,
+}

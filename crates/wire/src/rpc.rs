@@ -1,0 +1,125 @@
+use std::time::Duration;
+
+use bytes::Bytes;
+use gridvault_platform::{Lane, Network};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// Raised with every change to a message that an older process would misread.
+const VERSION: u8 = 1;
+
+pub trait Request: Serialize + DeserializeOwned + Send + Sync {
+    const KIND: u8;
+    const LANE: Lane;
+    type Reply: Serialize + DeserializeOwned + Send;
+}
+
+/// Gives each request its kind, its lane and its reply.
+macro_rules! requests {
+    ($($kind:literal: $request:ty => $reply:ty, on $lane:ident;)*) => {$(
+        impl $crate::Request for $request {
+            const KIND: u8 = $kind;
+            const LANE: gridvault_platform::Lane = gridvault_platform::Lane::$lane;
+            type Reply = $reply;
+        }
+    )*};
+}
+pub(crate) use requests;
+
+/// Why a request has no reply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Fault {
+    /// It may or may not have been handled.
+    #[error("{0}")]
+    Unreachable(String),
+    /// The receiver has promised to take no more of that term.
+    #[error("the term has ended")]
+    Fenced,
+    /// The receiver does not have that disk, that mount or that supernode.
+    #[error("the request was sent by an old map")]
+    Misdirected,
+    /// The receiver cannot do it now, and may later.
+    #[error("{0}")]
+    NotNow(String),
+    #[error("the disk has failed: {0}")]
+    Disk(String),
+    #[error("the message is malformed: {0}")]
+    Malformed(String),
+    /// For the client, on whose behalf the request was made.
+    #[error(transparent)]
+    Refused(#[from] gridvault_api::Error),
+}
+
+impl From<Fault> for gridvault_api::Error {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Refused(error) => error,
+            other => Self::Unavailable(other.to_string()),
+        }
+    }
+}
+
+/// Sends `request`, and waits no longer than `patience` for its reply.
+pub async fn ask<R: Request>(
+    network: &dyn Network,
+    to: &str,
+    request: &R,
+    patience: Duration,
+) -> Result<R::Reply, Fault> {
+    let call = network.call(to, R::LANE, encode(&(VERSION, R::KIND, request))?);
+    match tokio::time::timeout(patience, call).await {
+        Ok(Ok(reply)) => decode(&reply)?,
+        Ok(Err(unreachable)) => Err(Fault::Unreachable(unreachable.to_string())),
+        Err(_) => Err(Fault::Unreachable(format!("{to} did not answer within {patience:?}"))),
+    }
+}
+
+/// A request whose kind is known, and whose body is yet to be decoded.
+pub struct Incoming {
+    pub kind: u8,
+    body: Bytes,
+}
+
+impl Incoming {
+    pub fn parse(request: Bytes) -> Result<Self, Fault> {
+        match *request {
+            [VERSION, kind, ..] => Ok(Self { kind, body: request.slice(2..) }),
+            [other, _, ..] => Err(Fault::Malformed(format!("it is of protocol version {other}, not {VERSION}"))),
+            _ => Err(Fault::Malformed("it is cut short".into())),
+        }
+    }
+
+    /// Decodes the request, has `handler` answer it, and encodes the reply.
+    pub async fn serve<R: Request, F>(self, handler: impl FnOnce(R) -> F) -> Bytes
+    where
+        F: Future<Output = Result<R::Reply, Fault>>,
+    {
+        let request = decode(&self.body);
+        drop(self);
+        let reply = async { handler(request?).await }.await;
+        encode(&reply).unwrap_or_else(reject)
+    }
+
+    /// The reply to a request that this process does not serve.
+    pub fn unknown(self) -> Bytes {
+        reject(Fault::Malformed(format!("requests of kind {} are not served here", self.kind)))
+    }
+}
+
+/// A reply that fits any request.
+pub fn reject(fault: Fault) -> Bytes {
+    encode(&Err::<(), _>(fault)).unwrap_or_default()
+}
+
+fn encode(message: &impl Serialize) -> Result<Bytes, Fault> {
+    // Measured first, since growing a buffer of some megabytes would copy it several times.
+    let buffer = Vec::with_capacity(postcard::experimental::serialized_size(message).map_err(malformed)?);
+    postcard::to_io(message, buffer).map(Bytes::from).map_err(malformed)
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Fault> {
+    postcard::from_bytes(bytes).map_err(malformed)
+}
+
+fn malformed(error: postcard::Error) -> Fault {
+    Fault::Malformed(error.to_string())
+}
