@@ -3,6 +3,7 @@
 pub mod map;
 pub mod prefix;
 pub mod report;
+pub mod status;
 
 /// The peers of a supernode, and the fragments of a block.
 pub const SLOTS: usize = 12;
