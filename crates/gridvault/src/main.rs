@@ -1,0 +1,69 @@
+//! The `gridvault` command. Each group of commands is a module; results go to stdout and all else to stderr.
+
+mod exit;
+mod folders;
+mod units;
+
+use std::{io::IsTerminal, process::ExitCode};
+
+use clap::{Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+
+/// A deduplicating, erasure-coded store for backups.
+#[derive(Parser)]
+#[command(name = "gridvault", version, after_help = exit::HELP)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run or manage a storage node
+    #[command(subcommand)]
+    Node(NodeCommand),
+}
+
+#[derive(Subcommand)]
+enum NodeCommand {
+    /// Run a node in the foreground
+    Run,
+}
+
+impl Command {
+    fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Node(NodeCommand::Run) => block_on(async { anyhow::bail!("this build has no node") }),
+        }
+    }
+
+    /// Daemons tell what they do. Other commands keep stderr for their progress and for what goes wrong.
+    fn log_level(&self) -> &'static str {
+        match self {
+            Self::Node(NodeCommand::Run) => "info",
+        }
+    }
+}
+
+/// Runs a command that is not a daemon.
+fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    // A thread may still be blocked on stdin, and is not worth waiting for.
+    runtime.shutdown_background();
+    outcome
+}
+
+fn main() -> ExitCode {
+    let command = Cli::parse().command;
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_from_env("GRIDVAULT_LOG").unwrap_or_else(|_| command.log_level().into()))
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .log_internal_errors(false)
+        .init();
+    match command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => exit::report(&error),
+    }
+}

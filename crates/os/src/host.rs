@@ -1,0 +1,61 @@
+use std::{sync::Arc, time::SystemTime};
+
+use futures::future::BoxFuture;
+use gridvault_platform::{Host, Job, ProcessUsage};
+use nix::sys::{
+    resource::{UsageWho, getrusage},
+    time::TimeValLike,
+};
+use tokio::runtime::Handle;
+
+use crate::pool::Pool;
+
+/// This process: tasks on a tokio runtime, and computation on at most one thread for each core.
+pub struct OsHost {
+    runtime: Handle,
+    compute: Pool,
+}
+
+impl OsHost {
+    /// Must be called inside the tokio runtime that is to run the tasks.
+    pub fn current() -> Arc<Self> {
+        Arc::new(Self { runtime: Handle::current(), compute: Pool::new("compute", cores()) })
+    }
+}
+
+/// How many cores this process may use.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+impl Host for OsHost {
+    fn spawn_boxed(&self, task: BoxFuture<'static, ()>) {
+        self.runtime.spawn(task);
+    }
+
+    fn compute_boxed(&self, job: Job) {
+        self.compute.submit(job);
+    }
+
+    fn wall_clock_ms(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn usage(&self) -> ProcessUsage {
+        let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) else { return ProcessUsage::default() };
+        ProcessUsage {
+            cpu_ms: (usage.user_time() + usage.system_time()).num_milliseconds() as u64,
+            peak_memory_bytes: peak_memory_kib().unwrap_or(usage.max_rss() as u64) << 10,
+        }
+    }
+}
+
+/// Preferred to `getrusage`, whose peak may be that of the program which started this one.
+fn peak_memory_kib() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.trim().strip_suffix(" kB")?.parse().ok()
+}

@@ -1,0 +1,92 @@
+use std::{collections::VecDeque, sync::Arc, thread, time::Duration};
+
+use gridvault_platform::Job;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+/// A thread that has had no job for this long ends, and gives back its stack and its buffers.
+const LINGER: Duration = Duration::from_secs(10);
+
+/// A bounded number of threads, each started only when a job would otherwise have to wait.
+///
+/// Submitting never blocks. What bounds the queue is that jobs come from requests, and those are admitted by count.
+pub(crate) struct Pool(Arc<Shared>);
+
+struct Shared {
+    name: &'static str,
+    most_threads: usize,
+    state: Mutex<State>,
+    job_ready: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    jobs: VecDeque<Job>,
+    threads: usize,
+    idle: usize,
+}
+
+impl Pool {
+    pub fn new(name: &'static str, most_threads: usize) -> Self {
+        let most_threads = most_threads.max(1);
+        Self(Arc::new(Shared { name, most_threads, state: Mutex::default(), job_ready: Condvar::new() }))
+    }
+
+    pub fn submit(&self, job: Job) {
+        let mut state = self.0.state.lock();
+        state.jobs.push_back(job);
+        let needs_thread = state.jobs.len() > state.idle && state.threads < self.0.most_threads;
+        state.threads += usize::from(needs_thread);
+        drop(state);
+        self.0.job_ready.notify_one();
+        if needs_thread {
+            self.start_thread();
+        }
+    }
+
+    fn start_thread(&self) {
+        let shared = self.0.clone();
+        if let Err(error) = thread::Builder::new().name(self.0.name.into()).spawn(move || shared.work()) {
+            let mut state = self.0.state.lock();
+            state.threads -= 1;
+            assert!(state.threads > 0, "cannot start any {} thread: {error}", self.0.name);
+        }
+    }
+}
+
+impl Shared {
+    fn work(&self) {
+        let mut state = self.state.lock();
+        loop {
+            while let Some(job) = state.jobs.pop_front() {
+                MutexGuard::unlocked(&mut state, job);
+            }
+            state.idle += 1;
+            let lingered = self.job_ready.wait_for(&mut state, LINGER).timed_out();
+            state.idle -= 1;
+            if lingered && state.jobs.is_empty() {
+                state.threads -= 1;
+                return;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Barrier, mpsc};
+
+    use super::*;
+
+    #[test]
+    fn blocked_jobs_get_a_thread_each_up_to_the_bound() {
+        let pool = Pool::new("test", 3);
+        let all_running = Arc::new(Barrier::new(3));
+        let (done, finished) = mpsc::channel();
+        for _ in 0..9 {
+            let (all_running, done) = (all_running.clone(), done.clone());
+            pool.submit(Box::new(move || done.send(all_running.wait().is_leader()).unwrap()));
+            assert!(pool.0.state.lock().threads <= 3);
+        }
+        assert_eq!(finished.iter().take(9).filter(|leader| *leader).count(), 3);
+    }
+}
