@@ -1,0 +1,257 @@
+//! Between the API's types and the generated messages. On the way in, every field is checked.
+
+use bytes::Bytes;
+use gridvault_api::{
+    Error, ListRequest, Listing, NewBlock, RequestId, Result, Retention, Retire, Root, RootRequest, StoredBlock,
+    Version, Welcome,
+};
+use gridvault_block::{Address, Codec, Domain, Epoch, Packed, Receipt, Subtree};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::proto::{self, write_root_request};
+
+/// A type of the API, and the message that carries it.
+pub trait Wire: Sized {
+    type Message;
+
+    fn encode(self) -> Self::Message;
+    fn decode(message: Self::Message) -> Result<Self>;
+}
+
+impl<T: Wire> Wire for Vec<T> {
+    type Message = Vec<T::Message>;
+
+    fn encode(self) -> Self::Message {
+        self.into_iter().map(T::encode).collect()
+    }
+
+    fn decode(messages: Self::Message) -> Result<Self> {
+        messages.into_iter().map(T::decode).collect()
+    }
+}
+
+impl<T: Wire> Wire for Option<T> {
+    type Message = Option<T::Message>;
+
+    fn encode(self) -> Self::Message {
+        self.map(T::encode)
+    }
+
+    fn decode(message: Self::Message) -> Result<Self> {
+        message.map(T::decode).transpose()
+    }
+}
+
+impl Wire for Address {
+    type Message = Bytes;
+
+    fn encode(self) -> Bytes {
+        Bytes::copy_from_slice(&self.0)
+    }
+
+    fn decode(bytes: Bytes) -> Result<Self> {
+        exactly(&bytes, "an address").map(Self)
+    }
+}
+
+impl Wire for Receipt {
+    type Message = proto::Receipt;
+
+    fn encode(self) -> proto::Receipt {
+        proto::Receipt {
+            address: self.address.encode(),
+            domain: self.domain.0,
+            height: self.subtree.height.into(),
+            subtree_bytes: self.subtree.bytes,
+            epoch: self.epoch.0,
+            mac: Bytes::copy_from_slice(&self.mac),
+        }
+    }
+
+    fn decode(receipt: proto::Receipt) -> Result<Self> {
+        let height = receipt.height.try_into().map_err(|_| Error::Invalid("a receipt's height is too great".into()))?;
+        Ok(Self {
+            address: Wire::decode(receipt.address)?,
+            domain: Domain(receipt.domain),
+            subtree: Subtree { height, bytes: receipt.subtree_bytes },
+            epoch: Epoch(receipt.epoch),
+            mac: exactly(&receipt.mac, "a receipt's MAC")?,
+        })
+    }
+}
+
+impl Wire for Packed {
+    type Message = proto::Packed;
+
+    fn encode(self) -> proto::Packed {
+        let codec = match self.codec {
+            Codec::Raw => proto::Codec::Raw,
+            Codec::Zstd => proto::Codec::Zstd,
+        };
+        proto::Packed { codec: codec.into(), data_bytes: self.data_bytes, payload: self.bytes }
+    }
+
+    fn decode(packed: proto::Packed) -> Result<Self> {
+        let codec = match packed.codec.try_into() {
+            Ok(proto::Codec::Raw) => Codec::Raw,
+            Ok(proto::Codec::Zstd) => Codec::Zstd,
+            Err(_) => return Err(Error::Invalid(format!("there is no codec {}", packed.codec))),
+        };
+        Ok(Self { codec, data_bytes: packed.data_bytes, bytes: packed.payload })
+    }
+}
+
+impl Wire for NewBlock {
+    type Message = proto::NewBlock;
+
+    fn encode(self) -> proto::NewBlock {
+        let Self { address, children, packed } = self;
+        proto::NewBlock { address: address.encode(), children: children.encode(), packed: Some(packed.encode()) }
+    }
+
+    fn decode(block: proto::NewBlock) -> Result<Self> {
+        Ok(Self {
+            address: Wire::decode(block.address)?,
+            children: Wire::decode(block.children)?,
+            packed: required(block.packed, "a block's data")?,
+        })
+    }
+}
+
+impl Wire for StoredBlock {
+    type Message = proto::StoredBlock;
+
+    fn encode(self) -> proto::StoredBlock {
+        proto::StoredBlock { children: self.children.encode(), packed: Some(self.packed.encode()) }
+    }
+
+    fn decode(block: proto::StoredBlock) -> Result<Self> {
+        Ok(Self { children: Wire::decode(block.children)?, packed: required(block.packed, "a block's data")? })
+    }
+}
+
+impl Wire for Welcome {
+    type Message = proto::HelloReply;
+
+    fn encode(self) -> proto::HelloReply {
+        proto::HelloReply { domain: self.domain.0, epoch: self.epoch.0, gateways: self.gateways }
+    }
+
+    fn decode(reply: proto::HelloReply) -> Result<Self> {
+        Ok(Self { domain: Domain(reply.domain), epoch: Epoch(reply.epoch), gateways: reply.gateways })
+    }
+}
+
+impl Wire for Root {
+    type Message = proto::Root;
+
+    fn encode(self) -> proto::Root {
+        proto::Root {
+            key: self.key.to_string(),
+            version: self.version.0,
+            address: self.address.encode(),
+            subtree_bytes: self.bytes,
+            time_ms: self.time_ms,
+            metadata: self.metadata,
+        }
+    }
+
+    fn decode(root: proto::Root) -> Result<Self> {
+        Ok(Self {
+            key: root.key.try_into()?,
+            version: Version(root.version),
+            address: Wire::decode(root.address)?,
+            bytes: root.subtree_bytes,
+            time_ms: root.time_ms,
+            metadata: root.metadata,
+        })
+    }
+}
+
+impl Wire for Retention {
+    type Message = proto::Retention;
+
+    fn encode(self) -> proto::Retention {
+        proto::Retention { receipt: Some(self.receipt.encode()), metadata: self.metadata }
+    }
+
+    fn decode(retention: proto::Retention) -> Result<Self> {
+        // Copied, since a root lives long, and a slice would keep the whole of the request's buffer alive with it.
+        let metadata = Bytes::copy_from_slice(&retention.metadata);
+        Ok(Self { receipt: required(retention.receipt, "a retention's receipt")?, metadata })
+    }
+}
+
+impl Wire for RootRequest {
+    type Message = proto::WriteRootRequest;
+
+    fn encode(self) -> proto::WriteRootRequest {
+        proto::WriteRootRequest {
+            id: Bytes::copy_from_slice(&self.id.0),
+            epoch: self.epoch.0,
+            key: self.key.to_string(),
+            retain: self.retain.encode(),
+            retire: self.retire.map(|retire| match retire {
+                Retire::Only(version) => write_root_request::Retire::Only(version.0),
+                Retire::Through(version) => write_root_request::Retire::Through(version.0),
+            }),
+        }
+    }
+
+    fn decode(request: proto::WriteRootRequest) -> Result<Self> {
+        Ok(Self {
+            id: RequestId(exactly(&request.id, "a request's id")?),
+            epoch: Epoch(request.epoch),
+            key: request.key.try_into()?,
+            retain: Wire::decode(request.retain)?,
+            retire: request.retire.map(|retire| match retire {
+                write_root_request::Retire::Only(version) => Retire::Only(Version(version)),
+                write_root_request::Retire::Through(version) => Retire::Through(Version(version)),
+            }),
+        })
+    }
+}
+
+impl Wire for ListRequest {
+    type Message = proto::ListRequest;
+
+    fn encode(self) -> proto::ListRequest {
+        let Self { prefix, all_versions, after, limit } = self;
+        let after = after.map(|(key, Version(version))| proto::list_request::After { key: key.to_string(), version });
+        proto::ListRequest { prefix, all_versions, after, limit }
+    }
+
+    fn decode(request: proto::ListRequest) -> Result<Self> {
+        let proto::ListRequest { prefix, all_versions, after, limit } = request;
+        let after = after.map(|after| after.key.try_into().map(|key| (key, Version(after.version)))).transpose()?;
+        Ok(Self { prefix, all_versions, after, limit })
+    }
+}
+
+impl Wire for Listing {
+    type Message = proto::ListReply;
+
+    fn encode(self) -> proto::ListReply {
+        proto::ListReply { roots: self.roots.encode(), more: self.more }
+    }
+
+    fn decode(reply: proto::ListReply) -> Result<Self> {
+        Ok(Self { roots: Wire::decode(reply.roots)?, more: reply.more })
+    }
+}
+
+pub fn to_document(value: &impl Serialize) -> Result<proto::Document> {
+    serde_json::to_string(value).map(|json| proto::Document { json }).map_err(|error| Error::Invalid(error.to_string()))
+}
+
+pub fn from_document<T: DeserializeOwned>(document: &proto::Document) -> Result<T> {
+    serde_json::from_str(&document.json).map_err(|error| Error::Invalid(format!("the document is malformed: {error}")))
+}
+
+fn exactly<const N: usize>(bytes: &[u8], what: &str) -> Result<[u8; N]> {
+    bytes.try_into().map_err(|_| Error::Invalid(format!("{what} has {N} bytes, not {}", bytes.len())))
+}
+
+fn required<T: Wire>(message: Option<T::Message>, what: &str) -> Result<T> {
+    T::decode(message.ok_or_else(|| Error::Invalid(format!("{what} is missing")))?)
+}

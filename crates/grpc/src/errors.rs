@@ -1,0 +1,46 @@
+//! Each kind of error has a gRPC code of its own, so nothing is lost either way.
+
+use std::error::Error as _;
+
+use gridvault_api::Error;
+use tonic::{Code, Status};
+
+pub fn to_status(error: Error) -> Status {
+    match error {
+        Error::Invalid(why) => Status::invalid_argument(why),
+        Error::NotFound(what) => Status::not_found(what),
+        Error::Denied(why) => Status::permission_denied(why),
+        Error::Expired => Status::failed_precondition(error.to_string()),
+        Error::Lost(what) => Status::data_loss(what),
+        Error::Unavailable(why) => Status::unavailable(why),
+        Error::Full => Status::resource_exhausted(error.to_string()),
+    }
+}
+
+pub fn from_status(status: Status, gateway: &str) -> Error {
+    // A status with a cause was made up on this side from a failure of the transport, whatever its code.
+    if status.source().is_some() {
+        return unreachable(gateway, root_cause(&status));
+    }
+    let message = status.message().to_owned();
+    match status.code() {
+        Code::InvalidArgument | Code::OutOfRange => Error::Invalid(message),
+        Code::Unimplemented => Error::Invalid(format!("{gateway} does not know this call; is it an older version?")),
+        Code::NotFound => Error::NotFound(message),
+        Code::PermissionDenied | Code::Unauthenticated => Error::Denied(message),
+        Code::FailedPrecondition => Error::Expired,
+        Code::DataLoss => Error::Lost(message),
+        Code::Unavailable => Error::Unavailable(message),
+        Code::ResourceExhausted => Error::Full,
+        _ => unreachable(gateway, message),
+    }
+}
+
+pub fn unreachable(gateway: &str, why: impl std::fmt::Display) -> Error {
+    Error::Unavailable(format!("cannot reach the gateway at {gateway}: {why}"))
+}
+
+pub fn root_cause(status: &Status) -> String {
+    let cause = std::iter::successors(status.source(), |&cause| cause.source()).last();
+    cause.map_or_else(|| status.message().to_owned(), ToString::to_string)
+}

@@ -1,0 +1,32 @@
+//! The public API over gRPC: [`serve`] puts any gateway on a socket, and [`Remote`] is that gateway from the far end.
+//!
+//! `proto/gridvault.proto` is the contract for other languages. This crate knows nothing of how a grid answers, and
+//! never retries.
+
+mod admission;
+mod codec;
+mod connection;
+mod convert;
+mod errors;
+mod remote;
+mod server;
+mod services;
+mod socket;
+
+use std::time::Duration;
+
+pub use remote::Remote;
+pub use server::serve;
+pub use socket::Traffic;
+
+/// The messages, clients and servers that are generated from `gridvault.proto`.
+pub mod proto {
+    tonic::include_proto!("gridvault.v1");
+}
+
+/// A block's weight is more than it takes in a message, so the largest write fits.
+const MAX_REQUEST_BYTES: usize = gridvault_api::MAX_WRITE_BYTES + (64 << 10);
+const MAX_REPLY_BYTES: usize = 64 << 20;
+/// HTTP/2's own 16 KiB would cost a system call for every quarter of a block.
+const FRAME_BYTES: u32 = 512 << 10;
+const PULSE_EVERY: Duration = Duration::from_millis(400);

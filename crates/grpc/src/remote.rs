@@ -1,0 +1,125 @@
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use gridvault_api::{
+    AdminApi, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Order, Result, Root, RootRequest, Status,
+    StoredBlock, Ticket, Version, Welcome,
+};
+use gridvault_block::{Address, Epoch, Receipt};
+use hyper::{Uri, http::uri::Authority};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use crate::{
+    MAX_REPLY_BYTES, Traffic,
+    connection::Connection,
+    convert::{Wire, from_document, to_document},
+    errors::{from_status, unreachable},
+    proto::{self, blocks_client::BlocksClient, operator_client::OperatorClient},
+};
+
+/// A gateway in another process, reached over one connection that is made when it is needed.
+///
+/// If the gateway dies, freezes or is cut off, calls fail with [`Error::Unavailable`] within about 1.5 s.
+pub struct Remote {
+    endpoint: String,
+    origin: Uri,
+    traffic: Arc<Traffic>,
+    /// The latest attempt to connect. All who call while it is under way share its outcome.
+    attempt: Mutex<Arc<OnceCell<Result<Connection>>>>,
+}
+
+impl Remote {
+    /// `endpoint` is `host:port`.
+    pub fn new(endpoint: &str, traffic: Arc<Traffic>) -> Result<Self> {
+        let origin = (endpoint.parse::<Authority>().ok().filter(|authority| authority.port().is_some()))
+            .and_then(|authority| Uri::builder().scheme("http").authority(authority).path_and_query("/").build().ok())
+            .ok_or_else(|| Error::Invalid(format!("a gateway is given as host:port, not as {endpoint:?}")))?;
+        Ok(Self { endpoint: endpoint.into(), origin, traffic, attempt: Mutex::default() })
+    }
+
+    async fn connection(&self) -> Result<Connection> {
+        let attempt = {
+            let mut attempt = self.attempt.lock();
+            if attempt.get().is_some_and(|outcome| outcome.as_ref().map_or(true, Connection::is_closed)) {
+                *attempt = Arc::default();
+            }
+            attempt.clone()
+        };
+        let connect = async || {
+            let opened = Connection::open(&self.endpoint, self.origin.clone(), self.traffic.clone()).await;
+            opened.map_err(|error| unreachable(&self.endpoint, error))
+        };
+        attempt.get_or_init(connect).await.clone()
+    }
+
+    async fn blocks(&self) -> Result<BlocksClient<Connection>> {
+        let client = BlocksClient::with_origin(self.connection().await?, self.origin.clone());
+        Ok(client.max_decoding_message_size(MAX_REPLY_BYTES))
+    }
+
+    async fn operator(&self) -> Result<OperatorClient<Connection>> {
+        let client = OperatorClient::with_origin(self.connection().await?, self.origin.clone());
+        Ok(client.max_decoding_message_size(MAX_REPLY_BYTES))
+    }
+
+    fn reply<T>(&self, outcome: Result<tonic::Response<T>, tonic::Status>) -> Result<T> {
+        outcome.map(tonic::Response::into_inner).map_err(|status| from_status(status, &self.endpoint))
+    }
+}
+
+#[async_trait]
+impl BlockApi for Remote {
+    async fn hello(&self) -> Result<Welcome> {
+        Wire::decode(self.reply(self.blocks().await?.hello(proto::HelloRequest {}).await)?)
+    }
+
+    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
+        let request = proto::QueryRequest { addresses: addresses.encode() };
+        let reply = self.reply(self.blocks().await?.query(request).await)?;
+        reply.answers.into_iter().map(|answer| Wire::decode(answer.receipt)).collect()
+    }
+
+    async fn write(&self, blocks: Vec<NewBlock>) -> Result<Vec<Receipt>> {
+        let request = proto::WriteRequest { blocks: blocks.encode() };
+        Wire::decode(self.reply(self.blocks().await?.write(request).await)?.receipts)
+    }
+
+    async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
+        let request = proto::RenewRequest { receipts: receipts.encode() };
+        Wire::decode(self.reply(self.blocks().await?.renew(request).await)?.receipts)
+    }
+
+    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
+        Ok(Epoch(self.reply(self.blocks().await?.hold(proto::HoldRequest { oldest: oldest.0 }).await)?.epoch))
+    }
+
+    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+        let request = proto::ReadRequest { addresses: addresses.encode() };
+        Wire::decode(self.reply(self.blocks().await?.read(request).await)?.blocks)
+    }
+
+    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
+        Wire::decode(self.reply(self.blocks().await?.write_root(request.encode()).await)?.root)
+    }
+
+    async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
+        let request = proto::LookUpRequest { key: key.to_string(), version: version.map(|version| version.0) };
+        Wire::decode(self.reply(self.blocks().await?.look_up(request).await)?)
+    }
+
+    async fn list(&self, request: ListRequest) -> Result<Listing> {
+        Wire::decode(self.reply(self.blocks().await?.list(request.encode()).await)?)
+    }
+}
+
+#[async_trait]
+impl AdminApi for Remote {
+    async fn status(&self) -> Result<Status> {
+        from_document(&self.reply(self.operator().await?.status(proto::StatusRequest {}).await)?)
+    }
+
+    async fn order(&self, order: Order) -> Result<Ticket> {
+        from_document(&self.reply(self.operator().await?.order(to_document(&order)?).await)?)
+    }
+}

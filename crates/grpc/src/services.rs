@@ -1,0 +1,93 @@
+//! The generated services, answered by a gateway.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::{StreamExt, stream::BoxStream};
+use gridvault_api::{Gateway, Version};
+use gridvault_block::Epoch;
+use tonic::{Request, Response, Status};
+
+use crate::{
+    PULSE_EVERY,
+    convert::{Wire, from_document, to_document},
+    errors::to_status,
+    proto::{blocks_server::Blocks, operator_server::Operator, *},
+};
+
+pub struct Services(pub Arc<dyn Gateway>);
+
+type Reply<T> = Result<Response<T>, Status>;
+
+async fn reply<T>(answer: impl Future<Output = gridvault_api::Result<T>>) -> Reply<T> {
+    answer.await.map(Response::new).map_err(to_status)
+}
+
+#[async_trait]
+impl Blocks for Services {
+    async fn hello(&self, _: Request<HelloRequest>) -> Reply<HelloReply> {
+        reply(async { Ok(self.0.hello().await?.encode()) }).await
+    }
+
+    async fn query(&self, request: Request<QueryRequest>) -> Reply<QueryReply> {
+        reply(async {
+            let receipts = self.0.query(Wire::decode(request.into_inner().addresses)?).await?.encode();
+            Ok(QueryReply { answers: receipts.into_iter().map(|receipt| query_reply::Answer { receipt }).collect() })
+        })
+        .await
+    }
+
+    async fn write(&self, request: Request<WriteRequest>) -> Reply<WriteReply> {
+        let blocks = Wire::decode(request.into_inner().blocks);
+        reply(async { Ok(WriteReply { receipts: self.0.write(blocks?).await?.encode() }) }).await
+    }
+
+    async fn renew(&self, request: Request<RenewRequest>) -> Reply<RenewReply> {
+        let receipts = Wire::decode(request.into_inner().receipts);
+        reply(async { Ok(RenewReply { receipts: self.0.renew(receipts?).await?.encode() }) }).await
+    }
+
+    async fn hold(&self, request: Request<HoldRequest>) -> Reply<HoldReply> {
+        let oldest = Epoch(request.into_inner().oldest);
+        reply(async { Ok(HoldReply { epoch: self.0.hold(oldest).await?.0 }) }).await
+    }
+
+    async fn read(&self, request: Request<ReadRequest>) -> Reply<ReadReply> {
+        let addresses = Wire::decode(request.into_inner().addresses);
+        reply(async { Ok(ReadReply { blocks: self.0.read(addresses?).await?.encode() }) }).await
+    }
+
+    async fn write_root(&self, request: Request<WriteRootRequest>) -> Reply<WriteRootReply> {
+        let request = Wire::decode(request.into_inner());
+        reply(async { Ok(WriteRootReply { root: self.0.write_root(request?).await?.encode() }) }).await
+    }
+
+    async fn look_up(&self, request: Request<LookUpRequest>) -> Reply<Root> {
+        let LookUpRequest { key, version } = request.into_inner();
+        reply(async { Ok(self.0.look_up(key.try_into()?, version.map(Version)).await?.encode()) }).await
+    }
+
+    async fn list(&self, request: Request<ListRequest>) -> Reply<ListReply> {
+        let request = Wire::decode(request.into_inner());
+        reply(async { Ok(self.0.list(request?).await?.encode()) }).await
+    }
+
+    type PulseStream = BoxStream<'static, Result<Beat, Status>>;
+
+    async fn pulse(&self, _: Request<PulseRequest>) -> Reply<Self::PulseStream> {
+        let beats = futures::stream::repeat(()).then(|()| tokio::time::sleep(PULSE_EVERY)).map(|()| Ok(Beat {}));
+        Ok(Response::new(Box::pin(beats)))
+    }
+}
+
+#[async_trait]
+impl Operator for Services {
+    async fn status(&self, _: Request<StatusRequest>) -> Reply<Document> {
+        reply(async { to_document(&self.0.status().await?) }).await
+    }
+
+    async fn order(&self, request: Request<Document>) -> Reply<Document> {
+        let order = from_document(request.get_ref());
+        reply(async { to_document(&self.0.order(order?).await?) }).await
+    }
+}
