@@ -1,0 +1,71 @@
+//! Giving the grid an order, and waiting until it has been carried out.
+
+use std::time::Duration;
+
+use gridvault_api::{self as api, Order, Status, Ticket};
+use tokio::time::sleep;
+
+use crate::{
+    Client, Error, Result,
+    session::{Patience, Session},
+};
+
+/// Each status is a question to every node, so a long wait asks less and less often.
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+impl Client {
+    pub async fn status(&self) -> Result<Status> {
+        Session::new(self).call(|gateway| async move { gateway.status().await }).await
+    }
+
+    pub async fn order(&self, order: Order) -> Result<Ticket> {
+        let order = &order;
+        Session::new(self).call(|gateway| async move { gateway.order(order.clone()).await }).await
+    }
+
+    /// Returns the first status in which the ticket is done, and shows `watch` each one up to it.
+    pub async fn wait_for(&self, ticket: &Ticket, mut watch: impl FnMut(&Status)) -> Result<Status> {
+        self.wait_unless(ticket, |status| {
+            watch(status);
+            false
+        })
+        .await
+    }
+
+    /// The same, but also returns a status of which `is_hopeless` is true.
+    pub async fn wait_unless(&self, ticket: &Ticket, mut is_hopeless: impl FnMut(&Status) -> bool) -> Result<Status> {
+        let mut patience = Patience::new(self.options.timeout, None);
+        let mut pause = FIRST_PAUSE;
+        loop {
+            let status = self.status().await?;
+            if is_hopeless(&status) || ticket.is_done(&status) {
+                return Ok(status);
+            }
+            if patience.has_run_out(Some(marks(ticket, &status))) {
+                let why = "the order stands, but is making no progress; see `gridvault status`";
+                return Err(Error::TimedOut(api::Error::Unavailable(why.into())));
+            }
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(pause * 5 / 4);
+        }
+    }
+}
+
+/// The figures that move while the grid works on a ticket.
+fn marks(ticket: &Ticket, status: &Status) -> Vec<u64> {
+    let collection = &status.collection;
+    match ticket {
+        Ticket::Done => Vec::new(),
+        Ticket::Collected { epoch } if status.epoch <= *epoch => {
+            vec![status.epoch.0, collection.verdicts.into(), collection.garbage_bytes, status.pending_bytes]
+        }
+        // Later rounds come and go whether or not this one's compaction is stuck.
+        Ticket::Collected { .. } => vec![collection.compacted.0, collection.garbage_bytes, status.pending_bytes],
+        Ticket::Scrubbed { .. } => vec![status.scrubbed, status.nodes.iter().map(|node| node.usage.disk_reads).sum()],
+        Ticket::Drained { node } => {
+            let draining = status.nodes.iter().filter(|other| other.name == *node);
+            draining.flat_map(|node| [node.slots.into(), node.used_bytes]).chain([status.pending_bytes]).collect()
+        }
+    }
+}

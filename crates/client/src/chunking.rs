@@ -1,0 +1,167 @@
+//! Where leaves and pointer blocks end. These rules are a format: a client that cuts elsewhere still writes streams
+//! that all can read, but shares no blocks with them.
+
+use bytes::{Buf, Bytes};
+use gridvault_block::{Address, MAX_CHILDREN, MAX_DATA_BYTES};
+use mincdc::{Cdc, MinCdcHash4};
+
+const HASH: MinCdcHash4 = MinCdcHash4::with_params(0x915f_77f5, 0x3463_6463);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Chunking {
+    mean_leaf_bytes: usize,
+    mean_children: usize,
+}
+
+impl Chunking {
+    pub const STANDARD: Self = Self { mean_leaf_bytes: 64 << 10, mean_children: 64 };
+
+    /// Other sizes, such as tiny ones that give a test tall trees. They are held to what blocks allow.
+    pub fn new(mean_leaf_bytes: usize, mean_children: usize) -> Self {
+        Self {
+            mean_leaf_bytes: mean_leaf_bytes.clamp(16, MAX_DATA_BYTES / 4),
+            mean_children: mean_children.clamp(2, MAX_CHILDREN / 3),
+        }
+    }
+
+    /// How much to give one core at a time: enough to be worth the hand-over, and little enough to stay in its cache.
+    pub(crate) fn job_bytes(self) -> usize {
+        16 * self.mean_leaf_bytes
+    }
+
+    fn longest_leaf(self) -> usize {
+        4 * self.mean_leaf_bytes
+    }
+
+    /// The length of the leaf that `data` begins with, or `None` if that depends on what follows.
+    fn first_leaf(self, data: &[u8], at_end: bool) -> Option<usize> {
+        let (shortest, furthest) = (self.mean_leaf_bytes / 2, self.mean_leaf_bytes * 3 / 2);
+        if data.len() < furthest && !at_end {
+            return None;
+        }
+        if data.len() <= shortest {
+            return Some(data.len());
+        }
+        // In a run of one byte every hash ties, which would give the shortest leaves for the dullest data.
+        let run = run_length(&data[..data.len().min(self.longest_leaf())]);
+        if run >= shortest {
+            return (run < data.len() || run == self.longest_leaf() || at_end).then_some(run);
+        }
+        let start = shortest - HASH.window_size();
+        Some(start + HASH.best_splitpoint(&data[start..data.len().min(furthest)]))
+    }
+
+    /// Whether a pointer block ends with its `children`-th child. It never ends with its first, so each level of a
+    /// tree is smaller than the one below, even if all its blocks are the same.
+    pub(crate) fn ends_pointer(self, children: usize, last: Address) -> bool {
+        let fewest = (self.mean_children / 4).max(2);
+        // The first bytes of an address choose its supernode; these choose nothing else.
+        let [.., low, high] = last.0;
+        let chosen = usize::from(u16::from_le_bytes([low, high])).is_multiple_of(self.mean_children - fewest + 1);
+        children >= fewest && (chosen || children >= 3 * self.mean_children)
+    }
+}
+
+/// How many bytes at the start of `data` equal its first.
+fn run_length(data: &[u8]) -> usize {
+    const STRIDE: usize = 128;
+    let Some(&first) = data.first() else { return 0 };
+    let whole = STRIDE * data.as_chunks::<STRIDE>().0.iter().take_while(|&&stride| stride == [first; STRIDE]).count();
+    whole + data[whole..].iter().take_while(|&&byte| byte == first).count()
+}
+
+/// Cuts a stream that arrives in pieces. Only a leaf that spans two pieces is copied.
+pub(crate) struct Cutter {
+    chunking: Chunking,
+    /// The start of the next leaf.
+    carried: Vec<u8>,
+}
+
+impl Cutter {
+    pub fn new(chunking: Chunking) -> Self {
+        Self { chunking, carried: Vec::new() }
+    }
+
+    pub fn push(&mut self, mut piece: Bytes, leaves: &mut Vec<Bytes>) {
+        while !self.carried.is_empty() && !piece.is_empty() {
+            let carried = self.carried.len();
+            let borrowed = piece.len().min(self.chunking.mean_leaf_bytes);
+            self.carried.extend_from_slice(&piece[..borrowed]);
+            let Some(length) = self.chunking.first_leaf(&self.carried, false) else {
+                piece.advance(borrowed);
+                continue;
+            };
+            leaves.push(Bytes::copy_from_slice(&self.carried[..length]));
+            piece.advance(length.saturating_sub(carried));
+            self.carried.truncate(carried);
+            self.carried.drain(..length.min(carried));
+        }
+        while let Some(length) = self.chunking.first_leaf(&piece, false) {
+            leaves.push(piece.split_to(length));
+        }
+        self.carried.extend_from_slice(&piece);
+    }
+
+    pub fn finish(&mut self, leaves: &mut Vec<Bytes>) {
+        let mut rest = Bytes::from(std::mem::take(&mut self.carried));
+        while let Some(length @ 1..) = self.chunking.first_leaf(&rest, true) {
+            leaves.push(rest.split_to(length));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::noise;
+
+    fn cut(chunking: Chunking, data: &[u8], piece_bytes: usize) -> Vec<Bytes> {
+        let (mut cutter, mut leaves) = (Cutter::new(chunking), Vec::new());
+        data.chunks(piece_bytes).for_each(|piece| cutter.push(Bytes::copy_from_slice(piece), &mut leaves));
+        cutter.finish(&mut leaves);
+        assert!(leaves.concat() == data);
+        leaves
+    }
+
+    fn lengths(data: &[u8]) -> Vec<usize> {
+        cut(Chunking::STANDARD, data, usize::MAX).iter().map(Bytes::len).collect()
+    }
+
+    #[test]
+    fn cuts_are_a_format() {
+        let data = [noise("golden", 400_000), vec![0; 400_000], noise("cuts", 200_000)].concat();
+        assert_eq!(
+            lengths(&data),
+            [92473, 71064, 72146, 78924, 76234, 32768, 262144, 114247, 42288, 68628, 88869, 215]
+        );
+    }
+
+    #[test]
+    fn cuts_do_not_depend_on_how_the_stream_arrives() {
+        let parts = (0..60).flat_map(|part| [noise(&part.to_string(), part * 37), vec![part as u8; part * 29]]);
+        let data = parts.collect::<Vec<_>>().concat();
+        let chunking = Chunking::new(256, 4);
+        let whole = cut(chunking, &data, usize::MAX);
+        for piece_bytes in [1, 7, 128, 255, 384, 385, 1024, 5000] {
+            assert!(cut(chunking, &data, piece_bytes) == whole, "in pieces of {piece_bytes}");
+        }
+    }
+
+    #[test]
+    fn leaves_have_their_mean_size() {
+        assert!((490..535).contains(&lengths(&noise("mean", 32 << 20)).len()));
+    }
+
+    #[test]
+    fn a_run_of_one_byte_gives_the_longest_leaves() {
+        assert_eq!(lengths(&vec![7; 600 << 10]), [256 << 10, 256 << 10, 88 << 10]);
+    }
+
+    #[test]
+    fn an_insertion_changes_few_leaves() {
+        let old = noise("monday", 8 << 20);
+        let new = [&old[..3 << 20], b"one more line", &old[3 << 20..]].concat();
+        let [old, new] = [old, new].map(|data| cut(Chunking::STANDARD, &data, 1 << 20));
+        assert!(new.iter().filter(|leaf| !old.contains(leaf)).count() <= 2);
+    }
+}

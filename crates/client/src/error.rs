@@ -1,0 +1,39 @@
+use std::io;
+
+use gridvault_api as api;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// After any of these but [`Error::InDoubt`], no root was written or retired.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The grid's final answer.
+    #[error(transparent)]
+    Refused(api::Error),
+    /// The timeout passed without progress. It holds the last failure.
+    #[error("gave up waiting for the grid: {0}")]
+    TimedOut(api::Error),
+    /// A root request was sent and its fate is unknown. It may even take effect later.
+    #[error("it may or may not have happened (see `gridvault ls --versions`): {0}")]
+    InDoubt(api::Error),
+    /// A block of the tree is missing or wrong, or is not what its parent says.
+    #[error("the backup is not whole: {0}")]
+    Broken(String),
+    #[error("the tree under this root is not a stream; read it with the program that wrote it")]
+    NotAStream,
+    #[error("cannot read the input: {0}")]
+    Input(io::Error),
+}
+
+impl Error {
+    pub(crate) const EXPIRED: Self = Self::Refused(api::Error::Expired);
+
+    /// Whether there is no such key or version.
+    pub fn is_not_found(&self) -> bool {
+        matches!(self, Self::Refused(api::Error::NotFound(_)))
+    }
+
+    pub fn is_expired(&self) -> bool {
+        matches!(self, Self::Refused(api::Error::Expired))
+    }
+}

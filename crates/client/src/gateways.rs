@@ -1,0 +1,109 @@
+//! Which gateway a client talks to, and what it has learnt from them.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use gridvault_api::{self as api, Gateway};
+use gridvault_block::{Domain, Epoch};
+use gridvault_platform::Host;
+use parking_lot::Mutex;
+
+/// Plenty to fail over to. Thousands of clients in one process need not each remember a thousand nodes.
+const MOST_LEARNT: usize = 32;
+
+type Connect = Box<dyn Fn(&str) -> api::Result<Arc<dyn Gateway>> + Send + Sync>;
+
+pub(crate) struct Gateways {
+    host: Arc<dyn Host>,
+    connect: Connect,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The first is in use, and those that failed last come last. The order starts random, which spreads clients
+    /// over the grid, and also spreads those of a dead gateway.
+    queue: VecDeque<String>,
+    connected: BTreeMap<String, Arc<dyn Gateway>>,
+    turn: Turn,
+    has_learnt: bool,
+    domain: Option<Domain>,
+    epoch: Epoch,
+}
+
+/// Names one spell at one gateway, so that many calls that fail there together move the client on only once.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Turn(u64);
+
+impl Gateways {
+    pub fn new(host: Arc<dyn Host>, mut endpoints: Vec<String>, connect: Connect) -> Self {
+        shuffle(&*host, &mut endpoints);
+        Self { host, connect, state: Mutex::new(State { queue: endpoints.into(), ..State::default() }) }
+    }
+
+    pub fn current(&self) -> (Turn, api::Result<Arc<dyn Gateway>>) {
+        let state = &mut *self.state.lock();
+        let Some(endpoint) = state.queue.front() else {
+            return (state.turn, Err(api::Error::Invalid("no gateway is configured".into())));
+        };
+        if let Some(gateway) = state.connected.get(endpoint) {
+            return (state.turn, Ok(gateway.clone()));
+        }
+        let gateway = (self.connect)(endpoint);
+        if let Ok(gateway) = &gateway {
+            state.connected.insert(endpoint.clone(), gateway.clone());
+        }
+        (state.turn, gateway)
+    }
+
+    pub fn failed(&self, turn: Turn) {
+        let mut state = self.state.lock();
+        if state.turn == turn && !state.queue.is_empty() {
+            state.turn.0 += 1;
+            state.queue.rotate_left(1);
+        }
+    }
+
+    pub fn learn(&self, mut endpoints: Vec<String>) {
+        let mut state = self.state.lock();
+        if std::mem::replace(&mut state.has_learnt, true) {
+            return;
+        }
+        endpoints.retain(|endpoint| !state.queue.contains(endpoint));
+        shuffle(&*self.host, &mut endpoints);
+        // If all clients were given the same few gateways, most must move for the load to be even.
+        let moves = self.host.random() as usize % (endpoints.len() + state.queue.len()).max(1) < endpoints.len();
+        endpoints.truncate(MOST_LEARNT);
+        if moves && let Some(chosen) = endpoints.pop() {
+            state.queue.push_front(chosen);
+            state.turn.0 += 1;
+        }
+        state.queue.extend(endpoints);
+    }
+
+    pub fn domain(&self) -> Option<Domain> {
+        self.state.lock().domain
+    }
+
+    pub fn set_domain(&self, domain: Domain) {
+        self.state.lock().domain = Some(domain);
+    }
+
+    /// The latest epoch that the grid is known to have reached.
+    pub fn epoch(&self) -> Epoch {
+        self.state.lock().epoch
+    }
+
+    pub fn saw_epoch(&self, epoch: Epoch) {
+        let mut state = self.state.lock();
+        state.epoch = state.epoch.max(epoch);
+    }
+}
+
+fn shuffle(host: &dyn Host, endpoints: &mut [String]) {
+    for last in (1..endpoints.len()).rev() {
+        endpoints.swap(last, host.random() as usize % (last + 1));
+    }
+}

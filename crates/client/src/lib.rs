@@ -1,0 +1,81 @@
+//! Backs streams up to a grid and restores them.
+//!
+//! A stream is cut by content into a tree of blocks (`docs/streams.md`). Only the blocks that the grid lacks are sent,
+//! and whatever can be retried is, on other gateways too. This crate has no sockets, files or threads of its own, so
+//! the same code runs against a real grid and in the simulator.
+
+mod admin;
+mod chunking;
+mod error;
+mod expiry;
+mod gateways;
+mod get;
+mod keeper;
+mod leaves;
+mod ledger;
+mod progress;
+mod put;
+mod roots;
+mod session;
+mod tree;
+mod upload;
+mod verify;
+
+use std::{sync::Arc, time::Duration};
+
+use gridvault_api::Gateway;
+use gridvault_platform::Host;
+
+pub use chunking::Chunking;
+pub use error::{Error, Result};
+pub use expiry::Policy;
+use gateways::Gateways;
+pub use get::Download;
+pub use progress::Progress;
+pub use put::{PutOptions, Stored};
+
+/// A way into one grid. Clones share their connections, and keep to one gateway until it fails.
+#[derive(Clone)]
+pub struct Client {
+    host: Arc<dyn Host>,
+    gateways: Arc<Gateways>,
+    options: Options,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// How long an operation may go without progress.
+    pub timeout: Duration,
+    /// Whether to use the gateways that the grid names, besides those given.
+    pub discover: bool,
+    pub chunking: Chunking,
+    /// The most data that one put or get has in flight. A small stream takes only what it needs.
+    pub window_bytes: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(300), discover: true, chunking: Chunking::STANDARD, window_bytes: 48 << 20 }
+    }
+}
+
+impl Client {
+    /// `connect` is called when an endpoint is first used. It must not block: a gateway connects when it is called.
+    pub fn new(
+        host: Arc<dyn Host>,
+        endpoints: Vec<String>,
+        connect: impl Fn(&str) -> gridvault_api::Result<Arc<dyn Gateway>> + Send + Sync + 'static,
+        options: Options,
+    ) -> Self {
+        let gateways = Arc::new(Gateways::new(host.clone(), endpoints, Box::new(connect)));
+        Self { host, gateways, options }
+    }
+}
+
+/// Bytes that neither repeat nor compress, and are the same on every machine.
+#[cfg(test)]
+fn noise(seed: &str, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    blake3::Hasher::new().update(seed.as_bytes()).finalize_xof().fill(&mut bytes);
+    bytes
+}

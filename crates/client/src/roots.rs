@@ -1,0 +1,99 @@
+//! Looking up, listing, writing and retiring roots.
+
+use futures::{Stream, TryStreamExt, stream};
+use gridvault_api::{Key, ListRequest, RequestId, Retention, Retire, Root, RootRequest, Version};
+use tokio::time::sleep;
+
+use crate::{
+    Client, Error, Result,
+    keeper::{HOLD_EVERY, hold},
+    session::Session,
+    upload::MOST_RECOVERIES,
+};
+
+impl Client {
+    /// That version of the key, or else its newest.
+    pub async fn look_up(&self, key: &Key, version: Option<Version>) -> Result<Root> {
+        look_up(&Session::new(self), key, version).await
+    }
+
+    /// The newest version, or all, of each key that begins with `prefix`, in the order of keys and then of versions.
+    pub fn list(&self, prefix: &str, all_versions: bool) -> impl Stream<Item = Result<Root>> + Send + use<> {
+        let first = ListRequest { prefix: prefix.to_owned(), all_versions, ..ListRequest::default() };
+        let pages = stream::try_unfold((Session::new(self), Some(first)), |(session, request)| async move {
+            let Some(request) = request else { return Ok(None) };
+            let asked = &request;
+            let page = session.call(|gateway| async move { gateway.list(asked.clone()).await }).await?;
+            let last = page.roots.last().filter(|_| page.more);
+            let next = last.map(|last| ListRequest { after: Some((last.key.clone(), last.version)), ..request });
+            Ok(Some((stream::iter(page.roots.into_iter().map(Ok)), (session, next))))
+        });
+        pages.try_flatten()
+    }
+
+    pub async fn list_all(&self, prefix: &str, all_versions: bool) -> Result<Vec<Root>> {
+        self.list(prefix, all_versions).try_collect().await
+    }
+
+    /// Retires one version, or all so far, and says which. It is an error if there is none.
+    pub async fn remove(&self, key: &Key, version: Option<Version>) -> Result<Retire> {
+        let found = self.look_up(key, version).await?.version;
+        let retire = if version.is_some() { Retire::Only(found) } else { Retire::Through(found) };
+        self.retire(key, retire).await?;
+        Ok(retire)
+    }
+
+    /// Writes a deletion root for versions that the caller has seen.
+    pub async fn retire(&self, key: &Key, retire: Retire) -> Result<()> {
+        let session = Session::new(self);
+        for _ in 0..=MOST_RECOVERIES {
+            session.hello().await?;
+            match write(&session, key, || None, Some(retire)).await {
+                Err(error) if error.is_expired() => {}
+                outcome => return outcome.map(drop),
+            }
+        }
+        Err(Error::EXPIRED)
+    }
+}
+
+pub(crate) async fn look_up(session: &Session, key: &Key, version: Option<Version>) -> Result<Root> {
+    session.call(|gateway| async move { gateway.look_up(key.clone(), version).await }).await
+}
+
+/// Sends one root request until it is answered. `retain` is asked for each attempt, to pick up a renewed receipt.
+pub(crate) async fn write(
+    session: &Session,
+    key: &Key,
+    mut retain: impl FnMut() -> Option<Retention>,
+    retire: Option<Retire>,
+) -> Result<Option<Root>> {
+    let client = &session.client;
+    let id = RequestId((u128::from(client.host.random()) << 64 | u128::from(client.host.random())).to_le_bytes());
+    let epoch = client.gateways.epoch();
+    let mut attempts = 0u64;
+    let writing = session.call(|gateway| {
+        attempts += 1;
+        let request = RootRequest { id, epoch, key: key.clone(), retain: retain(), retire };
+        async move { gateway.write_root(request).await }
+    });
+    // Unlike a receipt, the request's epoch cannot be renewed. Once it expires, the grid has forgotten the id.
+    let holding = async {
+        let session = Session::new(client);
+        loop {
+            sleep(HOLD_EVERY).await;
+            hold(&session, epoch).await;
+        }
+    };
+    let outcome = tokio::select! {
+        biased;
+        outcome = writing => outcome,
+        never = holding => never,
+    };
+    outcome.map_err(|error| match error {
+        Error::TimedOut(cause) if attempts > 0 => Error::InDoubt(cause),
+        // The refusal speaks only for the last attempt.
+        Error::Refused(cause) if attempts > 1 => Error::InDoubt(cause),
+        definite => definite,
+    })
+}

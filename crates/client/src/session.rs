@@ -1,0 +1,159 @@
+//! Retries. The calls of one operation share a session, and give up only when none of them gets anywhere.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use gridvault_api::{self as api, Gateway};
+use gridvault_block::Domain;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Client, Error, Result, progress::Counter};
+
+/// How often a call that is waiting looks at the clock.
+const TICK: Duration = Duration::from_millis(500);
+/// The transport notices a dead or frozen gateway far sooner, and a gateway gives up by itself. This catches one that
+/// is alive but stuck. It doubles each time it passes, in case the link is merely slow.
+const FIRST_ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
+/// Most failures are one gateway's own, so the next few are tried at once.
+const RETRIES_AT_ONCE: u32 = 2;
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// Space is not freed quickly, and each attempt sends the blocks again.
+const PAUSE_WHEN_FULL: Duration = Duration::from_secs(2);
+
+pub(crate) struct Session {
+    pub client: Client,
+    successes: Counter,
+    longest_wait_us: Counter,
+}
+
+impl Session {
+    pub fn new(client: &Client) -> Self {
+        Self { client: client.clone(), successes: Counter::default(), longest_wait_us: Counter::default() }
+    }
+
+    /// Repeats `attempt` until it succeeds, fails for good, or the timeout passes without progress.
+    pub async fn call<T, F>(&self, mut attempt: impl FnMut(Arc<dyn Gateway>) -> F) -> Result<T>
+    where
+        F: Future<Output = api::Result<T>>,
+    {
+        let gateways = &self.client.gateways;
+        let started = Instant::now();
+        let mut patience = Patience::new(self.client.options.timeout, self.successes.get());
+        let mut limit = FIRST_ATTEMPT_LIMIT;
+        let mut last_failure = None;
+        let mut failures = 0u32;
+        loop {
+            let (turn, gateway) = gateways.current();
+            let attempted = Instant::now();
+            let reply = gateway.map(&mut attempt);
+            let mut reply = pin!(async { reply?.await });
+            let failure = loop {
+                match timeout(TICK, &mut reply).await {
+                    Ok(Ok(value)) => {
+                        self.successes.add(1);
+                        self.longest_wait_us.raise_to(started.elapsed().as_micros() as u64);
+                        return Ok(value);
+                    }
+                    Ok(Err(failure)) => break failure,
+                    Err(_) if patience.has_run_out(self.successes.get()) => {
+                        gateways.failed(turn);
+                        return Err(Error::TimedOut(last_failure.unwrap_or_else(no_answer)));
+                    }
+                    Err(_) if attempted.elapsed() >= limit => {
+                        limit = limit.saturating_mul(2);
+                        break no_answer();
+                    }
+                    Err(_) => {}
+                }
+            };
+            if !failure.is_retryable() {
+                return Err(Error::Refused(failure));
+            }
+            tracing::debug!(%failure, failures, "a call failed");
+            if failure != api::Error::Full {
+                gateways.failed(turn);
+            }
+            if patience.has_run_out(self.successes.get()) {
+                return Err(Error::TimedOut(failure));
+            }
+            failures = failures.saturating_add(1);
+            self.pause(&failure, failures).await;
+            last_failure = Some(failure);
+        }
+    }
+
+    async fn pause(&self, failure: &api::Error, failures: u32) {
+        let longest = match failures.checked_sub(RETRIES_AT_ONCE + 1) {
+            _ if *failure == api::Error::Full => PAUSE_WHEN_FULL,
+            Some(doublings) => LONGEST_PAUSE.min(FIRST_PAUSE * (1 << doublings.min(16))),
+            None => return,
+        };
+        // Clients that failed together should not come back together.
+        sleep(longest * (50 + (self.client.host.random() % 51) as u32) / 100).await;
+    }
+
+    /// The longest that any call took to succeed, with its retries.
+    pub fn longest_wait(&self) -> Duration {
+        Duration::from_micros(self.longest_wait_us.get())
+    }
+
+    /// Also brings the client's idea of the epoch up to date.
+    pub async fn hello(&self) -> Result<Domain> {
+        let welcome = self.call(|gateway| async move { gateway.hello().await }).await?;
+        let gateways = &self.client.gateways;
+        gateways.saw_epoch(welcome.epoch);
+        gateways.set_domain(welcome.domain);
+        if self.client.options.discover {
+            gateways.learn(welcome.gateways);
+        }
+        Ok(welcome.domain)
+    }
+
+    pub async fn domain(&self) -> Result<Domain> {
+        match self.client.gateways.domain() {
+            Some(domain) => Ok(domain),
+            None => self.hello().await,
+        }
+    }
+}
+
+fn no_answer() -> api::Error {
+    api::Error::Unavailable("the gateway did not answer".into())
+}
+
+/// A reply that does not answer each question is no answer.
+pub(crate) fn one_each<T>(questions: usize, answers: Vec<T>) -> api::Result<Vec<T>> {
+    if answers.len() == questions {
+        Ok(answers)
+    } else {
+        Err(api::Error::Unavailable(format!("the gateway gave {} answers to {questions} questions", answers.len())))
+    }
+}
+
+/// Measures the time since a mark of progress last changed.
+pub(crate) struct Patience<Mark> {
+    timeout: Duration,
+    mark: Mark,
+    waited: Duration,
+    looked: Instant,
+}
+
+impl<Mark: PartialEq> Patience<Mark> {
+    /// A longer gap between two looks means that this process was asleep, which is not the grid's fault.
+    const LONGEST_GAP: Duration = Duration::from_secs(5);
+
+    pub fn new(timeout: Duration, mark: Mark) -> Self {
+        Self { timeout, mark, waited: Duration::ZERO, looked: Instant::now() }
+    }
+
+    pub fn has_run_out(&mut self, mark: Mark) -> bool {
+        if mark != self.mark {
+            *self = Self::new(self.timeout, mark);
+            return false;
+        }
+        let now = Instant::now();
+        self.waited += Self::LONGEST_GAP.min(now - self.looked);
+        self.looked = now;
+        self.waited >= self.timeout
+    }
+}

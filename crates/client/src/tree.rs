@@ -1,0 +1,199 @@
+//! Pointer blocks: what their data says, and how a stream's tree grows out of its leaves.
+
+use bytes::Bytes;
+use gridvault_block::{Address, Block, Domain, MAX_DATA_BYTES, MAX_HEIGHT, Subtree};
+
+use crate::{Chunking, Error, Result};
+
+/// Begins the data of every pointer block of a stream. The last byte is the format's version.
+const MAGIC: &[u8] = b"gvs\x01";
+/// A height, then a size.
+const ENTRY_BYTES: usize = 1 + 8;
+
+/// A block as its parent describes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Child {
+    pub address: Address,
+    pub subtree: Subtree,
+}
+
+pub(crate) fn pointer_block(children: &[Child]) -> Block {
+    let mut data = MAGIC.to_vec();
+    for child in children {
+        data.push(child.subtree.height);
+        data.extend(child.subtree.bytes.to_le_bytes());
+    }
+    Block { children: children.iter().map(|child| child.address).collect(), data: data.into() }
+}
+
+pub(crate) fn is_of_a_stream(block: &Block) -> bool {
+    block.children.is_empty() || block.data.starts_with(MAGIC)
+}
+
+/// The children of a pointer block, if they add up to what was said of it.
+///
+/// Anyone may have written it. Heights must fall and no child may be empty, so a walk always ends, and does a bounded
+/// amount of work for each byte that it returns.
+pub(crate) fn children_of(parent: Child, block: &Block) -> Result<Vec<Child>> {
+    let broken = |what| Error::Broken(format!("pointer block {} {what}", parent.address));
+    let (entries, []) = block.data.strip_prefix(MAGIC).ok_or_else(|| broken("is not one"))?.as_chunks::<ENTRY_BYTES>()
+    else {
+        return Err(broken("ends in half an entry"));
+    };
+    if entries.is_empty() || entries.len() != block.children.len() {
+        return Err(broken("does not describe each of its children"));
+    }
+    let mut children = Vec::with_capacity(entries.len());
+    let mut total = 0u128;
+    for (&[height, bytes @ ..], &address) in entries.iter().zip(&block.children) {
+        let bytes = u64::from_le_bytes(bytes);
+        if height >= parent.subtree.height.min(MAX_HEIGHT) {
+            return Err(broken("has a child that is no lower than itself"));
+        }
+        if bytes == 0 || (height == 0 && bytes > MAX_DATA_BYTES as u64) {
+            return Err(broken("has a child of an impossible size"));
+        }
+        total += u128::from(bytes);
+        children.push(Child { address, subtree: Subtree { height, bytes } });
+    }
+    if total != u128::from(parent.subtree.bytes) {
+        return Err(broken("has sizes that do not add up"));
+    }
+    Ok(children)
+}
+
+/// A pointer block that has just been completed, and what its builder was given with each child.
+pub(crate) struct Pointer<T> {
+    pub itself: Child,
+    pub data: Bytes,
+    pub children: Vec<T>,
+}
+
+/// Builds a tree from the left. It keeps only the right edge: at each height, the blocks that have no parent yet.
+pub(crate) struct Builder<T> {
+    chunking: Chunking,
+    domain: Domain,
+    edge: Vec<Vec<(Child, T)>>,
+}
+
+pub(crate) enum Closing<T> {
+    /// Push it, and close again.
+    Pointer(Pointer<T>),
+    Top(T),
+    Empty,
+}
+
+impl<T> Builder<T> {
+    pub fn new(chunking: Chunking, domain: Domain) -> Self {
+        Self { chunking, domain, edge: Vec::new() }
+    }
+
+    /// If this completes a pointer block, that must be pushed next.
+    pub fn push(&mut self, child: Child, companion: T) -> Option<Pointer<T>> {
+        let height = usize::from(child.subtree.height);
+        self.edge.resize_with(self.edge.len().max(height + 1), Vec::new);
+        self.edge[height].push((child, companion));
+        self.chunking.ends_pointer(self.edge[height].len(), child.address).then(|| self.complete(height))
+    }
+
+    /// The last leaf, unless it has a parent.
+    pub fn open_leaf(&self) -> Option<Address> {
+        self.edge.first()?.last().map(|(leaf, _)| leaf.address)
+    }
+
+    /// One step towards the top, once the last leaf has been pushed.
+    pub fn close(&mut self) -> Closing<T> {
+        let Some(lowest) = self.edge.iter().position(|blocks| !blocks.is_empty()) else { return Closing::Empty };
+        if self.edge.iter().map(Vec::len).sum::<usize>() == 1
+            && let Some((_, top)) = self.edge[lowest].pop()
+        {
+            return Closing::Top(top);
+        }
+        Closing::Pointer(self.complete(lowest))
+    }
+
+    fn complete(&mut self, height: usize) -> Pointer<T> {
+        let (described, children): (Vec<Child>, _) = std::mem::take(&mut self.edge[height]).into_iter().unzip();
+        let bytes = described.iter().map(|child| child.subtree.bytes).sum();
+        let block = pointer_block(&described);
+        let itself =
+            Child { address: block.address(self.domain), subtree: Subtree { height: height as u8 + 1, bytes } };
+        Pointer { itself, data: block.data, children }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn leaf(number: u32) -> Child {
+        let address = Address::of(Domain::SHARED, &[], &number.to_le_bytes());
+        Child { address, subtree: Subtree { height: 0, bytes: 4 } }
+    }
+
+    /// Every pointer block with its number of children. The last is the top.
+    fn pointers(chunking: Chunking, leaves: impl IntoIterator<Item = u32>) -> Vec<(Child, usize)> {
+        let (mut builder, mut pointers) = (Builder::new(chunking, Domain::SHARED), Vec::new());
+        let mut leaves = leaves.into_iter();
+        loop {
+            let mut completed = match leaves.next() {
+                Some(number) => builder.push(leaf(number), ()),
+                None => match builder.close() {
+                    Closing::Pointer(pointer) => Some(pointer),
+                    Closing::Top(()) | Closing::Empty => return pointers,
+                },
+            };
+            while let Some(pointer) = completed {
+                pointers.push((pointer.itself, pointer.children.len()));
+                completed = builder.push(pointer.itself, ());
+            }
+        }
+    }
+
+    #[test]
+    fn trees_are_a_format() {
+        let pointers = pointers(Chunking::STANDARD, 0..400);
+        assert_eq!(
+            pointers.iter().map(|(_, children)| *children).collect::<Vec<_>>(),
+            [26, 43, 65, 47, 34, 71, 23, 40, 33, 18, 10]
+        );
+        assert_eq!(
+            pointers.last().unwrap().0.address.to_string(),
+            "4de58001c1349c56df98e4e15aaecd9f2123d28f447d8a8cfcd34d14285dfa13"
+        );
+    }
+
+    #[test]
+    fn identical_children_still_make_a_low_tree() {
+        for number in 0..50 {
+            let (top, _) = *pointers(Chunking::new(16, 2), [number; 1024]).last().unwrap();
+            assert_eq!(top.subtree, Subtree { height: 10, bytes: 4096 });
+        }
+    }
+
+    #[test]
+    fn an_insertion_changes_about_one_path() {
+        let old = pointers(Chunking::STANDARD, 0..20_000);
+        let new = pointers(Chunking::STANDARD, (0..9_000).chain([u32::MAX]).chain(9_000..20_000));
+        assert!((280..360).contains(&old.len()));
+        assert!(new.iter().filter(|pointer| !old.contains(pointer)).count() <= 5);
+    }
+
+    #[test]
+    fn a_pointer_block_that_lies_is_refused() {
+        let child = |height, bytes| Child { subtree: Subtree { height, bytes }, ..leaf(0) };
+        let honest = [child(0, 4), child(1, 6)];
+        assert_eq!(children_of(child(2, 10), &pointer_block(&honest)).unwrap(), honest);
+        for block in [
+            pointer_block(&[child(0, 4), child(1, 7)]),
+            pointer_block(&[child(0, 4), child(2, 6)]),
+            pointer_block(&[child(0, 10), child(0, 0)]),
+            pointer_block(&[child(1, u64::MAX), child(1, 11)]),
+            Block { children: vec![leaf(0).address], ..pointer_block(&honest) },
+            Block { data: pointer_block(&honest).data.slice(..20), ..pointer_block(&honest) },
+            Block::leaf("ten bytes."),
+        ] {
+            assert!(matches!(children_of(child(2, 10), &block), Err(Error::Broken(_))), "{block:?}");
+        }
+    }
+}

@@ -1,0 +1,42 @@
+use std::collections::BTreeSet;
+
+use gridvault_api::Root;
+
+use crate::{Client, Error, Progress, Result, get::read, session::Session};
+
+const BLOCKS_AT_ONCE: usize = 32;
+
+impl Client {
+    /// Reads and checks every block under `root`. A stream must also be one that [`Client::get`] can restore.
+    pub async fn verify(&self, root: &Root, progress: &Progress) -> Result<()> {
+        let mut download = self.get(root, 0..root.bytes);
+        loop {
+            match download.next().await {
+                Ok(Some(bytes)) => progress.done.add(bytes.len() as u64),
+                Ok(None) if root.bytes > 0 => return Ok(()),
+                // To return no bytes, a download reads no block.
+                Ok(None) | Err(Error::NotAStream) => return self.verify_any_tree(root, progress).await,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    async fn verify_any_tree(&self, root: &Root, progress: &Progress) -> Result<()> {
+        let session = Session::new(self);
+        let domain = session.domain().await?;
+        let mut unread = vec![(root.address, None)];
+        // A few pointer blocks that share their children can make more paths than could ever be walked.
+        let mut pointers = BTreeSet::new();
+        while !unread.is_empty() {
+            let wanted = unread.split_off(unread.len().saturating_sub(BLOCKS_AT_ONCE));
+            for ((address, _), block) in wanted.iter().zip(read(&session, domain, &wanted).await?) {
+                if block.children.is_empty() {
+                    progress.done.add(block.data.len() as u64);
+                } else if pointers.insert(*address) {
+                    unread.extend(block.children.into_iter().map(|child| (child, None)));
+                }
+            }
+        }
+        Ok(())
+    }
+}
