@@ -2,7 +2,15 @@
 //!
 //! This crate knows nothing of blocks or chains.
 
+mod disk;
+mod folder;
 mod host;
+mod open_files;
 mod pool;
+mod registry;
+mod tcp;
 
+pub use disk::OsDisk;
 pub use host::{OsHost, cores};
+pub use registry::{EtcdRegistry, FileRegistry};
+pub use tcp::TcpNetwork;

@@ -1,0 +1,265 @@
+//! [`Files`] in a real folder.
+
+use std::{
+    collections::HashSet,
+    fs::{self, File, TryLockError},
+    io::{self, ErrorKind},
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock, atomic::Ordering::SeqCst},
+    time::{Duration, Instant},
+};
+
+use gridvault_platform::{Files, Space};
+use parking_lot::{Mutex, RwLock};
+
+use crate::open_files::{OpenFile, OpenFiles};
+
+/// A process that has just been killed holds its lock for a moment longer.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+/// A longer read is first cut down to the file's length, so that a wild one allocates nothing.
+const PLAUSIBLE_READ_BYTES: usize = 1 << 20;
+
+pub(crate) struct Folder {
+    root: PathBuf,
+    /// The lock is on the folder itself: a lock file could be deleted, or copied along with the data.
+    locked: File,
+    /// Shared by those who open or create something, and exclusive for those who take a name away. So a folder is not
+    /// pruned between being made and getting its file, and a file is not cached under a name that it has just lost.
+    names: RwLock<()>,
+    open: OpenFiles,
+    /// Subfolders whose own names are known to be durable.
+    synced_folders: Mutex<HashSet<PathBuf>>,
+    /// The first failure of a sync. It fails all later ones, since the kernel has dropped what it could not write.
+    sync_failure: OnceLock<(ErrorKind, String)>,
+}
+
+impl Folder {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let root = std::path::absolute(path)?;
+        let new_folders = root.ancestors().take_while(|folder| !folder.exists()).count();
+        fs::create_dir_all(&root)?;
+        for folder in root.ancestors().take(new_folders + 1) {
+            File::open(folder)?.sync_all()?;
+        }
+        let locked = File::open(&root)?;
+        let started = Instant::now();
+        while let Err(refusal) = locked.try_lock() {
+            match refusal {
+                TryLockError::Error(error) => return Err(error),
+                _ if started.elapsed() < LOCK_PATIENCE => std::thread::sleep(Duration::from_millis(20)),
+                _ => return Err(io::Error::new(ErrorKind::ResourceBusy, "another process is using the folder")),
+            }
+        }
+        let (names, open, synced_folders, sync_failure) = Default::default();
+        Ok(Self { root, locked, names, open, synced_folders, sync_failure })
+    }
+
+    fn path(&self, name: &str) -> io::Result<PathBuf> {
+        if name.split('/').any(|part| matches!(part, "" | "." | "..")) {
+            return Err(io::Error::new(ErrorKind::InvalidInput, format!("{name:?} is not a plain relative path")));
+        }
+        Ok(self.root.join(name))
+    }
+
+    /// The folders between `path` and the root, from the deepest up.
+    fn subfolders<'a>(&self, path: &'a Path) -> Vec<&'a Path> {
+        path.ancestors().skip(1).take_while(|folder| *folder != self.root).collect()
+    }
+
+    /// Never makes the root again: if that has vanished, the disk has.
+    fn make_folders(&self, path: &Path) -> io::Result<()> {
+        self.subfolders(path).into_iter().rev().try_for_each(|folder| match fs::create_dir(folder) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            outcome => outcome,
+        })
+    }
+
+    /// Need not be durable, as an empty folder is not seen.
+    fn prune_folders(&self, path: &Path) {
+        let _names = self.names.write();
+        for folder in self.subfolders(path) {
+            if fs::remove_dir(folder).is_err() {
+                return;
+            }
+            self.synced_folders.lock().remove(folder);
+        }
+    }
+
+    fn file(&self, name: &str, create: bool) -> io::Result<Arc<OpenFile>> {
+        if let Some(file) = self.open.get(name) {
+            return Ok(file);
+        }
+        let path = self.path(name)?;
+        // A failure is remembered, and reported by the next sync.
+        self.open.make_room(|file| drop(self.sync_bytes(file)));
+        let _names = self.names.read();
+        let open = || File::options().read(true).write(true).create(create).open(&path);
+        let file = match open() {
+            Err(error) if create && error.kind() == ErrorKind::NotFound => {
+                self.make_folders(&path)?;
+                open()
+            }
+            // A file system that has failed often turns read-only, and its fragments are still worth reading.
+            Err(error) if !create && error.kind() == ErrorKind::ReadOnlyFilesystem => File::open(&path),
+            outcome => outcome,
+        };
+        Ok(self.open.insert(name, file?))
+    }
+
+    fn change(&self, name: &str, change: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+        let open = self.file(name, true)?;
+        let outcome = change(&open.file);
+        open.dirty.store(true, SeqCst);
+        outcome
+    }
+
+    fn judge_sync(&self, outcome: io::Result<()>) -> io::Result<()> {
+        if let Err(error) = outcome {
+            self.sync_failure.get_or_init(|| (error.kind(), format!("a sync has failed: {error}")));
+        }
+        self.sync_failure.get().map_or(Ok(()), |(kind, message)| Err(io::Error::new(*kind, message.clone())))
+    }
+
+    fn sync_bytes(&self, open: &OpenFile) -> io::Result<()> {
+        let _alone = open.name_synced.lock();
+        open.dirty.store(false, SeqCst);
+        self.judge_sync(open.file.sync_data())
+    }
+
+    fn sync_parent(&self, path: &Path) -> io::Result<()> {
+        self.judge_sync(File::open(path.parent().unwrap_or(&self.root))?.sync_all())
+    }
+
+    /// Makes a name durable, and the names of any new folders that lead to it. Its file keeps them from being pruned.
+    fn sync_name(&self, path: &Path) -> io::Result<()> {
+        self.sync_parent(path)?;
+        for folder in self.subfolders(path) {
+            if !self.synced_folders.lock().contains(folder) {
+                self.sync_parent(folder)?;
+                self.synced_folders.lock().insert(folder.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes it durable that a name has gone.
+    fn sync_absence(&self, path: &Path) -> io::Result<()> {
+        for gone in std::iter::once(path).chain(self.subfolders(path)) {
+            match self.sync_parent(gone) {
+                // Its folder has been pruned meanwhile, so make that durable instead.
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                outcome => return outcome,
+            }
+        }
+        Err(vanished())
+    }
+
+    fn list_under(&self, prefix: &str, files: &mut Vec<(String, u64)>) -> io::Result<()> {
+        for entry in fs::read_dir(self.root.join(prefix))? {
+            let entry = entry?;
+            let Some(name) = entry.file_name().to_str().map(|name| format!("{prefix}{name}")) else { continue };
+            let metadata = entry.metadata()?;
+            if metadata.is_file() {
+                files.push((name, metadata.len()));
+            } else if metadata.is_dir() && name != "lost+found" {
+                self.list_under(&format!("{name}/"), files)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn vanished() -> io::Error {
+    io::Error::other("the disk's files have been deleted while in use")
+}
+
+impl Files for Folder {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let _names = self.names.read();
+        let mut files = Vec::new();
+        self.list_under("", &mut files)?;
+        files.sort();
+        Ok(files)
+    }
+
+    fn read(&self, name: &str, offset: u64, mut length: usize) -> io::Result<Vec<u8>> {
+        let file = &self.file(name, false)?.file;
+        if length > PLAUSIBLE_READ_BYTES || offset > u64::MAX >> 2 {
+            length = file.metadata()?.len().saturating_sub(offset).min(length as u64) as usize;
+        }
+        let mut bytes = vec![0; length];
+        let mut filled = 0;
+        while filled < bytes.len() {
+            match file.read_at(&mut bytes[filled..], offset + filled as u64) {
+                Ok(0) => bytes.truncate(filled),
+                Ok(count) => filled += count,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(bytes)
+    }
+
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.change(name, |file| file.write_all_at(bytes, offset))
+    }
+
+    fn set_length(&self, name: &str, length: u64) -> io::Result<()> {
+        self.change(name, |file| file.set_len(length))
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        let open = self.file(name, false)?;
+        self.sync_bytes(&open)?;
+        // Writing to a deleted file succeeds, and must not pass for durable. What we delete leaves the cache first.
+        if open.file.metadata()?.nlink() == 0 && self.open.get(name).is_some_and(|now| Arc::ptr_eq(&now, &open)) {
+            return Err(vanished());
+        }
+        // Even a name that was found here may be one that a killed process never synced.
+        let mut name_synced = open.name_synced.lock();
+        if !*name_synced {
+            self.sync_name(&self.path(name)?)?;
+            *name_synced = true;
+        }
+        Ok(())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let (source, target) = (self.path(from)?, self.path(to)?);
+        if let Some(unsynced) = self.open.get(from).filter(|open| open.dirty.load(SeqCst)) {
+            self.sync_bytes(&unsynced)?;
+        }
+        let names = self.names.write();
+        let closing = (self.open.take(from), self.open.take(to));
+        self.make_folders(&target)?;
+        fs::rename(&source, &target)?;
+        drop((names, closing));
+        self.sync_name(&target)?;
+        if source.parent() != target.parent() {
+            self.sync_absence(&source)?;
+            self.prune_folders(&source);
+        }
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.path(name)?;
+        let names = self.names.write();
+        // Kept open, so that the slow part, freeing its blocks, is done after the lock has been let go.
+        let closing = (self.open.take(name), File::open(&path));
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            _ => drop((names, closing)),
+        }
+        self.sync_absence(&path)?;
+        self.prune_folders(&path);
+        Ok(())
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let counts = nix::sys::statvfs::fstatvfs(&self.locked)?;
+        let unit = counts.fragment_size();
+        Ok(Space { total_bytes: counts.blocks() * unit, free_bytes: counts.blocks_available() * unit })
+    }
+}

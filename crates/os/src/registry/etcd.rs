@@ -1,0 +1,123 @@
+//! Each register is a key in etcd, and its revision is the one at which etcd last changed that key.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use gridvault_platform::{Registry, RegistryError, Revision};
+use parking_lot::Mutex;
+use tonic::{
+    Request, Response, Status,
+    metadata::MetadataValue,
+    transport::{Channel, Endpoint},
+};
+
+use self::proto::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest, compare::Target, kv_client::KvClient};
+
+mod proto {
+    tonic::include_proto!("etcdserverpb");
+}
+
+/// How long one member may take before the next is asked.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Talks to one member of an etcd cluster at a time, and moves to the next when that one fails.
+pub struct EtcdRegistry {
+    members: Vec<Endpoint>,
+    prefix: String,
+    current: Mutex<Current>,
+}
+
+#[derive(Clone)]
+struct Current {
+    /// How often it has moved on.
+    turn: usize,
+    channel: Channel,
+}
+
+impl EtcdRegistry {
+    /// Members are `host:port`, or `http://host:port`. Grids that share a cluster need different prefixes.
+    ///
+    /// Must be called inside a tokio runtime. It connects when first used.
+    pub fn new(members: &[String], prefix: &str) -> Result<Self, RegistryError> {
+        let members = members.iter().map(|member| endpoint(member)).collect::<Result<Vec<_>, _>>()?;
+        let channel = members.first().ok_or_else(|| RegistryError("no etcd member is given".into()))?.connect_lazy();
+        Ok(Self { members, prefix: prefix.into(), current: Mutex::new(Current { turn: 0, channel }) })
+    }
+
+    fn key(&self, key: &str) -> Bytes {
+        format!("{}{key}", self.prefix).into()
+    }
+
+    /// Asks each member at most once. Returns the first reply, and the last failure before it.
+    async fn ask<M: Clone, R, F: Future<Output = Result<Response<R>, Status>>>(
+        &self,
+        message: M,
+        call: impl Fn(KvClient<Channel>, Request<M>) -> F,
+    ) -> Result<(R, Option<RegistryError>), RegistryError> {
+        let mut failures = Vec::new();
+        for _ in &self.members {
+            let Current { turn, channel } = self.current.lock().clone();
+            let mut request = Request::new(message.clone());
+            // A member that is cut off from the others then says so at once.
+            request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
+            let client = KvClient::new(channel).max_decoding_message_size(usize::MAX);
+            let why = match tokio::time::timeout(PATIENCE, call(client, request)).await {
+                Ok(Ok(reply)) => return Ok((reply.into_inner(), failures.pop().map(RegistryError))),
+                Ok(Err(status)) => status.message().to_owned(),
+                Err(_) => format!("no reply within {PATIENCE:?}"),
+            };
+            failures.push(format!("{}: {why}", self.member(turn).uri()));
+            let mut current = self.current.lock();
+            if current.turn == turn {
+                // Always a new connection, as an old one may be half dead.
+                *current = Current { turn: turn + 1, channel: self.member(turn + 1).connect_lazy() };
+            }
+        }
+        Err(RegistryError(failures.join("; ")))
+    }
+
+    fn member(&self, turn: usize) -> &Endpoint {
+        &self.members[turn % self.members.len()]
+    }
+}
+
+fn endpoint(member: &str) -> Result<Endpoint, RegistryError> {
+    let address = member.strip_prefix("http://").unwrap_or(member);
+    let endpoint = Endpoint::from_shared(format!("http://{address}")).ok().filter(|_| !address.contains("://"));
+    let endpoint = endpoint.ok_or_else(|| RegistryError(format!("an etcd member is host:port, not {member:?}")))?;
+    Ok(endpoint.connect_timeout(PATIENCE))
+}
+
+#[async_trait]
+impl Registry for EtcdRegistry {
+    async fn get(&self, key: &str) -> Result<Option<(Revision, Bytes)>, RegistryError> {
+        let range = RangeRequest { key: self.key(key) };
+        let (mut reply, _) = self.ask(range, |mut client, request| async move { client.range(request).await }).await?;
+        Ok(reply.kvs.pop().map(|entry| (Revision(entry.mod_revision as u64), entry.value)))
+    }
+
+    async fn swap(
+        &self,
+        key: &str,
+        expected: Option<Revision>,
+        value: Bytes,
+    ) -> Result<Option<Revision>, RegistryError> {
+        let key = self.key(key);
+        let mod_revision = Some(expected.map_or(0, |Revision(revision)| revision as i64));
+        let txn = TxnRequest {
+            compare: vec![Compare { target: Target::Mod.into(), key: key.clone(), mod_revision }],
+            success: vec![RequestOp { request_put: Some(PutRequest { key, value }) }],
+        };
+        // Sending it again is safe, since only one copy can find the expected revision.
+        match self.ask(txn, |mut client, request| async move { client.txn(request).await }).await? {
+            (reply, _) if reply.succeeded => match reply.header {
+                Some(header) => Ok(Some(Revision(header.revision as u64))),
+                None => Err(RegistryError("etcd's reply has no revision".into())),
+            },
+            // What it lost to may be its own earlier copy, so it would be wrong to say that it did not happen.
+            (_, Some(earlier_failure)) => Err(earlier_failure),
+            (_, None) => Ok(None),
+        }
+    }
+}

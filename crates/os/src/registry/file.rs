@@ -1,0 +1,115 @@
+//! Each register is a file, replaced whole by a rename: the magic, a checksum of the rest, the revision and the value.
+
+use std::{collections::HashMap, io, path::Path, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use gridvault_platform::{Disk, Files, Registry, RegistryError, Revision};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::OsDisk;
+
+const MAGIC: &[u8; 8] = b"gvreg v1";
+
+type Register = Option<(Revision, Bytes)>;
+
+/// The embedded registry. Its folder is locked, so it serves one coordinator.
+pub struct FileRegistry {
+    disk: Arc<dyn Disk>,
+    durable: Arc<Mutex<Durable>>,
+}
+
+/// The registers whose files are known to be durable. Only these are ever shown.
+#[derive(Default)]
+struct Durable(HashMap<String, Register>);
+
+impl FileRegistry {
+    /// Creates the folder if need be. Blocks.
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        Ok(Self { disk: OsDisk::open(folder)?, durable: Arc::default() })
+    }
+
+    async fn run<T: Send + 'static>(
+        &self,
+        key: &str,
+        job: impl FnOnce(&mut Durable, &dyn Files, &str) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, RegistryError> {
+        let (durable, name) = (self.durable.clone(), file_name(key));
+        let outcome = self.disk.run(move |files| job(&mut durable.lock(), files, &name)).await;
+        outcome.map_err(|error| RegistryError(format!("{}/{}: {error}", self.disk.label(), file_name(key))))
+    }
+}
+
+#[async_trait]
+impl Registry for FileRegistry {
+    async fn get(&self, key: &str) -> Result<Register, RegistryError> {
+        self.run(key, Durable::get).await
+    }
+
+    async fn swap(
+        &self,
+        key: &str,
+        expected: Option<Revision>,
+        value: Bytes,
+    ) -> Result<Option<Revision>, RegistryError> {
+        self.run(key, move |durable, files, name| {
+            if durable.get(files, name)?.map(|(revision, _)| revision) != expected {
+                return Ok(None);
+            }
+            let revision = Revision(expected.map_or(1, |Revision(last)| last + 1));
+            durable.set(files, name, revision, value)?;
+            Ok(Some(revision))
+        })
+        .await
+    }
+}
+
+impl Durable {
+    fn get(&mut self, files: &dyn Files, name: &str) -> io::Result<Register> {
+        if let Some(register) = self.0.get(name) {
+            return Ok(register.clone());
+        }
+        // Synced first, since whoever wrote it may have been killed before the rename was durable.
+        let register = match files.sync(name) {
+            Ok(()) => Some(decode(&files.read(name, 0, usize::MAX)?).ok_or_else(damaged)?),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) => return Err(error),
+        };
+        self.0.insert(name.into(), register.clone());
+        Ok(register)
+    }
+
+    fn set(&mut self, files: &dyn Files, name: &str, revision: Revision, value: Bytes) -> io::Result<()> {
+        // If this fails part way, only the disk knows which value stands.
+        self.0.remove(name);
+        let draft = format!("{name}.new");
+        files.set_length(&draft, 0)?;
+        files.write(&draft, 0, &encode(revision, &value))?;
+        // In a real folder, this syncs the bytes first.
+        files.rename(&draft, name)?;
+        self.0.insert(name.into(), Some((revision, value)));
+        Ok(())
+    }
+}
+
+fn file_name(key: &str) -> String {
+    let escape = |byte: u8| if byte.is_ascii_alphanumeric() { char::from(byte).into() } else { format!("%{byte:02x}") };
+    key.bytes().map(escape).collect::<String>() + ".register"
+}
+
+fn encode(revision: Revision, value: &[u8]) -> Vec<u8> {
+    let checked = [&revision.0.to_le_bytes(), value].concat();
+    [MAGIC, &xxh3_64(&checked).to_le_bytes(), &checked[..]].concat()
+}
+
+fn decode(file: &[u8]) -> Option<(Revision, Bytes)> {
+    let (checksum, checked) = file.strip_prefix(MAGIC)?.split_first_chunk()?;
+    let (revision, value) = checked.split_first_chunk()?;
+    (u64::from_le_bytes(*checksum) == xxh3_64(checked))
+        .then(|| (Revision(u64::from_le_bytes(*revision)), Bytes::copy_from_slice(value)))
+}
+
+fn damaged() -> io::Error {
+    io::Error::other("it is damaged; stop the coordinator, empty its folder and run `gridvault coordinator rebuild`")
+}

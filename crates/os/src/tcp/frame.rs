@@ -1,0 +1,63 @@
+//! The bytes on a connection. The caller opens with the magic and a lane's number. From then on both sides send
+//! frames: a length in 4 bytes and a call's number in 8, both little-endian, and then the request or the reply.
+
+use std::io;
+
+use bytes::Bytes;
+use gridvault_platform::{Lane, MAX_MESSAGE_BYTES};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use super::lanes::{self, LANES};
+
+const MAGIC: &[u8; 8] = b"gvpeer\0\x01";
+/// A length is believed only this far. Beyond it, the buffer grows as the bytes really arrive.
+const FIRST_BUFFER_BYTES: usize = 256 << 10;
+const GROWTH: usize = 8;
+
+pub struct Frame {
+    pub call: u64,
+    pub body: Bytes,
+}
+
+impl Frame {
+    pub fn header(&self) -> [u8; 12] {
+        let mut header = [0; 12];
+        header[..4].copy_from_slice(&u32::try_from(self.body.len()).unwrap_or(u32::MAX).to_le_bytes());
+        header[4..].copy_from_slice(&self.call.to_le_bytes());
+        header
+    }
+
+    pub async fn read(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+        let length = from.read_u32_le().await? as usize;
+        let call = from.read_u64_le().await?;
+        if length > MAX_MESSAGE_BYTES {
+            return Err(garbage("a frame is too long"));
+        }
+        let mut body = Vec::new();
+        while body.len() < length {
+            if body.len() == body.capacity() {
+                body.reserve_exact(length.min(FIRST_BUFFER_BYTES.max(body.len() * GROWTH)) - body.len());
+            }
+            if from.take((length - body.len()) as u64).read_buf(&mut body).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(Self { call, body: body.into() })
+    }
+}
+
+pub fn greeting(lane: Lane) -> Vec<u8> {
+    [&MAGIC[..], &[lanes::number(lane) as u8]].concat()
+}
+
+pub async fn read_greeting(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Lane> {
+    let mut greeting = [0; MAGIC.len() + 1];
+    from.read_exact(&mut greeting).await?;
+    let [magic @ .., number] = greeting;
+    let lane = LANES.get(usize::from(number)).filter(|_| magic == *MAGIC);
+    lane.copied().ok_or_else(|| garbage("the caller is not a process of a grid, or is of another version"))
+}
+
+fn garbage(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}

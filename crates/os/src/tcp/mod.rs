@@ -1,0 +1,79 @@
+//! Calls between the processes of a grid, as frames over TCP.
+//!
+//! A process has one connection to each lane of each other process that it calls. Any number of calls share it, and
+//! their replies come in any order. All the frames that are waiting go out in one system call, so the busier a pair
+//! of nodes is, the less each message costs.
+
+mod frame;
+mod lanes;
+mod link;
+mod outbox;
+mod server;
+mod stream;
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use gridvault_platform::{Endpoint, Lane, MAX_MESSAGE_BYTES, Network, Service, Unreachable};
+use parking_lot::{Mutex, RwLock};
+use tokio::{net::TcpListener, sync::oneshot};
+
+use self::{
+    lanes::{LANES, Lanes},
+    link::{Call, Link},
+};
+
+#[derive(Default)]
+pub struct TcpNetwork {
+    links: Mutex<HashMap<Endpoint, [Weak<Link>; LANES.len()]>>,
+    /// What this process serves itself, and the endpoint by which others know it.
+    own: RwLock<Option<(Endpoint, Weak<Lanes>)>>,
+}
+
+impl TcpNetwork {
+    pub fn new() -> Arc<Self> {
+        Arc::default()
+    }
+
+    /// Has `service` answer calls until the future is dropped. This process's own calls to `endpoint` skip the socket.
+    pub async fn serve(&self, listener: TcpListener, endpoint: Endpoint, service: Arc<dyn Service>) {
+        let lanes = Arc::new(Lanes::new(service));
+        *self.own.write() = Some((endpoint, Arc::downgrade(&lanes)));
+        server::accept(listener, lanes).await;
+    }
+
+    fn served_here(&self, to: &str) -> Option<Arc<Lanes>> {
+        self.own.read().as_ref().filter(|(endpoint, _)| endpoint == to)?.1.upgrade()
+    }
+
+    fn start_call(&self, to: &str, lane: Lane, request: Bytes) -> Call {
+        let mut links = self.links.lock();
+        let link = links.get(to).and_then(|lanes| lanes[lanes::number(lane)].upgrade());
+        if let Some(call) = link.and_then(|link| link.call(&request)) {
+            return call;
+        }
+        let (link, call) = Link::open(to.into(), lane, request);
+        links.entry(to.into()).or_default()[lanes::number(lane)] = link;
+        call
+    }
+}
+
+#[async_trait]
+impl Network for TcpNetwork {
+    async fn call(&self, to: &str, lane: Lane, request: Bytes) -> Result<Bytes, Unreachable> {
+        let outcome = if request.len() > MAX_MESSAGE_BYTES {
+            Err(format!("a request of {} bytes is too long to send", request.len()))
+        } else if let Some(lanes) = self.served_here(to) {
+            let (done, reply) = oneshot::channel();
+            lanes.dispatch(lane, request, |reply| drop(done.send(reply))).await;
+            reply.await.map_err(|_| "the process is ending".into())
+        } else {
+            self.start_call(to, lane, request).reply().await
+        };
+        outcome.map_err(|why| Unreachable { to: to.into(), why })
+    }
+}

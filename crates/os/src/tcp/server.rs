@@ -1,0 +1,80 @@
+//! The answering end of connections.
+//!
+//! A request takes room in its lane only once it has arrived whole, and gives it back before its reply is sent. So a
+//! caller that freezes half way, in either direction, holds up its own connection and no other.
+
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
+
+use gridvault_platform::Lane;
+use tokio::{
+    io::AsyncRead,
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use super::{
+    frame::{self, Frame},
+    lanes::Lanes,
+    outbox::Outbox,
+    stream,
+};
+
+/// Every lane of a thousand nodes, twice over.
+const MOST_CONNECTIONS: usize = 16_384;
+const GREETING_PATIENCE: Duration = Duration::from_secs(10);
+/// No more requests are read from a caller who has left this much unread.
+const MOST_UNSENT_BYTES: usize = 16 << 20;
+
+pub async fn accept(listener: TcpListener, lanes: Arc<Lanes>) {
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(_) = connections.join_next() => {}
+            accepted = listener.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
+                Ok((socket, caller)) => {
+                    let lanes = lanes.clone();
+                    connections.spawn(async move {
+                        let Err(error) = converse(socket, &lanes).await;
+                        tracing::debug!(%caller, %error, "a connection ended");
+                    });
+                }
+                Err(error) => {
+                    // Most likely out of file descriptors, which passes.
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            },
+        }
+    }
+}
+
+async fn converse(socket: TcpStream, lanes: &Lanes) -> io::Result<Infallible> {
+    let (mut reader, writer) = stream::halves(socket)?;
+    let lane = timeout(GREETING_PATIENCE, frame::read_greeting(&mut reader)).await??;
+    let replies = Arc::new(Outbox::default());
+    tokio::select! {
+        failure = replies.send(writer) => failure,
+        failure = receive(reader, lane, lanes, &replies) => failure,
+    }
+}
+
+async fn receive(
+    mut from: impl AsyncRead + Unpin,
+    lane: Lane,
+    lanes: &Lanes,
+    replies: &Arc<Outbox>,
+) -> io::Result<Infallible> {
+    loop {
+        replies.drained_to(MOST_UNSENT_BYTES).await;
+        let Frame { call, body } = Frame::read(&mut from).await?;
+        let replies = Arc::downgrade(replies);
+        let deliver = move |body| {
+            if let Some(replies) = replies.upgrade() {
+                replies.push(Frame { call, body });
+            }
+        };
+        lanes.dispatch(lane, body, deliver).await;
+    }
+}
