@@ -3,7 +3,7 @@
 use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use gridvault_api::{self as api, Key, MAX_METADATA_BYTES, Retention, Retire, Root};
 use gridvault_block::{Address, Domain, Subtree};
 use tokio::{
@@ -156,6 +156,8 @@ impl Put<'_> {
                 Ok(())
             },
         );
+        // Behind a box, since rustc cannot otherwise prove that a put is `Send`.
+        let storing: BoxFuture<'_, Result<()>> = Box::pin(storing);
         futures::future::try_join(growing, storing).await.map(|(top, ())| top)
     }
 
