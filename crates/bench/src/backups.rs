@@ -1,0 +1,128 @@
+//! One backup or one restore, as a client does it. Neither returns an error: a failure is a result, and is counted.
+
+use std::{io, time::Duration};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use gridvault_api::{Key, Root};
+use gridvault_client::{Client, PutOptions};
+use tokio::time::Instant;
+
+use crate::{
+    Recipe,
+    process::timed,
+    tally::{Completion, Tally},
+};
+
+/// Of a stream that is longer than this, a client is handed this much at a time.
+const PIECE_BYTES: u64 = 1 << 20;
+
+/// Its time counts from `due`.
+pub(crate) async fn back_up(
+    client: &Client,
+    key: &Key,
+    recipe: Recipe,
+    due: Instant,
+    tally: &mut Tally,
+) -> Option<Root> {
+    let data_cpu = &mut tally.data_cpu;
+    let (mut stream, mut left) = (recipe.stream(), timed(data_cpu, || recipe.length()));
+    let pieces = std::iter::from_fn(move || {
+        (left > 0).then(|| {
+            timed(data_cpu, || {
+                let mut piece = vec![0; left.min(PIECE_BYTES) as usize];
+                left -= stream.fill(&mut piece) as u64;
+                io::Result::Ok(Bytes::from(piece))
+            })
+        })
+    });
+    let metadata = serde_json::to_vec(&recipe).expect("a recipe is only numbers").into();
+    match client.put(key, futures::stream::iter(pieces), PutOptions { metadata, ..PutOptions::default() }).await {
+        Ok(stored) => {
+            tally.completed.push(Completion { bytes: stored.bytes, took: due.elapsed() });
+            tally.new_bytes += stored.new_bytes;
+            tally.longest_stall = tally.longest_stall.max(stored.longest_wait);
+            Some(stored.root)
+        }
+        Err(error) => {
+            tracing::error!("the backup of {key} failed on night {}: {:#}", recipe.night, anyhow::Error::from(error));
+            tally.failed += 1;
+            None
+        }
+    }
+}
+
+/// Looks the version up afresh, restores it, and compares it with the stream that its root names.
+pub(crate) async fn restore(client: &Client, root: &Root, tally: &mut Tally) {
+    let started = Instant::now();
+    let name = format!("version {} of {}", root.version, root.key);
+    match first_difference(client, root, tally).await {
+        Ok(None) => tally.completed.push(Completion { bytes: root.bytes, took: started.elapsed() }),
+        Ok(Some(offset)) => {
+            tracing::error!("{name} came back WRONG, from byte {offset}");
+            tally.wrong += 1;
+        }
+        Err(error) => {
+            tracing::error!("the restore of {name} failed: {error:#}");
+            tally.failed += 1;
+        }
+    }
+}
+
+async fn first_difference(client: &Client, root: &Root, tally: &mut Tally) -> Result<Option<u64>> {
+    let recipe: Recipe = serde_json::from_slice(&root.metadata).context("the bench did not write it")?;
+    let mut comparison = Comparison { stream: recipe.stream(), expected: Vec::new(), offset: 0 };
+    let mut waiting_since = Instant::now();
+    let root = client.look_up(&root.key, Some(root.version)).await?;
+    let mut download = client.get(&root, 0..root.bytes);
+    while let Some(bytes) = download.next().await? {
+        tally.longest_stall = tally.longest_stall.max(waiting_since.elapsed());
+        if !comparison.goes_on_with(&bytes, &mut tally.data_cpu) {
+            return Ok(Some(comparison.offset));
+        }
+        waiting_since = Instant::now();
+    }
+    Ok((comparison.offset != recipe.length()).then_some(comparison.offset))
+}
+
+struct Comparison {
+    stream: crate::Stream,
+    expected: Vec<u8>,
+    /// So many bytes were right.
+    offset: u64,
+}
+
+impl Comparison {
+    fn goes_on_with(&mut self, bytes: &[u8], data_cpu: &mut Duration) -> bool {
+        timed(data_cpu, || {
+            self.expected.resize(self.expected.len().max(bytes.len()), 0);
+            let length = self.stream.fill(&mut self.expected[..bytes.len()]);
+            let expected = &self.expected[..length];
+            let same = expected == bytes;
+            self.offset +=
+                if same { length } else { expected.iter().zip(bytes).take_while(|(a, b)| a == b).count() } as u64;
+            same
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_wrong_byte_or_one_too_many_is_found() {
+        let recipe = Recipe { seed: 1, client: 0, night: 0, bytes: 10_000, image: false };
+        let compare = |bytes: &[u8]| {
+            let mut comparison = Comparison { stream: recipe.stream(), expected: Vec::new(), offset: 0 };
+            let same = bytes.chunks(3000).all(|part| comparison.goes_on_with(part, &mut Duration::default()));
+            (same, comparison.offset)
+        };
+        let mut bytes = vec![0; 10_001];
+        recipe.stream().fill(&mut bytes);
+        assert_eq!(compare(&bytes[..10_000]), (true, 10_000));
+        assert_eq!(compare(&bytes), (false, 10_000));
+        bytes[7777] ^= 1;
+        assert_eq!(compare(&bytes), (false, 7777));
+    }
+}

@@ -1,0 +1,124 @@
+//! What the grid spends, worked out from the counters that its nodes report.
+//!
+//! A node's counters start again with its process, and cannot be read while it is down. So they are read now and then
+//! during a phase, and only their rises are added up: a node that dies takes at most one interval's work with it.
+
+use std::collections::BTreeMap;
+
+use gridvault_api::{Status, Usage};
+
+/// What the grid did during a phase, and what it held at the end.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct GridUse {
+    pub cpu_ms: u64,
+    pub disk_reads: u64,
+    pub disk_syncs: u64,
+    pub disk_written_bytes: u64,
+    /// The growth of `packed_bytes`.
+    pub new_packed_bytes: u64,
+    /// The sum of each node's peak since it started.
+    pub peak_memory_bytes: u64,
+    pub nodes_up: usize,
+    pub blocks: u64,
+    pub packed_bytes: u64,
+    pub stored_bytes: u64,
+}
+
+impl GridUse {
+    pub fn add_after(&mut self, later: Self) {
+        *self = Self {
+            cpu_ms: self.cpu_ms + later.cpu_ms,
+            disk_reads: self.disk_reads + later.disk_reads,
+            disk_syncs: self.disk_syncs + later.disk_syncs,
+            disk_written_bytes: self.disk_written_bytes + later.disk_written_bytes,
+            new_packed_bytes: self.new_packed_bytes + later.new_packed_bytes,
+            peak_memory_bytes: self.peak_memory_bytes.max(later.peak_memory_bytes),
+            ..later
+        };
+    }
+}
+
+pub(crate) struct GridMeter {
+    /// The last counters of each node. `None` for one that has been down since the start, and may only be frozen.
+    seen: BTreeMap<String, Option<Usage>>,
+    packed_bytes_at_start: u64,
+    used: GridUse,
+}
+
+impl GridMeter {
+    pub fn start(status: &Status) -> Self {
+        let seen = status.nodes.iter().map(|node| (node.name.clone(), node.up.then_some(node.usage))).collect();
+        let mut meter = Self { seen, packed_bytes_at_start: status.packed_bytes, used: GridUse::default() };
+        meter.read(status);
+        meter
+    }
+
+    pub fn read(&mut self, status: &Status) {
+        let used = &mut self.used;
+        let (mut memory_bytes, mut nodes_up) = (0, 0);
+        for node in status.nodes.iter().filter(|node| node.up && node.usage != Usage::default()) {
+            let now = node.usage;
+            let before = match self.seen.insert(node.name.clone(), Some(now)) {
+                Some(Some(before)) if !has_restarted(before, now) => before,
+                Some(None) => now,
+                Some(Some(_)) | None => Usage::default(),
+            };
+            used.cpu_ms += now.cpu_ms - before.cpu_ms;
+            used.disk_reads += now.disk_reads - before.disk_reads;
+            used.disk_syncs += now.disk_syncs - before.disk_syncs;
+            used.disk_written_bytes += now.disk_written_bytes - before.disk_written_bytes;
+            memory_bytes += now.peak_memory_bytes;
+            nodes_up += 1;
+        }
+        *used = GridUse {
+            new_packed_bytes: status.packed_bytes.saturating_sub(self.packed_bytes_at_start),
+            peak_memory_bytes: used.peak_memory_bytes.max(memory_bytes),
+            nodes_up,
+            blocks: status.blocks,
+            packed_bytes: status.packed_bytes,
+            stored_bytes: status.stored_bytes,
+            ..*used
+        };
+    }
+
+    pub fn used(&self) -> GridUse {
+        self.used
+    }
+}
+
+fn has_restarted(before: Usage, now: Usage) -> bool {
+    now.cpu_ms < before.cpu_ms
+        || now.disk_reads < before.disk_reads
+        || now.disk_syncs < before.disk_syncs
+        || now.disk_written_bytes < before.disk_written_bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use gridvault_api::NodeStatus;
+
+    use super::*;
+
+    /// Each row is a reading of every node's CPU time, with 0 for one that is down.
+    fn cpu_ms(readings: &[&[u64]]) -> u64 {
+        let node = |(number, &cpu_ms): (usize, &u64)| NodeStatus {
+            name: number.to_string(),
+            up: cpu_ms > 0,
+            usage: Usage { cpu_ms, ..Usage::default() },
+            ..NodeStatus::default()
+        };
+        let status = |row: &[u64]| Status { nodes: row.iter().enumerate().map(node).collect(), ..Status::default() };
+        let mut meter = GridMeter::start(&status(readings[0]));
+        readings[1..].iter().for_each(|row| meter.read(&status(row)));
+        meter.used().cpu_ms
+    }
+
+    #[test]
+    fn work_is_counted_once_whatever_happens_to_a_node() {
+        assert_eq!(cpu_ms(&[&[100], &[130], &[0]]), 30, "killed");
+        assert_eq!(cpu_ms(&[&[100], &[130], &[0], &[135]]), 35, "frozen");
+        assert_eq!(cpu_ms(&[&[100], &[130], &[5]]), 35, "restarted");
+        assert_eq!(cpu_ms(&[&[0], &[900], &[910]]), 10, "frozen before the start");
+        assert_eq!(cpu_ms(&[&[100], &[110, 7]]), 17, "added");
+    }
+}

@@ -1,0 +1,41 @@
+//! What the bench's own process uses.
+
+use std::{fs, time::Duration};
+
+use rustix::{
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+    time::{ClockId, clock_gettime},
+};
+
+pub fn cpu() -> Duration {
+    read(ClockId::ProcessCPUTime)
+}
+
+/// Adds the CPU time of `work` to `spent`. Time in which the thread was not running does not count.
+pub fn timed<T>(spent: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let before = read(ClockId::ThreadCPUTime);
+    let result = work();
+    *spent += read(ClockId::ThreadCPUTime).saturating_sub(before);
+    result
+}
+
+fn read(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().unwrap_or_default()
+}
+
+/// Where the kernel does not allow it, a phase's peak includes those of the phases before.
+pub fn reset_peak_memory() {
+    let _ = fs::write("/proc/self/clear_refs", "5");
+}
+
+pub fn peak_memory_bytes() -> u64 {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+    line.and_then(|line| line.split_whitespace().next()?.parse::<u64>().ok()).unwrap_or(0) << 10
+}
+
+/// Each client has a connection of its own, and the usual soft limit allows for a thousand.
+pub fn allow_many_connections() {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}

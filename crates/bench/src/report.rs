@@ -1,0 +1,166 @@
+//! The figures of a phase. A GB is 10^9 bytes. A ratio with nothing to divide by is `null`.
+
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::{
+    grid_meter::GridUse,
+    tally::{Completion, Tally},
+};
+
+const GB: f64 = 1e9;
+const MB: f64 = 1e6;
+const MIB: f64 = (1 << 20) as f64;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Phase {
+    pub name: String,
+    /// Milliseconds since 1970, to line it up with faults.
+    pub started_ms: u64,
+    pub seconds: f64,
+    /// Backups that were acknowledged, or restores that were right. Only these count in the figures below.
+    pub completed: u64,
+    pub failed: u64,
+    /// Restores that returned wrong bytes.
+    pub wrong: u64,
+    pub logical_bytes: u64,
+    pub bytes_per_second: f64,
+    pub completed_per_second: f64,
+    pub latency_seconds: Option<Spread>,
+    /// Each one's completion time divided by its size.
+    pub seconds_per_gb: Option<Spread>,
+    /// The longest that a backup waited for one answer, retries included, or a restore for its next bytes.
+    pub longest_stall_seconds: f64,
+    pub clients: Clients,
+    /// Only the leading shard meters the grid.
+    pub grid: Option<Grid>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Spread {
+    pub median: f64,
+    /// Where the slowest 1% begin.
+    pub p99: f64,
+    pub worst: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Clients {
+    pub cpu_seconds: f64,
+    pub cpu_seconds_per_gb: Option<f64>,
+    /// For making and comparing the data. It is not part of `cpu_seconds`.
+    pub data_cpu_seconds: f64,
+    pub peak_memory_bytes: u64,
+    /// In blocks that the grid did not have, before compression.
+    pub new_bytes: u64,
+    /// On the sockets.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Grid {
+    /// Of the nodes, for whatever they did meanwhile. Coordinators and the registry are not counted.
+    pub cpu_seconds: f64,
+    pub cpu_seconds_per_gb: Option<f64>,
+    /// The sum of each node's peak since it started.
+    pub peak_memory_bytes: u64,
+    /// The new compressed bytes, less any that were collected meanwhile.
+    pub new_packed_bytes: u64,
+    pub disk_written_bytes: u64,
+    pub disk_syncs: u64,
+    pub disk_reads: u64,
+    pub disk_reads_per_mib: Option<f64>,
+    /// This and the rest are as at the end of the phase.
+    pub nodes_up: usize,
+    pub blocks: u64,
+    pub packed_bytes: u64,
+    pub stored_bytes: u64,
+}
+
+impl Phase {
+    pub(crate) fn new(name: &str, started_ms: u64, tally: &Tally, grid: Option<GridUse>) -> Self {
+        let logical_bytes: u64 = tally.completed.iter().map(|one| one.bytes).sum();
+        let per = |amount: f64, unit: f64| (logical_bytes > 0).then(|| amount * unit / logical_bytes as f64);
+        let seconds = tally.elapsed.as_secs_f64().max(1e-9);
+        let took = |one: &Completion| one.took.as_secs_f64();
+        let sized = tally.completed.iter().filter(|one| one.bytes > 0);
+        let cpu_seconds = tally.cpu.saturating_sub(tally.data_cpu).as_secs_f64();
+        Self {
+            name: name.into(),
+            started_ms,
+            seconds,
+            completed: tally.completed.len() as u64,
+            failed: tally.failed,
+            wrong: tally.wrong,
+            logical_bytes,
+            bytes_per_second: logical_bytes as f64 / seconds,
+            completed_per_second: tally.completed.len() as f64 / seconds,
+            latency_seconds: Spread::of(tally.completed.iter().map(took).collect()),
+            seconds_per_gb: Spread::of(sized.map(|one| took(one) * GB / one.bytes as f64).collect()),
+            longest_stall_seconds: tally.longest_stall.as_secs_f64(),
+            clients: Clients {
+                cpu_seconds,
+                cpu_seconds_per_gb: per(cpu_seconds, GB),
+                data_cpu_seconds: tally.data_cpu.as_secs_f64(),
+                peak_memory_bytes: tally.peak_memory_bytes,
+                new_bytes: tally.new_bytes,
+                sent_bytes: tally.sent_bytes,
+                received_bytes: tally.received_bytes,
+            },
+            grid: grid.map(|grid| Grid {
+                cpu_seconds: grid.cpu_ms as f64 / 1e3,
+                cpu_seconds_per_gb: per(grid.cpu_ms as f64 / 1e3, GB),
+                peak_memory_bytes: grid.peak_memory_bytes,
+                new_packed_bytes: grid.new_packed_bytes,
+                disk_written_bytes: grid.disk_written_bytes,
+                disk_syncs: grid.disk_syncs,
+                disk_reads: grid.disk_reads,
+                disk_reads_per_mib: per(grid.disk_reads as f64, MIB),
+                nodes_up: grid.nodes_up,
+                blocks: grid.blocks,
+                packed_bytes: grid.packed_bytes,
+                stored_bytes: grid.stored_bytes,
+            }),
+        }
+    }
+}
+
+impl Spread {
+    fn of(mut values: Vec<f64>) -> Option<Self> {
+        values.sort_by(f64::total_cmp);
+        let worst = *values.last()?;
+        let at = |percent: usize| values[(values.len() * percent).div_ceil(100) - 1];
+        Some(Self { median: at(50), p99: at(99), worst })
+    }
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mb = |bytes: u64| format!("{:.1} MB", bytes as f64 / MB);
+        let ratio = |ratio: Option<f64>| ratio.map_or("-".into(), |ratio| format!("{ratio:.2}"));
+        let Self { name, seconds, completed, failed, wrong, clients, .. } = self;
+        write!(f, "{name}: {:.0} MB/s, {} in {seconds:.2} s", self.bytes_per_second / MB, mb(self.logical_bytes))?;
+        writeln!(f, "; {completed} done ({:.0}/s), {failed} failed, {wrong} wrong", self.completed_per_second)?;
+        if let (Some(latency), Some(per_gb)) = (self.latency_seconds, self.seconds_per_gb) {
+            write!(f, "  time     median {:.1} ms, slowest 1% {:.1} ms", latency.median * 1e3, latency.p99 * 1e3)?;
+            write!(f, "; by size {:.1} and {:.1} s/GB", per_gb.median, per_gb.p99)?;
+            writeln!(f, "; longest stall {:.2} s", self.longest_stall_seconds)?;
+        }
+        write!(f, "  clients  {} CPU s/GB, peak {}", ratio(clients.cpu_seconds_per_gb), mb(clients.peak_memory_bytes))?;
+        write!(f, "; {} new, {} sent", mb(clients.new_bytes), mb(clients.sent_bytes))?;
+        writeln!(
+            f,
+            ", {} received; {:.2} CPU s for the data left out",
+            mb(clients.received_bytes),
+            clients.data_cpu_seconds
+        )?;
+        let Some(grid) = &self.grid else { return Ok(()) };
+        write!(f, "  grid     {} CPU s/GB, peak {}", ratio(grid.cpu_seconds_per_gb), mb(grid.peak_memory_bytes))?;
+        writeln!(f, " on {} nodes; {} new compressed", grid.nodes_up, mb(grid.new_packed_bytes))?;
+        write!(f, "  disks    {} written, {} syncs", mb(grid.disk_written_bytes), grid.disk_syncs)?;
+        write!(f, ", {} reads/MiB", ratio(grid.disk_reads_per_mib))?;
+        writeln!(f, "; holding {} compressed in {}", mb(grid.packed_bytes), mb(grid.stored_bytes))
+    }
+}
