@@ -70,6 +70,15 @@ impl Client {
         let gateways = Arc::new(Gateways::new(host.clone(), endpoints, Box::new(connect)));
         Self { host, gateways, options }
     }
+
+    pub fn options(&self) -> Options {
+        self.options
+    }
+
+    /// A client that shares this one's connections.
+    pub fn with_options(&self, options: Options) -> Self {
+        Self { options, ..self.clone() }
+    }
 }
 
 /// Bytes that neither repeat nor compress, and are the same on every machine.

@@ -1,0 +1,107 @@
+//! Results for stdout; bars and summaries for stderr.
+
+use std::{
+    fmt::Display,
+    io::{self, Write},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use gridvault_api::{Key, Root};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+const REDRAW_EVERY: Duration = Duration::from_millis(100);
+
+/// Prints a line of the result. False if its reader has seen enough, as `head` does, which is no error.
+pub fn print(line: impl Display) -> anyhow::Result<bool> {
+    match writeln!(io::stdout(), "{line}") {
+        Ok(()) => Ok(true),
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+        Err(error) => Err(error).context("cannot write to stdout"),
+    }
+}
+
+/// Tells the user something that is not the result. If stderr is gone, so be it.
+pub fn note(line: impl Display) {
+    let _ = writeln!(io::stderr(), "{line}");
+}
+
+pub fn size(bytes: u64) -> String {
+    ByteSize(bytes).display().iec().to_string()
+}
+
+/// Such as `3.2 GiB in 4.0 s (819.2 MiB/s)`.
+pub fn pace(bytes: u64, time: Duration) -> String {
+    let seconds = time.as_secs_f64();
+    format!("{} in {seconds:.1} s ({}/s)", size(bytes), size((bytes as f64 / seconds.max(1e-3)) as u64))
+}
+
+/// Such as `1 node` and `2 nodes`.
+pub fn count(number: usize, thing: &str) -> String {
+    format!("{number} {thing}{}", if number == 1 { "" } else { "s" })
+}
+
+pub fn time(root: &Root) -> String {
+    // The end of the year 9999. RFC 3339 goes no further, though a wrong clock may.
+    const LAST_MS: u64 = 253_402_300_799_000;
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(root.time_ms.min(LAST_MS))).to_string()
+}
+
+/// Anyone may have chosen a key, so it must not be able to drive the terminal or to pose as a second line.
+pub fn shown(key: &Key) -> String {
+    let shown = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.to_string() };
+    key.as_str().chars().map(shown).collect()
+}
+
+pub fn named(root: &Root) -> String {
+    format!("{} version {}", shown(&root.key), root.version)
+}
+
+/// Drawn only on a terminal, and wiped when dropped.
+pub fn bar(total_bytes: Option<u64>) -> ProgressBar {
+    match total_bytes {
+        Some(total) => styled(ProgressBar::new(total), "{bar:30} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left {msg}"),
+        None => styled(ProgressBar::no_length(), "{spinner} {bytes}, {bytes_per_sec} {msg}"),
+    }
+}
+
+pub fn spinner() -> ProgressBar {
+    styled(ProgressBar::no_length(), "{spinner} {elapsed} {wide_msg}")
+}
+
+fn styled(bar: ProgressBar, template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).unwrap_or_else(|_| ProgressStyle::default_bar());
+    bar.with_style(style).with_finish(ProgressFinish::AndClear)
+}
+
+/// Keeps `bar` up to date until `work` is done.
+pub async fn showing<T>(bar: ProgressBar, update: impl Fn(&ProgressBar), work: impl Future<Output = T>) -> T {
+    let mut work = std::pin::pin!(work);
+    while !bar.is_hidden() {
+        match tokio::time::timeout(REDRAW_EVERY, &mut work).await {
+            Ok(outcome) => return outcome,
+            Err(_) => update(&bar),
+        }
+    }
+    work.await
+}
+
+/// Lines up the columns: those named in `numeric` to the right, the others to the left.
+pub fn table(rows: &[Vec<String>], numeric: &[usize]) -> String {
+    let width = |column| rows.iter().filter_map(|row| row.get(column)).map(|cell: &String| cell.chars().count()).max();
+    let widths: Vec<usize> = (0..).map_while(width).collect();
+    let line = |row: &Vec<String>| {
+        let cells = row.iter().zip(&widths).enumerate().map(|(column, (cell, &width))| {
+            if numeric.contains(&column) { format!("{cell:>width$}") } else { format!("{cell:width$}") }
+        });
+        cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()
+    };
+    rows.iter().map(line).collect::<Vec<_>>().join("\n")
+}
+
+/// A pipe of the usual 64 KiB spends its time waking its two ends. Anything else refuses, which is fine.
+pub fn widen_pipe(file: &std::fs::File) {
+    #[cfg(target_os = "linux")]
+    let _ = nix::fcntl::fcntl(file, nix::fcntl::FcntlArg::F_SETPIPE_SZ(1 << 20));
+}

@@ -1,0 +1,142 @@
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, Write},
+    ops::Range,
+    os::{fd::AsFd, unix::fs::PermissionsExt},
+    path::{Path, PathBuf},
+    str::FromStr,
+    time::Instant,
+};
+
+use anyhow::{Context, bail};
+use gridvault_api::{Key, Version};
+use gridvault_client::{Client, Download};
+use tempfile::TempPath;
+use tokio::{
+    runtime::Handle,
+    signal::unix::{SignalKind, signal},
+    task::spawn_blocking,
+};
+
+use super::console::{self, named, note, pace};
+
+#[derive(clap::Args)]
+pub struct Args {
+    key: Key,
+    /// Where to write it; the file appears only when it is complete [default: stdout]
+    file: Option<PathBuf>,
+    /// This version rather than the newest
+    #[arg(long, value_name = "V")]
+    version: Option<u64>,
+    /// Only bytes A to B, both included and counted from 0, as in HTTP; `A-` is all from A, and `-N` the last N
+    #[arg(long, value_name = "A-B", allow_hyphen_values = true)]
+    range: Option<ByteRange>,
+}
+
+pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
+    let started = Instant::now();
+    let root = client.look_up(&args.key, args.version.map(Version)).await?;
+    let range = args.range.map_or(Ok(0..root.bytes), |range| range.within(root.bytes))?;
+    let bytes = range.end - range.start;
+    let download = client.get(&root, range);
+    let restored = match args.file.filter(|path| path != "-") {
+        Some(path) => to_file(download, bytes, &path).await,
+        None => copy(download, bytes, io::stdout().as_fd().try_clone_to_owned()?.into()).await.map(drop),
+    };
+    restored.with_context(|| format!("cannot restore {}", named(&root)))?;
+    note(format_args!("Restored {}: {}", named(&root), pace(bytes, started.elapsed())));
+    Ok(())
+}
+
+async fn to_file(download: Download, bytes: u64, path: &Path) -> anyhow::Result<()> {
+    let cannot_write = || format!("cannot write {}", path.display());
+    let old = fs::metadata(path).ok();
+    if old.as_ref().is_some_and(|old| !old.is_file()) {
+        // A device or a pipe is there to be written to, not to be replaced.
+        let file = File::options().write(true).open(path).with_context(cannot_write)?;
+        return copy(download, bytes, file).await.map(drop);
+    }
+    // Through a link, to the file that it names.
+    let target = fs::canonicalize(path).or_else(|_| std::path::absolute(path)).with_context(cannot_write)?;
+    let folder = target.parent().with_context(cannot_write)?;
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let (file, partial) = partial_file(folder, old.map(|old| old.permissions())).with_context(cannot_write)?;
+    let file = tokio::select! {
+        file = copy(download, bytes, file) => file?,
+        // Returning removes the partial file.
+        _ = interrupt.recv() => bail!("interrupted"),
+        _ = terminate.recv() => bail!("terminated"),
+    };
+    // Synced first, or a power cut could leave the name without the bytes.
+    file.sync_all().with_context(cannot_write)?;
+    partial.persist(&target).with_context(cannot_write)
+}
+
+fn partial_file(folder: &Path, permissions: Option<Permissions>) -> io::Result<(File, TempPath)> {
+    let permissions = permissions.unwrap_or(Permissions::from_mode(0o666));
+    let mut builder = tempfile::Builder::new();
+    Ok(builder.prefix(".gridvault-").suffix(".partial").permissions(permissions).tempfile_in(folder)?.into_parts())
+}
+
+async fn copy(mut download: Download, bytes: u64, mut file: File) -> anyhow::Result<File> {
+    console::widen_pipe(&file);
+    let runtime = Handle::current();
+    let bar = console::bar(Some(bytes));
+    let copying = spawn_blocking(move || {
+        while let Some(bytes) = runtime.block_on(download.next())? {
+            file.write_all(&bytes).context("cannot write it out")?;
+            bar.inc(bytes.len() as u64);
+        }
+        Ok(file)
+    });
+    copying.await?
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum ByteRange {
+    Between { first: u64, last: u64 },
+    Last(u64),
+}
+
+impl FromStr for ByteRange {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        const EXPECTED: &str = "expected two byte offsets such as 0-1023";
+        let number = |text: &str| text.parse::<u64>().map_err(|_| EXPECTED);
+        match text.split_once('-').ok_or(EXPECTED)? {
+            ("", count) => Ok(Self::Last(number(count)?)),
+            (first, "") => Ok(Self::Between { first: number(first)?, last: u64::MAX }),
+            (first, last) if number(first)? > number(last)? => Err("the range ends before it starts"),
+            (first, last) => Ok(Self::Between { first: number(first)?, last: number(last)? }),
+        }
+    }
+}
+
+impl ByteRange {
+    fn within(self, bytes: u64) -> anyhow::Result<Range<u64>> {
+        match self {
+            Self::Between { first, .. } if first >= bytes => {
+                bail!("the range starts at byte {first}, but the backup has only {bytes} bytes")
+            }
+            Self::Between { first, last } => Ok(first..last.saturating_add(1).min(bytes)),
+            Self::Last(count) => Ok(bytes.saturating_sub(count)..bytes),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_mean_what_they_do_in_http() {
+        let within_100 = |text: &str| text.parse::<ByteRange>().ok()?.within(100).ok();
+        for (text, range) in [("0-0", 0..1), ("10-19", 10..20), ("90-500", 90..100), ("99-", 99..100), ("-3", 97..100)] {
+            assert_eq!(within_100(text), Some(range), "{text}");
+        }
+        for text in ["", "-", "5", "5-4", "a-b", "1-2-3", "100-200"] {
+            assert_eq!(within_100(text), None, "{text}");
+        }
+    }
+}

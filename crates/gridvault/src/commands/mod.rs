@@ -1,0 +1,51 @@
+//! The commands that are clients of a grid.
+
+mod console;
+mod expire;
+mod get;
+mod list;
+pub mod orders;
+mod put;
+mod remove;
+mod status;
+mod verify;
+
+use crate::connect::GridArgs;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Store a file, or stdin, as a new version of a key
+    Put(put::Args),
+    /// Restore a backup to a file, or to stdout
+    Get(get::Args),
+    /// List backups
+    Ls(list::Args),
+    /// Retire all versions of a key so far, or one of them
+    Rm(remove::Args),
+    /// Retire the versions that a retention policy does not keep
+    Expire(expire::Args),
+    /// Read and check one backup, or scrub the whole grid
+    Verify(verify::Args),
+    /// Show the grid's health, space and nodes
+    Status(status::Args),
+    /// Free the space of all that has been retired
+    Gc(orders::GcArgs),
+    /// Show or set how fast each node may repair, move and scrub
+    Budget(orders::BudgetArgs),
+}
+
+impl Command {
+    pub async fn run(self, grid: &GridArgs) -> anyhow::Result<()> {
+        match self {
+            Self::Put(args) => put::run(grid, args).await,
+            Self::Get(args) => get::run(&grid.client()?, args).await,
+            Self::Ls(args) => list::run(&grid.client()?, args).await,
+            Self::Rm(args) => remove::run(&grid.client()?, args).await,
+            Self::Expire(args) => expire::run(&grid.client()?, args).await,
+            Self::Verify(args) => verify::run(&grid.client()?, args).await,
+            Self::Status(args) => status::run(&grid.client()?, args).await,
+            Self::Gc(args) => orders::gc(&grid.client()?, args).await,
+            Self::Budget(args) => orders::budget(&grid.client()?, args).await,
+        }
+    }
+}

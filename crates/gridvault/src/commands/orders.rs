@@ -1,0 +1,105 @@
+//! Commands that give the grid an order. It is carried out even if the command is interrupted.
+
+use anyhow::{Context, ensure};
+use gridvault_api::{Order, Status, Ticket};
+use gridvault_client::Client;
+
+use super::console::{self, note, print, size};
+use crate::units::parse_size;
+
+#[derive(clap::Args)]
+pub struct GcArgs {
+    /// Also recount every reference from the roots, and fail if the counts disagree
+    #[arg(long)]
+    audit: bool,
+}
+
+pub async fn gc(client: &Client, args: GcArgs) -> anyhow::Result<()> {
+    let before = client.status().await?;
+    let ticket = client.order(Order::Collect { audit: args.audit }).await.context("cannot start a collection")?;
+    let spinner = console::spinner();
+    let waiting = client.wait_unless(&ticket, |status| {
+        let Status { epoch, collection, .. } = status;
+        let waiting = size(collection.condemned_bytes + collection.garbage_bytes);
+        spinner.set_message(format!("collecting: epoch {epoch}, {waiting} waiting to be freed"));
+        collection.audit_failed && matches!(ticket, Ticket::Collected { epoch: last } if *epoch > last)
+    });
+    let after = waiting.await.context("the collection has not finished")?;
+    drop(spinner);
+    ensure!(
+        !after.collection.audit_failed,
+        "an audit found reference counts that disagree with the roots, so no block is being deleted; \
+         run `gridvault verify`, and keep the nodes' logs"
+    );
+    let (freed, left) = (size(before.stored_bytes.saturating_sub(after.stored_bytes)), size(after.stored_bytes));
+    let audited = if args.audit { ", and the audit agrees" } else { "" };
+    note(format_args!("Collected{audited}: freed {freed}; {} blocks take {left}", after.blocks));
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct BudgetArgs {
+    /// Bytes a second for each node, such as 50MiB [default: show the present budget]
+    #[arg(value_parser = parse_rate)]
+    rate: Option<u64>,
+}
+
+fn parse_rate(text: &str) -> Result<u64, String> {
+    match parse_size(text.trim_end_matches("/s"))? {
+        0 => Err("with no budget at all, nothing would ever be repaired".into()),
+        rate => Ok(rate),
+    }
+}
+
+pub async fn budget(client: &Client, args: BudgetArgs) -> anyhow::Result<()> {
+    match args.rate {
+        Some(bytes_per_second) => {
+            client.order(Order::SetBudget { bytes_per_second }).await?;
+            note(format_args!("Each node may now do {}/s of background work", size(bytes_per_second)));
+        }
+        None => drop(print(format_args!("{}/s", size(client.status().await?.budget_bytes_per_second)))?),
+    }
+    Ok(())
+}
+
+#[derive(clap::Subcommand)]
+pub enum NodeOrder {
+    /// Move everything off a live node, and return once it can be switched off
+    Drain {
+        name: String,
+        /// Return as soon as the draining has begun
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Give up a dead node, and rebuild what it held elsewhere
+    Forget { name: String },
+}
+
+impl NodeOrder {
+    pub async fn run(self, client: &Client) -> anyhow::Result<()> {
+        match self {
+            Self::Drain { name, no_wait } => {
+                let ticket = order_node(client, Order::Drain { node: name.clone() }).await?;
+                if no_wait {
+                    note(format_args!("Draining {name}; `gridvault status` shows when it is drained"));
+                    return Ok(());
+                }
+                let spinner = console::spinner();
+                let show = |status: &Status| spinner.set_message(format!("{} to move", size(status.pending_bytes)));
+                client.wait_for(&ticket, show).await.with_context(|| format!("{name} is not drained yet"))?;
+                drop(spinner);
+                note(format_args!("{name} is drained. Stop it, then run `gridvault node forget {name}`."));
+            }
+            Self::Forget { name } => {
+                order_node(client, Order::Forget { node: name.clone() }).await?;
+                note(format_args!("Gave up {name}. `gridvault status --wait 1h` returns once its data is rebuilt."));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Exit code 3 is for keys and versions, not for nodes.
+async fn order_node(client: &Client, order: Order) -> anyhow::Result<Ticket> {
+    client.order(order).await.map_err(|error| if error.is_not_found() { anyhow::anyhow!("{error}") } else { error.into() })
+}

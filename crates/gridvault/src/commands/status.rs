@@ -1,0 +1,203 @@
+use std::time::Duration;
+
+use gridvault_api::{Error, Health, NodeStatus, Status, SupernodeStatus};
+use gridvault_client::{Client, Options};
+use tokio::time::{Instant, sleep};
+
+use super::console::{self, count, print, size, table};
+use crate::units::parse_duration;
+
+/// In a larger grid, only those that need attention are shown.
+const MOST_ROWS: usize = 32;
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// However short the wait, the grid gets this long to answer.
+const SHORTEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print everything, as one JSON object
+    #[arg(long)]
+    json: bool,
+    /// Wait up to this long for the grid to be healthy and settled, and exit with 75 if it is not
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+    wait: Option<Duration>,
+    /// List every node and supernode, however many there are
+    #[arg(long)]
+    all: bool,
+}
+
+pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
+    let status = match args.wait {
+        Some(limit) => wait(client, limit).await?,
+        None => client.status().await?,
+    };
+    print(if args.json { serde_json::to_string(&status)? } else { render(&status, args.all) })?;
+    if args.wait.is_some() && !is_at_rest(&status) {
+        return Err(Error::Unavailable(format!("the grid is still {}", headline(&status))).into());
+    }
+    Ok(())
+}
+
+fn is_at_rest(status: &Status) -> bool {
+    status.health == Health::Healthy && status.settled
+}
+
+/// The first status at rest, or the last before the limit.
+async fn wait(client: &Client, limit: Duration) -> gridvault_client::Result<Status> {
+    let (started, spinner) = (Instant::now(), console::spinner());
+    let left = || limit.saturating_sub(started.elapsed());
+    let mut pause = FIRST_PAUSE;
+    loop {
+        let options = Options { timeout: left().max(SHORTEST_TIMEOUT), ..client.options() };
+        let status = client.with_options(options).status().await?;
+        if is_at_rest(&status) || left().is_zero() {
+            return Ok(status);
+        }
+        spinner.set_message(headline(&status));
+        sleep(pause.min(left())).await;
+        pause = LONGEST_PAUSE.min(pause * 5 / 4);
+    }
+}
+
+fn health(health: Health) -> &'static str {
+    match health {
+        Health::Healthy => "healthy",
+        Health::Degraded => "degraded",
+        Health::Unavailable => "unavailable",
+    }
+}
+
+fn headline(status: &Status) -> String {
+    let work = match (status.settled, status.pending_bytes) {
+        (true, _) => "settled".into(),
+        (false, 0) => "not settled".into(),
+        (false, bytes) => format!("{} to rebuild or move", size(bytes)),
+    };
+    format!("{}, {work}{}", health(status.health), if status.writable { "" } else { ", not taking writes" })
+}
+
+fn render(status: &Status, all: bool) -> String {
+    let mut parts = vec![table(&summary(status), &[])];
+
+    let is_notable = |node: &&NodeStatus| !node.up || node.draining || node.failed_disks > 0;
+    let nodes = status.nodes.iter().filter(|node| all || status.nodes.len() <= MOST_ROWS || is_notable(node));
+    let header = ["NODE", "STATE", "USED", "CAPACITY", "SLOTS", "DISKS", "HOST", "RACK"];
+    parts.extend(listing(&header, nodes.map(node_row).collect(), &[2, 3, 4, 5], all));
+
+    let is_notable = |one: &&SupernodeStatus| one.health != Health::Healthy || !one.writable || one.moving_slots > 0;
+    let mut supernodes: Vec<_> = status.supernodes.iter().filter(|one| all || is_notable(one)).collect();
+    supernodes.sort_by_key(|supernode| supernode.fragments);
+    let header = ["SUPERNODE", "STATE", "FRAGMENTS", "MOVING", "BLOCKS", "SIZE", "TERM", "LEADER"];
+    parts.extend(listing(&header, supernodes.into_iter().map(supernode_row).collect(), &[2, 3, 4, 5, 6], all));
+
+    parts.extend(advice(status).map(str::to_owned));
+    parts.join("\n\n")
+}
+
+fn summary(status: &Status) -> Vec<Vec<String>> {
+    let Status { margin, collection, nodes, .. } = status;
+    let up = || nodes.iter().filter(|node| node.up);
+    let (used, capacity) = (up().map(|node| node.used_bytes).sum(), up().map(|node| node.capacity_bytes).sum());
+    let fullest = up().map(|node| percent(node.used_bytes, node.capacity_bytes)).max().unwrap_or(0);
+    let [logical, packed, stored] = [status.logical_bytes, status.packed_bytes, status.stored_bytes].map(size);
+    let [may_lose, hosts, racks] = [(margin.nodes, "node"), (margin.hosts, "host"), (margin.racks, "rack")]
+        .map(|(number, thing)| count(number as usize, thing));
+    let supernodes = count(status.supernodes.len(), "supernode");
+    let coordinator = status.coordinator.as_deref().unwrap_or("none");
+    let waiting = size(collection.condemned_bytes + collection.garbage_bytes);
+    let round = format!("{} of {} verdicts", collection.verdicts, status.supernodes.len());
+    let mut rows = vec![
+        ("Health", headline(status)),
+        ("May lose", format!("{may_lose}, {hosts} or {racks}")),
+        ("Nodes", format!("{} of {} up; {supernodes}; coordinator: {coordinator}", up().count(), nodes.len())),
+        ("Backups", format!("{logical}, in {} blocks of {packed}, coded into {stored}", status.blocks)),
+        ("Space", format!("{} of {} ({}%; fullest node {fullest}%)", size(used), size(capacity), percent(used, capacity))),
+        ("Collection", format!("epoch {}, {round}; {waiting} waiting to be freed", status.epoch)),
+        ("Budget", format!("{}/s a node for background work", size(status.budget_bytes_per_second))),
+    ];
+    if status.lost_blocks > 0 {
+        rows.insert(1, ("Lost", format!("{} out of reach", count(status.lost_blocks as usize, "block"))));
+    }
+    rows.into_iter().map(|(name, value)| vec![name.to_owned(), value]).collect()
+}
+
+fn percent(part: u64, whole: u64) -> u128 {
+    (100 * u128::from(part)).checked_div(whole.into()).unwrap_or(0)
+}
+
+fn listing(header: &[&str], mut rows: Vec<Vec<String>>, numeric: &[usize], all: bool) -> Option<String> {
+    let hidden = if all { 0 } else { rows.len().saturating_sub(MOST_ROWS) };
+    rows.truncate(rows.len() - hidden);
+    rows.insert(0, header.iter().map(|&name| name.to_owned()).collect());
+    let more = if hidden > 0 { format!("\n... and {hidden} more; --all shows them") } else { String::new() };
+    (rows.len() > 1).then(|| table(&rows, numeric) + &more)
+}
+
+fn node_row(node: &NodeStatus) -> Vec<String> {
+    let state = match node {
+        NodeStatus { drained: true, .. } => "drained",
+        NodeStatus { up: false, .. } => "DOWN",
+        NodeStatus { draining: true, .. } => "draining",
+        _ => "up",
+    };
+    let disks = match node.failed_disks {
+        0 => node.disks.to_string(),
+        failed => format!("{} ({failed} FAILED)", node.disks),
+    };
+    let [used, capacity] = [node.used_bytes, node.capacity_bytes].map(size);
+    vec![node.name.clone(), state.into(), used, capacity, node.slots.to_string(), disks, node.host.clone(), node.rack.clone()]
+}
+
+fn supernode_row(supernode: &SupernodeStatus) -> Vec<String> {
+    vec![
+        format!("{}*", supernode.prefix),
+        format!("{}{}", health(supernode.health), if supernode.writable { "" } else { ", no writes" }),
+        supernode.fragments.to_string(),
+        supernode.moving_slots.to_string(),
+        supernode.blocks.to_string(),
+        size(supernode.packed_bytes),
+        supernode.term.to_string(),
+        supernode.leader.clone(),
+    ]
+}
+
+/// The one thing that most needs doing.
+fn advice(status: &Status) -> Option<&'static str> {
+    let is_missed = |node: &NodeStatus| !node.up && !node.drained;
+    Some(if status.lost_blocks > 0 || status.health == Health::Unavailable {
+        "Some data cannot be read. Bring back the nodes that are down; `gridvault verify` names the backups affected."
+    } else if status.collection.audit_failed {
+        "An audit disagreed with the reference counts, so no block is being deleted. Keep the nodes' logs."
+    } else if status.coordinator.is_none() {
+        "No coordinator is active. Backups go on, but failover, repair and collection wait until one is started."
+    } else if status.nodes.iter().any(is_missed) {
+        "Start the nodes that are down, or give them up with `gridvault node forget NAME`."
+    } else {
+        return None;
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn grid(nodes: usize) -> Status {
+        let node = |number| NodeStatus { name: format!("node-{number}"), up: true, ..NodeStatus::default() };
+        Status { health: Health::Healthy, nodes: (0..nodes).map(node).collect(), ..Status::default() }
+    }
+
+    #[test]
+    fn a_small_grid_is_shown_whole() {
+        assert_eq!(render(&grid(16), false).matches("node-").count(), 16);
+    }
+
+    #[test]
+    fn a_large_grid_fits_a_screen_and_shows_what_is_wrong() {
+        let mut status = grid(1000);
+        status.nodes[777].up = false;
+        let shown = render(&status, false);
+        assert!(shown.lines().count() < 24 && shown.contains("node-777  DOWN"), "{shown}");
+        assert_eq!(render(&status, true).matches("node-").count(), 1000);
+    }
+}

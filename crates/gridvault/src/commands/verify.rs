@@ -1,0 +1,108 @@
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow, bail};
+use futures::{StreamExt, stream};
+use gridvault_api::{Health, Key, Order, Root, Status, Version};
+use gridvault_client::{Client, Error, Options, Progress};
+
+use super::console::{self, count, named, note, pace, print};
+
+/// A grid that looks unavailable for less is probably changing a leader.
+const TROUBLE_LASTS: Duration = Duration::from_secs(3);
+/// In a grid that is known to be in trouble, how long to wait for each backup that cannot be read.
+const WALK_TIMEOUT: Duration = Duration::from_secs(10);
+const WALKED_AT_ONCE: usize = 32;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The backup to read and check [default: scrub every fragment in the grid, and repair those that are rotten]
+    key: Option<Key>,
+    /// This version rather than the newest
+    #[arg(long, value_name = "V", requires = "key")]
+    version: Option<u64>,
+}
+
+pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
+    match args.key {
+        Some(key) => one(client, &client.look_up(&key, args.version.map(Version)).await?).await,
+        None => all(client).await,
+    }
+}
+
+async fn one(client: &Client, root: &Root) -> anyhow::Result<()> {
+    let (started, progress) = (Instant::now(), Progress::default());
+    let bar = console::bar(Some(root.bytes));
+    let verified = console::showing(bar, |bar| bar.set_position(progress.done_bytes()), client.verify(root, &progress));
+    match verified.await {
+        Ok(()) => note(format_args!("{} is whole: read {}", named(root), pace(root.bytes, started.elapsed()))),
+        Err(Error::Broken(why)) => {
+            print(format_args!("{}: {why}", named(root)))?;
+            bail!("{} is not whole", named(root));
+        }
+        Err(error) => return Err(error).with_context(|| format!("cannot verify {}", named(root))),
+    }
+    Ok(())
+}
+
+fn is_in_trouble(status: &Status) -> bool {
+    status.lost_blocks > 0 || status.health == Health::Unavailable
+}
+
+async fn all(client: &Client) -> anyhow::Result<()> {
+    // A scrub may never end while blocks are out of reach, and the operator needs the names now.
+    let mut walked = is_in_trouble(&client.status().await?);
+    if walked {
+        walk(client).await?;
+    }
+    let ticket = client.order(Order::Scrub).await.context("cannot start a scrub")?;
+    loop {
+        let spinner = console::spinner();
+        let mut troubled_since = None;
+        let waiting = client.wait_unless(&ticket, |status| {
+            spinner.set_message(format!("scrubbing {}", console::size(status.stored_bytes)));
+            troubled_since = is_in_trouble(status).then(|| troubled_since.unwrap_or_else(Instant::now));
+            !walked && troubled_since.is_some_and(|since| since.elapsed() >= TROUBLE_LASTS)
+        });
+        let status = waiting.await.context("the scrub has not finished")?;
+        drop(spinner);
+        if is_in_trouble(&status) {
+            walk(client).await?;
+            walked = true;
+        }
+        if ticket.is_done(&status) {
+            note(format_args!("Scrubbed {}: every backup is whole", console::size(status.stored_bytes)));
+            return Ok(());
+        }
+    }
+}
+
+/// Reads every live version, and names those that are not whole.
+async fn walk(client: &Client) -> anyhow::Result<()> {
+    note("Some blocks are out of reach. Reading every backup, to see which of them need those.");
+    let options = client.options();
+    let client = &client.with_options(Options { timeout: options.timeout.min(WALK_TIMEOUT), window_bytes: 8 << 20, ..options });
+    let roots = client.list_all("", true).await.map_err(|error| {
+        anyhow!("the backups cannot even be listed ({error}); `gridvault status` shows which nodes to bring back")
+    })?;
+    let (bar, progress) = (console::bar(Some(roots.iter().map(|root| root.bytes).sum())), &Progress::default());
+    let check = async |root| match client.verify(root, progress).await {
+        Ok(()) => None,
+        // One that was retired meanwhile may rightly have been collected.
+        Err(_) if client.look_up(&root.key, Some(root.version)).await.is_err_and(|error| error.is_not_found()) => None,
+        Err(Error::Broken(why)) => Some(format!("{}: {why}", named(root))),
+        Err(error) => Some(format!("{}: {error}", named(root))),
+    };
+    let checking = stream::iter(&roots).map(|root| check(root)).buffer_unordered(WALKED_AT_ONCE);
+    let checking = checking.filter_map(std::future::ready).collect::<Vec<_>>();
+    let mut broken = console::showing(bar, |bar| bar.set_position(progress.done_bytes()), checking).await;
+    if broken.is_empty() {
+        return Ok(());
+    }
+    broken.sort();
+    print(broken.join("\n"))?;
+    bail!(
+        "not whole: {} of {}. Bring back the nodes that are down, or put the same data again, which heals its blocks",
+        broken.len(),
+        count(roots.len(), "backup"),
+    )
+}
