@@ -3,8 +3,14 @@
 
 use bytes::{Buf, Bytes};
 use gridvault_block::{Address, MAX_CHILDREN, MAX_DATA_BYTES};
+use memchr::memmem;
 use mincdc::{Cdc, MinCdcHash4};
+use xxhash_rust::xxh3::xxh3_64;
 
+/// A leaf ends after the gram, of so many bytes, that has the least [`HASH`] within reach.
+const GRAM_BYTES: usize = 4;
+/// If that gram occurs more than once, a hash of so many bytes decides between them.
+const CONTEXT_BYTES: usize = 64;
 const HASH: MinCdcHash4 = MinCdcHash4::with_params(0x915f_77f5, 0x3463_6463);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,8 +53,12 @@ impl Chunking {
         if run >= shortest {
             return (run < data.len() || run == self.longest_leaf() || at_end).then_some(run);
         }
-        let start = shortest - HASH.window_size();
-        Some(start + HASH.best_splitpoint(&data[start..data.len().min(furthest)]))
+        let data = &data[..data.len().min(furthest)];
+        let first = shortest - GRAM_BYTES + HASH.best_splitpoint(&data[shortest - GRAM_BYTES..]);
+        // Data with few different grams, such as a table of numbers, has the best one all over. Taking the first would
+        // cut at nearly fixed offsets, which never fall back into step after an insertion.
+        let ties = memmem::find_iter(&data[first - GRAM_BYTES..], &data[first - GRAM_BYTES..first]);
+        ties.map(|offset| first + offset).min_by_key(|&end| xxh3_64(&data[end.saturating_sub(CONTEXT_BYTES)..end]))
     }
 
     /// Whether a pointer block ends with its `children`-th child. It never ends with its first, so each level of a
@@ -127,12 +137,17 @@ mod tests {
         cut(Chunking::STANDARD, data, usize::MAX).iter().map(Bytes::len).collect()
     }
 
+    /// So few different grams that the best always ties.
+    fn genome(length: usize) -> Vec<u8> {
+        noise("genome", length).iter().map(|byte| b"ACGT"[usize::from(byte % 4)]).collect()
+    }
+
     #[test]
     fn cuts_are_a_format() {
-        let data = [noise("golden", 400_000), vec![0; 400_000], noise("cuts", 200_000)].concat();
+        let data = [noise("golden", 400_000), vec![0; 400_000], genome(300_000)].concat();
         assert_eq!(
             lengths(&data),
-            [92473, 71064, 72146, 78924, 76234, 32768, 262144, 114247, 42288, 68628, 88869, 215]
+            [92473, 71064, 72146, 78924, 76234, 32768, 262144, 114247, 63643, 72793, 49217, 94907, 19440]
         );
     }
 
@@ -159,9 +174,10 @@ mod tests {
 
     #[test]
     fn an_insertion_changes_few_leaves() {
-        let old = noise("monday", 8 << 20);
-        let new = [&old[..3 << 20], b"one more line", &old[3 << 20..]].concat();
-        let [old, new] = [old, new].map(|data| cut(Chunking::STANDARD, &data, 1 << 20));
-        assert!(new.iter().filter(|leaf| !old.contains(leaf)).count() <= 2);
+        for old in [noise("monday", 8 << 20), genome(8 << 20)] {
+            let new = [&old[..3 << 20], &[b'!'; 9000], &old[3 << 20..]].concat();
+            let [old, new] = [old, new].map(|data| cut(Chunking::STANDARD, &data, 1 << 20));
+            assert!(new.iter().filter(|leaf| !old.contains(leaf)).count() <= 3);
+        }
     }
 }
