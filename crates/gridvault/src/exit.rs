@@ -17,10 +17,21 @@ Exit codes:
 pub fn report(error: &anyhow::Error) -> ExitCode {
     // With stderr gone there is nobody left to tell.
     let _ = writeln!(std::io::stderr(), "gridvault: {error:#}");
-    ExitCode::from(match error.chain().find_map(|cause| cause.downcast_ref()) {
-        Some(Error::NotFound(_)) => 3,
-        Some(Error::Unavailable(_) | Error::Full) => 75,
-        Some(Error::Denied(_)) => 77,
-        Some(Error::Invalid(_) | Error::Expired | Error::Lost(_)) | None => 1,
+    ExitCode::from(error.chain().find_map(code).unwrap_or(1))
+}
+
+fn code(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
+    use gridvault_client::Error::{Broken, InDoubt, Input, NotAStream, Refused, TimedOut};
+    let refusal = match cause.downcast_ref() {
+        Some(Refused(refusal)) => refusal,
+        Some(TimedOut(_) | InDoubt(_)) => return Some(75),
+        Some(Broken(_) | NotAStream | Input(_)) => return Some(1),
+        None => cause.downcast_ref()?,
+    };
+    Some(match refusal {
+        Error::NotFound(_) => 3,
+        Error::Unavailable(_) | Error::Full => 75,
+        Error::Denied(_) => 77,
+        Error::Invalid(_) | Error::Expired | Error::Lost(_) => 1,
     })
 }

@@ -1,5 +1,7 @@
 //! The `gridvault` command. Each group of commands is a module; results go to stdout and all else to stderr.
 
+mod commands;
+mod connect;
 mod exit;
 mod folders;
 mod units;
@@ -15,10 +17,14 @@ use tracing_subscriber::EnvFilter;
 struct Cli {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    grid: connect::GridArgs,
 }
 
 #[derive(Subcommand)]
 enum Command {
+    #[command(flatten)]
+    Client(commands::Command),
     /// Run or manage a storage node
     #[command(subcommand)]
     Node(NodeCommand),
@@ -28,11 +34,15 @@ enum Command {
 enum NodeCommand {
     /// Run a node in the foreground
     Run,
+    #[command(flatten)]
+    Order(commands::orders::NodeOrder),
 }
 
 impl Command {
-    fn run(self) -> anyhow::Result<()> {
+    fn run(self, grid: &connect::GridArgs) -> anyhow::Result<()> {
         match self {
+            Self::Client(command) => block_on(command.run(grid)),
+            Self::Node(NodeCommand::Order(order)) => block_on(async { order.run(&grid.client()?).await }),
             Self::Node(NodeCommand::Run) => block_on(async { anyhow::bail!("this build has no node") }),
         }
     }
@@ -41,6 +51,7 @@ impl Command {
     fn log_level(&self) -> &'static str {
         match self {
             Self::Node(NodeCommand::Run) => "info",
+            _ => "warn",
         }
     }
 }
@@ -55,14 +66,14 @@ fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result
 }
 
 fn main() -> ExitCode {
-    let command = Cli::parse().command;
+    let Cli { command, grid } = Cli::parse();
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_from_env("GRIDVAULT_LOG").unwrap_or_else(|_| command.log_level().into()))
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
         .log_internal_errors(false)
         .init();
-    match command.run() {
+    match command.run(&grid) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit::report(&error),
     }

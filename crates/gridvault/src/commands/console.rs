@@ -61,7 +61,9 @@ pub fn named(root: &Root) -> String {
 /// Drawn only on a terminal, and wiped when dropped.
 pub fn bar(total_bytes: Option<u64>) -> ProgressBar {
     match total_bytes {
-        Some(total) => styled(ProgressBar::new(total), "{bar:30} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left {msg}"),
+        Some(total) => {
+            styled(ProgressBar::new(total), "{bar:30} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left {msg}")
+        }
         None => styled(ProgressBar::no_length(), "{spinner} {bytes}, {bytes_per_sec} {msg}"),
     }
 }

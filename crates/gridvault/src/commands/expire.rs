@@ -72,8 +72,10 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
         let retiring = client.retire(&root.key, Retire::Only(root.version));
         retiring.await.with_context(|| format!("cannot retire {}", named(root)))
     };
-    stream::iter(expired).map(Ok).try_for_each_concurrent(RETIRED_AT_ONCE, |root| retire(root)).await?;
-    note(format_args!("Retired {retired} and kept {kept}. Collection will free the space; `gridvault gc` does so now."));
+    stream::iter(expired).map(Ok).try_for_each_concurrent(RETIRED_AT_ONCE, retire).await?;
+    note(format_args!(
+        "Retired {retired} and kept {kept}. Collection will free the space; `gridvault gc` does so now."
+    ));
     Ok(())
 }
 

@@ -132,7 +132,8 @@ mod tests {
     #[test]
     fn ranges_mean_what_they_do_in_http() {
         let within_100 = |text: &str| text.parse::<ByteRange>().ok()?.within(100).ok();
-        for (text, range) in [("0-0", 0..1), ("10-19", 10..20), ("90-500", 90..100), ("99-", 99..100), ("-3", 97..100)] {
+        for (text, range) in [("0-0", 0..1), ("10-19", 10..20), ("90-500", 90..100), ("99-", 99..100), ("-3", 97..100)]
+        {
             assert_eq!(within_100(text), Some(range), "{text}");
         }
         for text in ["", "-", "5", "5-4", "a-b", "1-2-3", "100-200"] {

@@ -26,7 +26,13 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
             json!({"key": root.key, "version": root.version, "bytes": root.bytes, "time": time, "address": address})
                 .to_string()
         } else {
-            format!("{}  {:>10}  {:>6}  {}", time(&root), size(root.bytes), format!("v{}", root.version), shown(&root.key))
+            format!(
+                "{}  {:>10}  {:>6}  {}",
+                time(&root),
+                size(root.bytes),
+                format!("v{}", root.version),
+                shown(&root.key)
+            )
         };
         if !print(line)? {
             break;

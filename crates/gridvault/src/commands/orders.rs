@@ -101,5 +101,8 @@ impl NodeOrder {
 
 /// Exit code 3 is for keys and versions, not for nodes.
 async fn order_node(client: &Client, order: Order) -> anyhow::Result<Ticket> {
-    client.order(order).await.map_err(|error| if error.is_not_found() { anyhow::anyhow!("{error}") } else { error.into() })
+    client
+        .order(order)
+        .await
+        .map_err(|error| if error.is_not_found() { anyhow::anyhow!("{error}") } else { error.into() })
 }

@@ -112,7 +112,10 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
         ("May lose", format!("{may_lose}, {hosts} or {racks}")),
         ("Nodes", format!("{} of {} up; {supernodes}; coordinator: {coordinator}", up().count(), nodes.len())),
         ("Backups", format!("{logical}, in {} blocks of {packed}, coded into {stored}", status.blocks)),
-        ("Space", format!("{} of {} ({}%; fullest node {fullest}%)", size(used), size(capacity), percent(used, capacity))),
+        (
+            "Space",
+            format!("{} of {} ({}%; fullest node {fullest}%)", size(used), size(capacity), percent(used, capacity)),
+        ),
         ("Collection", format!("epoch {}, {round}; {waiting} waiting to be freed", status.epoch)),
         ("Budget", format!("{}/s a node for background work", size(status.budget_bytes_per_second))),
     ];
@@ -146,7 +149,16 @@ fn node_row(node: &NodeStatus) -> Vec<String> {
         failed => format!("{} ({failed} FAILED)", node.disks),
     };
     let [used, capacity] = [node.used_bytes, node.capacity_bytes].map(size);
-    vec![node.name.clone(), state.into(), used, capacity, node.slots.to_string(), disks, node.host.clone(), node.rack.clone()]
+    vec![
+        node.name.clone(),
+        state.into(),
+        used,
+        capacity,
+        node.slots.to_string(),
+        disks,
+        node.host.clone(),
+        node.rack.clone(),
+    ]
 }
 
 fn supernode_row(supernode: &SupernodeStatus) -> Vec<String> {

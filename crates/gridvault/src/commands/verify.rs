@@ -80,7 +80,8 @@ async fn all(client: &Client) -> anyhow::Result<()> {
 async fn walk(client: &Client) -> anyhow::Result<()> {
     note("Some blocks are out of reach. Reading every backup, to see which of them need those.");
     let options = client.options();
-    let client = &client.with_options(Options { timeout: options.timeout.min(WALK_TIMEOUT), window_bytes: 8 << 20, ..options });
+    let client =
+        &client.with_options(Options { timeout: options.timeout.min(WALK_TIMEOUT), window_bytes: 8 << 20, ..options });
     let roots = client.list_all("", true).await.map_err(|error| {
         anyhow!("the backups cannot even be listed ({error}); `gridvault status` shows which nodes to bring back")
     })?;
@@ -92,7 +93,7 @@ async fn walk(client: &Client) -> anyhow::Result<()> {
         Err(Error::Broken(why)) => Some(format!("{}: {why}", named(root))),
         Err(error) => Some(format!("{}: {error}", named(root))),
     };
-    let checking = stream::iter(&roots).map(|root| check(root)).buffer_unordered(WALKED_AT_ONCE);
+    let checking = stream::iter(&roots).map(check).buffer_unordered(WALKED_AT_ONCE);
     let checking = checking.filter_map(std::future::ready).collect::<Vec<_>>();
     let mut broken = console::showing(bar, |bar| bar.set_position(progress.done_bytes()), checking).await;
     if broken.is_empty() {
