@@ -2,25 +2,25 @@
 
 use std::{fs, time::Duration};
 
-use rustix::{
-    process::{Resource, Rlimit, getrlimit, setrlimit},
+use nix::{
+    sys::resource::{Resource, getrlimit, setrlimit},
     time::{ClockId, clock_gettime},
 };
 
 pub fn cpu() -> Duration {
-    read(ClockId::ProcessCPUTime)
+    read(ClockId::CLOCK_PROCESS_CPUTIME_ID)
 }
 
 /// Adds the CPU time of `work` to `spent`. Time in which the thread was not running does not count.
 pub fn timed<T>(spent: &mut Duration, work: impl FnOnce() -> T) -> T {
-    let before = read(ClockId::ThreadCPUTime);
+    let before = read(ClockId::CLOCK_THREAD_CPUTIME_ID);
     let result = work();
-    *spent += read(ClockId::ThreadCPUTime).saturating_sub(before);
+    *spent += read(ClockId::CLOCK_THREAD_CPUTIME_ID).saturating_sub(before);
     result
 }
 
 fn read(clock: ClockId) -> Duration {
-    clock_gettime(clock).try_into().unwrap_or_default()
+    clock_gettime(clock).map(Duration::from).unwrap_or_default()
 }
 
 /// Where the kernel does not allow it, a phase's peak includes those of the phases before.
@@ -36,6 +36,5 @@ pub fn peak_memory_bytes() -> u64 {
 
 /// Each client has a connection of its own, and the usual soft limit allows for a thousand.
 pub fn allow_many_connections() {
-    let limit = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    let _ = getrlimit(Resource::RLIMIT_NOFILE).and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
 }

@@ -27,13 +27,13 @@ const SMALLEST_WINDOW_BYTES: u64 = 1 << 20;
 /// How the bench reaches a grid.
 pub trait Connector: Send + Sync {
     /// A client with a connection of its own.
-    fn client(&self, window_bytes: usize) -> Result<Client>;
+    fn client(&self, window_bytes: usize) -> Client;
 
     /// The bytes that all those have sent and received so far.
     fn traffic(&self) -> (u64, u64);
 
     /// A client for the bench's own questions, whose traffic is not counted.
-    fn observer(&self) -> Result<Client>;
+    fn observer(&self) -> Client;
 }
 
 /// Numbers and sizes are for all shards together, except `memory_bytes`.
@@ -106,14 +106,14 @@ impl Run {
         settings: Settings,
         connector: Arc<dyn Connector>,
         on_phase: impl FnMut(Phase) + Send + 'static,
-    ) -> Result<Self> {
+    ) -> Self {
         process::allow_many_connections();
-        let observer = connector.observer()?;
+        let observer = connector.observer();
         let meeting = Meeting::new(observer.clone(), settings.shard, settings.seed);
-        Ok(Self { settings, observer, meeting, connector, on_phase: Box::new(on_phase), failures: 0 })
+        Self { settings, observer, meeting, connector, on_phase: Box::new(on_phase), failures: 0 }
     }
 
-    pub(crate) fn client(&self) -> Result<Client> {
+    pub(crate) fn client(&self) -> Client {
         let share = self.settings.memory_bytes / self.settings.clients.div_ceil(self.settings.shard.count);
         self.connector.client(Options::default().window_bytes.min(share.max(SMALLEST_WINDOW_BYTES) as usize))
     }

@@ -59,10 +59,15 @@ impl GridArgs {
     /// A client whose bytes on the wire are added to `traffic`.
     pub fn counted_client(&self, traffic: Arc<Traffic>) -> anyhow::Result<Client> {
         let ClientConfig { gateways, discover } = self.config()?;
-        Ok(client(gateways, Options { timeout: self.timeout, discover, ..Options::default() }, traffic))
+        Ok(client(
+            OsHost::current(),
+            gateways,
+            Options { timeout: self.timeout, discover, ..Options::default() },
+            traffic,
+        ))
     }
 }
 
-pub fn client(gateways: Vec<String>, options: Options, traffic: Arc<Traffic>) -> Client {
-    Client::new(OsHost::current(), gateways, move |to| Ok(Arc::new(Remote::new(to, traffic.clone())?)), options)
+pub fn client(host: Arc<OsHost>, gateways: Vec<String>, options: Options, traffic: Arc<Traffic>) -> Client {
+    Client::new(host, gateways, move |to| Ok(Arc::new(Remote::new(to, traffic.clone())?)), options)
 }

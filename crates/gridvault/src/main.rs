@@ -1,5 +1,6 @@
 //! The `gridvault` command. Each group of commands is a module; results go to stdout and all else to stderr.
 
+mod bench;
 mod commands;
 mod connect;
 mod exit;
@@ -28,6 +29,9 @@ enum Command {
     /// Run or manage a storage node
     #[command(subcommand)]
     Node(NodeCommand),
+    /// Measure a running grid
+    #[command(subcommand)]
+    Bench(bench::BenchCommand),
 }
 
 #[derive(Subcommand)]
@@ -41,6 +45,7 @@ enum NodeCommand {
 impl Command {
     fn run(self, grid: &connect::GridArgs) -> anyhow::Result<()> {
         match self {
+            Self::Bench(command) => command.run(grid),
             Self::Client(command) => block_on(command.run(grid)),
             Self::Node(NodeCommand::Order(order)) => block_on(async { order.run(&grid.client()?).await }),
             Self::Node(NodeCommand::Run) => block_on(async { anyhow::bail!("this build has no node") }),

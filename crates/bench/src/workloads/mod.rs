@@ -116,7 +116,7 @@ impl Run {
         let queue = Arc::new(Mutex::new(queue));
         let mut jobs = Vec::new();
         for _ in 0..self.settings.clients.div_ceil(self.settings.shard.count).min(roots.len() as u64) {
-            let (client, queue) = (self.client()?, queue.clone());
+            let (client, queue) = (self.client(), queue.clone());
             jobs.push(async move {
                 let (mut tally, next) = (Tally::default(), || queue.lock().pop());
                 while let Some(root) = next() {

@@ -83,7 +83,7 @@ impl Run {
         for (key, recipe) in workload.backups(settings.seed, settings.clients, settings.bytes) {
             if settings.shard.has(recipe.client) {
                 let kept = earlier.remove(&key).unwrap_or_default();
-                machines.push(Machine { client: self.client()?, key, recipe, kept });
+                machines.push(Machine { client: self.client(), key, recipe, kept });
             }
         }
         Ok(machines)

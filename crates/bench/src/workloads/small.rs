@@ -71,7 +71,7 @@ impl Run {
         let (seed, shard) = (self.settings.seed, self.settings.shard);
         let duration = self.settings.duration.unwrap_or(Duration::from_secs(10));
         let ours = (0..self.settings.clients).filter(|client| shard.has(*client));
-        let clients = ours.map(|_| self.client()).collect::<Result<Vec<_>>>()?;
+        let clients = ours.map(|_| self.client()).collect::<Vec<_>>();
         let jobs = |first_number, gap| {
             let (started, handed_out) = Default::default();
             let schedule = Arc::new(Schedule { seed, shard, first_number, duration, gap, started, handed_out });

@@ -1,0 +1,279 @@
+//! `gridvault bench`: the flags and the output of the workloads. See `docs/benchmarks.md`.
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    io::{self, Write},
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use anyhow::Result;
+use clap::{Args, Subcommand, builder::TypedValueParser, value_parser};
+use gridvault_bench::{Connector, Recipe, Run, Settings, Shard, Workload};
+use gridvault_client::{Client, Options};
+use gridvault_grpc::Traffic;
+use gridvault_os::OsHost;
+
+use crate::{
+    block_on,
+    connect::{self, ClientConfig, GridArgs},
+    units::{parse_duration, parse_size},
+};
+
+const GIB: u64 = 1 << 30;
+
+#[derive(Subcommand)]
+pub enum BenchCommand {
+    /// All-new data [defaults: 64 clients, 4GiB]
+    FirstNight(RunArgs),
+    /// The main job: 5% new each night, some data shared [defaults: 64 clients, 4GiB, 4 nights, keep 2]
+    Night(RunArgs),
+    /// One large client, first night and later night [defaults: 4GiB, 2 nights]
+    OneStream(RunArgs),
+    /// Many small backups, at the top rate and at a fixed one [defaults: 64 clients, 10s each]
+    Small(RunArgs),
+    /// Restore fresh backups, and the newest after many nights [defaults: 8 clients, 2GiB, 30 nights, keep 7]
+    Restore(RunArgs),
+    /// Restore and compare every backup that is left of an earlier run
+    #[command(mut_arg("seed", |seed| seed.required(true)))]
+    Check {
+        /// Fail unless there are exactly so many
+        #[arg(long, value_name = "N")]
+        expect: Option<usize>,
+        #[command(flatten)]
+        run: RunArgs,
+    },
+    /// Write one client's stream of one night to stdout
+    Stream(StreamArgs),
+    /// List the backups of a workload: on each line a key, and the flags with which `bench stream` makes its data
+    Plan {
+        #[arg(value_parser = workload_by_name)]
+        workload: Workload,
+        #[arg(long)]
+        seed: u64,
+        /// For `small`, the number of backups
+        #[arg(long, value_name = "N")]
+        clients: u64,
+        #[arg(long, value_parser = parse_size, default_value = "0")]
+        size: u64,
+    },
+}
+
+#[derive(Args)]
+pub struct RunArgs {
+    /// Clients at once, in all shards together
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    clients: Option<u64>,
+    /// Of all streams of one night together
+    #[arg(long, value_parser = parse_size)]
+    size: Option<u64>,
+    /// Nights, the first included
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    nights: Option<u32>,
+    /// Go on with an earlier run that had the same seed, clients and size
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "seed")]
+    from_night: u32,
+    /// Versions of each key to keep
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..).map(|keep| keep as usize))]
+    keep: Option<usize>,
+    /// Decides all data [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Begin new nights for this long, whatever their number; for `small`, the length of each phase
+    #[arg(long, value_parser = parse_duration, conflicts_with = "nights")]
+    duration: Option<Duration>,
+    /// For `small`: backups a second in the second phase [default: half of the top rate]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    rate: Option<u64>,
+    /// This machine's part of a run on several, such as 0/4; shard 0 reports for all
+    #[arg(long, value_name = "I/N", default_value = "0/1", requires = "seed")]
+    shard: Shard,
+    /// Backups to restore and compare, beside the largest
+    #[arg(long, value_name = "N", default_value_t = 8)]
+    sample: usize,
+    /// For the data that this machine's clients have in flight
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "4GiB")]
+    memory: u64,
+    /// Collect garbage after the last night
+    #[arg(long)]
+    collect: bool,
+    /// Run this before each phase that reads, to drop caches for example
+    #[arg(long, value_name = "COMMAND")]
+    before_restore: Option<String>,
+    /// Run this after the last restore, to kill nodes for example, and then restore again
+    #[arg(long, value_name = "COMMAND")]
+    degrade: Option<String>,
+    /// Print one JSON object at the end
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Args)]
+pub struct StreamArgs {
+    #[arg(long)]
+    seed: u64,
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    client: u64,
+    /// The first is 0
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    night: u32,
+    /// On the first night
+    #[arg(long, value_parser = parse_size)]
+    size: u64,
+    /// Begin with the system image that clients share
+    #[arg(long)]
+    image: bool,
+    /// Only print its length
+    #[arg(long)]
+    length: bool,
+}
+
+fn workload_by_name(name: &str) -> Result<Workload, &'static str> {
+    Workload::ALL.into_iter().find(|workload| workload.name() == name).ok_or("there is no such workload")
+}
+
+impl BenchCommand {
+    pub fn run(self, grid: &GridArgs) -> Result<()> {
+        match self {
+            Self::FirstNight(run) => run.perform(grid, Workload::FirstNight),
+            Self::Night(run) => run.perform(grid, Workload::Night),
+            Self::OneStream(run) => run.perform(grid, Workload::OneStream),
+            Self::Small(run) => run.perform(grid, Workload::Small),
+            Self::Restore(run) => run.perform(grid, Workload::Restore),
+            Self::Check { expect, run } => {
+                run.report(grid, "check", run.settings(Workload::Night), async |run| run.check(expect).await)
+            }
+            Self::Stream(stream) => unless_the_reader_left(stream.write()),
+            Self::Plan { workload, seed, clients, size } => unless_the_reader_left(plan(workload, seed, clients, size)),
+        }
+    }
+}
+
+impl RunArgs {
+    fn settings(&self, workload: Workload) -> Settings {
+        let (clients, bytes, nights, keep) = match workload {
+            Workload::FirstNight => (64, 4 * GIB, 1, 2),
+            Workload::Night => (64, 4 * GIB, 4, 2),
+            Workload::OneStream => (1, 4 * GIB, 2, 2),
+            Workload::Small => (64, 0, 1, 1),
+            Workload::Restore => (8, 2 * GIB, 30, 7),
+        };
+        Settings {
+            // 48 bits, which every reader of JSON keeps exactly.
+            seed: self.seed.unwrap_or_else(|| RandomState::new().hash_one(0) >> 16),
+            shard: self.shard,
+            clients: self.clients.unwrap_or(clients),
+            bytes: self.size.unwrap_or(bytes),
+            from_night: self.from_night,
+            nights: self.nights.unwrap_or(nights),
+            keep: self.keep.unwrap_or(keep),
+            duration: self.duration,
+            rate: self.rate,
+            sample: self.sample,
+            memory_bytes: self.memory,
+            collect: self.collect,
+            before_restore: self.before_restore.clone(),
+            degrade: self.degrade.clone(),
+        }
+    }
+
+    fn perform(self, grid: &GridArgs, workload: Workload) -> Result<()> {
+        self.report(grid, workload.name(), self.settings(workload), async |run| run.perform(workload).await)
+    }
+
+    /// Prints each phase as it ends. The JSON is printed even if the run fails.
+    fn report(
+        &self,
+        grid: &GridArgs,
+        name: &str,
+        settings: Settings,
+        work: impl AsyncFnOnce(Run) -> Result<()>,
+    ) -> Result<()> {
+        let json = self.json;
+        // Nobody listening is no reason to stop a run.
+        let say = move |text: String| {
+            drop(if json { write!(io::stderr(), "{text}") } else { write!(io::stdout(), "{text}") })
+        };
+        say(format!("{name}, with seed {}\n", settings.seed));
+        let (ended, phases) = mpsc::channel();
+        let outcome = block_on(async {
+            let connector = Arc::new(Clients {
+                host: OsHost::current(),
+                config: grid.config()?,
+                timeout: grid.timeout,
+                traffic: Arc::default(),
+            });
+            let on_phase = move |phase| {
+                say(format!("{phase}"));
+                let _ = ended.send(phase);
+            };
+            work(Run::new(settings.clone(), connector, on_phase)).await
+        });
+        if json {
+            let phases: Vec<_> = phases.try_iter().collect();
+            let report = serde_json::json!({ "workload": name, "passed": outcome.is_ok(), "settings": settings, "phases": phases });
+            writeln!(io::stdout(), "{report:#}")?;
+        }
+        outcome
+    }
+}
+
+struct Clients {
+    host: Arc<OsHost>,
+    config: ClientConfig,
+    timeout: Duration,
+    traffic: Arc<Traffic>,
+}
+
+impl Clients {
+    fn connect(&self, options: Options, traffic: Arc<Traffic>) -> Client {
+        let ClientConfig { gateways, discover } = self.config.clone();
+        connect::client(self.host.clone(), gateways, Options { timeout: self.timeout, discover, ..options }, traffic)
+    }
+}
+
+impl Connector for Clients {
+    fn client(&self, window_bytes: usize) -> Client {
+        self.connect(Options { window_bytes, ..Options::default() }, self.traffic.clone())
+    }
+
+    fn traffic(&self) -> (u64, u64) {
+        (self.traffic.sent_bytes(), self.traffic.received_bytes())
+    }
+
+    fn observer(&self) -> Client {
+        self.connect(Options::default(), Arc::default())
+    }
+}
+
+impl StreamArgs {
+    fn write(self) -> io::Result<()> {
+        let Self { seed, client, night, size: bytes, image, length } = self;
+        let recipe = Recipe { seed, client, night, bytes, image };
+        if length {
+            return writeln!(io::stdout(), "{}", recipe.length());
+        }
+        let (mut stream, mut piece) = (recipe.stream(), vec![0; 256 << 10]);
+        loop {
+            match stream.fill(&mut piece) {
+                0 => return io::stdout().flush(),
+                filled => io::stdout().write_all(&piece[..filled])?,
+            }
+        }
+    }
+}
+
+fn plan(workload: Workload, seed: u64, count: u64, bytes: u64) -> io::Result<()> {
+    let mut out = io::BufWriter::new(io::stdout());
+    for (key, Recipe { client, bytes, image, .. }) in workload.backups(seed, count, bytes) {
+        writeln!(out, "{key} --seed {seed} --client {client} --size {bytes}{}", if image { " --image" } else { "" })?;
+    }
+    out.flush()
+}
+
+fn unless_the_reader_left(outcome: io::Result<()>) -> Result<()> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        outcome => Ok(outcome?),
+    }
+}

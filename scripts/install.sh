@@ -1,0 +1,29 @@
+# Sourced by the other scripts: installs what they need on Debian, and nothing that is already there.
+
+# need COMMAND:PACKAGE...
+need() {
+    local missing=() pair
+    for pair; do
+        command -v "${pair%%:*}" >/dev/null || missing+=("${pair#*:}")
+    done
+    ((${#missing[@]})) || return 0
+    echo "Installing ${missing[*]}" >&2
+    local as_root=()
+    ((EUID == 0)) || as_root=(sudo)
+    if [[ " ${missing[*]} " == *" etcd-server "* && -d /run/systemd/system ]]; then
+        # Only the program is wanted. Debian would also start a member of its own, now and at every boot.
+        "${as_root[@]}" systemctl mask etcd.service
+        echo "etcd.service is masked; \`systemctl unmask etcd\` undoes that" >&2
+    fi
+    "${as_root[@]}" apt-get update -qq
+    "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "${missing[@]}"
+}
+
+need_to_build() {
+    [[ ! -d ${HOME:-}/.cargo/bin ]] || PATH+=:$HOME/.cargo/bin
+    if ! command -v cargo >/dev/null; then
+        echo "Rust is missing: see https://rustup.rs" >&2
+        return 1
+    fi
+    need cc:build-essential protoc:protobuf-compiler "$@"
+}
