@@ -1,9 +1,6 @@
 //! Which gateway a client talks to, and what it has learnt from them.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use gridvault_api::{self as api, Gateway};
 use gridvault_block::{Domain, Epoch};
@@ -26,11 +23,19 @@ struct State {
     /// The first is in use, and those that failed last come last. The order starts random, which spreads clients
     /// over the grid, and also spreads those of a dead gateway.
     queue: VecDeque<String>,
-    connected: BTreeMap<String, Arc<dyn Gateway>>,
+    /// To the first. Connections to the others are not kept, since one process may hold thousands of clients.
+    connection: Option<Arc<dyn Gateway>>,
     turn: Turn,
     has_learnt: bool,
     domain: Option<Domain>,
     epoch: Epoch,
+}
+
+impl State {
+    fn next_turn(&mut self) {
+        self.turn.0 += 1;
+        self.connection = None;
+    }
 }
 
 /// Names one spell at one gateway, so that many calls that fail there together move the client on only once.
@@ -48,20 +53,18 @@ impl Gateways {
         let Some(endpoint) = state.queue.front() else {
             return (state.turn, Err(api::Error::Invalid("no gateway is configured".into())));
         };
-        if let Some(gateway) = state.connected.get(endpoint) {
+        if let Some(gateway) = &state.connection {
             return (state.turn, Ok(gateway.clone()));
         }
         let gateway = (self.connect)(endpoint);
-        if let Ok(gateway) = &gateway {
-            state.connected.insert(endpoint.clone(), gateway.clone());
-        }
+        state.connection = gateway.clone().ok();
         (state.turn, gateway)
     }
 
     pub fn failed(&self, turn: Turn) {
         let mut state = self.state.lock();
-        if state.turn == turn && !state.queue.is_empty() {
-            state.turn.0 += 1;
+        if state.turn == turn && state.queue.len() > 1 {
+            state.next_turn();
             state.queue.rotate_left(1);
         }
     }
@@ -78,7 +81,7 @@ impl Gateways {
         endpoints.truncate(MOST_LEARNT);
         if moves && let Some(chosen) = endpoints.pop() {
             state.queue.push_front(chosen);
-            state.turn.0 += 1;
+            state.next_turn();
         }
         state.queue.extend(endpoints);
     }

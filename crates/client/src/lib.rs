@@ -34,7 +34,7 @@ pub use get::Download;
 pub use progress::Progress;
 pub use put::{PutOptions, Stored};
 
-/// A way into one grid. Clones share their connections, and keep to one gateway until it fails.
+/// A way into one grid. Clones share a connection, and keep to one gateway until it fails.
 #[derive(Clone)]
 pub struct Client {
     host: Arc<dyn Host>,
@@ -60,7 +60,7 @@ impl Default for Options {
 }
 
 impl Client {
-    /// `connect` is called when an endpoint is first used. It must not block: a gateway connects when it is called.
+    /// `connect` is called each time the client moves to an endpoint. It must not block: a gateway connects when it is called.
     pub fn new(
         host: Arc<dyn Host>,
         endpoints: Vec<String>,
@@ -75,7 +75,7 @@ impl Client {
         self.options
     }
 
-    /// A client that shares this one's connections.
+    /// A client that shares this one's connection.
     pub fn with_options(&self, options: Options) -> Self {
         Self { options, ..self.clone() }
     }

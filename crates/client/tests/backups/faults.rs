@@ -1,0 +1,174 @@
+//! Gateways that fail, and epochs that pass.
+
+use std::{io, time::Duration};
+
+use bytes::Bytes;
+use futures::channel::mpsc::{UnboundedSender, unbounded};
+use gridvault_api::{self as api, Ticket};
+use gridvault_block::Epoch;
+use gridvault_client::{Error, PutOptions, Result, Stored};
+use tokio::{task::JoinHandle, time::sleep};
+
+use crate::{
+    grid::{Fault, Grid},
+    ledger, noise, put,
+};
+
+const A_WHILE: Duration = Duration::from_secs(3);
+
+fn down() -> Fault {
+    Fault::Refuse(api::Error::Unavailable("down".into()))
+}
+
+/// A backup that has been given `first`, and waits for more.
+fn open_backup(grid: &Grid, first: &[u8]) -> (UnboundedSender<io::Result<Bytes>>, JoinHandle<Result<Stored>>) {
+    let (client, (input, source)) = (grid.client(), unbounded());
+    input.unbounded_send(Ok(first.to_vec().into())).unwrap();
+    (input, tokio::spawn(async move { client.put(&ledger(), source, PutOptions::default()).await }))
+}
+
+async fn assert_stored_once(grid: &Grid, stored: Result<Stored>, data: &[u8]) {
+    let root = stored.unwrap().root;
+    assert!(grid.client().get_bytes(&root).await.unwrap() == data);
+    assert_eq!(grid.state().roots, [root]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_moves_on_from_gateways_that_die_or_hang() {
+    for survivor in ["a", "b", "c"] {
+        let (grid, data) = (Grid::default(), noise("move", 200_000));
+        grid.fail(move |state, gateway, _| match gateway {
+            _ if gateway == survivor || state.written.len() < 100 => Fault::None,
+            "b" => Fault::Hang,
+            _ => down(),
+        });
+        let client = grid.client();
+        let root = put(&client, &data).await.unwrap().root;
+        assert!(client.get_bytes(&root).await.unwrap() == data);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_root_whose_reply_is_lost_is_applied_once() {
+    let grid = Grid::default();
+    grid.fail(
+        |state, _, call| if call == "write_root" && state.calls.len() < 9 { Fault::LoseReply } else { Fault::None },
+    );
+    assert_stored_once(&grid, put(&grid.client(), b"once").await, b"once").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_root_that_expires_after_a_lost_reply_is_in_doubt() {
+    let grid = Grid::default();
+    grid.fail(|state, _, call| match call {
+        "write_root" if state.roots.is_empty() => Fault::LoseReply,
+        "write_root" => {
+            state.epoch = Epoch(2);
+            Fault::None
+        }
+        _ => Fault::None,
+    });
+    assert!(matches!(put(&grid.client(), b"doubt").await, Err(Error::InDoubt(api::Error::Expired))));
+    assert_eq!(grid.state().roots.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retried_deletion_spares_a_newer_backup() {
+    let grid = Grid::default();
+    let client = grid.client();
+    put(&client, b"monday").await.unwrap();
+    grid.fail(|_, _, call| if call == "write_root" { down() } else { Fault::None });
+    let removing = tokio::spawn({
+        let client = client.clone();
+        async move { client.remove(&ledger(), None).await }
+    });
+    sleep(A_WHILE).await;
+    grid.fail(|_, _, _| Fault::None);
+    let tuesday = put(&client, b"tuesday").await;
+    removing.await.unwrap().unwrap();
+    assert_stored_once(&grid, tuesday, b"tuesday").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_grid_times_out_and_says_so() {
+    let grid = Grid::default();
+    grid.fail(|state, _, call| match call {
+        "write" if state.written.len() > 50 => Fault::Refuse(api::Error::Full),
+        _ => Fault::None,
+    });
+    let outcome = put(&grid.client(), &noise("full", 200_000)).await;
+    assert!(matches!(outcome, Err(Error::TimedOut(api::Error::Full))), "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_outlives_many_epochs_while_its_input_is_idle_or_its_writes_fail() {
+    for writes_fail in [false, true] {
+        let (grid, data) = (Grid::default(), noise("idle", 60_000));
+        grid.fail(move |state, _, call| match call {
+            "write" if writes_fail && state.written.len() > 50 => down(),
+            _ => Fault::None,
+        });
+        let (input, backup) = open_backup(&grid, &data);
+        for epoch in 0..20 {
+            grid.state().epoch = Epoch(epoch);
+            sleep(A_WHILE).await;
+            assert_eq!(grid.state().held, Epoch(epoch));
+        }
+        grid.fail(|_, _, _| Fault::None);
+        drop(input);
+        assert_stored_once(&grid, backup.await.unwrap(), &data).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_receipts_are_replaced_if_their_blocks_are_still_there() {
+    let (grid, data) = (Grid::default(), noise("asleep", 60_000));
+    let (input, backup) = open_backup(&grid, &data);
+    sleep(A_WHILE).await;
+    grid.state().epoch = Epoch(2);
+    drop(input);
+    assert_stored_once(&grid, backup.await.unwrap(), &data).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_slept_until_it_was_collected_gets_an_error_and_no_root() {
+    for ends in [false, true] {
+        let grid = Grid::default();
+        let (input, backup) = open_backup(&grid, &noise("asleep", 60_000));
+        sleep(A_WHILE).await;
+        grid.state().epoch = Epoch(9);
+        grid.state().blocks.clear();
+        if ends {
+            input.close_channel();
+        }
+        assert!(backup.await.unwrap().unwrap_err().is_expired());
+        assert!(grid.state().roots.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_backup_that_is_collected_at_any_step_starts_again() {
+    for step in 2..14 {
+        let (grid, data) = (Grid::default(), noise("small", 3000));
+        grid.fail(move |state, _, _| {
+            if state.calls.len() == step && state.roots.is_empty() {
+                state.epoch = Epoch(9);
+                state.blocks.clear();
+            }
+            Fault::None
+        });
+        assert_stored_once(&grid, put(&grid.client(), &data).await, &data).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_for_an_order_lasts_as_long_as_the_grid_makes_progress() {
+    let grid = Grid::default();
+    grid.fail(|state, _, _| {
+        state.epoch = Epoch(state.calls.len() as u64 / 100);
+        Fault::None
+    });
+    let outcome = grid.client().wait_for(&Ticket::Collected { epoch: Epoch(10) }, |_| {}).await;
+    assert!(matches!(outcome, Err(Error::TimedOut(_))));
+    assert!((11..20).contains(&grid.state().epoch.0));
+}

@@ -1,0 +1,248 @@
+//! The block API's contract over a map in memory, with faults at chosen calls. It is here to put the client in exact
+//! corners and to count what it sends; the simulator runs it against real nodes.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use gridvault_api::*;
+use gridvault_block::{Address, Block, Domain, Epoch, Packed, Receipt, ReceiptKey, Subtree};
+use gridvault_client::{Chunking, Client, Options};
+use gridvault_platform::{Host, Job, ProcessUsage};
+use parking_lot::{Mutex, MutexGuard};
+
+const KEY: ReceiptKey = ReceiptKey([1; 32]);
+pub const WINDOW_BYTES: usize = 64 << 10;
+
+pub enum Fault {
+    None,
+    Refuse(Error),
+    LoseReply,
+    Hang,
+}
+
+type Faults = Box<dyn FnMut(&mut State, &str, &str) -> Fault + Send>;
+
+#[derive(Default)]
+pub struct State {
+    pub epoch: Epoch,
+    pub blocks: BTreeMap<Address, (StoredBlock, Subtree)>,
+    pub roots: Vec<Root>,
+    pub calls: Vec<&'static str>,
+    pub asked: usize,
+    pub written: Vec<Address>,
+    /// The oldest epoch in the last `hold`.
+    pub held: Epoch,
+    versions: u64,
+    answered: BTreeMap<RequestId, Option<Root>>,
+    faults: Option<Faults>,
+}
+
+#[derive(Clone, Default)]
+pub struct Grid(Arc<Mutex<State>>);
+
+impl Grid {
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock()
+    }
+
+    /// `faults` is given the gateway's name and the call's.
+    pub fn fail(&self, faults: impl FnMut(&mut State, &str, &str) -> Fault + Send + 'static) {
+        self.state().faults = Some(Box::new(faults));
+    }
+
+    /// It is told of gateway `a`, and can learn of `b` and `c`.
+    pub fn client(&self) -> Client {
+        let grid = self.clone();
+        let options = Options { chunking: Chunking::new(256, 4), window_bytes: WINDOW_BYTES, ..Options::default() };
+        let connect = move |name: &str| Ok(Arc::new(Door { grid: grid.clone(), name: name.into() }) as _);
+        Client::new(Arc::new(OneThread::default()), vec!["a".into()], connect, options)
+    }
+
+    /// Stores a block as a hostile client might.
+    pub fn plant(&self, block: Block) -> Address {
+        let address = block.address(Domain::SHARED);
+        let stored = StoredBlock { children: block.children, packed: Packed::new(&block.data) };
+        self.state().blocks.insert(address, (stored, Subtree { height: 0, bytes: 0 }));
+        address
+    }
+}
+
+impl State {
+    fn receipt(&self, address: Address) -> Option<Receipt> {
+        Some(KEY.sign(address, Domain::SHARED, self.blocks.get(&address)?.1, self.epoch))
+    }
+
+    fn honour(&self, receipt: &Receipt) -> Result<()> {
+        assert!(KEY.issued(receipt, Domain::SHARED));
+        if self.epoch.honours(receipt.epoch) { Ok(()) } else { Err(Error::Expired) }
+    }
+
+    fn store(&mut self, block: &NewBlock) -> Result<Receipt> {
+        block.children.iter().try_for_each(|child| self.honour(child))?;
+        let children = block.children.iter().map(|child| child.address).collect();
+        let stored = StoredBlock { children, packed: block.packed.clone() };
+        let subtree = Subtree::of(stored.clone().verify(Domain::SHARED, block.address)?.data.len(), &block.children)?;
+        self.blocks.insert(block.address, (stored, subtree));
+        self.written.push(block.address);
+        Ok(self.receipt(block.address).unwrap())
+    }
+
+    fn write_root(&mut self, request: RootRequest) -> Result<Option<Root>> {
+        let RootRequest { id, epoch, key, retain, retire } = request;
+        if !self.epoch.honours(epoch) {
+            return Err(Error::Expired);
+        }
+        if let Some(answer) = self.answered.get(&id) {
+            return Ok(answer.clone());
+        }
+        retain.iter().try_for_each(|retention| self.honour(&retention.receipt))?;
+        self.roots.retain(|root| root.key != key || !retire.is_some_and(|retire| retire.names(root.version)));
+        let root = retain.map(|Retention { receipt, metadata }| {
+            self.versions += 1;
+            let (address, bytes) = (receipt.address, receipt.subtree.bytes);
+            Root { key, version: Version(self.versions), address, bytes, time_ms: 0, metadata }
+        });
+        self.roots.extend(root.clone());
+        self.answered.insert(id, root.clone());
+        Ok(root)
+    }
+}
+
+struct Door {
+    grid: Grid,
+    name: String,
+}
+
+impl Door {
+    async fn serve<T>(&self, call: &'static str, answer: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        let outcome = {
+            let state = &mut *self.grid.state();
+            state.calls.push(call);
+            let mut faults = state.faults.take();
+            let fault = faults.as_mut().map_or(Fault::None, |faults| faults(state, &self.name, call));
+            state.faults = faults;
+            match fault {
+                Fault::None => Some(answer(state)),
+                Fault::Refuse(error) => Some(Err(error)),
+                Fault::LoseReply => Some(answer(state).and(Err(Error::Unavailable("the reply was lost".into())))),
+                Fault::Hang => None,
+            }
+        };
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        match outcome {
+            Some(outcome) => outcome,
+            None => std::future::pending().await,
+        }
+    }
+}
+
+#[async_trait]
+impl BlockApi for Door {
+    async fn hello(&self) -> Result<Welcome> {
+        let gateways = ["a", "b", "c"].map(String::from).into();
+        self.serve("hello", |state| Ok(Welcome { domain: Domain::SHARED, epoch: state.epoch, gateways })).await
+    }
+
+    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
+        self.serve("query", |state| {
+            state.asked += addresses.len();
+            Ok(addresses.iter().map(|address| state.receipt(*address)).collect())
+        })
+        .await
+    }
+
+    async fn write(&self, blocks: Vec<NewBlock>) -> Result<Vec<Receipt>> {
+        assert!(blocks.iter().map(NewBlock::weight).sum::<usize>() <= MAX_WRITE_BYTES);
+        self.serve("write", |state| blocks.iter().map(|block| state.store(block)).collect()).await
+    }
+
+    async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
+        let renew = |state: &State, old: &Receipt| state.honour(old).map(|()| state.receipt(old.address).unwrap());
+        self.serve("renew", |state| receipts.iter().map(|old| renew(state, old)).collect()).await
+    }
+
+    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
+        self.serve("hold", |state| {
+            state.held = oldest;
+            Ok(state.epoch)
+        })
+        .await
+    }
+
+    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+        let read = |state: &State, address| {
+            state.blocks.get(address).map(|(block, _)| block.clone()).ok_or(Error::NotFound("no such block".into()))
+        };
+        // Short, as a real reply may be.
+        self.serve("read", |state| addresses.iter().take(5).map(|address| read(state, address)).collect()).await
+    }
+
+    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
+        self.serve("write_root", |state| state.write_root(request)).await
+    }
+
+    async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
+        let is_meant = |root: &&Root| root.key == key && version.is_none_or(|version| version == root.version);
+        let missing = Error::NotFound("no such key".into());
+        self.serve("look_up", |state| state.roots.iter().rfind(is_meant).cloned().ok_or(missing)).await
+    }
+
+    /// All versions, two to a page.
+    async fn list(&self, request: ListRequest) -> Result<Listing> {
+        self.serve("list", |state| {
+            let place = |root: &Root| Some((root.key.clone(), root.version));
+            let mut roots: Vec<_> = state.roots.iter().filter(|root| place(root) > request.after).cloned().collect();
+            roots.sort_by_key(place);
+            Ok(Listing { more: roots.len() > 2, roots: roots.into_iter().take(2).collect() })
+        })
+        .await
+    }
+}
+
+#[async_trait]
+impl AdminApi for Door {
+    async fn status(&self) -> Result<Status> {
+        self.serve("status", |state| Ok(Status { epoch: state.epoch, ..Status::default() })).await
+    }
+
+    async fn order(&self, _: Order) -> Result<Ticket> {
+        Ok(Ticket::Done)
+    }
+}
+
+#[derive(Default)]
+struct OneThread {
+    draws: AtomicU64,
+}
+
+impl Host for OneThread {
+    fn spawn_boxed(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn compute_boxed(&self, job: Job) {
+        tokio::spawn(async { job() });
+    }
+
+    fn wall_clock_ms(&self) -> u64 {
+        0
+    }
+
+    fn random(&self) -> u64 {
+        let draw = self.draws.fetch_add(1, Ordering::Relaxed);
+        xxhash_rust::xxh3::xxh3_64(&draw.to_le_bytes())
+    }
+
+    fn usage(&self) -> ProcessUsage {
+        ProcessUsage::default()
+    }
+}

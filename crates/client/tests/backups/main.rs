@@ -1,0 +1,194 @@
+//! What the client promises, on a virtual clock.
+
+mod faults;
+mod grid;
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use grid::{Grid, WINDOW_BYTES};
+use gridvault_api::{Key, Retire, Root, Version};
+use gridvault_block::{Address, Block};
+use gridvault_client::{Client, Error, Progress, PutOptions, Result, Stored};
+
+fn noise(seed: &str, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    blake3::Hasher::new().update(seed.as_bytes()).finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+fn ledger() -> Key {
+    "ledger".parse().unwrap()
+}
+
+async fn put(client: &Client, data: &[u8]) -> Result<Stored> {
+    client.put_bytes(&ledger(), data.to_vec(), PutOptions::default()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_of_every_shape_come_back() {
+    let client = Grid::default().client();
+    let lengths = [0, 1, 128, 129, 384, 4095, 4096, 4097, 300_000];
+    for data in lengths.into_iter().flat_map(|length| [noise("shape", length), vec![9; length]]) {
+        let root = put(&client, &data).await.unwrap().root;
+        assert_eq!(root.bytes, data.len() as u64);
+        assert!(client.get_bytes(&root).await.unwrap() == data);
+        client.verify(&root, &Progress::default()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_range_can_be_read_without_reading_the_rest() {
+    let (grid, data) = (Grid::default(), noise("range", 500_000));
+    let client = grid.client();
+    let root = put(&client, &data).await.unwrap().root;
+    for (start, end) in [(0, 1), (77, 77), (1000, 3000), (499_999, 500_000), (499_000, 600_000), (600_000, 700_000)] {
+        grid.state().calls.clear();
+        let (mut download, mut read) = (client.get(&root, start..end), Vec::new());
+        while let Some(bytes) = download.next().await.unwrap() {
+            read.extend(bytes);
+        }
+        assert!(read == data[data.len().min(start as usize)..data.len().min(end as usize)]);
+        assert!(grid.state().calls.len() < 20);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_night_sends_what_changed_and_asks_mostly_for_pointer_blocks() {
+    let (grid, monday) = (Grid::default(), noise("monday", 400_000));
+    let client = grid.client();
+    assert_eq!(put(&client, &monday).await.unwrap().new_bytes, 400_000);
+    let blocks = grid.state().blocks.len();
+
+    grid.state().asked = 0;
+    let tuesday = put(&client, &[&monday[..99_000], b"one more line", &monday[99_000..]].concat()).await.unwrap();
+    assert!((13..2000).contains(&tuesday.new_bytes), "{tuesday:?}");
+    assert!(grid.state().asked < blocks / 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_block_is_sent_twice() {
+    let grid = Grid::default();
+    let (near, far) = (noise("near", 3000), noise("far", 100_000));
+    put(&grid.client(), &[near.repeat(20), vec![0; 200_000], far.repeat(2)].concat()).await.unwrap();
+    let written = &grid.state().written;
+    assert_eq!(written.len(), BTreeSet::from_iter(written).len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_backup_takes_few_round_trips() {
+    let grid = Grid::default();
+    let client = grid.client();
+    put(&client, b"hello").await.unwrap();
+    let calls = || std::mem::take(&mut grid.state().calls);
+    assert_eq!(calls(), ["hello", "query", "write", "write_root"]);
+    put(&client, &noise("two leaves", 390)).await.unwrap();
+    assert_eq!(calls(), ["query", "write", "write", "write_root"]);
+    put(&client, &noise("two leaves", 390)).await.unwrap();
+    assert_eq!(calls(), ["query", "write_root"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_reads_only_a_window_ahead_of_the_grid() {
+    let (client, options) = (Grid::default().client(), PutOptions::default());
+    let progress = options.progress.clone();
+    let source = stream::iter(0..500).map(|piece| {
+        assert!(progress.read_bytes() - progress.done_bytes() < 2 * WINDOW_BYTES as u64);
+        Ok(noise(&piece.to_string(), 4000).into())
+    });
+    client.put(&ledger(), source, options).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_input_that_fails_leaves_no_root() {
+    let grid = Grid::default();
+    let source = stream::iter([Ok(noise("half", 50_000).into()), Err(std::io::ErrorKind::BrokenPipe.into())]);
+    let outcome = grid.client().put(&ledger(), source, PutOptions::default()).await;
+    assert!(matches!(outcome, Err(Error::Input(_))) && grid.state().roots.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn versions_are_listed_replaced_and_removed() {
+    let client = Grid::default().client();
+    let versions = async || {
+        let roots = client.list_all("", true).await.unwrap();
+        roots.iter().map(|root| root.version.0).collect::<Vec<_>>()
+    };
+    for night in 0..5 {
+        put(&client, &[night]).await.unwrap();
+    }
+    assert_eq!(client.remove(&ledger(), Some(Version(2))).await.unwrap(), Retire::Only(Version(2)));
+    assert_eq!(versions().await, [1, 3, 4, 5]);
+    client.put_bytes(&ledger(), "new", PutOptions { replace: true, ..PutOptions::default() }).await.unwrap();
+    assert_eq!(versions().await, [6]);
+    assert_eq!(client.remove(&ledger(), None).await.unwrap(), Retire::Through(Version(6)));
+    assert!(client.remove(&ledger(), None).await.unwrap_err().is_not_found());
+}
+
+fn root_of(address: Address, bytes: u64) -> Root {
+    Root { key: ledger(), version: Version(1), address, bytes, time_ms: 0, metadata: Bytes::new() }
+}
+
+/// As `docs/streams.md` lays it out.
+fn pointer(children: &[(Address, u8, u64)]) -> Block {
+    let entries = children.iter().flat_map(|(_, height, bytes)| [*height].into_iter().chain(bytes.to_le_bytes()));
+    Block {
+        children: children.iter().map(|child| child.0).collect(),
+        data: b"gvs\x01".iter().copied().chain(entries).collect(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn children_may_differ_in_height() {
+    let grid = Grid::default();
+    let leaf = grid.plant(Block::leaf("ab"));
+    let pair = grid.plant(pointer(&[(leaf, 0, 2), (leaf, 0, 2)]));
+    let top = grid.plant(pointer(&[(leaf, 0, 2), (pair, 1, 4), (leaf, 0, 2)]));
+    assert_eq!(grid.client().get_bytes(&root_of(top, 8)).await.unwrap(), b"abababab");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tree_that_lies_is_an_error() {
+    let grid = Grid::default();
+    let leaf = grid.plant(Block::leaf("ab"));
+    let pair = grid.plant(pointer(&[(leaf, 0, 2), (leaf, 0, 2)]));
+    for (block, bytes) in [
+        (Block::leaf("ab"), 3),
+        (pointer(&[(leaf, 0, 1), (leaf, 0, 3)]), 4),
+        (pointer(&[(leaf, 0, 1), (leaf, 0, 2)]), 3),
+        (pointer(&[(leaf, 1, 2)]), 2),
+        (pointer(&[(pair, 0, 22)]), 22),
+        (pointer(&[(pair, 1, 5)]), 5),
+        (pointer(&[(Address([0; 32]), 0, 5)]), 5),
+    ] {
+        let outcome = grid.client().get_bytes(&root_of(grid.plant(block), bytes)).await;
+        assert!(matches!(outcome, Err(Error::Broken(_))), "{outcome:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tree_that_is_no_stream_can_still_be_verified() {
+    let grid = Grid::default();
+    let leaf = grid.plant(Block::leaf("ab"));
+    let root = root_of(grid.plant(Block { children: vec![leaf], data: "a folder".into() }), 2);
+    assert!(matches!(grid.client().get_bytes(&root).await, Err(Error::NotAStream)));
+    grid.client().verify(&root, &Progress::default()).await.unwrap();
+    grid.state().blocks.remove(&leaf);
+    assert!(matches!(grid.client().verify(&root, &Progress::default()).await, Err(Error::Broken(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_block_ends_a_download_for_good() {
+    let (grid, data) = (Grid::default(), noise("rot", 50_000));
+    let client = grid.client();
+    let root = put(&client, &data).await.unwrap().root;
+    for (block, _) in grid.state().blocks.values_mut().filter(|(block, _)| block.children.is_empty()).take(1) {
+        block.packed.bytes = vec![0; block.packed.bytes.len()].into();
+    }
+    let (mut download, mut read) = (client.get(&root, 0..root.bytes), Vec::new());
+    while let Ok(bytes) = download.next().await {
+        read.extend(bytes.expect("the download passed for complete"));
+    }
+    assert!(data.starts_with(&read) && download.next().await.is_err());
+}
