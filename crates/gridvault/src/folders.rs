@@ -1,4 +1,3 @@
-#![allow(dead_code)]
 use std::{env, path::PathBuf};
 
 use anyhow::Context;

@@ -3,8 +3,10 @@
 mod bench;
 mod commands;
 mod connect;
+mod daemon;
 mod exit;
 mod folders;
+mod local;
 mod units;
 
 use std::{io::IsTerminal, process::ExitCode};
@@ -32,12 +34,17 @@ enum Command {
     /// Measure a running grid
     #[command(subcommand)]
     Bench(bench::BenchCommand),
+    /// Run a coordinator, or rebuild its registry
+    #[command(subcommand)]
+    Coordinator(daemon::coordinator::Command),
+    /// Run a whole grid on this machine
+    Local(local::Args),
 }
 
 #[derive(Subcommand)]
 enum NodeCommand {
     /// Run a node in the foreground
-    Run,
+    Run(Box<daemon::node::Run>),
     #[command(flatten)]
     Order(commands::orders::NodeOrder),
 }
@@ -48,14 +55,16 @@ impl Command {
             Self::Bench(command) => command.run(grid),
             Self::Client(command) => block_on(command.run(grid)),
             Self::Node(NodeCommand::Order(order)) => block_on(async { order.run(&grid.client()?).await }),
-            Self::Node(NodeCommand::Run) => block_on(async { anyhow::bail!("this build has no node") }),
+            Self::Node(NodeCommand::Run(node)) => node.run(),
+            Self::Coordinator(command) => command.run(),
+            Self::Local(command) => command.run(),
         }
     }
 
     /// Daemons tell what they do. Other commands keep stderr for their progress and for what goes wrong.
     fn log_level(&self) -> &'static str {
         match self {
-            Self::Node(NodeCommand::Run) => "info",
+            Self::Node(NodeCommand::Run(_)) | Self::Coordinator(_) => "info",
             _ => "warn",
         }
     }

@@ -1,0 +1,126 @@
+//! `gridvault coordinator run` and `gridvault coordinator rebuild`.
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::{Context, bail};
+use clap::{Args, Subcommand};
+use gridvault_coordinator::{Coordinator, CoordinatorConfig};
+use gridvault_os::{EtcdRegistry, FileRegistry};
+use gridvault_platform::{Endpoint, Registry};
+use gridvault_protocol::SLOTS;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    host_name, listen,
+    options::{self, SettingsOptions},
+};
+
+pub const LISTEN: &str = "127.0.0.1:7410";
+const ETCD_PREFIX: &str = "/gridvault/";
+const THREADS: usize = 2;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run a coordinator in the foreground
+    Run {
+        /// A TOML file of these options, with `_` for `-`, and tables `[registry]` and `[settings]`. Flags override it
+        file: Option<PathBuf>,
+        #[command(flatten)]
+        options: Box<Options>,
+    },
+    /// Make a lost registry again from what the nodes know. Stop the coordinators first
+    Rebuild {
+        /// The TOML file of a coordinator, which says where the registry is
+        file: Option<PathBuf>,
+        /// Where a node listens for its peers. One that is up is enough to find the others
+        #[arg(long = "node", value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+        nodes: Vec<Endpoint>,
+        /// Go ahead even if too few nodes answer to be sure of having the newest map
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        registry: RegistryOptions,
+    },
+}
+
+#[derive(Args, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Options {
+    /// Unique among the grid's coordinators [default: this machine's name and the port]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// Where to listen for nodes [default: 127.0.0.1:7410]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen: Option<String>,
+    /// Form a new grid once this many nodes have started [default: 12]
+    #[arg(long, value_name = "N")]
+    pub form_at: Option<usize>,
+    #[command(flatten)]
+    pub registry: RegistryOptions,
+    #[command(flatten)]
+    pub settings: SettingsOptions,
+}
+
+#[derive(Args, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[command(next_help_heading = "Registry")]
+pub struct RegistryOptions {
+    /// Keep the registry in this folder, which allows one coordinator only
+    #[arg(long)]
+    pub folder: Option<PathBuf>,
+    /// Keep the registry in etcd. Give all of its members
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    pub etcd: Vec<String>,
+    /// Tells grids that share an etcd apart [default: /gridvault/]
+    #[arg(long, value_name = "PREFIX")]
+    pub etcd_prefix: Option<String>,
+}
+
+impl RegistryOptions {
+    fn open(&self) -> anyhow::Result<Arc<dyn Registry>> {
+        Ok(match (&self.folder, &self.etcd[..]) {
+            (Some(folder), []) => {
+                Arc::new(FileRegistry::open(folder).with_context(|| format!("cannot open {}", folder.display()))?)
+            }
+            (None, [_, ..]) => {
+                Arc::new(EtcdRegistry::new(&self.etcd, self.etcd_prefix.as_deref().unwrap_or(ETCD_PREFIX))?)
+            }
+            _ => bail!("say where the registry is, by either --folder FOLDER or --etcd HOST:PORT"),
+        })
+    }
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Run { file, options } => super::run(THREADS, serve(options::load(file.as_deref(), *options)?)),
+            Self::Rebuild { file, nodes, force, registry } => {
+                let options = options::load(file.as_deref(), Options { registry, ..Options::default() })?;
+                crate::block_on(rebuild(&options.registry, nodes, force))
+            }
+        }
+    }
+}
+
+async fn serve(options: Options) -> anyhow::Result<()> {
+    let registry = options.registry.open()?;
+    let listener = listen(options.listen.as_deref().unwrap_or(LISTEN)).await?;
+    let address = listener.local_addr()?;
+    let name = match options.name {
+        Some(name) => name,
+        None => format!("{}:{}", host_name()?, address.port()),
+    };
+    tracing::info!(name, %address, "the coordinator is listening");
+    let config =
+        CoordinatorConfig { name, form_at: options.form_at.unwrap_or(SLOTS), settings: options.settings.settings() };
+    let (platform, network) = super::platform();
+    network.serve(listener, address.to_string(), Coordinator::start(config, platform, registry)).await;
+    Ok(())
+}
+
+pub async fn rebuild(registry: &RegistryOptions, nodes: Vec<Endpoint>, force: bool) -> anyhow::Result<()> {
+    let (platform, _) = super::platform();
+    let map = gridvault_coordinator::rebuild(platform, registry.open()?, nodes, force).await?;
+    println!("Rebuilt the registry: {} nodes and {} supernodes.", map.nodes.len(), map.supernodes.len());
+    Ok(())
+}

@@ -1,0 +1,85 @@
+//! The long-running processes, and what they have in common.
+
+pub mod coordinator;
+pub mod node;
+pub mod options;
+
+use std::{net::SocketAddr, sync::Arc};
+
+use anyhow::{Context, ensure};
+use gridvault_os::{OsHost, TcpNetwork};
+use gridvault_platform::{Endpoint, Platform};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    signal::unix::{SignalKind, signal},
+};
+
+/// Runs `daemon` until it fails or a signal ends it.
+///
+/// There is no orderly shutdown. Nothing is acknowledged before it is durable, so every start is a recovery, and the
+/// path that a crash needs is the one that is used every day.
+fn run(threads: usize, daemon: impl Future<Output = anyhow::Result<()>> + Send + 'static) -> anyhow::Result<()> {
+    abort_on_panic();
+    // Each lane to each peer is a socket, so the usual soft limit of 1024 is too low for a hundred nodes.
+    let raised =
+        getrlimit(Resource::RLIMIT_NOFILE).and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
+    if let Err(error) = raised {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads.max(1)).enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        tokio::select! {
+            outcome = tokio::spawn(daemon) => return outcome?,
+            _ = terminate.recv() => tracing::info!("ending on SIGTERM"),
+            _ = interrupt.recv() => tracing::info!("ending on SIGINT"),
+        }
+        Ok(())
+    });
+    // Left running until the process exits: winding it down would wait for stalled disks, and fail tasks one by one.
+    std::mem::forget(runtime);
+    outcome
+}
+
+/// The grid routes around a dead process. One that has lost a task and still answers probes is far worse.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+fn platform() -> (Platform, Arc<TcpNetwork>) {
+    let network = TcpNetwork::new();
+    (Platform { host: OsHost::current(), network: network.clone() }, network)
+}
+
+async fn listen(address: &str) -> anyhow::Result<TcpListener> {
+    let addresses = tokio::net::lookup_host(address).await;
+    let resolved: Option<SocketAddr> = addresses.with_context(|| format!("cannot listen on {address}"))?.next();
+    let resolved = resolved.with_context(|| format!("{address} has no address"))?;
+    let bind = || {
+        let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(resolved)?;
+        // When a gateway dies, or a grid starts, thousands connect at once.
+        socket.listen(4096)
+    };
+    bind().with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Where others are told to find `listener`. `flag` is the one by which the operator can say so.
+fn advertised(listener: &TcpListener, chosen: Option<Endpoint>, flag: &str) -> anyhow::Result<Endpoint> {
+    let bound = listener.local_addr()?;
+    ensure!(
+        chosen.is_some() || !bound.ip().is_unspecified(),
+        "others cannot connect to {bound}; pass {flag} HOST:PORT"
+    );
+    Ok(chosen.unwrap_or_else(|| bound.to_string()))
+}
+
+fn host_name() -> anyhow::Result<String> {
+    Ok(nix::unistd::gethostname().context("cannot find this machine's name")?.to_string_lossy().into_owned())
+}

@@ -1,0 +1,103 @@
+//! `gridvault node run`.
+
+use std::{io::ErrorKind, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use gridvault_os::OsDisk;
+use gridvault_platform::{Disk, Endpoint};
+use gridvault_protocol::map::Card;
+use serde::{Deserialize, Serialize};
+
+use super::{advertised, coordinator, host_name, listen, options};
+use crate::units::Size;
+
+const PEER_LISTEN: &str = "127.0.0.1:7411";
+const GATEWAY_LISTEN: &str = "127.0.0.1:7412";
+/// Tasks only pass messages around. Hashing, coding and disks have threads of their own.
+const MOST_THREADS: usize = 8;
+
+#[derive(Args)]
+pub struct Run {
+    /// A TOML file of these options, with `_` for `-`, and lists for `disks` and `coordinators`. Flags override it
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Args, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Options {
+    /// Unique in the grid [default: this machine's name]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// A folder to keep data in. Give one for each drive
+    #[arg(long = "disk", value_name = "FOLDER")]
+    pub disks: Vec<PathBuf>,
+    /// The most to store, shared equally among the disks [default: what their file systems hold]
+    #[arg(long, value_name = "SIZE")]
+    pub capacity: Option<Size>,
+    /// Where a coordinator listens. Give all of them [default: 127.0.0.1:7410]
+    #[arg(long = "coordinator", value_name = "HOST:PORT", value_delimiter = ',')]
+    pub coordinators: Vec<Endpoint>,
+    /// Where to listen for other nodes and for coordinators [default: 127.0.0.1:7411]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub peer_listen: Option<String>,
+    /// Where they are told to connect [default: --peer-listen]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub peer_advertise: Option<Endpoint>,
+    /// Where to listen for clients [default: 127.0.0.1:7412]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub gateway_listen: Option<String>,
+    /// Where they are told to connect [default: --gateway-listen]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub gateway_advertise: Option<Endpoint>,
+    /// Nodes on one host may fail together [default: this machine's name]
+    #[arg(long)]
+    pub host: Option<String>,
+    /// So may hosts in one rack [default: default]
+    #[arg(long)]
+    pub rack: Option<String>,
+    /// Threads for the network and the protocols [default: one for each core, up to 8]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<usize>,
+}
+
+impl Run {
+    pub fn run(self) -> anyhow::Result<()> {
+        let options = options::load(self.file.as_deref(), self.options)?;
+        ensure!(!options.disks.is_empty(), "a node needs somewhere to keep its data; pass --disk FOLDER");
+        let disks = open_disks(&options.disks)?;
+        super::run(options.threads.unwrap_or(gridvault_os::cores().min(MOST_THREADS)), serve(options, disks))
+    }
+}
+
+/// A node carries on without a disk that has failed. A disk that is locked means that the node is running already.
+fn open_disks(folders: &[PathBuf]) -> anyhow::Result<Vec<Arc<dyn Disk>>> {
+    let mut disks: Vec<Arc<dyn Disk>> = Vec::new();
+    for folder in folders {
+        match OsDisk::open(folder) {
+            Ok(disk) => disks.push(disk),
+            Err(error) if error.kind() == ErrorKind::ResourceBusy || folders.len() == 1 => {
+                return Err(error).with_context(|| format!("cannot open {}", folder.display()));
+            }
+            Err(error) => tracing::error!(disk = %folder.display(), %error, "starting without this disk"),
+        }
+    }
+    ensure!(!disks.is_empty(), "none of the disks can be opened");
+    Ok(disks)
+}
+
+async fn serve(options: Options, disks: Vec<Arc<dyn Disk>>) -> anyhow::Result<()> {
+    let peers = listen(options.peer_listen.as_deref().unwrap_or(PEER_LISTEN)).await?;
+    let clients = listen(options.gateway_listen.as_deref().unwrap_or(GATEWAY_LISTEN)).await?;
+    let card = Card {
+        name: options.name.map_or_else(host_name, Ok)?,
+        peer_endpoint: advertised(&peers, options.peer_advertise, "--peer-advertise")?,
+        gateway_endpoint: advertised(&clients, options.gateway_advertise, "--gateway-advertise")?,
+        host: options.host.map_or_else(host_name, Ok)?,
+        rack: options.rack.unwrap_or_else(|| "default".into()),
+    };
+    let _ = (card, disks, coordinator::LISTEN);
+    anyhow::bail!("this build has no node")
+}

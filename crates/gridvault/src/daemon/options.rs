@@ -1,0 +1,110 @@
+//! A daemon is set up by a TOML file and by flags. Both fill the same struct, so each option has one name.
+
+use std::path::Path;
+
+use anyhow::Context;
+use clap::Args;
+use gridvault_protocol::map::Settings;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use toml::{Table, Value};
+
+use crate::units::{Size, Span};
+
+/// The options in `file`, if there is one, with `flags` laid over them.
+pub fn load<T: Serialize + DeserializeOwned>(file: Option<&Path>, flags: T) -> anyhow::Result<T> {
+    let Some(file) = file else { return Ok(flags) };
+    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+    overlay(&toml::from_str(&text).with_context(|| format!("cannot use {}", file.display()))?, &flags)
+}
+
+/// `under`, except where `over` has something to say.
+pub fn overlay<T: Serialize + DeserializeOwned>(under: &T, over: &T) -> anyhow::Result<T> {
+    let mut table = Table::try_from(under)?;
+    merge(&mut table, Table::try_from(over)?);
+    Ok(table.try_into()?)
+}
+
+fn merge(under: &mut Table, over: Table) {
+    for (name, value) in over {
+        match (under.get_mut(&name), value) {
+            (Some(Value::Table(under)), Value::Table(over)) => merge(under, over),
+            (_, Value::Array(unsaid)) if unsaid.is_empty() => {}
+            (_, value) => drop(under.insert(name, value)),
+        }
+    }
+}
+
+// The grid's `Settings`, as an operator spells them. In a file they go under `[settings]`.
+#[derive(Args, Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[command(next_help_heading = "Settings of the grid")]
+pub struct SettingsOptions {
+    /// The size at which a supernode splits, before erasure coding [default: 1TiB]
+    #[arg(long, value_name = "SIZE")]
+    split_at: Option<Size>,
+    /// Supernodes also split until each node can have this many slots [default: 12]
+    #[arg(long, value_name = "N")]
+    slots_per_node: Option<u32>,
+    /// How long a node may be away before its data is rebuilt elsewhere [default: 10m]
+    #[arg(long, value_name = "DURATION")]
+    rebuild_after: Option<Span>,
+    /// How often a round of collection runs [default: 4h]
+    #[arg(long, value_name = "DURATION")]
+    epoch_every: Option<Span>,
+    /// The longest that an epoch waits for open backups to renew their receipts [default: 30s]
+    #[arg(long, value_name = "DURATION")]
+    hold_at_most: Option<Span>,
+    /// How often every fragment is checked [default: 30d]
+    #[arg(long, value_name = "DURATION")]
+    scrub_every: Option<Span>,
+    /// How much background work each node may do in a second [default: 200MiB]
+    #[arg(long, value_name = "SIZE")]
+    budget: Option<Size>,
+    /// The size at which a container is closed, before erasure coding [default: 64MiB]
+    #[arg(long, value_name = "SIZE")]
+    container_size: Option<Size>,
+    /// The shortest log that is worth a checkpoint [default: 4MiB]
+    #[arg(long, value_name = "SIZE")]
+    checkpoint_after: Option<Size>,
+}
+
+impl SettingsOptions {
+    pub fn settings(&self) -> Settings {
+        let usual = Settings::default();
+        Settings {
+            split_at_bytes: self.split_at.map_or(usual.split_at_bytes, Size::bytes),
+            slots_per_node: self.slots_per_node.unwrap_or(usual.slots_per_node),
+            rebuild_after: self.rebuild_after.map_or(usual.rebuild_after, Span::duration),
+            epoch_every: self.epoch_every.map_or(usual.epoch_every, Span::duration),
+            hold_at_most: self.hold_at_most.map_or(usual.hold_at_most, Span::duration),
+            scrub_every: self.scrub_every.map_or(usual.scrub_every, Span::duration),
+            budget_bytes_per_second: self.budget.map_or(usual.budget_bytes_per_second, Size::bytes),
+            container_bytes: self.container_size.map_or(usual.container_bytes, Size::bytes),
+            checkpoint_after_bytes: self.checkpoint_after.map_or(usual.checkpoint_after_bytes, Size::bytes),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::daemon::coordinator::Options;
+
+    #[test]
+    fn flags_win_over_the_file_and_leave_the_rest_of_it() {
+        let file = "[registry]\netcd = ['a:1']\n[settings]\nsplit_at = 1000001\nrebuild_after = '1s'";
+        let flags = "[settings]\nrebuild_after = '1500ms'";
+        let both: Options = overlay(&toml::from_str(file).unwrap(), &toml::from_str(flags).unwrap()).unwrap();
+        let settings = both.settings.settings();
+        assert_eq!(both.registry.etcd, ["a:1"]);
+        assert_eq!((settings.split_at_bytes, settings.rebuild_after), (1_000_001, Duration::from_millis(1500)));
+    }
+
+    #[test]
+    fn a_misspelt_option_is_refused() {
+        assert!(toml::from_str::<Options>("form = 3").is_err());
+        assert!(toml::from_str::<Options>("[settings]\nsplit = '1MiB'").is_err());
+    }
+}

@@ -1,0 +1,234 @@
+//! What is remembered of a local grid, and where its files are.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io::Write,
+    num::NonZero,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use serde::{Deserialize, Serialize};
+
+use super::{ports, process::Process};
+use crate::{
+    daemon::options::{SettingsOptions, overlay},
+    units::Size,
+};
+
+const RECORD: &str = "grid.json";
+/// Among a member's ports: the one on which the rest of the grid calls it.
+pub const PEER_PORT: usize = 0;
+/// Among a node's ports: the one for clients.
+pub const GATEWAY_PORT: usize = 1;
+
+#[derive(Args, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct GridOptions {
+    /// The most that each node stores [default: what the file system holds]
+    #[arg(long, value_name = "SIZE")]
+    pub node_capacity: Option<Size>,
+    /// How many folders each node treats as disks [default: 1]
+    #[arg(long, value_name = "N")]
+    pub disks_per_node: Option<NonZero<u8>>,
+    /// Deal the nodes out to this many make-believe hosts, to see how placement treats them
+    #[arg(long, value_name = "N")]
+    pub hosts: Option<NonZero<usize>>,
+    /// Likewise, deal the hosts out to racks
+    #[arg(long, value_name = "N")]
+    pub racks: Option<NonZero<usize>>,
+    #[command(flatten)]
+    pub settings: SettingsOptions,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Etcd,
+    Coordinator,
+    Node,
+}
+
+impl Role {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Etcd => "etcd",
+            Self::Coordinator => "coordinator",
+            Self::Node => "node",
+        }
+    }
+
+    pub fn ports(self) -> usize {
+        if self == Self::Node { 2 } else { 1 }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub role: Role,
+    /// Its place among those of its role, from 0.
+    pub index: usize,
+    /// Empty until it is first started.
+    pub ports: Vec<u16>,
+    /// The last that was started for it, which may be long gone.
+    pub process: Option<Process>,
+}
+
+impl Member {
+    pub fn pid(&self) -> Option<i32> {
+        self.process.as_ref().filter(|process| process.is_running()).map(Process::pid)
+    }
+
+    pub fn endpoint(&self, port: usize) -> String {
+        ports::endpoint(self.ports.get(port).copied().unwrap_or_default())
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Record {
+    options: GridOptions,
+    members: Vec<Member>,
+}
+
+pub struct Grid {
+    dir: PathBuf,
+    record: Record,
+    /// Held by a command for as long as it starts or stops processes.
+    lock: Option<File>,
+}
+
+impl Grid {
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(RECORD).exists()
+    }
+
+    pub fn read(dir: PathBuf) -> anyhow::Result<Self> {
+        ensure!(Self::exists(&dir), "there is no grid in {}; make one with `gridvault local up`", dir.display());
+        let path = dir.join(RECORD);
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+        Ok(Self { record: read().with_context(|| format!("cannot read {}", path.display()))?, dir, lock: None })
+    }
+
+    pub fn lock(dir: PathBuf) -> anyhow::Result<Self> {
+        let lock = Self::exists(&dir).then(|| lock(&dir)).transpose()?;
+        Ok(Self { lock, ..Self::read(dir)? })
+    }
+
+    pub fn lock_or_create(dir: PathBuf, etcd: bool) -> anyhow::Result<Self> {
+        fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        let lock = Some(lock(&dir)?);
+        if Self::exists(&dir) {
+            let grid = Self { lock, ..Self::read(dir)? };
+            ensure!(!etcd || grid.has_etcd(), "this grid was made without --etcd; pass another --dir for a new one");
+            return Ok(grid);
+        }
+        let mut grid = Self { dir, record: Record::default(), lock };
+        grid.add(Role::Etcd, if etcd { 3 } else { 0 });
+        grid.add(Role::Coordinator, if etcd { 3 } else { 1 });
+        Ok(grid)
+    }
+
+    pub fn unlock(&mut self) {
+        self.lock = None;
+    }
+
+    /// Writes the record and the clients' configuration.
+    pub fn save(&self) -> anyhow::Result<()> {
+        for folder in ["config", "data", "logs", "run"] {
+            DirBuilder::new().recursive(true).mode(0o700).create(self.dir.join(folder))?;
+        }
+        replace(&self.dir.join(RECORD), &serde_json::to_string_pretty(&self.record)?)?;
+        let gateways: Vec<_> = self.with_role(Role::Node).map(|node| node.endpoint(GATEWAY_PORT)).collect();
+        replace(&self.client_config(), &toml::to_string_pretty(&toml::toml! { gateways = gateways })?)
+    }
+
+    pub fn options(&self) -> &GridOptions {
+        &self.record.options
+    }
+
+    /// Keeps those that `given` is silent on.
+    pub fn set_options(&mut self, given: &GridOptions) -> anyhow::Result<()> {
+        self.record.options = overlay(&self.record.options, given)?;
+        Ok(())
+    }
+
+    /// Returns the new members' names.
+    pub fn add(&mut self, role: Role, count: usize) -> Vec<String> {
+        let first = self.with_role(role).count();
+        let digits = if role == Role::Node { 2 } else { 1 };
+        self.record.members.extend((first..first + count).map(|index| {
+            let name = format!("{}-{:0digits$}", role.name(), index + 1);
+            Member { name, role, index, ports: Vec::new(), process: None }
+        }));
+        self.names(|member| member.role == role && member.index >= first)
+    }
+
+    pub fn members(&self) -> &[Member] {
+        &self.record.members
+    }
+
+    pub fn members_mut(&mut self) -> &mut [Member] {
+        &mut self.record.members
+    }
+
+    pub fn member(&self, name: &str) -> anyhow::Result<&Member> {
+        let member = self.members().iter().find(|member| member.name == name);
+        member.with_context(|| format!("there is no process named {name}; `gridvault local ls` lists them"))
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Member> {
+        self.members().iter().filter(move |member| member.role == role)
+    }
+
+    pub fn names(&self, wanted: impl Fn(&Member) -> bool) -> Vec<String> {
+        self.members().iter().filter(|member| wanted(member)).map(|member| member.name.clone()).collect()
+    }
+
+    pub fn has_etcd(&self) -> bool {
+        self.with_role(Role::Etcd).next().is_some()
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn client_config(&self) -> PathBuf {
+        self.dir.join("client.toml")
+    }
+
+    pub fn config(&self, member: &Member) -> PathBuf {
+        self.dir.join(format!("config/{}.toml", member.name))
+    }
+
+    pub fn data(&self, member: &Member) -> PathBuf {
+        self.dir.join("data").join(&member.name)
+    }
+
+    pub fn log(&self, member: &Member) -> PathBuf {
+        self.dir.join(format!("logs/{}.log", member.name))
+    }
+
+    pub fn working_folder(&self) -> PathBuf {
+        self.dir.join("run")
+    }
+}
+
+fn lock(dir: &Path) -> anyhow::Result<File> {
+    let locked = File::open(dir).and_then(|folder| folder.lock().map(|()| folder));
+    locked.with_context(|| format!("cannot lock {}", dir.display()))
+}
+
+/// Whoever reads the file sees the old text or the new.
+fn replace(path: &Path, text: &str) -> anyhow::Result<()> {
+    let draft = path.with_extension("new");
+    let write = || {
+        let mut file = File::create(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_data()?;
+        fs::rename(&draft, path)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

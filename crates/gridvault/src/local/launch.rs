@@ -1,0 +1,188 @@
+//! Starts the members of a local grid.
+
+use std::{
+    collections::BTreeSet,
+    ffi::OsString,
+    fs::{self, DirBuilder},
+    io::Read,
+    net::{Ipv4Addr, TcpStream},
+    os::unix::fs::DirBuilderExt,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use serde::Serialize;
+
+use super::{
+    grid::{GATEWAY_PORT, Grid, Member, PEER_PORT, Role},
+    ports::{self, Turn},
+    process::{self, Process},
+};
+use crate::daemon::{coordinator, node};
+
+const BIND_PATIENCE: Duration = Duration::from_secs(20);
+/// A node that is still reading its disks after this long is left to it.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Starts stopped members, and waits until they listen. Returns a message for each that has ended instead.
+pub fn start(grid: &mut Grid, names: &[String]) -> anyhow::Result<Vec<String>> {
+    let chosen: Vec<usize> = (0..grid.members().len()).filter(|&at| names.contains(&grid.members()[at].name)).collect();
+    ensure!(chosen.iter().all(|&at| grid.members()[at].role != Role::Etcd) || has_etcd(), NO_ETCD);
+    let predecessors = chosen.iter().filter_map(|&at| grid.members()[at].process.as_ref());
+    process::wait_until_gone(&predecessors.filter(|old| old.is_dying()).collect::<Vec<_>>(), BIND_PATIENCE);
+
+    let turn = Turn::take();
+    assign_ports(grid, &chosen, &turn)?;
+    grid.save()?;
+    let spawned = chosen.iter().try_for_each(|&at| {
+        let member = &grid.members()[at];
+        let process = spawn(grid, member).with_context(|| format!("cannot start {}", member.name))?;
+        grid.members_mut()[at].process = Some(process);
+        anyhow::Ok(())
+    });
+    // Even after a failure, or `down` would not know of those that did start.
+    grid.save().and(spawned)?;
+    let started: Vec<&Member> = chosen.iter().map(|&at| &grid.members()[at]).collect();
+    wait_for_each(&started, BIND_PATIENCE, |member| member.ports.iter().all(|&port| connect(port).is_some()));
+    drop(turn);
+
+    wait_for_each(&started, RECOVERY_PATIENCE, |member| {
+        member.role != Role::Node || greets(member.ports[GATEWAY_PORT])
+    });
+    Ok(started.iter().filter(|member| member.pid().is_none()).map(|member| obituary(grid, member)).collect())
+}
+
+const NO_ETCD: &str = "etcd is not installed; on Debian, run `apt-get install etcd-server`";
+
+fn has_etcd() -> bool {
+    std::env::split_paths(&std::env::var_os("PATH").unwrap_or_default()).any(|folder| folder.join("etcd").is_file())
+}
+
+/// A member keeps its ports unless something else has taken them.
+fn assign_ports(grid: &mut Grid, chosen: &[usize], turn: &Turn) -> anyhow::Result<()> {
+    let others_run = grid.members().iter().any(|member| member.pid().is_some());
+    for &at in chosen {
+        let member = &mut grid.members_mut()[at];
+        if !member.ports.iter().all(|&port| ports::is_free(port)) {
+            eprintln!("{} moves to other ports, since its own have been taken.", member.name);
+            if others_run && member.role != Role::Node {
+                eprintln!("The processes that are running will not find it before `gridvault local down` and `up`.");
+            }
+            member.ports.clear();
+        }
+    }
+    let mut taken: BTreeSet<u16> = grid.members().iter().flat_map(|member| member.ports.clone()).collect();
+    for &at in chosen {
+        let member = &mut grid.members_mut()[at];
+        while member.ports.len() < member.role.ports() {
+            member.ports.push(turn.choose(&mut taken)?);
+        }
+    }
+    Ok(())
+}
+
+fn spawn(grid: &Grid, member: &Member) -> anyhow::Result<Process> {
+    DirBuilder::new().recursive(true).mode(0o700).create(grid.data(member))?;
+    let command = match member.role {
+        Role::Node => daemon(grid, member, &node_options(grid, member))?,
+        Role::Coordinator => daemon(grid, member, &coordinator_options(grid, member))?,
+        Role::Etcd => etcd(grid, member),
+    };
+    Process::spawn(&command, &grid.working_folder(), &grid.log(member))
+}
+
+fn daemon(grid: &Grid, member: &Member, options: &impl Serialize) -> anyhow::Result<Vec<OsString>> {
+    fs::write(grid.config(member), toml::to_string_pretty(options)?)?;
+    Ok(vec![std::env::current_exe()?.into(), member.role.name().into(), "run".into(), grid.config(member).into()])
+}
+
+fn node_options(grid: &Grid, member: &Member) -> node::Options {
+    let options = grid.options();
+    let disks = 1..=options.disks_per_node.map_or(1, u8::from);
+    let host = options.hosts.map_or(member.index, |hosts| member.index % hosts);
+    node::Options {
+        name: Some(member.name.clone()),
+        disks: disks.map(|disk| grid.data(member).join(format!("disk-{disk}"))).collect(),
+        capacity: options.node_capacity,
+        coordinators: grid.with_role(Role::Coordinator).map(|other| other.endpoint(PEER_PORT)).collect(),
+        peer_listen: Some(member.endpoint(PEER_PORT)),
+        gateway_listen: Some(member.endpoint(GATEWAY_PORT)),
+        host: options.hosts.or(options.racks).map(|_| format!("host-{}", host + 1)),
+        rack: options.racks.map(|racks| format!("rack-{}", host % racks + 1)),
+        // Twice its share of the cores, since the nodes are seldom equally busy.
+        threads: Some((2 * gridvault_os::cores() / grid.with_role(Role::Node).count()).clamp(2, 8)),
+        ..node::Options::default()
+    }
+}
+
+fn coordinator_options(grid: &Grid, member: &Member) -> coordinator::Options {
+    coordinator::Options {
+        name: Some(member.name.clone()),
+        listen: Some(member.endpoint(PEER_PORT)),
+        form_at: Some(grid.with_role(Role::Node).count()),
+        registry: registry(grid, member),
+        settings: grid.options().settings.clone(),
+    }
+}
+
+pub fn registry(grid: &Grid, coordinator: &Member) -> coordinator::RegistryOptions {
+    coordinator::RegistryOptions {
+        folder: (!grid.has_etcd()).then(|| grid.data(coordinator)),
+        etcd: grid.with_role(Role::Etcd).map(|member| member.endpoint(PEER_PORT)).collect(),
+        etcd_prefix: None,
+    }
+}
+
+fn etcd(grid: &Grid, member: &Member) -> Vec<OsString> {
+    // Members record each other's addresses for good, so those are sockets in the working folder, which nobody else
+    // can take. etcd wants even these to look like `host:port`.
+    let socket = |member: &Member| format!("unix://localhost:{}", member.index + 1);
+    let cluster: Vec<_> = grid.with_role(Role::Etcd).map(|other| format!("{}={}", other.name, socket(other))).collect();
+    let flags = [
+        format!("--name={}", member.name),
+        format!("--listen-client-urls=http://{}", member.endpoint(PEER_PORT)),
+        format!("--advertise-client-urls=http://{}", member.endpoint(PEER_PORT)),
+        format!("--listen-peer-urls={}", socket(member)),
+        format!("--initial-advertise-peer-urls={}", socket(member)),
+        format!("--initial-cluster={}", cluster.join(",")),
+        // Each revision is a whole map, and only the last is ever read.
+        "--auto-compaction-mode=periodic".into(),
+        "--auto-compaction-retention=1m".into(),
+        "--snapshot-count=1000".into(),
+        format!("--max-request-bytes={}", 10 << 20),
+        // Half of the usual, which is meant for a real network.
+        "--heartbeat-interval=50".into(),
+        "--election-timeout=500".into(),
+        "--logger=zap".into(),
+    ];
+    let program = ["etcd".into(), "--data-dir".into(), grid.data(member).into()];
+    program.into_iter().chain(flags.map(OsString::from)).collect()
+}
+
+fn wait_for_each(members: &[&Member], patience: Duration, is_ready: impl Fn(&Member) -> bool) {
+    let started = Instant::now();
+    for member in members {
+        while member.pid().is_some() && !is_ready(member) && started.elapsed() < patience {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+fn connect(port: u16) -> Option<TcpStream> {
+    TcpStream::connect_timeout(&(Ipv4Addr::LOCALHOST, port).into(), Duration::from_secs(1)).ok()
+}
+
+/// A gateway speaks first, once its node has opened its disks.
+fn greets(port: u16) -> bool {
+    connect(port).is_some_and(|mut gateway| {
+        gateway.set_read_timeout(Some(Duration::from_secs(1))).and_then(|()| gateway.read_exact(&mut [0])).is_ok()
+    })
+}
+
+pub fn obituary(grid: &Grid, member: &Member) -> String {
+    let log = fs::read(grid.log(member)).unwrap_or_default();
+    let log = String::from_utf8_lossy(&log);
+    let lines: Vec<&str> = log.lines().collect();
+    let last = lines[lines.len().saturating_sub(4)..].join("\n  ");
+    format!("{} has ended. The last lines of {} are:\n  {last}", member.name, grid.log(member).display())
+}

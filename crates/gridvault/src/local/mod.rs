@@ -1,0 +1,204 @@
+//! `gridvault local`: a whole grid on one machine, each of its parts a process of its own.
+//!
+//! ```text
+//! DIR/client.toml        for --config
+//! DIR/grid.json          the grid's options, and each process's ports and pid
+//! DIR/config/NAME.toml   written afresh at each start
+//! DIR/logs/NAME.log
+//! DIR/run/               where the processes are started
+//! DIR/data/NAME/         all that a process stores, and nothing else: damage it as you like
+//! ```
+
+mod grid;
+mod launch;
+mod ports;
+mod process;
+mod wait;
+
+use std::{ffi::OsString, io::Write, path::PathBuf, time::Duration};
+
+use anyhow::{Context, ensure};
+use clap::Subcommand;
+use gridvault_protocol::SLOTS;
+use serde::Serialize;
+
+use self::grid::{Grid, GridOptions, Role};
+use crate::{block_on, daemon, folders};
+
+const USUAL_NODES: u16 = 16;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The grid's folder [default: $XDG_DATA_HOME/gridvault]
+    #[arg(long, global = true)]
+    dir: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start the grid, or start it again, and return when it takes writes
+    ///
+    /// Options are remembered until they are given anew. A change reaches a process when it is next started.
+    Up {
+        /// How many nodes there are to be [default: 16]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(SLOTS as i64..=2000))]
+        nodes: Option<u16>,
+        /// Run three etcd members and three coordinators, instead of one coordinator with the embedded registry
+        #[arg(long)]
+        etcd: bool,
+        #[command(flatten)]
+        options: Box<GridOptions>,
+    },
+    /// List the processes
+    Ls {
+        /// Print an array with the name, role, pid and dir of each
+        #[arg(long)]
+        json: bool,
+    },
+    /// Start stopped processes on their folders, in whatever state those are
+    Start {
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
+    },
+    /// Add nodes
+    Add {
+        #[arg(value_name = "N", value_parser = clap::value_parser!(u16).range(1..=2000))]
+        count: u16,
+    },
+    /// Make a lost registry again from what the nodes know
+    Rebuild {
+        /// Go ahead even if too few nodes answer to be sure of having the newest map
+        #[arg(long)]
+        force: bool,
+    },
+    /// Stop all the processes, and keep their data
+    Down,
+    /// The first half of starting a process
+    #[command(hide = true)]
+    Detach { program: OsString, arguments: Vec<OsString> },
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<()> {
+        let dir = || anyhow::Ok(std::path::absolute(self.dir.map_or_else(folders::default_local, Ok)?)?);
+        match self.command {
+            Command::Up { nodes, etcd, options } => up(Grid::lock_or_create(dir()?, etcd)?, nodes, &options),
+            Command::Ls { json } => list(&Grid::read(dir()?)?, json),
+            Command::Start { names } => start(Grid::lock(dir()?)?, &names),
+            Command::Add { count } => add(Grid::lock(dir()?)?, count.into()),
+            Command::Rebuild { force } => rebuild(Grid::lock(dir()?)?, force),
+            Command::Down => down(dir()?),
+            Command::Detach { program, arguments } => Err(process::detach(&program, &arguments).into()),
+        }
+    }
+}
+
+fn up(mut grid: Grid, nodes: Option<u16>, options: &GridOptions) -> anyhow::Result<()> {
+    let present = grid.with_role(Role::Node).count();
+    let wanted = nodes.map_or(if present == 0 { USUAL_NODES.into() } else { present }, usize::from);
+    ensure!(wanted >= present, "this grid has {present} nodes already; to retire one, use `gridvault node drain`");
+    grid.set_options(options)?;
+    grid.add(Role::Node, wanted - present);
+    let stopped = grid.names(|member| member.pid().is_none());
+    let failures = launch::start(&mut grid, &stopped)?;
+    grid.unlock();
+    for failure in &failures {
+        eprintln!("{failure}");
+    }
+    let running = |role| grid.with_role(role).filter(|member| member.pid().is_some()).count();
+    ensure!(running(Role::Coordinator) > 0 && running(Role::Node) >= SLOTS, "too few processes are running");
+    block_on(wait::until_writable(&grid))?;
+    println!("The grid is up, with {} nodes, in {}.", running(Role::Node), grid.dir().display());
+    if folders::default_local().ok().as_deref() != Some(grid.dir()) {
+        println!("To use it: export GRIDVAULT_CONFIG={}", grid.client_config().display());
+    }
+    Ok(())
+}
+
+fn start(mut grid: Grid, names: &[String]) -> anyhow::Result<()> {
+    let members = names.iter().map(|name| grid.member(name)).collect::<anyhow::Result<Vec<_>>>()?;
+    // The caller may have sent a signal only a moment ago.
+    let processes: Vec<_> = members.iter().filter_map(|member| member.process.as_ref()).collect();
+    process::wait_until_gone(&processes, Duration::from_secs(1));
+    for member in members.iter().filter(|member| member.pid().is_some()) {
+        eprintln!("{} is running already", member.name);
+    }
+    let stopped = grid.names(|member| names.contains(&member.name) && member.pid().is_none());
+    start_all(&mut grid, &stopped)
+}
+
+fn start_all(grid: &mut Grid, names: &[String]) -> anyhow::Result<()> {
+    let failures = launch::start(grid, names)?;
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
+
+fn add(mut grid: Grid, count: usize) -> anyhow::Result<()> {
+    let up = grid.members().iter().any(|member| member.pid().is_some());
+    ensure!(up, "the grid is down; start it with `gridvault local up` first");
+    let added = grid.add(Role::Node, count);
+    start_all(&mut grid, &added)?;
+    grid.unlock();
+    block_on(wait::until_joined(&grid, &added))?;
+    println!("Added {}.", added.join(", "));
+    Ok(())
+}
+
+fn rebuild(mut grid: Grid, force: bool) -> anyhow::Result<()> {
+    let coordinators = grid.names(|member| member.role == Role::Coordinator);
+    stop(&grid, Role::Coordinator)?;
+    let registry = launch::registry(&grid, grid.member(coordinators.first().context("there is no coordinator")?)?);
+    let nodes = grid.with_role(Role::Node).map(|node| node.endpoint(grid::PEER_PORT)).collect();
+    let outcome = block_on(daemon::coordinator::rebuild(&registry, nodes, force));
+    outcome.and(start_all(&mut grid, &coordinators))
+}
+
+fn down(dir: PathBuf) -> anyhow::Result<()> {
+    if !Grid::exists(&dir) {
+        eprintln!("There is no grid in {}.", dir.display());
+        return Ok(());
+    }
+    let grid = Grid::lock(dir)?;
+    // Coordinators go first, or they would set about replacing the nodes.
+    [Role::Coordinator, Role::Node, Role::Etcd].into_iter().try_for_each(|role| stop(&grid, role))?;
+    println!("The grid is down. Its data is kept in {}.", grid.dir().display());
+    Ok(())
+}
+
+fn stop(grid: &Grid, role: Role) -> anyhow::Result<()> {
+    process::stop(&grid.with_role(role).filter_map(|member| member.process.as_ref()).collect::<Vec<_>>())
+}
+
+#[derive(Serialize)]
+struct Row<'a> {
+    name: &'a str,
+    role: Role,
+    pid: Option<i32>,
+    dir: PathBuf,
+    log: PathBuf,
+    /// For a node, where it listens for peers and then where for clients.
+    endpoints: Vec<String>,
+}
+
+fn list(grid: &Grid, json: bool) -> anyhow::Result<()> {
+    let rows = grid.members().iter().map(|member| Row {
+        name: &member.name,
+        role: member.role,
+        pid: member.pid(),
+        dir: grid.data(member),
+        log: grid.log(member),
+        endpoints: member.ports.iter().copied().map(ports::endpoint).collect(),
+    });
+    let mut out = std::io::stdout().lock();
+    if json {
+        return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&rows.collect::<Vec<_>>())?)?);
+    }
+    writeln!(out, "{:15}{:13}{:9}{:33}DIR", "NAME", "ROLE", "PID", "LISTENS ON")?;
+    for Row { name, role, pid, dir, endpoints, .. } in rows {
+        let pid = pid.map_or("stopped".into(), |pid| pid.to_string());
+        writeln!(out, "{name:15}{:13}{pid:9}{:33}{}", role.name(), endpoints.join(" "), dir.display())?;
+    }
+    Ok(())
+}

@@ -1,0 +1,279 @@
+//! A remote gateway behaves as the one behind it does, and fails in time when it cannot.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::join_all;
+use gridvault_api::*;
+use gridvault_block::{Address, Domain, Epoch, Packed, Receipt, Subtree};
+use gridvault_grpc::{Remote, Traffic, proto};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use prost::Message;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::watch,
+    task::JoinHandle,
+    time::sleep,
+};
+
+/// Makes each answer from its question, so that a field lost in either direction shows.
+#[derive(Default)]
+struct Mirror {
+    failure: Option<Error>,
+    writes_held: watch::Sender<bool>,
+    writes: AtomicUsize,
+}
+
+/// With every number as long as it can be on the wire.
+fn receipt(address: Address) -> Receipt {
+    let subtree = Subtree { height: 32, bytes: u64::MAX };
+    Receipt { address, domain: Domain(u32::MAX), subtree, epoch: Epoch(u64::MAX - 1), mac: [9; 16] }
+}
+
+fn root_telling(key: Key, question: impl std::fmt::Debug) -> Root {
+    let metadata = format!("{question:?}").into();
+    Root { address: key.address(), key, version: Version(1), bytes: 2, time_ms: 3, metadata }
+}
+
+fn block(bytes: usize, children: usize) -> NewBlock {
+    let address = Address([bytes as u8; 32]);
+    NewBlock { address, children: vec![receipt(address); children], packed: Packed::raw(vec![5; bytes].into()) }
+}
+
+fn heaviest_write() -> Vec<NewBlock> {
+    vec![block(MAX_WRITE_BYTES / 4 - 96, 0); 4]
+}
+
+#[async_trait]
+impl BlockApi for Mirror {
+    async fn hello(&self) -> Result<Welcome> {
+        self.failure
+            .clone()
+            .map_or(Ok(Welcome { domain: Domain(1), epoch: Epoch(2), gateways: vec!["a:1".into()] }), Err)
+    }
+
+    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
+        Ok(addresses.into_iter().map(|address| (address.0[0] % 2 == 0).then(|| receipt(address))).collect())
+    }
+
+    async fn write(&self, blocks: Vec<NewBlock>) -> Result<Vec<Receipt>> {
+        self.writes.fetch_add(1, SeqCst);
+        self.writes_held.subscribe().wait_for(|held| !held).await.unwrap();
+        let tell = |new: NewBlock| {
+            let children: Vec<_> = new.children.iter().map(|child| child.address).chain([new.address]).collect();
+            receipt(Address::of(Domain(new.packed.data_bytes), &children, &new.packed.bytes))
+        };
+        Ok(blocks.into_iter().map(tell).collect())
+    }
+
+    async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
+        Ok(receipts)
+    }
+
+    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
+        Ok(oldest.next())
+    }
+
+    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+        let packings = [Packed::new(&vec![0; 9000].into())].into_iter().chain(vec![block(1 << 20, 0).packed; 9]);
+        Ok(packings.map(|packed| StoredBlock { children: addresses.clone(), packed }).collect())
+    }
+
+    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
+        Ok(request.retain.is_some().then(|| root_telling(request.key.clone(), request)))
+    }
+
+    async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
+        Ok(root_telling(key, version))
+    }
+
+    async fn list(&self, request: ListRequest) -> Result<Listing> {
+        Ok(Listing { roots: vec![root_telling("k".parse()?, request)], more: true })
+    }
+}
+
+#[async_trait]
+impl AdminApi for Mirror {
+    async fn status(&self) -> Result<Status> {
+        Ok(Status { blocks: u64::MAX, nodes: vec![NodeStatus::default()], ..Status::default() })
+    }
+
+    async fn order(&self, order: Order) -> Result<Ticket> {
+        Ok(Ticket::Drained { node: format!("{order:?}") })
+    }
+}
+
+async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = listener.local_addr().unwrap().to_string();
+    (listener, endpoint)
+}
+
+async fn serve(mirror: &Arc<Mirror>) -> (String, JoinHandle<std::io::Result<()>>) {
+    let (listener, endpoint) = listen().await;
+    (endpoint, tokio::spawn(gridvault_grpc::serve(listener, mirror.clone())))
+}
+
+fn remote(endpoint: &str) -> Remote {
+    Remote::new(endpoint, Arc::default()).unwrap()
+}
+
+async fn writes_reach(mirror: &Mirror, count: usize) {
+    while mirror.writes.load(SeqCst) < count {
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
+/// One connection to `gateway`, on which what the client sends trickles, and which freezes when told to.
+async fn slow_link(gateway: String, mut frozen: watch::Receiver<bool>) -> String {
+    let (listener, endpoint) = listen().await;
+    tokio::spawn(async move {
+        let (mut client, _) = listener.accept().await.unwrap();
+        let mut gateway = TcpStream::connect(gateway).await.unwrap();
+        let ((mut from_client, mut to_client), (mut from_gateway, mut to_gateway)) = (client.split(), gateway.split());
+        let trickle = async {
+            let mut piece = [0; 4096];
+            while let Ok(length @ 1..) = from_client.read(&mut piece).await {
+                to_gateway.write_all(&piece[..length]).await.unwrap();
+                sleep(Duration::from_millis(15)).await;
+            }
+        };
+        tokio::select! {
+            () = trickle => {}
+            _ = tokio::io::copy(&mut from_gateway, &mut to_client) => {}
+            _ = frozen.wait_for(|frozen| *frozen) => {}
+        }
+        std::future::pending::<()>().await;
+    });
+    endpoint
+}
+
+#[tokio::test]
+async fn every_call_is_answered_as_it_would_be_in_place() {
+    let near = Arc::new(Mirror::default());
+    let far = remote(&serve(&near).await.0);
+    macro_rules! same {
+        ($method:ident($($argument:expr),*)) => {
+            assert!(far.$method($($argument.clone()),*).await == near.$method($($argument.clone()),*).await, stringify!($method))
+        };
+    }
+    let addresses: Vec<_> = (0..MAX_ADDRESSES).map(|number| Address([number as u8; 32])).collect();
+    let key: Key = "nightly/größe".parse().unwrap();
+    same!(hello());
+    same!(query(addresses));
+    same!(write(heaviest_write()));
+    same!(write(vec![block(0, 1023); MAX_WRITE_BYTES / block(0, 1023).weight()]));
+    same!(write(Vec::new()));
+    same!(renew(vec![receipt(addresses[1])]));
+    same!(hold(Epoch(7)));
+    same!(read(addresses));
+    for retire in [None, Some(Retire::Only(Version(0))), Some(Retire::Through(Version(4)))] {
+        for retain in [None, Some(Retention { receipt: receipt(addresses[2]), metadata: "note".into() })] {
+            let request = RootRequest { id: RequestId([3; 16]), epoch: Epoch(5), key: key.clone(), retain, retire };
+            same!(write_root(request));
+        }
+    }
+    same!(look_up(key, None));
+    same!(look_up(key, Some(Version(0))));
+    same!(list(ListRequest::default()));
+    let after = Some((key, Version(2)));
+    same!(list(ListRequest { prefix: "n".into(), all_versions: true, after: after.clone(), limit: 3 }));
+    same!(status());
+    same!(order(Order::Collect { audit: true }));
+}
+
+#[tokio::test]
+async fn errors_come_through_unchanged() {
+    let text = || "100% größe\n".repeat(500);
+    let with_text = [Error::Invalid, Error::NotFound, Error::Denied, Error::Lost, Error::Unavailable];
+    for error in with_text.map(|kind| kind(text())).into_iter().chain([Error::Expired, Error::Full]) {
+        let (endpoint, _) = serve(&Arc::new(Mirror { failure: Some(error.clone()), ..Mirror::default() })).await;
+        assert_eq!(remote(&endpoint).hello().await, Err(error));
+    }
+}
+
+#[tokio::test]
+async fn malformed_requests_are_invalid_and_do_no_harm() {
+    let (endpoint, _) = serve(&Arc::default()).await;
+    let socket = TokioIo::new(TcpStream::connect(&endpoint).await.unwrap());
+    let (mut sender, driver) = hyper::client::conn::http2::handshake(TokioExecutor::new(), socket).await.unwrap();
+    tokio::spawn(driver);
+    let no_data = proto::NewBlock { address: vec![0; 32].into(), ..Default::default() };
+    for (call, message) in [
+        ("Blocks/Query", proto::QueryRequest { addresses: vec!["short".into()] }.encode_to_vec()),
+        ("Blocks/Write", proto::WriteRequest { blocks: vec![no_data] }.encode_to_vec()),
+        ("Blocks/Renew", proto::RenewRequest { receipts: vec![Default::default()] }.encode_to_vec()),
+        ("Blocks/WriteRoot", Vec::new()),
+        ("Blocks/LookUp", Vec::new()),
+        ("Blocks/Read", vec![0xff; 20]),
+        ("Operator/Order", proto::Document { json: "[".repeat(10_000) }.encode_to_vec()),
+    ] {
+        let body = Bytes::from([&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat());
+        let request = hyper::Request::post(format!("http://{endpoint}/gridvault.v1.{call}"));
+        let reply = sender.send_request(request.body(http_body_util::Full::new(body)).unwrap()).await.unwrap();
+        let code = tonic::Status::from_header_map(reply.headers()).map(|status| status.code());
+        assert_eq!(code, Some(tonic::Code::InvalidArgument), "{call}");
+    }
+    let gateway = remote(&endpoint);
+    assert!(matches!(gateway.write(vec![block(1 << 20, 0); 9]).await, Err(Error::Invalid(_))));
+    assert!(gateway.hello().await.is_ok());
+}
+
+#[tokio::test]
+async fn too_many_writes_wait_and_hold_up_nothing_else() {
+    let mirror = Arc::new(Mirror { writes_held: watch::Sender::new(true), ..Mirror::default() });
+    let (endpoint, _) = serve(&mirror).await;
+    let (greedy, modest, write) = (remote(&endpoint), remote(&endpoint), heaviest_write());
+    let meanwhile = async {
+        writes_reach(&mirror, 8).await;
+        greedy.hello().await.unwrap();
+        let release = async {
+            writes_reach(&mirror, 9).await;
+            greedy.hello().await.unwrap();
+            assert_eq!(mirror.writes.load(SeqCst), 9);
+            mirror.writes_held.send_replace(false);
+        };
+        tokio::join!(modest.write(write.clone()), release).0.unwrap();
+    };
+    let (outcomes, ()) = tokio::join!(join_all((0..40).map(|_| greedy.write(write.clone()))), meanwhile);
+    assert!(outcomes.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn a_dead_gateway_is_unavailable_until_it_is_back() {
+    let mirror = Arc::new(Mirror { writes_held: watch::Sender::new(true), ..Mirror::default() });
+    let (endpoint, server) = serve(&mirror).await;
+    let gateway = remote(&endpoint);
+    let kill = async {
+        writes_reach(&mirror, 1).await;
+        server.abort();
+    };
+    assert!(matches!(tokio::join!(gateway.write(Vec::new()), kill).0, Err(Error::Unavailable(_))));
+    assert!(matches!(gateway.hello().await, Err(Error::Unavailable(_))));
+    tokio::spawn(gridvault_grpc::serve(TcpListener::bind(&endpoint).await.unwrap(), mirror));
+    gateway.hello().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_slow_link_is_waited_for_and_a_frozen_gateway_is_not() {
+    let (freeze, frozen) = watch::channel(false);
+    let traffic = Arc::new(Traffic::default());
+    let gateway = Remote::new(&slow_link(serve(&Arc::default()).await.0, frozen).await, traffic.clone()).unwrap();
+    // This takes over twice as long as a gateway may be silent.
+    gateway.write(vec![block(1 << 20, 0)]).await.unwrap();
+    assert!((1 << 20..(1 << 20) + 4096).contains(&traffic.sent_bytes()));
+
+    freeze.send_replace(true);
+    let outcomes = join_all((0..8).map(|_| gateway.write(heaviest_write()))).await;
+    assert!(outcomes.iter().all(|outcome| matches!(outcome, Err(Error::Unavailable(_)))));
+    // The kernel still accepts connections for a process that is frozen.
+    assert!(matches!(gateway.hello().await, Err(Error::Unavailable(_))));
+}

@@ -1,0 +1,108 @@
+use std::{fs, io::ErrorKind, sync::Arc, thread};
+
+use gridvault_os::OsDisk;
+use gridvault_platform::{Disk, Files};
+use tempfile::{TempDir, tempdir};
+
+fn empty() -> (TempDir, Arc<dyn Files>) {
+    let folder = tempdir().unwrap();
+    let files = OsDisk::open(folder.path()).unwrap().files();
+    (folder, files)
+}
+
+fn whole(files: &dyn Files, name: &str) -> Vec<u8> {
+    files.read(name, 0, usize::MAX).unwrap()
+}
+
+#[test]
+fn gaps_read_as_zeros_and_reads_stop_at_the_end() {
+    let (_folder, files) = empty();
+    files.write("a/b/c", 2, b"xy").unwrap();
+    files.set_length("a.1", 3).unwrap();
+    files.sync("a/b/c").unwrap();
+    assert_eq!(files.read("a/b/c", 1, 10).unwrap(), b"\0xy");
+    assert_eq!(files.read("a/b/c", u64::MAX, 10).unwrap(), b"");
+    assert_eq!(files.list().unwrap(), [("a.1".into(), 3), ("a/b/c".into(), 4)]);
+    assert_eq!(files.read("a/none", 0, 1).unwrap_err().kind(), ErrorKind::NotFound);
+}
+
+#[test]
+fn a_name_follows_renames_and_removals_though_its_file_is_open() {
+    let (folder, files) = empty();
+    files.write("drafts/map", 0, b"new").unwrap();
+    files.write("kept/map", 0, b"older").unwrap();
+    files.rename("drafts/map", "kept/map").unwrap();
+    assert_eq!(whole(&*files, "kept/map"), b"new");
+    assert!(files.read("drafts/map", 0, 1).is_err());
+
+    files.remove("kept/map").unwrap();
+    files.remove("kept/map").unwrap();
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+    files.write("kept/map", 0, b"x").unwrap();
+    assert_eq!(whole(&*files, "kept/map"), b"x");
+}
+
+#[test]
+fn no_name_leads_out_of_the_folder() {
+    let (_folder, files) = empty();
+    for name in ["", "/etc/x", "../x", "a/../../x", "a//b"] {
+        assert_eq!(files.write(name, 0, b"x").unwrap_err().kind(), ErrorKind::InvalidInput);
+    }
+}
+
+#[test]
+fn more_files_than_can_be_open_keep_their_bytes() {
+    let (_folder, files) = empty();
+    let names: Vec<String> = (0..700).map(|number| format!("many/{number}")).collect();
+    names.iter().for_each(|name| files.write(name, 0, name.as_bytes()).unwrap());
+    names.iter().for_each(|name| assert_eq!(whole(&*files, name), name.as_bytes()));
+}
+
+#[test]
+fn a_folder_is_not_pruned_under_a_file_that_is_being_made() {
+    let (_folder, files) = empty();
+    thread::scope(|scope| {
+        for name in ["a/b/1", "a/b/2", "a/c/3", "a/4"] {
+            let files = &files;
+            scope.spawn(move || {
+                for _ in 0..100 {
+                    files.write(name, 0, b"x").unwrap();
+                    files.sync(name).unwrap();
+                    files.list().unwrap();
+                    files.remove(name).unwrap();
+                }
+            });
+        }
+    });
+    assert_eq!(files.list().unwrap(), []);
+}
+
+#[test]
+fn a_folder_has_one_user_at_a_time() {
+    let (folder, files) = empty();
+    assert_eq!(OsDisk::open(folder.path()).err().map(|error| error.kind()), Some(ErrorKind::ResourceBusy));
+    drop(files);
+    assert!(OsDisk::open(folder.path()).is_ok());
+}
+
+#[test]
+fn nothing_passes_for_durable_once_the_folder_has_been_deleted() {
+    let (folder, files) = empty();
+    files.write("log", 0, b"x").unwrap();
+    files.sync("log").unwrap();
+    fs::remove_dir_all(folder.path()).unwrap();
+    assert!(files.write("log", 1, b"y").and_then(|()| files.sync("log")).is_err());
+    assert!(files.write("new/log", 0, b"y").is_err());
+}
+
+#[tokio::test]
+async fn a_stalled_disk_does_not_stall_another() {
+    let folder = tempdir().unwrap();
+    let [stalled, sound] = ["1", "2"].map(|name| -> Arc<dyn Disk> { OsDisk::open(&folder.path().join(name)).unwrap() });
+    let stall = Arc::new(tokio::sync::RwLock::new(()));
+    let _stalling = stall.write().await;
+    for stall in std::iter::repeat_n(stall.clone(), 1000) {
+        stalled.submit(Box::new(move || drop(stall.blocking_read())));
+    }
+    sound.run(|files| files.write("x", 0, b"x")).await.unwrap();
+}

@@ -1,0 +1,150 @@
+//! One contract, kept by both registries. Needs `etcd` on the path.
+
+use std::{
+    net::TcpListener,
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use gridvault_os::{EtcdRegistry, FileRegistry};
+use gridvault_platform::{Registry, Revision};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use tempfile::{TempDir, tempdir};
+
+/// A registry may fail at any time, and on a busy machine etcd does. It must answer in the end.
+async fn get(registry: &dyn Registry, key: &str) -> Option<(Revision, Bytes)> {
+    let started = Instant::now();
+    loop {
+        match registry.get(key).await {
+            Ok(register) => return register,
+            Err(error) => assert!(started.elapsed() < Duration::from_secs(60), "{error}"),
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Swaps until it has an answer, which is `None` if it was refused and so did not happen.
+async fn swap(registry: &dyn Registry, key: &str, expected: Option<Revision>, value: &Bytes) -> Option<Revision> {
+    let mut in_doubt = false;
+    loop {
+        match registry.swap(key, expected, value.clone()).await {
+            Ok(None) if in_doubt => return get(registry, key).await.filter(|now| now.1 == value).map(|now| now.0),
+            Ok(outcome) => return outcome,
+            Err(_) => drop(get(registry, key).await),
+        }
+        in_doubt = true;
+    }
+}
+
+async fn keeps_the_contract(registry: &dyn Registry, key: &str) {
+    let [one, other, large] = [Bytes::new(), "other".into(), vec![7; 1 << 20].into()];
+    assert_eq!(get(registry, key).await, None);
+    assert_eq!(swap(registry, key, Some(Revision(1)), &one).await, None);
+
+    let first = swap(registry, key, None, &large).await.unwrap();
+    assert_eq!(get(registry, key).await, Some((first, large)));
+    assert_eq!(get(registry, &format!("{key}/")).await, None);
+    assert_eq!(swap(registry, key, None, &other).await, None);
+
+    let second = swap(registry, key, Some(first), &one).await.unwrap();
+    let third = swap(registry, key, Some(second), &one).await.unwrap();
+    assert!(first != second && second != third && third != first);
+    assert_eq!(swap(registry, key, Some(second), &other).await, None);
+    assert_eq!(get(registry, key).await, Some((third, one)));
+
+    let rivals: Vec<Bytes> = (0..16).map(|rival| vec![rival].into()).collect();
+    let outcomes = join_all(rivals.iter().map(|value| swap(registry, key, Some(third), value))).await;
+    let winners: Vec<_> = outcomes.into_iter().zip(rivals).filter_map(|(won, value)| Some((won?, value))).collect();
+    assert_eq!(winners, [get(registry, key).await.unwrap()]);
+}
+
+#[tokio::test]
+async fn the_embedded_registry_keeps_the_contract_and_its_values() {
+    let folder = tempdir().unwrap();
+    let registry = FileRegistry::open(folder.path()).unwrap();
+    keeps_the_contract(&registry, "../map").await;
+    let before = get(&registry, "../map").await;
+    drop(registry);
+    assert_eq!(get(&FileRegistry::open(folder.path()).unwrap(), "../map").await, before);
+}
+
+#[tokio::test]
+async fn a_damaged_register_is_an_error_and_not_an_empty_one() {
+    let folder = tempdir().unwrap();
+    FileRegistry::open(folder.path()).unwrap().swap("map", None, "value".into()).await.unwrap();
+    let path = folder.path().join("map.register");
+    let sound = std::fs::read(&path).unwrap();
+    let registry = FileRegistry::open(folder.path()).unwrap();
+    for at in 0..sound.len() {
+        let mut flipped = sound.clone();
+        flipped[at] ^= 1;
+        for damaged in [&flipped, &sound[..at]] {
+            std::fs::write(&path, damaged).unwrap();
+            assert!(registry.get("map").await.is_err() && registry.swap("map", None, "new".into()).await.is_err());
+        }
+    }
+}
+
+#[tokio::test]
+async fn etcd_keeps_the_contract_with_any_one_member_frozen_or_dead() {
+    let etcd = Etcd::start();
+    let registry = EtcdRegistry::new(&etcd.endpoints, "/test/").unwrap();
+    keeps_the_contract(&registry, "all up").await;
+    for member in 0..3 {
+        etcd.signal(member, Signal::SIGSTOP);
+        keeps_the_contract(&registry, &format!("{member} frozen")).await;
+        etcd.signal(member, Signal::SIGCONT);
+    }
+    etcd.signal(0, Signal::SIGKILL);
+    keeps_the_contract(&EtcdRegistry::new(&etcd.endpoints, "/test/").unwrap(), "one dead").await;
+    assert_eq!(get(&EtcdRegistry::new(&etcd.endpoints, "/another grid/").unwrap(), "all up").await, None);
+
+    etcd.signal(1, Signal::SIGKILL);
+    assert!(registry.get("all up").await.is_err(), "a minority must not answer");
+}
+
+struct Etcd {
+    members: Vec<Child>,
+    endpoints: Vec<String>,
+    _folder: TempDir,
+}
+
+impl Etcd {
+    fn start() -> Self {
+        let folder = tempdir().unwrap();
+        // An address that nobody else uses, so that the ports stay free until etcd binds them.
+        let ports = [(); 3].map(|()| TcpListener::bind("127.0.23.79:0").unwrap());
+        let endpoints = Vec::from(ports.map(|port| port.local_addr().unwrap().to_string()));
+        let start = |(number, endpoint)| {
+            Command::new("etcd")
+                .arg(format!("--name={number}"))
+                .arg(format!("--listen-client-urls=http://{endpoint}"))
+                .arg(format!("--advertise-client-urls=http://{endpoint}"))
+                .arg(format!("--listen-peer-urls=unix://localhost:{number}"))
+                .arg(format!("--initial-advertise-peer-urls=unix://localhost:{number}"))
+                .arg("--initial-cluster=1=unix://localhost:1,2=unix://localhost:2,3=unix://localhost:3")
+                .current_dir(&folder)
+                .stderr(Stdio::null())
+                .spawn()
+                .expect("etcd is needed; on Debian it is in etcd-server")
+        };
+        Self { members: (1..).zip(&endpoints).map(start).collect(), endpoints, _folder: folder }
+    }
+
+    fn signal(&self, member: usize, signal: Signal) {
+        kill(Pid::from_raw(self.members[member].id() as i32), signal).unwrap();
+    }
+}
+
+impl Drop for Etcd {
+    fn drop(&mut self) {
+        for member in &mut self.members {
+            let _ = member.kill().and_then(|()| member.wait());
+        }
+    }
+}

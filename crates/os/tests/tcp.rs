@@ -1,0 +1,152 @@
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{FutureExt, future::join_all};
+use gridvault_os::TcpNetwork;
+use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, Network, Service};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::watch,
+    task::JoinHandle,
+};
+
+/// The greeting for the write lane.
+const GREETING: &[u8] = b"gvpeer\0\x01\x05";
+
+/// Echoes requests, but holds those that begin with `H` until it is opened.
+#[derive(Default)]
+struct Echo {
+    open: watch::Sender<bool>,
+    held: AtomicUsize,
+}
+
+#[async_trait]
+impl Service for Echo {
+    async fn handle(self: Arc<Self>, request: Bytes) -> Bytes {
+        if request.starts_with(b"H") {
+            self.held.fetch_add(1, SeqCst);
+            self.open.subscribe().wait_for(|open| *open).await.unwrap();
+        }
+        request
+    }
+}
+
+struct Peer {
+    endpoint: String,
+    echo: Arc<Echo>,
+    network: Arc<TcpNetwork>,
+    server: JoinHandle<()>,
+}
+
+impl Peer {
+    async fn at(address: &str) -> Self {
+        let listener = TcpListener::bind(address).await.unwrap();
+        let endpoint = listener.local_addr().unwrap().to_string();
+        let (network, echo) = (TcpNetwork::new(), Arc::new(Echo::default()));
+        let parts = (network.clone(), endpoint.clone(), echo.clone());
+        let server = tokio::spawn(async move { parts.0.serve(listener, parts.1, parts.2).await });
+        Self { endpoint, echo, network, server }
+    }
+
+    async fn start() -> Self {
+        Self::at("127.0.0.1:0").await
+    }
+
+    async fn holds(&self, requests: usize) {
+        while self.echo.held.load(SeqCst) < requests {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    async fn answers(&self, lane: Lane) {
+        assert_eq!(TcpNetwork::new().call(&self.endpoint, lane, "ping".into()).await.unwrap(), "ping");
+    }
+}
+
+fn header(length: u32) -> Vec<u8> {
+    [&length.to_le_bytes()[..], &[0; 8]].concat()
+}
+
+#[tokio::test]
+async fn each_of_many_calls_gets_its_own_reply() {
+    let peer = Peer::start().await;
+    let lengths = (0..2000).chain([256 << 10, (256 << 10) + 1, 3 << 20, MAX_MESSAGE_BYTES]);
+    let requests: Vec<Bytes> = lengths.map(|length| (0..length).map(|at| (at % 251) as u8).collect()).collect();
+    for network in [TcpNetwork::new(), peer.network.clone()] {
+        let replies =
+            join_all(requests.iter().map(|body| network.call(&peer.endpoint, Lane::Write, body.clone()))).await;
+        assert!(replies.into_iter().map(Result::unwrap).eq(requests.clone()));
+    }
+}
+
+#[tokio::test]
+async fn a_full_lane_takes_no_more_and_blocks_no_other() {
+    let (peer, network) = (Peer::start().await, TcpNetwork::new());
+    let request = Bytes::from(vec![b'H'; 4 << 20]);
+    let writes = join_all((0..24).map(|_| network.call(&peer.endpoint, Lane::Write, request.clone())));
+    let meanwhile = async {
+        peer.holds(16).await;
+        for lane in [Lane::Control, Lane::Read, Lane::Copy, Lane::Append, Lane::Ask, Lane::Background] {
+            network.call(&peer.endpoint, lane, "ping".into()).await.unwrap();
+        }
+        assert_eq!(peer.echo.held.load(SeqCst), 16);
+        peer.echo.open.send_replace(true);
+    };
+    assert!(tokio::join!(writes, meanwhile).0.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn calls_fail_when_a_peer_dies_and_work_when_it_is_back() {
+    let (peer, network) = (Peer::start().await, TcpNetwork::new());
+    let kill = peer.holds(1).map(|()| peer.server.abort());
+    assert!(tokio::join!(network.call(&peer.endpoint, Lane::Ask, "H".into()), kill).0.is_err());
+    assert!(network.call(&peer.endpoint, Lane::Ask, "ping".into()).await.is_err());
+    let peer = Peer::at(&peer.endpoint).await;
+    assert_eq!(network.call(&peer.endpoint, Lane::Ask, "ping".into()).await.unwrap(), "ping");
+}
+
+#[tokio::test]
+async fn a_call_that_is_dropped_before_it_is_sent_leaves_nothing_behind() {
+    let (peer, network) = (Peer::start().await, TcpNetwork::new());
+    let request = Bytes::from(vec![b'H'; 100]);
+    assert!(network.call(&peer.endpoint, Lane::Ask, request.clone()).now_or_never().is_none());
+    assert!(request.is_unique());
+    network.call(&peer.endpoint, Lane::Ask, "ping".into()).await.unwrap();
+    assert_eq!(peer.echo.held.load(SeqCst), 0);
+}
+
+#[tokio::test]
+async fn garbage_ends_its_own_connection_and_no_more() {
+    let peer = Peer::start().await;
+    for garbage in
+        [b"GET / HTTP/1.1\r\n\r\n".to_vec(), b"gvpeer\0\x01\xff".to_vec(), [GREETING, &header(u32::MAX)].concat()]
+    {
+        let mut socket = TcpStream::connect(&peer.endpoint).await.unwrap();
+        socket.write_all(&garbage).await.unwrap();
+        assert!(socket.read_u8().await.is_err());
+        peer.answers(Lane::Write).await;
+    }
+}
+
+#[tokio::test]
+async fn callers_that_freeze_in_mid_frame_take_no_room_in_the_lane() {
+    let peer = Peer::start().await;
+    let mut frozen = Vec::new();
+    for _ in 0..8 {
+        let mut socket = TcpStream::connect(&peer.endpoint).await.unwrap();
+        socket
+            .write_all(&[GREETING, &header(MAX_MESSAGE_BYTES as u32), b"the rest never comes"].concat())
+            .await
+            .unwrap();
+        frozen.push(socket);
+    }
+    peer.answers(Lane::Write).await;
+}
