@@ -1,10 +1,57 @@
-//! The coordinator: watches the nodes and keeps the map.
+//! The coordinator: watches the nodes and keeps the map. It is off the data path.
+//!
+//! What to change is decided in [`gridvault_protocol::steering`]; this crate adds patience and performs the calls. One
+//! coordinator is active and the others stand by, but nothing depends on that: two at once would only get in each
+//! other's way, since every change is a compare-and-swap of the whole map, and only committed maps are sent out.
 
-use std::sync::Arc;
+mod active;
+mod lease;
+mod probe;
+mod rebuild;
+mod round;
+mod schedule;
+mod store;
+mod terms;
+mod watch;
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use gridvault_platform::{Endpoint, Platform, Registry, Service};
-use gridvault_protocol::map::{Map, Settings};
+use gridvault_api::{Order, Ticket};
+use gridvault_block::ReceiptKey;
+use gridvault_platform::{Platform, Registry, Service};
+use gridvault_protocol::{
+    SLOTS,
+    map::{GridId, Settings},
+    report::NodeReport,
+    steering,
+};
+use gridvault_wire::{
+    Fault, Incoming, Request,
+    control::{Register, Submit},
+};
+use parking_lot::Mutex;
+pub use rebuild::{RebuildError, rebuild};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep},
+};
+
+use crate::{
+    active::{Active, Event},
+    lease::Lease,
+    store::{Store, Stored},
+};
+
+/// A node that has not registered again within this is taken to have gone away.
+const REGISTRATION_LASTS: Duration = Duration::from_secs(3);
+const MAX_REGISTRATIONS: usize = 4096;
+const WARN_EVERY: Duration = Duration::from_secs(30);
+const REBUILD_ADVICE: &str = "nothing is changed until the registry is rebuilt: run `gridvault coordinator rebuild`";
 
 #[derive(Clone, Debug)]
 pub struct CoordinatorConfig {
@@ -12,36 +59,142 @@ pub struct CoordinatorConfig {
     pub name: String,
     /// A new grid is formed once this many nodes have registered, and never with fewer than 12.
     pub form_at: usize,
+    /// These replace the map's when this coordinator becomes active, except for the budget, which is set live.
     pub settings: Settings,
 }
 
-pub struct Coordinator {}
+pub struct Coordinator {
+    config: CoordinatorConfig,
+    platform: Platform,
+    store: Store,
+    /// By name. Kept while standing by too, to be ready.
+    registrations: Mutex<BTreeMap<String, (Instant, NodeReport)>>,
+    /// Closed unless this coordinator is active.
+    events: Mutex<mpsc::WeakSender<Event>>,
+    /// It cannot see most nodes, and another coordinator might.
+    blind: AtomicBool,
+    warned: Mutex<BTreeMap<String, Instant>>,
+}
 
 impl Coordinator {
-    pub fn start(_config: CoordinatorConfig, _platform: Platform, _registry: Arc<dyn Registry>) -> Arc<Self> {
-        Arc::new(Self {})
+    /// Starts its tasks, which run until the process ends.
+    pub fn start(config: CoordinatorConfig, platform: Platform, registry: Arc<dyn Registry>) -> Arc<Self> {
+        let lease = Lease::new(registry.clone(), &config.name, platform.host.random());
+        let coordinator = Arc::new(Self {
+            config,
+            platform,
+            store: Store::new(registry),
+            registrations: Mutex::default(),
+            events: Mutex::new(mpsc::channel(1).0.downgrade()),
+            blind: AtomicBool::new(false),
+            warned: Mutex::default(),
+        });
+        coordinator.platform.host.spawn(coordinator.clone().run(lease));
+        coordinator
     }
+
+    async fn run(self: Arc<Self>, mut lease: Lease) {
+        loop {
+            lease.acquire().await;
+            tracing::info!("this coordinator is now the active one");
+            tokio::select! {
+                biased;
+                () = lease.keep(&self.blind) => tracing::info!("this coordinator now stands by"),
+                () = self.govern() => {}
+            }
+        }
+    }
+
+    async fn govern(self: &Arc<Self>) {
+        loop {
+            match self.load_or_form().await {
+                Ok(Some(stored)) => Active::run(self.clone(), stored).await,
+                Ok(None) => {}
+                Err(error) => self.warn(error.to_string()),
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+
+    async fn load_or_form(&self) -> Result<Option<Stored>, store::StoreError> {
+        if let Some(stored) = self.store.read(None).await? {
+            return Ok(Some(stored));
+        }
+        let registrations = self.registrations.lock().clone();
+        // However long ago that was: a second grid must never be formed over the first.
+        if let Some((_, old)) = registrations.values().find(|(_, report)| report.map.is_some()) {
+            self.warn(format!("the registry is empty, but {} belongs to a grid; {REBUILD_ADVICE}", old.card.name));
+            return Ok(None);
+        }
+        let nodes = recent(registrations);
+        if nodes.len() < self.config.form_at.max(SLOTS) {
+            return Ok(None);
+        }
+        let host = &self.platform.host;
+        let (grid, now_ms, settings) = (GridId(host.random()), host.wall_clock_ms(), self.config.settings.clone());
+        let key = ReceiptKey(std::array::from_fn(|_| host.random() as u8));
+        let Some(map) = host.compute(move || steering::form(grid, key, settings, now_ms, &nodes)).await else {
+            return Ok(None);
+        };
+        tracing::info!(nodes = map.nodes.len(), supernodes = map.supernodes.len(), "forming a new grid");
+        self.store.swap(None, map).await
+    }
+
+    fn register(&self, report: NodeReport) {
+        let mut registrations = self.registrations.lock();
+        if registrations.len() >= MAX_REGISTRATIONS {
+            registrations.retain(|_, (at, _)| at.elapsed() < REGISTRATION_LASTS);
+        }
+        if registrations.len() < MAX_REGISTRATIONS {
+            registrations.insert(report.card.name.clone(), (Instant::now(), report));
+        }
+    }
+
+    fn take_registrations(&self) -> Vec<NodeReport> {
+        recent(std::mem::take(&mut self.registrations.lock()))
+    }
+
+    async fn submit(&self, order: Order) -> Result<Ticket, Fault> {
+        let not_now = |why: &str| Fault::NotNow(format!("coordinator {} {why}", self.config.name));
+        let events = self.events.lock().upgrade().ok_or_else(|| not_now("stands by"))?;
+        let (reply, ticket) = oneshot::channel();
+        events.try_send(Event::Ordered(order, reply)).map_err(|_| not_now("is busy"))?;
+        drop(events);
+        Ok(ticket.await.map_err(|_| not_now("cannot change the map just now"))??)
+    }
+
+    /// For trouble that lasts, and would otherwise be logged several times a second.
+    fn warn(&self, message: String) {
+        let mut warned = self.warned.lock();
+        warned.retain(|_, at| at.elapsed() < WARN_EVERY);
+        warned.entry(message).or_insert_with_key(|message| {
+            tracing::warn!("{message}");
+            Instant::now()
+        });
+    }
+}
+
+fn recent(registrations: BTreeMap<String, (Instant, NodeReport)>) -> Vec<NodeReport> {
+    registrations.into_values().filter(|(at, _)| at.elapsed() < REGISTRATION_LASTS).map(|(_, report)| report).collect()
 }
 
 #[async_trait::async_trait]
 impl Service for Coordinator {
-    async fn handle(self: Arc<Self>, _request: Bytes) -> Bytes {
-        gridvault_wire::reject(gridvault_wire::Fault::NotNow("this coordinator stands by".into()))
+    async fn handle(self: Arc<Self>, request: Bytes) -> Bytes {
+        let request = match Incoming::parse(request) {
+            Ok(request) => request,
+            Err(fault) => return gridvault_wire::reject(fault),
+        };
+        match request.kind {
+            Register::KIND => {
+                let register = |Register(report)| {
+                    self.register(report);
+                    std::future::ready(Ok(()))
+                };
+                request.serve(register).await
+            }
+            Submit::KIND => request.serve(|Submit(order)| self.submit(order)).await,
+            _ => request.unknown(),
+        }
     }
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum RebuildError {
-    #[error("none of these nodes has a map")]
-    NoMap,
-}
-
-/// Puts the newest map that the nodes have saved into the registry. One live node is enough to find the others.
-pub async fn rebuild(
-    _platform: Platform,
-    _registry: Arc<dyn Registry>,
-    _nodes: Vec<Endpoint>,
-    _force: bool,
-) -> Result<Arc<Map>, RebuildError> {
-    Err(RebuildError::NoMap)
 }

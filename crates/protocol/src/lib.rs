@@ -4,6 +4,7 @@ pub mod map;
 pub mod prefix;
 pub mod report;
 pub mod status;
+pub mod steering;
 
 /// The peers of a supernode, and the fragments of a block.
 pub const SLOTS: usize = 12;

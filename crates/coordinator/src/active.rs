@@ -1,0 +1,337 @@
+//! The active coordinator's loop: look at the nodes, draft the next map, commit it, and begin what it calls for.
+//!
+//! Only this loop writes the map, and all that is due goes into one swap. It waits for nothing but the registry: probes,
+//! the ending of each term and collection rounds are tasks of their own, which report back with an [`Event`].
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use gridvault_api::{Error, Order, Ticket};
+use gridvault_block::Epoch;
+use gridvault_platform::Network;
+use gridvault_protocol::{
+    map::{Map, NodeId, Position, Settings, Term},
+    prefix::Prefix,
+    steering::{self, Layout, Losses, Outlook},
+};
+use gridvault_wire::Fault;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, Semaphore, mpsc, oneshot, watch},
+    time::{Instant, sleep},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Coordinator, REBUILD_ADVICE, probe,
+    round::{self, Outcome},
+    schedule::Schedule,
+    store::{StoreError, Stored},
+    terms::{self, Terms},
+    watch::Watch,
+};
+
+const TICK: Duration = Duration::from_millis(100);
+const REREAD_EVERY: Duration = Duration::from_secs(2);
+const MAX_EVENTS: usize = 1024;
+const MAX_DELIVERIES: usize = 64;
+/// Longer than it takes to find a node down, since the order may come right after it was stopped.
+const FORGET_WAITS: Duration = Duration::from_millis(1500);
+
+pub enum Event {
+    /// An attempt to end a term is over, with the end if it succeeded.
+    Ended(Prefix, Term, Option<Position>),
+    Concluded(Epoch, Outcome),
+    Ordered(Order, Reply),
+}
+
+type Answer = Result<Ticket, Error>;
+type Reply = oneshot::Sender<Answer>;
+
+/// What the loop shares with its tasks.
+pub struct Shared {
+    pub coordinator: Arc<Coordinator>,
+    /// Committed maps only.
+    pub maps: watch::Sender<Arc<Map>>,
+    pub watch: Mutex<Watch>,
+    /// Has the loop look again at once.
+    pub wake: Notify,
+    pub deliveries: Semaphore,
+    events: mpsc::Sender<Event>,
+    over: CancellationToken,
+}
+
+impl Shared {
+    pub fn map(&self) -> Arc<Map> {
+        self.maps.borrow().clone()
+    }
+
+    pub fn network(&self) -> &dyn Network {
+        &*self.coordinator.platform.network
+    }
+
+    /// Waits for a call only as long as its receiver answers probes.
+    pub async fn unless_down<T>(&self, node: NodeId, call: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
+        let down = async {
+            while !self.watch.lock().is_down(node) {
+                sleep(TICK).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = down => Err(Fault::Unreachable("the node is down".into())),
+            reply = call => reply,
+        }
+    }
+
+    /// The task ends when the loop does.
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let over = self.over.clone();
+        self.coordinator.platform.host.spawn(async move { _ = over.run_until_cancelled(task).await });
+    }
+
+    fn spawn_for_event(&self, task: impl Future<Output = Event> + Send + 'static) {
+        let events = self.events.clone();
+        self.spawn(async move { _ = events.send(task.await).await });
+    }
+}
+
+pub struct Active {
+    shared: Arc<Shared>,
+    stored: Stored,
+    /// When the map was last read, or `None` if it may have changed since.
+    read_at: Option<Instant>,
+    probed: BTreeSet<NodeId>,
+    /// Every node has been probed once.
+    informed: bool,
+    orders: Vec<(Instant, Order, Reply)>,
+    terms: Terms,
+    schedule: Schedule,
+    losses: Losses,
+}
+
+/// The registry is empty, or has gone back in time. All that was known is to be learnt again.
+struct RegistryLost;
+
+impl Active {
+    /// Returns only if the registry has lost the map.
+    pub async fn run(coordinator: Arc<Coordinator>, stored: Stored) {
+        let (events, mut inbox) = mpsc::channel(MAX_EVENTS);
+        *coordinator.events.lock() = events.downgrade();
+        let shared = Arc::new(Shared {
+            coordinator,
+            maps: watch::Sender::new(stored.map.clone()),
+            watch: Mutex::new(Watch::new()),
+            wake: Notify::new(),
+            deliveries: Semaphore::new(MAX_DELIVERIES),
+            events,
+            over: CancellationToken::new(),
+        });
+        let _end_tasks = shared.over.clone().drop_guard();
+        let pulsing = shared.clone();
+        shared.spawn(async move {
+            loop {
+                pulsing.watch.lock().pulse();
+                sleep(TICK).await;
+            }
+        });
+        let mut active = Self {
+            shared: shared.clone(),
+            read_at: Some(Instant::now()),
+            probed: BTreeSet::new(),
+            informed: false,
+            orders: Vec::new(),
+            terms: Terms::new(),
+            schedule: Schedule::new(&stored.map),
+            losses: Losses::new(&stored.map),
+            stored,
+        };
+        while active.step().await.is_ok() {
+            tokio::select! {
+                biased;
+                Some(event) = inbox.recv() => active.note(event),
+                () = shared.wake.notified() => {}
+                () = sleep(TICK) => {}
+            }
+            while let Ok(event) = inbox.try_recv() {
+                active.note(event);
+            }
+        }
+    }
+
+    fn note(&mut self, event: Event) {
+        match event {
+            Event::Ended(prefix, term, end) => self.terms.attempted(prefix, term, end),
+            Event::Concluded(epoch, outcome) => self.schedule.concluded(epoch, outcome),
+            Event::Ordered(order, reply) if self.orders.len() < MAX_EVENTS => {
+                self.orders.push((Instant::now(), order, reply));
+            }
+            Event::Ordered(..) => {}
+        }
+    }
+
+    async fn step(&mut self) -> Result<(), RegistryLost> {
+        let shared = self.shared.clone();
+        for &node in self.stored.map.nodes.keys() {
+            if self.probed.insert(node) {
+                shared.spawn(probe::tend(shared.clone(), node));
+            }
+        }
+        if !self.is_current().await? {
+            self.orders.clear();
+            return Ok(());
+        }
+        self.informed |= shared.watch.lock().knows_all(&self.stored.map);
+        if !self.informed {
+            return Ok(());
+        }
+
+        let (mut draft, tickets) = self.draft();
+        if draft != *self.stored.map {
+            draft.version += 1;
+            match shared.coordinator.store.swap(Some(self.stored.revision), draft).await {
+                Ok(Some(stored)) => self.adopt(stored),
+                outcome => {
+                    outcome.err().inspect(|error| self.complain(error));
+                    self.read_at = None;
+                    return Ok(());
+                }
+            }
+        }
+        tickets.into_iter().for_each(|(reply, ticket)| _ = reply.send(ticket));
+        self.begin_work().await
+    }
+
+    /// Whether the map in hand is the registry's, and no node has a newer one.
+    async fn is_current(&mut self) -> Result<bool, RegistryLost> {
+        let shown = self.shared.watch.lock().newest_version;
+        let due = self.read_at.is_none_or(|at| at.elapsed() > REREAD_EVERY);
+        if (due || shown > self.stored.map.version) && !self.reread().await? {
+            return Ok(false);
+        }
+        if shown > self.stored.map.version {
+            self.shared.coordinator.warn(format!("a node has a newer map than the registry; {REBUILD_ADVICE}"));
+        }
+        Ok(self.shared.watch.lock().newest_version <= self.stored.map.version)
+    }
+
+    /// Returns whether the registry answered.
+    async fn reread(&mut self) -> Result<bool, RegistryLost> {
+        self.read_at = None;
+        let known = &self.stored.map;
+        match self.shared.coordinator.store.read(Some(&self.stored)).await {
+            Ok(Some(stored)) if stored.map.grid == known.grid && stored.map.version >= known.version => {
+                if stored.map.loss_suspected && !known.loss_suspected {
+                    self.losses = Losses::new(&stored.map);
+                }
+                self.adopt(stored);
+            }
+            Ok(_) => return Err(RegistryLost),
+            Err(error) => self.complain(&error),
+        }
+        Ok(self.read_at.is_some())
+    }
+
+    fn adopt(&mut self, stored: Stored) {
+        if stored.map.nodes != self.stored.map.nodes {
+            self.terms.members_changed();
+        }
+        if stored.map.version != self.stored.map.version {
+            self.shared.maps.send_replace(stored.map.clone());
+        }
+        (self.stored, self.read_at) = (stored, Some(Instant::now()));
+    }
+
+    fn complain(&self, error: &StoreError) {
+        self.shared.coordinator.warn(error.to_string());
+    }
+
+    /// The map as it should be now, and the answers to give once it is.
+    fn draft(&mut self) -> (Map, Vec<(Reply, Answer)>) {
+        let shared = self.shared.clone();
+        let (coordinator, watch) = (&shared.coordinator, shared.watch.lock());
+        let now_ms = coordinator.platform.host.wall_clock_ms();
+        let mut map = Map::clone(&self.stored.map);
+        let budget_bytes_per_second = map.settings.budget_bytes_per_second;
+        map.settings = Settings { budget_bytes_per_second, ..coordinator.config.settings.clone() };
+
+        steering::refresh(&mut map, &watch.reports);
+        for report in coordinator.take_registrations() {
+            if let Err(refusal) = steering::admit(&mut map, &report, |node| !watch.is_down(node)) {
+                coordinator.warn(refusal.to_string());
+            }
+        }
+
+        let mut tickets = Vec::new();
+        for (at, order, reply) in std::mem::take(&mut self.orders) {
+            match obey(&mut map, &watch, now_ms, &order) {
+                Err(steering::Refusal::StillUp(_)) if at.elapsed() < FORGET_WAITS => {
+                    self.orders.push((at, order, reply))
+                }
+                ticket => tickets.push((reply, ticket.map_err(|refusal| Error::Invalid(refusal.to_string())))),
+            }
+        }
+
+        let outlook = watch.outlook(&map);
+        self.schedule.draft(&mut map, &outlook, watch.oldest_hold(), now_ms);
+        // Before, for what the surveys of the ending terms say; after, for what the new terms lack.
+        self.losses.review(&map, &outlook);
+        self.terms.draft(&mut map, &outlook, &watch);
+        map.loss_suspected = self.losses.review(&map, &outlook);
+        coordinator.blind.store(is_blind(&map, &outlook), Ordering::Relaxed);
+        (map, tickets)
+    }
+
+    async fn begin_work(&mut self) -> Result<(), RegistryLost> {
+        let (shared, map) = (self.shared.clone(), self.stored.map.clone());
+        let outlook = shared.watch.lock().outlook(&map);
+        if let Some(audit) = self.schedule.round_due(&map, &outlook) {
+            let (epoch, driver) = (map.collection.epoch, shared.clone());
+            shared.spawn_for_event(async move { Event::Concluded(epoch, round::run(&driver, epoch, audit).await) });
+        }
+
+        let layout = Layout::new(&map, &outlook);
+        let due = self.terms.due(&map, &outlook, &layout, &shared.watch.lock());
+        // A fence stops writes until the registry takes the next term, so first see that it is there.
+        if due.is_empty() || !self.reread().await? || self.stored.map.version != map.version {
+            return Ok(());
+        }
+        for ending in due {
+            let (supernode, cause) = self.terms.begin(ending, &mut shared.watch.lock());
+            let candidate = shared.clone();
+            shared.spawn_for_event(async move {
+                Event::Ended(supernode.prefix, supernode.term, terms::end(&candidate, &supernode, &cause.slow).await)
+            });
+        }
+        Ok(())
+    }
+}
+
+fn obey(map: &mut Map, watch: &Watch, now_ms: u64, order: &Order) -> Result<Ticket, steering::Refusal> {
+    tracing::debug!(?order, "an order has come");
+    Ok(match order {
+        Order::Collect { audit } => Schedule::order_collection(map, *audit),
+        Order::Scrub => Schedule::order_scrub(map, now_ms),
+        Order::Drain { node } => {
+            steering::drain(map, node)?;
+            Ticket::Drained { node: node.clone() }
+        }
+        Order::Forget { node } => {
+            steering::forget(map, &watch.outlook(map), node)?;
+            Ticket::Done
+        }
+        Order::SetBudget { bytes_per_second } => {
+            map.settings.budget_bytes_per_second = *bytes_per_second;
+            Ticket::Done
+        }
+    })
+}
+
+/// Whether most slots' owners are out of sight. Nodes that are long dead own none.
+fn is_blind(map: &Map, outlook: &Outlook) -> bool {
+    let slots = || map.supernodes.values().flat_map(|supernode| &supernode.slots);
+    slots().filter(|slot| outlook.is_up(slot.owner.node)).count() * 2 < slots().count()
+}

@@ -1,0 +1,87 @@
+//! Which coordinator is active: the one that keeps rewriting a key.
+//!
+//! A standby takes over when it has watched the key stand still, by its own monotonic clock, so no two clocks are ever
+//! compared. This is for good order only. Safety rests on the compare-and-swap of the map.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use gridvault_platform::{Registry, RegistryError, Revision};
+use tokio::time::{Instant, sleep};
+
+use crate::store::patiently;
+
+const KEY: &str = "lease";
+const RENEW_EVERY: Duration = Duration::from_millis(300);
+const LOOK_EVERY: Duration = Duration::from_millis(150);
+const EXPIRES_AFTER: Duration = Duration::from_millis(1300);
+/// Without the registry for this long, there is no point in staying active.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
+/// A coordinator that stays blind leaves the lease unrenewed during these seconds of every ten.
+const OFFERED: std::ops::Range<u64> = 1..4;
+
+pub struct Lease {
+    registry: Arc<dyn Registry>,
+    /// The name, then eight bytes that tell this process from others of that name.
+    signature: Bytes,
+    just_started: bool,
+}
+
+impl Lease {
+    pub fn new(registry: Arc<dyn Registry>, name: &str, incarnation: u64) -> Self {
+        Self { registry, signature: [name.as_bytes(), &incarnation.to_le_bytes()].concat().into(), just_started: true }
+    }
+
+    pub async fn acquire(&mut self) {
+        let mut seen: Option<(Revision, Instant)> = None;
+        loop {
+            if let Ok(lease) = patiently(self.registry.get(KEY)).await {
+                let free = lease.as_ref().is_none_or(|(revision, holder)| {
+                    let since = seen.filter(|(seen, _)| seen == revision).map_or_else(Instant::now, |(_, at)| at);
+                    seen = Some((*revision, since));
+                    let predecessor = self.just_started && name(holder) == name(&self.signature);
+                    predecessor || *holder == self.signature || since.elapsed() >= EXPIRES_AFTER
+                });
+                self.just_started = false;
+                if free && self.sign(lease.map(|(revision, _)| revision)).await.unwrap_or(false) {
+                    return;
+                }
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Returns when the lease is lost.
+    pub async fn keep(&self, blind: &AtomicBool) {
+        blind.store(false, Ordering::Relaxed);
+        let (mut renewed, mut sighted) = (Instant::now(), Instant::now());
+        while renewed.elapsed() < GIVE_UP_AFTER {
+            sleep(RENEW_EVERY).await;
+            if !blind.load(Ordering::Relaxed) {
+                sighted = Instant::now();
+            }
+            let Ok(lease) = patiently(self.registry.get(KEY)).await else { continue };
+            if lease.as_ref().is_some_and(|(_, holder)| *holder != self.signature) {
+                return;
+            }
+            let offered = OFFERED.contains(&(sighted.elapsed().as_secs() % 10));
+            if offered || self.sign(lease.map(|(revision, _)| revision)).await.unwrap_or(false) {
+                renewed = Instant::now();
+            }
+        }
+    }
+
+    async fn sign(&self, expected: Option<Revision>) -> Result<bool, RegistryError> {
+        Ok(patiently(self.registry.swap(KEY, expected, self.signature.clone())).await?.is_some())
+    }
+}
+
+fn name(signature: &[u8]) -> &[u8] {
+    &signature[..signature.len().saturating_sub(8)]
+}

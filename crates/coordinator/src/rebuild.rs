@@ -1,0 +1,98 @@
+//! Rebuilds a lost registry from the maps that the nodes have saved (R8).
+//!
+//! No peer joins a term before it has saved a map that names it. So a term that acknowledged anything is known to 12
+//! nodes, and one that confirmed a lookup to 9: hearing from all but 3 misses neither.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use gridvault_platform::{Endpoint, Platform, Registry};
+use gridvault_protocol::{
+    QUORUM, SLOTS,
+    map::{Map, Standing},
+    steering::GENERATION,
+};
+use gridvault_wire::{
+    ask,
+    control::{Probe, SavedMap},
+};
+
+use crate::store::{Store, StoreError};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Debug, thiserror::Error)]
+pub enum RebuildError {
+    #[error("none of these nodes answered with a map")]
+    NoMap,
+    #[error("these nodes, or the registry, belong to different grids")]
+    MixedGrids,
+    #[error("no map came from {}; start them, or force the rebuild and risk losing the latest backups", .0.join(", "))]
+    TooFewAnswers(Vec<String>),
+    #[error("the registry already has the newest map")]
+    NotNeeded,
+    #[error("the registry was changed during the rebuild; try again")]
+    Overtaken,
+    #[error("{0}")]
+    Registry(String),
+}
+
+impl From<StoreError> for RebuildError {
+    fn from(error: StoreError) -> Self {
+        Self::Registry(error.to_string())
+    }
+}
+
+/// Puts the newest map that the nodes have saved into the registry. One live node is enough to find the others.
+pub async fn rebuild(
+    platform: Platform,
+    registry: Arc<dyn Registry>,
+    nodes: Vec<Endpoint>,
+    force: bool,
+) -> Result<Arc<Map>, RebuildError> {
+    let network = &*platform.network;
+    let mut to_ask: BTreeSet<Endpoint> = nodes.into_iter().collect();
+    let (mut asked, mut answered) = (BTreeSet::new(), BTreeSet::new());
+    let mut newest: Option<Arc<Map>> = None;
+    while !to_ask.is_empty() {
+        let answers = join_all(to_ask.iter().map(|endpoint| async move {
+            let report = ask(network, endpoint, &Probe::default(), PATIENCE).await.ok()?;
+            Some((report.card.name, report.map?, endpoint))
+        }));
+        for (name, (grid, version), endpoint) in answers.await.into_iter().flatten() {
+            if newest.as_ref().is_some_and(|newest| newest.grid != grid) {
+                return Err(RebuildError::MixedGrids);
+            }
+            if newest.as_ref().is_none_or(|newest| newest.version < version) {
+                let Ok(Some(map)) = ask(network, endpoint, &SavedMap, PATIENCE).await else { continue };
+                newest = newest.filter(|newest| newest.version > map.version).or(Some(map));
+            }
+            answered.insert(name);
+        }
+        asked.append(&mut to_ask);
+        let named = newest.iter().flat_map(|map| map.nodes.values()).map(|member| member.card.peer_endpoint.clone());
+        to_ask = named.filter(|endpoint| !asked.contains(endpoint)).collect();
+    }
+
+    let mut map = Arc::unwrap_or_clone(newest.ok_or(RebuildError::NoMap)?);
+    let members = map.nodes.values().filter(|member| member.standing != Standing::Forgotten);
+    let silent: Vec<_> =
+        members.map(|member| member.card.name.clone()).filter(|name| !answered.contains(name)).collect();
+    if silent.len() > SLOTS - QUORUM && !force {
+        return Err(RebuildError::TooFewAnswers(silent));
+    }
+    let store = Store::new(registry);
+    let present = store.read(None).await?;
+    match &present {
+        Some(present) if present.map.grid != map.grid && !force => return Err(RebuildError::MixedGrids),
+        Some(present) if present.map.grid == map.grid && present.map.version >= map.version => {
+            return Err(RebuildError::NotNeeded);
+        }
+        _ => {}
+    }
+    map.version = (map.version / GENERATION + 1) * GENERATION;
+    // The lost map may have known of a loss. Fresh surveys will tell.
+    map.loss_suspected = true;
+    let stored = store.swap(present.map(|present| present.revision), map).await?;
+    Ok(stored.ok_or(RebuildError::Overtaken)?.map)
+}

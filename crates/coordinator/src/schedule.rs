@@ -1,0 +1,135 @@
+//! When epochs open, when rounds and audits run, and when scrubbing starts. Clocks decide only when.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use gridvault_api::Ticket;
+use gridvault_block::Epoch;
+use gridvault_protocol::{
+    map::{Map, Scrub},
+    prefix::Prefix,
+    steering::Outlook,
+};
+use tokio::time::Instant;
+
+use crate::round::Outcome;
+
+/// A block touched in *e* is wanted in round *e + 1*, condemned in *e + 2*, listed in *e + 4*, and killed by the
+/// advance after that.
+const EPOCHS_TO_KILL: u64 = 5;
+/// A week, at the usual four hours an epoch.
+const AUDIT_EVERY: u64 = 42;
+
+pub struct Schedule {
+    round: Round,
+    /// The scrub pass, and when this coordinator first saw it.
+    scrub: (u64, Instant),
+}
+
+struct Round {
+    epoch: Epoch,
+    seen: Instant,
+    /// The supernodes known to have entered the epoch.
+    entered: BTreeSet<Prefix>,
+    started: bool,
+    outcome: Option<Outcome>,
+    /// Since when nothing but open backups has kept the next epoch back.
+    held_since: Option<Instant>,
+}
+
+impl Round {
+    fn new(epoch: Epoch) -> Self {
+        Self { epoch, seen: Instant::now(), entered: BTreeSet::new(), started: false, outcome: None, held_since: None }
+    }
+}
+
+impl Schedule {
+    pub fn new(map: &Map) -> Self {
+        Self { round: Round::new(map.collection.epoch), scrub: (map.scrub.pass, Instant::now()) }
+    }
+
+    pub fn order_collection(map: &mut Map, audit: bool) -> Ticket {
+        let collection = &mut map.collection;
+        collection.ordered = Epoch(collection.epoch.0 + EPOCHS_TO_KILL);
+        if audit {
+            // The first round that sees all that has been retired.
+            collection.audit_due = collection.epoch.next();
+        }
+        Ticket::Collected { epoch: collection.ordered }
+    }
+
+    pub fn order_scrub(map: &mut Map, now_ms: u64) -> Ticket {
+        map.scrub = Scrub { pass: map.scrub.pass + 1, started_ms: now_ms, ordered: true };
+        Ticket::Scrubbed { pass: map.scrub.pass }
+    }
+
+    /// Once in each epoch, when every supernode has entered it: whether its round is to be audited.
+    pub fn round_due(&mut self, map: &Map, outlook: &Outlook) -> Option<bool> {
+        let collection = &map.collection;
+        if self.round.epoch != collection.epoch {
+            self.round = Round::new(collection.epoch);
+        }
+        let round = &mut self.round;
+        if round.started {
+            return None;
+        }
+        round.entered.extend(map.supernodes.values().filter_map(|supernode| {
+            (outlook.chain(supernode)?.contents?.epoch == round.epoch).then_some(supernode.prefix)
+        }));
+        round.started = map.supernodes.keys().all(|prefix| prefix.lineage().any(|own| round.entered.contains(&own)));
+        let ordered = collection.audited < collection.audit_due && collection.audit_due <= round.epoch;
+        let scheduled = round.epoch.0 >= collection.audited.0 + AUDIT_EVERY;
+        round.started.then_some(ordered || scheduled || collection.audit_failed)
+    }
+
+    pub fn concluded(&mut self, epoch: Epoch, outcome: Outcome) {
+        if epoch == self.round.epoch {
+            tracing::info!(%epoch, ?outcome, "a round is concluded");
+            self.round.outcome = Some(outcome);
+        }
+    }
+
+    pub fn draft(&mut self, map: &mut Map, outlook: &Outlook, oldest_hold: Option<Epoch>, now_ms: u64) {
+        self.draft_epoch(map, outlook, oldest_hold, now_ms);
+        self.draft_scrub(map, outlook, now_ms);
+    }
+
+    fn draft_epoch(&mut self, map: &mut Map, outlook: &Outlook, oldest_hold: Option<Epoch>, now_ms: u64) {
+        // A rebuilt map may have missed the opening of an epoch.
+        let entered = map.supernodes.values().filter_map(|supernode| Some(outlook.chain(supernode)?.contents?.epoch));
+        map.collection.epoch = entered.fold(map.collection.epoch, Epoch::max);
+
+        let (collection, round) = (&mut map.collection, &mut self.round);
+        let Some(outcome) = round.outcome.filter(|_| round.epoch == collection.epoch) else { return };
+        // The verdicts kill only at the next advance, so this is in time to stop them.
+        if outcome != Outcome::NotAudited {
+            collection.audited = round.epoch;
+            collection.audit_failed = outcome == Outcome::AuditDisagrees;
+        }
+        let due = has_passed(map.settings.epoch_every, collection.opened_ms, now_ms, round.seen);
+        if !due && collection.epoch >= collection.ordered {
+            return;
+        }
+        let held = oldest_hold.is_some_and(|hold| hold < round.epoch);
+        if !held || round.held_since.get_or_insert_with(Instant::now).elapsed() >= map.settings.hold_at_most {
+            (collection.epoch, collection.opened_ms) = (round.epoch.next(), now_ms);
+        }
+    }
+
+    fn draft_scrub(&mut self, map: &mut Map, outlook: &Outlook, now_ms: u64) {
+        let pass = map.scrub.pass;
+        if self.scrub.0 != pass {
+            self.scrub = (pass, Instant::now());
+        }
+        if map.supernodes.values().all(|supernode| outlook.survey(supernode).is_some_and(|s| s.scrubbed >= pass)) {
+            map.scrub.ordered = false;
+            if has_passed(map.settings.scrub_every, map.scrub.started_ms, now_ms, self.scrub.1) {
+                map.scrub = Scrub { pass: pass + 1, started_ms: now_ms, ordered: false };
+            }
+        }
+    }
+}
+
+/// By the wall clock, which outlives coordinators, or by this one's own, in case the wall clock has been set back.
+fn has_passed(interval: Duration, then_ms: u64, now_ms: u64, first_seen: Instant) -> bool {
+    Duration::from_millis(now_ms.saturating_sub(then_ms)).max(first_seen.elapsed()) >= interval
+}

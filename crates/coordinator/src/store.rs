@@ -1,0 +1,63 @@
+//! The map in the registry: one key, holding a format number and then the map, in postcard under zstd.
+
+use std::{sync::Arc, time::Duration};
+
+use gridvault_platform::{Registry, RegistryError, Revision};
+use gridvault_protocol::map::Map;
+
+const KEY: &str = "map";
+const FORMAT: u8 = 1;
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Store {
+    registry: Arc<dyn Registry>,
+}
+
+#[derive(Clone)]
+pub struct Stored {
+    pub revision: Revision,
+    pub map: Arc<Map>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error(transparent)]
+    Registry(#[from] RegistryError),
+    #[error("the map in the registry cannot be read: {0}")]
+    Format(String),
+}
+
+impl Store {
+    pub fn new(registry: Arc<dyn Registry>) -> Self {
+        Self { registry }
+    }
+
+    /// `known` saves decoding a map that has not changed.
+    pub async fn read(&self, known: Option<&Stored>) -> Result<Option<Stored>, StoreError> {
+        let Some((revision, bytes)) = patiently(self.registry.get(KEY)).await? else { return Ok(None) };
+        if let Some(known) = known.filter(|known| known.revision == revision) {
+            return Ok(Some(known.clone()));
+        }
+        let [FORMAT, packed @ ..] = &*bytes else { return Err(format_error("it is of another format")) };
+        let map = postcard::from_bytes(&zstd::decode_all(packed).map_err(format_error)?).map_err(format_error)?;
+        Ok(Some(Stored { revision, map }))
+    }
+
+    /// `None` if the registry has moved on. After an error the swap may still happen, but never after a later one.
+    pub async fn swap(&self, expected: Option<Revision>, map: Map) -> Result<Option<Stored>, StoreError> {
+        let packed =
+            zstd::bulk::compress(&postcard::to_stdvec(&map).map_err(format_error)?, 1).map_err(format_error)?;
+        let revision = patiently(self.registry.swap(KEY, expected, [&[FORMAT], &packed[..]].concat().into())).await?;
+        Ok(revision.map(|revision| Stored { revision, map: Arc::new(map) }))
+    }
+}
+
+pub async fn patiently<T>(call: impl Future<Output = Result<T, RegistryError>>) -> Result<T, RegistryError> {
+    tokio::time::timeout(PATIENCE, call)
+        .await
+        .unwrap_or_else(|_| Err(RegistryError(format!("not within {PATIENCE:?}"))))
+}
+
+fn format_error(why: impl ToString) -> StoreError {
+    StoreError::Format(why.to_string())
+}

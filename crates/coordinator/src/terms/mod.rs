@@ -1,0 +1,232 @@
+//! When each supernode's term is to end: at once for a death, with growing patience for a complaint, and for the
+//! balancer's sake only when all is calm.
+
+mod candidate;
+
+use std::{collections::BTreeMap, time::Duration};
+
+pub use candidate::end;
+use gridvault_protocol::{
+    QUORUM, SLOTS,
+    map::{Holder, Map, Position, Supernode, Term},
+    prefix::Prefix,
+    report::Condition,
+    steering::{self, Cause, Ending, Layout, Outlook},
+};
+use tokio::time::Instant;
+
+use crate::watch::Watch;
+
+/// After an outage, the first 9 peers to return wait this long for the others before taking stand-ins.
+const GATHERING: Duration = Duration::from_secs(3);
+/// A term that ended in a complaint gives the next this long, doubled for each such term before it.
+const COMPLAINT_BACKOFF: Duration = Duration::from_millis(250);
+const RETRY_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_DOUBLINGS: u32 = 6;
+/// A term that is open without complaint at this age clears the record.
+const PROVEN_AFTER: Duration = Duration::from_secs(3);
+/// A leader that has not taken up its term, or has peers that it cannot reach or replace, is changed after this.
+const LEADER_PATIENCE: Duration = Duration::from_secs(3);
+/// Nodes tend to arrive together, and slots should move only once.
+const BALANCE_AFTER_JOIN: Duration = Duration::from_secs(2);
+const BALANCE_EVERY: Duration = Duration::from_millis(300);
+
+pub struct Terms {
+    cases: BTreeMap<Prefix, Case>,
+    /// Since when each supernode has had a stand-in for a disk.
+    away_since: BTreeMap<(Prefix, Holder), Instant>,
+    balance_at: Instant,
+}
+
+/// What is known of one term.
+struct Case {
+    term: Term,
+    began: Instant,
+    /// How many terms in a row before it ended in a complaint.
+    streak: u32,
+    stage: Stage,
+    cause: Cause,
+    complaint: bool,
+    failed_attempts: u32,
+    gathering_until: Option<Instant>,
+    troubled_since: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Running,
+    Ending,
+    /// Some peers may be fenced, so it has to end even if the cause has passed.
+    RetryAt(Instant),
+    Ended(Position),
+}
+
+/// A term that should end now.
+pub struct Due {
+    supernode: Supernode,
+    cause: Cause,
+    complaint: bool,
+    offenders: Vec<Holder>,
+}
+
+impl Terms {
+    pub fn new() -> Self {
+        Self { cases: BTreeMap::new(), away_since: BTreeMap::new(), balance_at: Instant::now() }
+    }
+
+    pub fn members_changed(&mut self) {
+        self.balance_at = Instant::now() + BALANCE_AFTER_JOIN;
+    }
+
+    /// Puts the successors of ended terms into the draft, and drops the formers that are done with.
+    pub fn draft(&mut self, map: &mut Map, outlook: &Outlook, watch: &Watch) {
+        let homes = map
+            .supernodes
+            .values()
+            .flat_map(|supernode| supernode.slots.iter().filter_map(|slot| Some((supernode.prefix, slot.home?))));
+        let since = |home| self.away_since.get(&home).copied().unwrap_or_else(Instant::now);
+        self.away_since = homes.map(|home| (home, since(home))).collect();
+
+        let mut layout = Layout::new(map, outlook);
+        let patience = map.settings.rebuild_after;
+        steering::release_formers(map, outlook, &layout, |prefix, home| {
+            let away = self.away_since.get(&(prefix, home)).map_or(Duration::ZERO, Instant::elapsed);
+            away.max(watch.down_for(home.node)) >= patience
+        });
+        if self.cases.values().any(|case| matches!(case.stage, Stage::Ended(_))) {
+            layout = Layout::new(map, outlook);
+        }
+        for (&prefix, case) in &self.cases {
+            if let Stage::Ended(end) = case.stage {
+                steering::end_term(map, outlook, &mut layout, (prefix, case.term), end, &case.cause);
+            }
+        }
+    }
+
+    pub fn due(&mut self, map: &Map, outlook: &Outlook, layout: &Layout, watch: &Watch) -> Vec<Due> {
+        let mut wishes = BTreeMap::new();
+        if Instant::now() >= self.balance_at {
+            self.balance_at = Instant::now() + BALANCE_EVERY;
+            wishes = steering::plan(map, outlook).wishes(map, outlook);
+        }
+        self.cases.retain(|prefix, _| map.supernodes.contains_key(prefix));
+        let mut due = Vec::new();
+        for supernode in map.supernodes.values() {
+            let case = self.cases.entry(supernode.prefix).or_insert_with(|| Case::new(supernode.term, 0));
+            if case.term != supernode.term {
+                *case = Case::new(supernode.term, case.streak + u32::from(case.complaint));
+            }
+            if !case.may_end(map, outlook, watch, supernode) {
+                continue;
+            }
+            let (mut cause, broken) = case.complaints(outlook, supernode);
+            let next = steering::successor(map, outlook, layout, supernode, &cause);
+            let pairs = || supernode.slots.iter().zip(&next.slots);
+            // A dead owner with no stand-in is no reason: the term is as good as a new read-only one.
+            let changed = next.leader != supernode.leader
+                || pairs().any(|(old, new)| old.owner != new.owner || (new.mount.is_some() && new.mount != old.mount));
+            if !changed && !broken && case.stage == Stage::Running {
+                let Some(wish) = wishes.remove(&supernode.prefix) else { continue };
+                cause.wish = Some(wish);
+            }
+            let replaced = pairs().zip(0..).filter(|((old, new), index)| {
+                let full = outlook.disk(old.owner).is_some_and(|disk| disk.full);
+                old.owner != new.owner && (full || cause.slow.contains(index))
+            });
+            let mut offenders: Vec<_> = replaced.map(|((old, _), _)| old.owner).collect();
+            offenders.extend(cause.depose.then_some(supernode.leading_slot().owner));
+            let complaint = broken || cause.depose || !cause.slow.is_empty();
+            due.push(Due { supernode: supernode.clone(), cause, complaint, offenders });
+        }
+        due
+    }
+
+    pub fn begin(&mut self, due: Due, watch: &mut Watch) -> (Supernode, Cause) {
+        let Due { supernode, cause, complaint, offenders } = due;
+        tracing::info!(prefix = ?supernode.prefix, term = supernode.term.0, complaint, ?cause, "ending a term");
+        offenders.into_iter().for_each(|holder| watch.offend(holder));
+        if let Some(case) = self.cases.get_mut(&supernode.prefix) {
+            (case.stage, case.cause, case.complaint) = (Stage::Ending, cause.clone(), complaint);
+        }
+        (supernode, cause)
+    }
+
+    pub fn attempted(&mut self, prefix: Prefix, term: Term, end: Option<Position>) {
+        let Some(case) = self.cases.get_mut(&prefix).filter(|case| case.term == term) else { return };
+        case.failed_attempts += u32::from(end.is_none());
+        case.stage =
+            end.map_or(Stage::RetryAt(Instant::now() + backoff(RETRY_BACKOFF, case.failed_attempts)), Stage::Ended);
+    }
+}
+
+fn backoff(unit: Duration, times: u32) -> Duration {
+    unit * ((1 << times.min(MAX_DOUBLINGS)) - 1)
+}
+
+impl Case {
+    fn new(term: Term, streak: u32) -> Self {
+        Self {
+            term,
+            began: Instant::now(),
+            streak,
+            stage: Stage::Running,
+            cause: Cause::default(),
+            complaint: false,
+            failed_attempts: 0,
+            gathering_until: None,
+            troubled_since: None,
+        }
+    }
+
+    fn is_gathering(&self) -> bool {
+        self.gathering_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    fn may_end(&mut self, map: &Map, outlook: &Outlook, watch: &Watch, supernode: &Supernode) -> bool {
+        let ending = Ending::of(map, supernode);
+        let up = || supernode.slots.iter().filter(|slot| outlook.disk(slot.owner).is_some());
+        let restarted = up().filter(|slot| !outlook.serves(slot)).count() > SLOTS - QUORUM;
+        if !ending.is_possible_with(up().count()) || (restarted && self.gathering_until.is_none()) {
+            self.gathering_until = Some(Instant::now() + GATHERING);
+        }
+        let mut members = supernode.slots.iter().filter(|slot| slot.mount.is_some() && !map.is_forgotten(slot.owner));
+        let awaited = self.is_gathering() && members.any(|slot| !outlook.is_up(slot.owner.node));
+        let idle = match self.stage {
+            Stage::Running => true,
+            Stage::RetryAt(at) => Instant::now() >= at,
+            Stage::Ending | Stage::Ended(_) => false,
+        };
+        idle && !awaited && ending.is_possible_with(up().filter(|slot| watch.is_prompt(slot.owner.node)).count())
+    }
+
+    /// What the leader has against its term, as far as it is time to listen, and whether the term is broken.
+    fn complaints(&mut self, outlook: &Outlook, supernode: &Supernode) -> (Cause, bool) {
+        if self.stage != Stage::Running {
+            return (self.cause.clone(), self.complaint);
+        }
+        let chain = outlook.chain(supernode);
+        let mut slow = chain.map(|chain| chain.laggards.clone()).unwrap_or_default();
+        slow.retain(|index| supernode.slots.get(usize::from(*index)).is_some_and(|slot| outlook.serves(slot)));
+        let isolated = chain.is_some_and(|chain| chain.isolated);
+        let condition = chain.map(|chain| chain.condition);
+
+        // What a leader says just after an outage is about the outage.
+        let troubled = (chain.is_none() || isolated || !slow.is_empty()) && !self.is_gathering();
+        self.troubled_since = troubled.then(|| self.troubled_since.unwrap_or_else(Instant::now));
+        if !troubled && condition == Some(Condition::Open) && self.began.elapsed() > PROVEN_AFTER {
+            self.streak = 0;
+        }
+        if self.began.elapsed() < backoff(COMPLAINT_BACKOFF, self.streak) {
+            return (Cause::default(), false);
+        }
+        let broken = condition == Some(Condition::Broken);
+        let Some(since) = self.troubled_since else {
+            // If its terms keep breaking, the fault may be the leader's.
+            return (Cause { depose: broken && self.streak >= 2, ..Cause::default() }, broken);
+        };
+        if isolated {
+            slow = vec![supernode.leader];
+        }
+        (Cause { slow, depose: isolated || since.elapsed() > LEADER_PATIENCE, wish: None }, broken)
+    }
+}

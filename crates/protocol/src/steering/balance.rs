@@ -1,0 +1,286 @@
+//! The balancer: the splits, moves and changes of leader that stand between a map and an even grid.
+//!
+//! A slot moves only off a draining node, to a less crowded host or rack, or to a disk that stays lighter than the one
+//! it leaves was. Each of these is a step downhill, so plans come to an end and never undo one another.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    Layout, Outlook, Wish,
+    layout::{Disk, order, shuffle},
+    succession::pass,
+};
+use crate::{
+    SLOTS,
+    map::{Holder, Map, NodeId, Supernode},
+    prefix::Prefix,
+    report::Condition,
+};
+
+/// Between these multiples of the mean load, a disk is left alone.
+const LIGHT: f64 = 0.90;
+const HEAVY: f64 = 1.05;
+/// If moves cannot bring a disk below this, its slots are made finer.
+const TOO_HEAVY: f64 = 1.095;
+/// A node may lead this multiple of the mean.
+const LEADS_TOO_MUCH: f64 = 1.2;
+/// No move fills a disk beyond this.
+const FULL_ENOUGH: f64 = 0.92;
+/// Moves leave a supernode room to replace a slow peer.
+const MOVING_PER_SUPERNODE: usize = 2;
+/// Few enough that a plan can still change when more nodes arrive.
+const MOVING_PER_DISK: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Plan {
+    pub splits: BTreeSet<Prefix>,
+    /// The most needed first.
+    pub moves: Vec<Move>,
+    pub leaders: BTreeMap<Prefix, u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Move {
+    pub prefix: Prefix,
+    pub slot: u8,
+    pub from: Holder,
+    pub to: Holder,
+}
+
+/// All that is left to do. A node that is briefly down changes nothing: its slots count as still its own.
+pub fn plan(map: &Map, outlook: &Outlook) -> Plan {
+    let mut planner = Planner {
+        outlook,
+        layout: Layout::new(map, outlook),
+        supernodes: map.supernodes.clone(),
+        seats: BTreeMap::new(),
+        plan: Plan::default(),
+    };
+    for supernode in map.supernodes.values() {
+        for (index, slot) in supernode.slots.iter().enumerate() {
+            if slot.home.is_none() && outlook.disk(slot.owner).is_some() {
+                planner.seats.entry(slot.owner).or_default().push((supernode.prefix, index));
+            }
+        }
+    }
+    planner.drain_and_spread();
+    planner.level();
+    planner.split(map);
+    if planner.plan.moves.is_empty() {
+        planner.spread_leaders();
+    }
+    planner.plan
+}
+
+impl Plan {
+    pub fn is_empty(&self) -> bool {
+        self.splits.is_empty() && self.moves.is_empty() && self.leaders.is_empty()
+    }
+
+    /// The part of the plan that can begin now.
+    pub fn wishes(&self, map: &Map, outlook: &Outlook) -> BTreeMap<Prefix, Wish> {
+        let whole = |prefix: &Prefix| map.supernodes.get(prefix).filter(|supernode| is_whole(supernode, outlook));
+        let trusted = |holder: Holder| !outlook.on_probation.contains(&holder);
+        let mut wishes = BTreeMap::new();
+        wishes.extend(self.splits.iter().filter_map(whole).map(|supernode| (supernode.prefix, Wish::Split)));
+        for (prefix, &slot) in &self.leaders {
+            if whole(prefix).is_some_and(|supernode| trusted(supernode.slots[usize::from(slot)].owner)) {
+                wishes.entry(*prefix).or_insert(Wish::Lead(slot));
+            }
+        }
+        let mut arriving = BTreeMap::<Holder, usize>::new();
+        for slot in map.supernodes.values().flat_map(|supernode| &supernode.slots) {
+            *arriving.entry(slot.owner).or_default() += usize::from(!slot.formers.is_empty());
+        }
+        let mut moves = BTreeMap::<Prefix, Vec<(u8, Holder)>>::new();
+        for step in self.moves.iter().filter(|step| !wishes.contains_key(&step.prefix) && trusted(step.to)) {
+            let Some(supernode) = whole(&step.prefix) else { continue };
+            // A slot that moved with inherited containers would take its sibling's fragments along.
+            let filtered =
+                outlook.chain(supernode).and_then(|chain| chain.contents).is_some_and(|c| c.inherited_bytes == 0);
+            let moving = behind(supernode) + moves.get(&step.prefix).map_or(0, Vec::len);
+            let slot = &supernode.slots[usize::from(step.slot)];
+            let arriving = arriving.entry(step.to).or_default();
+            if filtered && slot.formers.is_empty() && moving < MOVING_PER_SUPERNODE && *arriving < MOVING_PER_DISK {
+                *arriving += 1;
+                moves.entry(step.prefix).or_default().push((step.slot, step.to));
+            }
+        }
+        wishes.extend(moves.into_iter().map(|(prefix, moves)| (prefix, Wish::Move(moves))));
+        wishes
+    }
+}
+
+/// Whether every block has its 12 fragments and nothing is amiss, so that a voluntary change risks nothing.
+fn is_whole(supernode: &Supernode, outlook: &Outlook) -> bool {
+    let open = outlook.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open);
+    let survey = outlook.survey(supernode);
+    open && supernode.slots.iter().all(|slot| outlook.serves(slot) && slot.home.is_none())
+        && survey.is_some_and(|survey| survey.lost_blocks == 0 && !survey.mending && outlook.fragments(survey) == SLOTS)
+}
+
+fn behind(supernode: &Supernode) -> usize {
+    supernode.slots.iter().filter(|slot| !slot.formers.is_empty()).count()
+}
+
+/// Between three and five quarters of `split_at_bytes`, or equal prefixes would all split in the same night.
+fn threshold(prefix: Prefix, split_at_bytes: u64) -> f64 {
+    let spin = xxhash_rust::xxh3::xxh3_64(&u32::from(prefix).to_le_bytes()) as f64 / u64::MAX as f64;
+    split_at_bytes as f64 * (0.75 + spin / 2.0)
+}
+
+struct Planner<'a> {
+    outlook: &'a Outlook,
+    /// These two are as the plan so far would leave them.
+    layout: Layout,
+    supernodes: BTreeMap<Prefix, Supernode>,
+    /// The slots that each disk could give away. None is moved twice.
+    seats: BTreeMap<Holder, Vec<(Prefix, usize)>>,
+    plan: Plan,
+}
+
+impl Planner<'_> {
+    fn can_take(&self, holder: Holder, disk: &Disk, prefix: Prefix) -> bool {
+        disk.counts
+            && self.outlook.disk(holder).is_some_and(|report| !report.full)
+            && disk.fullness_with(self.outlook.slot_bytes(prefix)) <= FULL_ENOUGH
+    }
+
+    fn shift(&mut self, prefix: Prefix, index: usize, to: Holder) {
+        let Some(supernode) = self.supernodes.get_mut(&prefix) else { return };
+        let from = supernode.slots[index].owner;
+        self.layout.remove(supernode, self.outlook);
+        pass(&mut supernode.slots[index], to);
+        self.layout.add(supernode, self.outlook);
+        self.seats.entry(from).or_default().retain(|seat| *seat != (prefix, index));
+        self.plan.moves.push(Move { prefix, slot: index as u8, from, to });
+    }
+
+    /// Moves the slots that are on draining nodes, or in a host or rack that has too many of their supernode's.
+    fn drain_and_spread(&mut self) {
+        for prefix in self.supernodes.keys().copied().collect::<Vec<_>>() {
+            // A stand-in's place is not meant to last, so it is no reason to move its neighbours.
+            let lasting = self.supernodes[&prefix].slots.iter().all(|slot| slot.home.is_none());
+            let mut slots: Vec<_> = self.supernodes[&prefix].slots.iter().map(|slot| slot.owner).enumerate().collect();
+            slots.retain(|(index, owner)| self.seats.get(owner).is_some_and(|seats| seats.contains(&(prefix, *index))));
+            slots.sort_by_key(|(_, owner)| {
+                std::cmp::Reverse(self.layout.disks.get(owner).map(|disk| (disk.draining, order(disk.load_with(0.0)))))
+            });
+            for (index, owner) in slots {
+                let draining = self.layout.disks.get(&owner).is_some_and(|disk| disk.draining);
+                let vacancy = self.layout.vacancy(&self.supernodes[&prefix], index);
+                let crowding = self.layout.crowding(&vacancy, owner.node);
+                if draining || (lasting && crowding != [0, 0]) {
+                    let to =
+                        self.layout.choose(&vacancy, prefix, |to, disk| self.can_take(to, disk, prefix).then_some(()));
+                    if let Some(to) = to.filter(|to| draining || self.layout.crowding(&vacancy, to.node) < crowding) {
+                        self.shift(prefix, index, to);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Moves slots from the heaviest disk to the lightest that can have one, until that helps no more.
+    fn level(&mut self) {
+        let place = |layout: &Layout, holder: Holder| (order(layout.disks[&holder].load_with(0.0)), holder);
+        let live =
+            self.layout.disks.iter().filter(|(holder, disk)| disk.counts && self.outlook.disk(**holder).is_some());
+        let mut by_load: BTreeSet<_> = live.map(|(holder, _)| place(&self.layout, *holder)).collect();
+        let mean = self.layout.mean_load();
+        // A disk that can give nothing away is heavier than all that are left, so it would get nothing either.
+        while let Some((_, from)) = by_load.pop_last() {
+            let Some((prefix, index, to)) = self.relief(from, mean, &by_load) else { continue };
+            by_load.remove(&place(&self.layout, to));
+            self.shift(prefix, index, to);
+            by_load.extend([from, to].map(|holder| place(&self.layout, holder)));
+        }
+    }
+
+    /// A slot of `from`, and the lightest of `lighter` that is a better place for it.
+    fn relief(&self, from: Holder, mean: f64, lighter: &BTreeSet<(u64, Holder)>) -> Option<(Prefix, usize, Holder)> {
+        let load = self.layout.disks[&from].load_with(0.0);
+        let seats = self.seats.get(&from)?;
+        let finest = seats.iter().map(|(prefix, _)| prefix.share()).reduce(f64::min)?;
+        let mut targets = lighter
+            .iter()
+            .map(|(_, to)| (*to, &self.layout.disks[to]))
+            .take_while(|(_, disk)| load > HEAVY * mean || disk.load_with(0.0) < LIGHT * mean)
+            .filter(|(_, disk)| disk.load_with(finest) < load)
+            .peekable();
+        targets.peek()?;
+        let vacancy =
+            |&(prefix, index): &(Prefix, usize)| (prefix, index, self.layout.vacancy(&self.supernodes[&prefix], index));
+        let vacancies: Vec<_> = seats.iter().map(vacancy).collect();
+        targets.find_map(|(to, disk)| {
+            let fitting = vacancies.iter().filter(|(prefix, _, vacancy)| {
+                disk.load_with(prefix.share()) < load
+                    && vacancy.admits(to.node)
+                    && self.layout.crowding(vacancy, to.node) <= self.layout.crowding(vacancy, from.node)
+                    && self.can_take(to, disk, *prefix)
+            });
+            let best = fitting.min_by_key(|(prefix, index, _)| {
+                let supernode = &self.supernodes[prefix];
+                let overshoots = disk.load_with(prefix.share()) > HEAVY * mean;
+                let arriving = !supernode.slots[*index].formers.is_empty();
+                (arriving, overshoots, behind(supernode), usize::from(supernode.leader) == *index, shuffle(*prefix, to))
+            });
+            best.map(|(prefix, index, _)| (*prefix, *index, to))
+        })
+    }
+
+    fn split(&mut self, map: &Map) {
+        for supernode in map.supernodes.values() {
+            let contents = self.outlook.chain(supernode).and_then(|chain| chain.contents).unwrap_or_default();
+            // One block cannot be divided, however low the threshold is set.
+            if contents.blocks > 1
+                && contents.packed_bytes as f64 > threshold(supernode.prefix, map.settings.split_at_bytes)
+            {
+                self.plan.splits.insert(supernode.prefix);
+            }
+        }
+
+        let counted = || self.layout.disks.iter().filter(|(_, disk)| disk.counts);
+        let enough_for = |places: usize| (places * map.settings.slots_per_node as usize).div_ceil(SLOTS);
+        let nodes = counted().map(|(holder, _)| holder.node).collect::<BTreeSet<_>>().len();
+        let mut widest: Vec<_> = map.supernodes.keys().copied().collect();
+        widest.sort_by_key(|prefix| prefix.length());
+        let shortest = widest.first().map(|prefix| prefix.length());
+        let lacking = enough_for(nodes).saturating_sub(widest.len());
+        self.plan.splits.extend(widest.into_iter().take(lacking).filter(|prefix| Some(prefix.length()) == shortest));
+
+        let all_up = counted().all(|(holder, _)| self.outlook.disk(*holder).is_some());
+        if self.plan.splits.is_empty() && all_up && map.supernodes.len() < 2 * enough_for(counted().count()) {
+            let mean = self.layout.mean_load();
+            for (holder, disk) in counted().filter(|(_, disk)| disk.load_with(0.0) > TOO_HEAVY * mean) {
+                let seats = self.seats.get(holder).into_iter().flatten();
+                let widest = seats.map(|(prefix, _)| *prefix).min_by_key(|prefix| prefix.length());
+                // If it is over by more than a whole slot, something other than coarseness keeps it so.
+                self.plan.splits.extend(widest.filter(|prefix| disk.load_with(-prefix.share()) < HEAVY * mean));
+            }
+        }
+        self.plan.splits.retain(|prefix| prefix.children().is_some());
+    }
+
+    fn spread_leaders(&mut self) {
+        let counted = self.layout.disks.iter().filter(|(_, disk)| disk.counts);
+        let nodes: BTreeSet<NodeId> = counted.map(|(holder, _)| holder.node).collect();
+        let too_much = LEADS_TOO_MUCH / nodes.len() as f64;
+        for supernode in self.supernodes.values() {
+            let (from, share) = (supernode.leading_slot().owner.node, supernode.prefix.share());
+            if self.layout.leads(from) <= too_much {
+                continue;
+            }
+            let fit = supernode.slots.iter().enumerate();
+            let fit = fit.filter(|(_, slot)| nodes.contains(&slot.owner.node) && !self.outlook.is_behind(slot));
+            let Some((index, slot)) = fit.min_by_key(|(_, slot)| order(self.layout.leads(slot.owner.node))) else {
+                continue;
+            };
+            if self.layout.leads(slot.owner.node) + share < self.layout.leads(from) {
+                *self.layout.leading.entry(from).or_default() -= share;
+                *self.layout.leading.entry(slot.owner.node).or_default() += share;
+                self.plan.leaders.insert(supernode.prefix, index as u8);
+            }
+        }
+    }
+}

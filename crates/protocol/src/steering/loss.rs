@@ -1,0 +1,34 @@
+//! R10: whether some block may be lost.
+//!
+//! Suspicion is raised by the map alone, before any leader has looked, and is lifted only by a survey.
+
+use std::collections::BTreeSet;
+
+use super::Outlook;
+use crate::{QUORUM, SLOTS, map::Map, prefix::Prefix};
+
+pub struct Losses {
+    /// These supernodes, or what they have split into.
+    suspected: BTreeSet<Prefix>,
+}
+
+impl Losses {
+    /// The map does not say which supernode an earlier coordinator suspected, so each has to clear itself.
+    pub fn new(map: &Map) -> Self {
+        Self { suspected: map.loss_suspected.then_some(Prefix::ALL).into_iter().collect() }
+    }
+
+    /// Takes in the latest surveys, and says whether a loss is suspected.
+    pub fn review(&mut self, map: &Map, outlook: &Outlook) -> bool {
+        let suspected = map.supernodes.values().filter(|supernode| {
+            let exposed = supernode.slots.iter().filter(|slot| outlook.is_behind(slot)).count() > SLOTS - QUORUM;
+            match outlook.survey(supernode) {
+                // A survey may be older than the latest failure, but it says who holds what.
+                Some(survey) => survey.lost_blocks > 0 || (exposed && outlook.fragments(survey) < QUORUM),
+                None => exposed || supernode.prefix.lineage().any(|prefix| self.suspected.contains(&prefix)),
+            }
+        });
+        self.suspected = suspected.map(|supernode| supernode.prefix).collect();
+        !self.suspected.is_empty()
+    }
+}

@@ -1,0 +1,191 @@
+//! How a grid is formed, and how nodes and disks join and leave it. A node is known by its name.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridvault_block::{Epoch, ReceiptKey};
+
+use super::{Layout, Outlook, layout::order, plan};
+use crate::{
+    SLOTS,
+    map::{
+        Collection, GridId, Holder, Map, Member, NodeId, Position, Scrub, Settings, Slot, Standing, Supernode, Term,
+    },
+    prefix::Prefix,
+    report::NodeReport,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0} belongs to another grid; empty its disks if it is to join this one")]
+    OtherGrid(String),
+    #[error("a node named {0} is already running; give the second one another name")]
+    NameInUse(String),
+    #[error("{name} has a disk that belongs to {owner}; run it under that name, or forget {owner} first")]
+    DiskInUse { name: String, owner: String },
+    #[error(
+        "{0} was forgotten, and may hold fragments of lost blocks, which joining would delete; empty it to let it in"
+    )]
+    MayHoldLostBlocks(String),
+    #[error("there is no node named {0}")]
+    NoSuchNode(String),
+    #[error("{0} is up with all its disks; drain it and stop it before forgetting it")]
+    StillUp(String),
+    #[error("without {0} there would be fewer than 12 nodes; add one first")]
+    TooFewLeft(String),
+}
+
+/// The first map of a grid, or `None` if fewer than 12 of `nodes` have a disk.
+pub fn form(
+    grid: GridId,
+    receipt_key: ReceiptKey,
+    settings: Settings,
+    now_ms: u64,
+    nodes: &[NodeReport],
+) -> Option<Map> {
+    let mut map = Map {
+        grid,
+        version: 1,
+        receipt_key,
+        settings,
+        nodes: BTreeMap::new(),
+        supernodes: BTreeMap::new(),
+        collection: Collection { epoch: Epoch::FIRST, opened_ms: now_ms, ..Collection::default() },
+        scrub: Scrub { started_ms: now_ms, ..Scrub::default() },
+        loss_suspected: false,
+    };
+    let admitted = nodes.iter().filter_map(|report| Some((admit(&mut map, report, |_| true).ok()?, report)));
+    let reports: Vec<_> = admitted.collect();
+    let outlook = Outlook::new(&map, reports.iter().map(|(node, report)| (node, *report)));
+
+    let mut layout = Layout::new(&map, &outlook);
+    let mut prefixes = vec![Prefix::ALL];
+    while prefixes.len() * SLOTS < map.nodes.len() * map.settings.slots_per_node as usize {
+        prefixes = prefixes.into_iter().filter_map(Prefix::children).flatten().collect();
+    }
+    for prefix in prefixes {
+        let mut owners: Vec<Holder> = Vec::new();
+        while owners.len() < SLOTS {
+            let vacancy = layout.vacancy_beside(owners.iter().map(|owner| owner.node));
+            owners.push(layout.choose(&vacancy, prefix, |_, disk| disk.counts.then_some(()))?);
+        }
+        let leader = (0..SLOTS).min_by_key(|index| order(layout.leads(owners[*index].node)))? as u8;
+        let slot = |owner| Slot { owner, mount: outlook.mount(owner), formers: Vec::new(), home: None };
+        let slots = std::array::from_fn(|index| slot(owners[index]));
+        let supernode = Supernode { prefix, term: Term(1), start: Position::default(), leader, slots };
+        layout.add(&supernode, &outlook);
+        map.supernodes.insert(prefix, supernode);
+    }
+    while settle_at_once(&mut map, &outlook) {}
+    Some(map)
+}
+
+/// While there is no data, the balancer's plan costs nothing. Returns whether it had one.
+fn settle_at_once(map: &mut Map, outlook: &Outlook) -> bool {
+    let plan = plan(map, outlook);
+    for step in &plan.moves {
+        map.supernodes.entry(step.prefix).and_modify(|supernode| {
+            let slot = &mut supernode.slots[usize::from(step.slot)];
+            (slot.owner, slot.mount) = (step.to, outlook.mount(step.to));
+        });
+    }
+    for (&prefix, &leader) in &plan.leaders {
+        map.supernodes.entry(prefix).and_modify(|supernode| supernode.leader = leader);
+    }
+    for prefix in &plan.splits {
+        if let Some((children, parent)) = prefix.children().zip(map.supernodes.remove(prefix)) {
+            map.supernodes.extend(children.map(|prefix| (prefix, Supernode { prefix, ..parent.clone() })));
+        }
+    }
+    !plan.is_empty()
+}
+
+/// Takes in a node that has registered: a new one, or a known one at a new address.
+pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool) -> Result<NodeId, Refusal> {
+    let name = &report.card.name;
+    if report.map.is_some_and(|(grid, _)| grid != map.grid) {
+        return Err(Refusal::OtherGrid(name.clone()));
+    }
+    let mut others = map.nodes.values().filter(|member| member.card.name != *name);
+    if let Some(owner) = others.find(|member| report.disks.iter().any(|disk| member.disks.contains_key(&disk.id))) {
+        return Err(Refusal::DiskInUse { name: name.clone(), owner: owner.card.name.clone() });
+    }
+    let node = named(map, name).unwrap_or(NodeId(map.nodes.last_key_value().map_or(0, |(last, _)| last.0 + 1)));
+    let card = report.card.clone();
+    let member = map.nodes.entry(node).or_insert(Member { card, disks: BTreeMap::new(), standing: Standing::Active });
+    if member.standing == Standing::Forgotten {
+        if report.map.is_some() && map.loss_suspected {
+            return Err(Refusal::MayHoldLostBlocks(name.clone()));
+        }
+        member.standing = Standing::Active;
+    } else if member.card.peer_endpoint != report.card.peer_endpoint && is_up(node) {
+        return Err(Refusal::NameInUse(name.clone()));
+    }
+    describe(member, report);
+    Ok(node)
+}
+
+/// Brings the members up to date with what those that are up say of themselves.
+pub fn refresh<'a>(map: &mut Map, reports: impl IntoIterator<Item = (&'a NodeId, &'a NodeReport)>) {
+    let mut missing = BTreeSet::new();
+    for (&node, report) in reports {
+        let Some(member) = map.nodes.get_mut(&node).filter(|member| member.standing != Standing::Forgotten) else {
+            continue;
+        };
+        describe(member, report);
+        missing.extend(member.disks.keys().map(|&disk| Holder { node, disk }).filter(|holder| !has(report, *holder)));
+    }
+    if !missing.is_empty() {
+        for holder in map.supernodes.values().flat_map(|supernode| &supernode.slots).flat_map(Slot::holders) {
+            missing.remove(&holder);
+        }
+    }
+    for holder in missing {
+        map.nodes.entry(holder.node).and_modify(|member| _ = member.disks.remove(&holder.disk));
+    }
+}
+
+fn describe(member: &mut Member, report: &NodeReport) {
+    member.card.clone_from(&report.card);
+    for disk in report.disks.iter().filter(|disk| !disk.failed) {
+        let capacity = member.disks.entry(disk.id).or_insert(disk.capacity_bytes);
+        // Some file systems' size wavers, and every change of the map is sent to every node.
+        if capacity.abs_diff(disk.capacity_bytes) > *capacity / 50 {
+            *capacity = disk.capacity_bytes;
+        }
+    }
+}
+
+fn has(report: &NodeReport, holder: Holder) -> bool {
+    report.disks.iter().any(|disk| disk.id == holder.disk)
+}
+
+fn named(map: &Map, name: &str) -> Result<NodeId, Refusal> {
+    let found = map.nodes.iter().find(|(_, member)| member.card.name == name);
+    found.map(|(node, _)| *node).ok_or_else(|| Refusal::NoSuchNode(name.into()))
+}
+
+pub fn drain(map: &mut Map, name: &str) -> Result<(), Refusal> {
+    let node = named(map, name)?;
+    let others = map.nodes.iter().filter(|(other, member)| **other != node && member.standing == Standing::Active);
+    if others.count() < SLOTS {
+        return Err(Refusal::TooFewLeft(name.into()));
+    }
+    if let Some(member) = map.nodes.get_mut(&node).filter(|member| member.standing == Standing::Active) {
+        member.standing = Standing::Draining;
+    }
+    Ok(())
+}
+
+/// Gives up a node that is down, or the missing and failed disks of one that is up.
+pub fn forget(map: &mut Map, outlook: &Outlook, name: &str) -> Result<(), Refusal> {
+    let node = named(map, name)?;
+    let Some(member) = map.nodes.get_mut(&node) else { return Ok(()) };
+    let before = member.disks.len();
+    member.disks.retain(|&disk, _| outlook.disk(Holder { node, disk }).is_some());
+    if !outlook.is_up(node) {
+        member.standing = Standing::Forgotten;
+    } else if member.disks.len() == before {
+        return Err(Refusal::StillUp(name.into()));
+    }
+    Ok(())
+}

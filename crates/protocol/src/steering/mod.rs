@@ -1,0 +1,22 @@
+//! How the map changes: the coordinator's decisions.
+//!
+//! Each is a function of the map and of an [`Outlook`], which is what the nodes last said. Nothing here knows the
+//! time: where patience is called for, the coordinator says whether it has run out.
+
+mod balance;
+mod ending;
+mod layout;
+mod loss;
+mod membership;
+mod outlook;
+mod succession;
+#[cfg(test)]
+mod tests;
+
+pub use balance::{Move, Plan, plan};
+pub use ending::{Ending, Fenced};
+pub use layout::Layout;
+pub use loss::Losses;
+pub use membership::{Refusal, admit, drain, forget, form, refresh};
+pub use outlook::Outlook;
+pub use succession::{Cause, GENERATION, Wish, end_term, release_formers, successor};

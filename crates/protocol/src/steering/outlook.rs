@@ -1,0 +1,97 @@
+//! What the nodes say just now, held against the map so that stale reports drop out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{
+    map::{Holder, Map, Mount, NodeId, Slot, Supernode},
+    prefix::Prefix,
+    report::{ChainReport, DiskReport, NodeReport, Spread, Survey},
+};
+
+#[derive(Clone, Debug, Default)]
+pub struct Outlook {
+    up: BTreeSet<NodeId>,
+    /// Those that answered, have not failed and are not forgotten.
+    disks: BTreeMap<Holder, DiskReport>,
+    chains: BTreeMap<Prefix, ChainReport>,
+    /// Disks that have lately let the grid down. They keep their slots, and get others only as a last resort.
+    pub on_probation: BTreeSet<Holder>,
+}
+
+impl Outlook {
+    /// `reports` are those of the nodes that are up.
+    pub fn new<'a>(map: &Map, reports: impl IntoIterator<Item = (&'a NodeId, &'a NodeReport)>) -> Self {
+        let mut outlook = Self::default();
+        for (&node, report) in reports {
+            outlook.up.insert(node);
+            for disk in &report.disks {
+                let holder = Holder { node, disk: disk.id };
+                if !disk.failed && !map.is_forgotten(holder) {
+                    outlook.disks.insert(holder, *disk);
+                }
+            }
+            for chain in &report.leading {
+                let Some(supernode) = map.supernodes.get(&chain.prefix) else { continue };
+                let slot = supernode.leading_slot();
+                if chain.term == supernode.term && slot.owner.node == node && outlook.serves(slot) {
+                    outlook.chains.insert(chain.prefix, chain.clone());
+                }
+            }
+        }
+        outlook
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.up.contains(&node)
+    }
+
+    /// `None` unless it is up and working.
+    pub fn disk(&self, holder: Holder) -> Option<&DiskReport> {
+        self.disks.get(&holder)
+    }
+
+    pub fn mount(&self, holder: Holder) -> Option<Mount> {
+        self.disk(holder).map(|disk| disk.mount)
+    }
+
+    /// Whether the slot's owner is up under the mount that the term names.
+    pub fn serves(&self, slot: &Slot) -> bool {
+        slot.mount.is_some() && self.mount(slot.owner) == slot.mount
+    }
+
+    /// Whether there is no point in waiting for this disk: it is forgotten, or its node is up without it.
+    pub fn is_gone(&self, map: &Map, holder: Holder) -> bool {
+        map.is_forgotten(holder) || (self.is_up(holder.node) && self.disk(holder).is_none())
+    }
+
+    /// What the leader says of the present term.
+    pub fn chain(&self, supernode: &Supernode) -> Option<&ChainReport> {
+        self.chains.get(&supernode.prefix).filter(|chain| chain.term == supernode.term)
+    }
+
+    pub fn survey(&self, supernode: &Supernode) -> Option<&Survey> {
+        self.chain(supernode)?.survey.as_ref()
+    }
+
+    /// What each of its slots takes on a disk, or zero if that is not known.
+    pub fn slot_bytes(&self, prefix: Prefix) -> u64 {
+        let contents = self.chains.get(&prefix).and_then(|chain| chain.contents);
+        contents.map_or(0, |contents| contents.packed_bytes / crate::QUORUM as u64)
+    }
+
+    /// The nodes whose fragments of a spread can still be counted on: after a new mount, they cannot (R8).
+    pub fn holding(&self, spread: &Spread) -> impl Iterator<Item = NodeId> {
+        let live = spread.iter().flatten().filter(|(holder, mount)| self.mount(*holder) == Some(*mount));
+        live.map(|(holder, _)| holder.node)
+    }
+
+    /// The fewest fragments that any surveyed container has left.
+    pub fn fragments(&self, survey: &Survey) -> usize {
+        survey.spreads.iter().map(|spread| self.holding(spread).count()).min().unwrap_or(crate::SLOTS)
+    }
+
+    /// Whether the slot's owner is down, or may lack some of its fragments.
+    pub fn is_behind(&self, slot: &Slot) -> bool {
+        self.disk(slot.owner).is_none() || !slot.formers.is_empty()
+    }
+}

@@ -1,0 +1,233 @@
+//! Who makes up a supernode's next term: stand-ins, hand-backs, moves and leaders.
+
+use super::{
+    Layout, Outlook,
+    layout::{Disk, order, shuffle},
+};
+use crate::{
+    QUORUM, SLOTS,
+    map::{Holder, Map, Position, Slot, Supernode, Term},
+    prefix::Prefix,
+};
+
+/// A rebuilt map's version is the next multiple of this, and its new terms begin there too: the lost registry may
+/// have handed out later numbers to nodes that were not heard, and a term must never have two authors.
+pub const GENERATION: u64 = 1_000_000_000;
+
+/// A full disk is relieved only by one that stays below this. In a grid that fills evenly, none does.
+const ROOMY: f64 = 0.75;
+
+/// Why a term is to end, beyond what the outlook shows.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Cause {
+    /// Slots whose owners are up, but keep the leader waiting.
+    pub slow: Vec<u8>,
+    /// The leader itself may be at fault.
+    pub depose: bool,
+    /// Granted only if nothing has gone wrong in the meantime.
+    pub wish: Option<Wish>,
+}
+
+/// A change that nothing forces.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Wish {
+    Split,
+    Move(Vec<(u8, Holder)>),
+    Lead(u8),
+}
+
+/// The slots and leader that a new term would have. Its number and start are left as they are.
+pub fn successor(map: &Map, outlook: &Outlook, layout: &Layout, supernode: &Supernode, cause: &Cause) -> Supernode {
+    let mut draft = Draft { map, outlook, layout, cause, next: supernode.clone() };
+    // Dead owners have the first pick of the spare nodes.
+    (0..SLOTS).for_each(|index| draft.hand_back(index));
+    (0..SLOTS).for_each(|index| draft.replace_if_down(index));
+    (0..SLOTS).for_each(|index| draft.replace_if_slow_or_full(index));
+    if draft.next == *supernode && supernode.slots.iter().all(|slot| outlook.serves(slot)) {
+        draft.grant_wish();
+    }
+    for slot in &mut draft.next.slots {
+        slot.mount = outlook.mount(slot.owner);
+    }
+    draft.choose_leader(supernode);
+    draft.next
+}
+
+/// R5: replaces a term that was fenced and ended at `end` by its successor, unless the map has moved on.
+pub fn end_term(
+    map: &mut Map,
+    outlook: &Outlook,
+    layout: &mut Layout,
+    (prefix, term): (Prefix, Term),
+    end: Position,
+    cause: &Cause,
+) {
+    let Some(ended) = map.supernodes.get(&prefix).filter(|supernode| supernode.term == term) else { return };
+    let term = term.next().max(Term(map.version - map.version % GENERATION));
+    let next = Supernode { term, start: end, ..successor(map, outlook, layout, ended, cause) };
+    layout.remove(ended, outlook);
+    layout.add(&next, outlook);
+    let splits = cause.wish == Some(Wish::Split) && next.slots == ended.slots;
+    map.supernodes.remove(&prefix);
+    let heirs = prefix.children().filter(|_| splits).map_or(vec![prefix], Vec::from);
+    map.supernodes.extend(heirs.into_iter().map(|prefix| (prefix, Supernode { prefix, ..next.clone() })));
+}
+
+/// Stops waiting for homes that are gone or `overdue`, and drops formers that are no longer needed.
+///
+/// Neither takes a new term, and neither deletes anything: that takes a leader's release (R11).
+pub fn release_formers(map: &mut Map, outlook: &Outlook, layout: &Layout, overdue: impl Fn(Prefix, Holder) -> bool) {
+    let mut changed = Vec::new();
+    for supernode in map.supernodes.values() {
+        let survey = outlook.survey(supernode);
+        for (index, slot) in supernode.slots.iter().enumerate().filter(|(_, slot)| !slot.formers.is_empty()) {
+            let mut next = slot.clone();
+            next.home = slot.home.filter(|&home| {
+                let hopeless = outlook.is_gone(map, home) && new_disk_for(home, outlook, layout).is_none();
+                !hopeless && !overdue(supernode.prefix, home)
+            });
+            if let Some(survey) = survey {
+                let caught_up = survey.caught_up[index] && outlook.serves(slot);
+                let whole = caught_up && survey.lost_blocks == 0 && !survey.mending;
+                // Until the survey tells either way, a forgotten former is what marks its slot as behind (R10).
+                let told = caught_up || survey.lost_blocks > 0;
+                let needless = |former: Holder| whole || (told && map.is_forgotten(former));
+                next.formers.retain(|&former| Some(former) == next.home || !needless(former));
+            }
+            changed.push((supernode.prefix, index, next));
+        }
+    }
+    for (prefix, index, slot) in changed {
+        map.supernodes.entry(prefix).and_modify(|supernode| supernode.slots[index] = slot);
+    }
+}
+
+/// The disk that has taken the place of a lost one in the same node, known by having less than its share.
+fn new_disk_for(lost: Holder, outlook: &Outlook, layout: &Layout) -> Option<Holder> {
+    let mean = layout.mean_load();
+    let siblings = layout.disks.iter().filter(|(holder, _)| holder.node == lost.node);
+    let light = siblings.filter(|(holder, disk)| {
+        disk.counts && disk.load_with(0.0) < mean && outlook.disk(**holder).is_some_and(|disk| !disk.full)
+    });
+    light.min_by_key(|(_, disk)| order(disk.load_with(0.0))).map(|(holder, _)| *holder)
+}
+
+/// Makes `to` the owner, and the owner the newest former.
+pub(super) fn pass(slot: &mut Slot, to: Holder) {
+    slot.formers.retain(|former| *former != to);
+    slot.formers.push(slot.owner);
+    slot.owner = to;
+    slot.home = slot.home.filter(|home| *home != to);
+}
+
+struct Draft<'a> {
+    map: &'a Map,
+    outlook: &'a Outlook,
+    layout: &'a Layout,
+    cause: &'a Cause,
+    next: Supernode,
+}
+
+impl Draft<'_> {
+    fn is_sound(&self, holder: Holder) -> bool {
+        self.outlook.disk(holder).is_some_and(|disk| !disk.full) && !self.outlook.on_probation.contains(&holder)
+    }
+
+    fn is_slow(&self, index: usize) -> bool {
+        let current = self.map.supernodes.get(&self.next.prefix).map(|current| current.slots[index].owner);
+        self.cause.slow.contains(&(index as u8)) && current == Some(self.next.slots[index].owner)
+    }
+
+    fn hand_back(&mut self, index: usize) {
+        let Some(home) = self.next.slots[index].home else { return };
+        let gone = self.outlook.is_gone(self.map, home);
+        let to = if gone { new_disk_for(home, self.outlook, self.layout) } else { Some(home) };
+        let Some(to) = to.filter(|to| self.is_sound(*to)) else { return };
+        if to == self.next.slots[index].owner {
+            self.next.slots[index].home = None;
+        } else if self.layout.vacancy(&self.next, index).admits(to.node) {
+            pass(&mut self.next.slots[index], to);
+            self.next.slots[index].home = None;
+        }
+    }
+
+    fn replace_if_down(&mut self, index: usize) {
+        let slot = &self.next.slots[index];
+        if self.outlook.disk(slot.owner).is_some() {
+            return;
+        }
+        let gone = self.outlook.is_gone(self.map, slot.owner);
+        let heir = gone.then(|| new_disk_for(slot.owner, self.outlook, self.layout)).flatten();
+        let bytes = self.outlook.slot_bytes(self.next.prefix);
+        // Any live disk is better than none: even a full one lets the supernode delete and collect.
+        let rank = |holder: Holder, disk: &Disk| {
+            let full = self.outlook.disk(holder)?.full;
+            let doubtful = self.outlook.on_probation.contains(&holder) && Some(holder) != heir;
+            let stranger = Some(holder) != heir && !slot.formers.contains(&holder);
+            Some((full, doubtful, disk.draining, stranger, disk.fullness_with(bytes) > 1.0))
+        };
+        if let Some(to) = self.layout.choose(&self.layout.vacancy(&self.next, index), self.next.prefix, rank) {
+            self.stand_in(index, to, !gone);
+        }
+    }
+
+    fn replace_if_slow_or_full(&mut self, index: usize) {
+        let slot = &self.next.slots[index];
+        let Some(report) = self.outlook.disk(slot.owner) else { return };
+        let slow = self.is_slow(index);
+        if !slow && !report.full {
+            return;
+        }
+        let behind = self.next.slots.iter().filter(|slot| self.outlook.is_behind(slot)).count();
+        if behind >= SLOTS - QUORUM && !self.outlook.is_behind(slot) {
+            return;
+        }
+        let bytes = self.outlook.slot_bytes(self.next.prefix);
+        let rank = |holder: Holder, disk: &Disk| {
+            // What makes a disk slow may be its node's network.
+            let helps = if slow { holder.node != slot.owner.node } else { disk.fullness_with(bytes) < ROOMY };
+            (helps && self.is_sound(holder)).then_some((disk.draining, !slot.formers.contains(&holder)))
+        };
+        if let Some(to) = self.layout.choose(&self.layout.vacancy(&self.next, index), self.next.prefix, rank) {
+            self.stand_in(index, to, true);
+        }
+    }
+
+    fn stand_in(&mut self, index: usize, to: Holder, expected_back: bool) {
+        let slot = &mut self.next.slots[index];
+        slot.home = slot.home.or(expected_back.then_some(slot.owner));
+        pass(slot, to);
+    }
+
+    fn grant_wish(&mut self) {
+        match &self.cause.wish {
+            Some(Wish::Move(moves)) => {
+                for &(index, to) in moves {
+                    let index = usize::from(index);
+                    if self.is_sound(to) && self.layout.vacancy(&self.next, index).admits(to.node) {
+                        pass(&mut self.next.slots[index], to);
+                    }
+                }
+            }
+            Some(Wish::Lead(index)) => self.next.leader = *index,
+            Some(Wish::Split) | None => {}
+        }
+    }
+
+    /// A leader that stays keeps its state, so it stays unless it must go.
+    fn choose_leader(&mut self, ended: &Supernode) {
+        let leader = usize::from(self.next.leader);
+        let slot = &self.next.slots[leader];
+        if slot.mount.is_some() && slot.owner == ended.slots[leader].owner && !self.cause.depose {
+            return;
+        }
+        let candidates = self.next.slots.iter().enumerate().filter(|(_, slot)| slot.mount.is_some());
+        let best = candidates.min_by_key(|(index, slot)| {
+            let doubtful = self.outlook.on_probation.contains(&slot.owner);
+            let leaving = self.layout.disks.get(&slot.owner).is_none_or(|disk| disk.draining);
+            let unfit = (*index == leader, self.is_slow(*index), !slot.formers.is_empty(), doubtful, leaving);
+            (unfit, order(self.layout.leads(slot.owner.node)), shuffle(self.next.prefix, slot.owner))
+        });
+        self.next.leader = best.map_or(self.next.leader, |(index, _)| index as u8);
+    }
+}
