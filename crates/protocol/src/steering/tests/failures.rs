@@ -1,0 +1,199 @@
+use gridvault_api::Health;
+
+use super::*;
+use crate::map::Term;
+
+fn owners(map: &Map) -> Vec<Holder> {
+    map.supernodes.values().flat_map(|supernode| &supernode.slots).map(|slot| slot.owner).collect()
+}
+
+/// The owners of the first supernode's slots, but for its leader.
+fn followers(grid: &Grid) -> Vec<(u8, NodeId)> {
+    let first = grid.first();
+    (0..).zip(first.slots.iter().map(|slot| slot.owner.node)).filter(|(index, _)| *index != first.leader).collect()
+}
+
+#[test]
+fn a_node_that_comes_back_gets_its_slots_back_and_nothing_else_moves() {
+    let mut grid = Grid::new(alike(0..24));
+    let before = owners(&grid.map);
+    let report = grid.kill(NodeId(5));
+    assert_eq!((grid.status().health, grid.status().writable), (Health::Degraded, false));
+    grid.fail_over();
+    grid.work();
+    grid.release(false);
+    assert_eq!((grid.status().margin.nodes, grid.status().writable), (2, true));
+    assert!(plan(&grid.map, &grid.outlook()).moves.is_empty());
+
+    grid.restart(NodeId(5), report);
+    grid.on_probation.insert(Holder { node: NodeId(5), disk: DiskId(5) });
+    grid.fail_over();
+    assert_eq!(grid.status().nodes[5].slots, 0);
+    grid.on_probation.clear();
+    grid.settle();
+    assert_eq!(owners(&grid.map), before);
+}
+
+#[test]
+fn a_dead_node_is_rebuilt_on_many_and_then_no_longer_missed() {
+    let mut grid = Grid::new(alike(0..64));
+    let before = owners(&grid.map);
+    grid.kill(NodeId(0));
+    grid.settle();
+    let heirs = owners(&grid.map).into_iter().zip(before).filter(|(now, before)| now != before);
+    assert_eq!(heirs.map(|(now, _)| now.node).collect::<BTreeSet<_>>().len(), 12);
+    assert_eq!(grid.status().health, Health::Healthy);
+}
+
+#[test]
+fn a_leader_stays_unless_it_must_go_and_with_no_spare_node_the_term_is_read_only() {
+    let mut grid = Grid::new(alike(0..12));
+    let (before, follower) = (grid.first(), followers(&grid)[0].1);
+    grid.kill(follower);
+    grid.fail_over();
+    assert_eq!(grid.first().leader, before.leader);
+    grid.kill(before.leading_slot().owner.node);
+    grid.fail_over();
+    let after = grid.first();
+    assert!(after.leader().is_some_and(|(node, _)| grid.up.contains_key(&node)));
+    assert_eq!(after.slots.iter().filter(|slot| slot.mount.is_none()).count(), 2);
+}
+
+#[test]
+fn a_wiped_node_is_rebuilt_in_place() {
+    for has_stand_ins in [false, true] {
+        let mut grid = Grid::new(alike(0..16));
+        let mut report = grid.kill(NodeId(2));
+        if has_stand_ins {
+            grid.fail_over();
+        }
+        report.disks[0].id = DiskId(1000);
+        grid.restart(NodeId(2), report);
+        assert_ne!(grid.status().health, Health::Healthy);
+        grid.release(false);
+        grid.fail_over();
+        assert_eq!(grid.status().nodes[2].slots, 12);
+        grid.settle();
+        refresh(&mut grid.map, &grid.up);
+        assert_eq!(grid.map.nodes[&NodeId(2)].disks.keys().collect::<Vec<_>>(), [&DiskId(1000)]);
+    }
+}
+
+#[test]
+fn a_slow_peer_is_not_replaced_while_three_slots_are_behind() {
+    let mut grid = Grid::new(alike(0..20));
+    let slow = followers(&grid).iter().take(4).map(|(index, _)| *index).collect();
+    grid.end_terms([(grid.first().prefix, Cause { slow, ..Cause::default() })]);
+    assert_eq!(grid.first().slots.iter().filter(|slot| slot.home.is_some()).count(), 3);
+}
+
+#[test]
+fn a_full_disk_is_relieved_only_by_one_with_real_room() {
+    let mut grid = Grid::new(alike(0..16));
+    grid.packed_bytes = 16 * TB * 9 / 10 * 9 / 12;
+    grid.work();
+    grid.disk(NodeId(0)).full = true;
+    grid.fail_over();
+    assert_eq!(grid.moved, 0.0);
+    grid.add(alike(16..18));
+    grid.fail_over();
+    assert!(grid.status().nodes[0].slots == 0 && grid.status().nodes[16].slots > 0);
+}
+
+#[test]
+fn a_former_is_kept_until_a_survey_of_this_term_finds_its_slot_whole() {
+    let mut grid = Grid::new(alike(0..16));
+    let (index, node) = followers(&grid)[0];
+    let kept = |grid: &mut Grid| {
+        grid.release(true);
+        !grid.first().slots[usize::from(index)].formers.is_empty()
+    };
+    grid.kill(node);
+    grid.fail_over();
+    assert!(kept(&mut grid), "the survey is of the term before");
+    for spoil in [|survey: &mut Survey| survey.mending = true, |survey: &mut Survey| survey.lost_blocks = 1] {
+        grid.work();
+        grid.up.values_mut().flat_map(|node| &mut node.leading).flat_map(|chain| &mut chain.survey).for_each(spoil);
+        assert!(kept(&mut grid));
+    }
+    grid.work();
+    assert!(!kept(&mut grid));
+}
+
+#[test]
+fn a_loss_is_suspected_before_any_leader_has_looked_and_by_the_next_coordinator_too() {
+    let mut grid = Grid::new(alike(0..20));
+    let mut losses = Losses::new(&grid.map);
+    for (lost, (_, node)) in (1..=4).zip(followers(&grid)) {
+        let name = grid.kill(node).card.name;
+        assert_eq!(losses.review(&grid.map, &grid.outlook()), lost == 4);
+        let outlook = grid.outlook();
+        forget(&mut grid.map, &outlook, &name).unwrap();
+    }
+    grid.fail_over();
+    grid.release(false);
+    grid.map.loss_suspected = Losses::new(&grid.map).review(&grid.map, &grid.outlook());
+    assert!(grid.map.loss_suspected);
+
+    let mut losses = Losses::new(&grid.map);
+    assert!(losses.review(&grid.map, &grid.outlook()));
+    grid.work();
+    assert!(!losses.review(&grid.map, &grid.outlook()));
+}
+
+#[test]
+fn fragments_under_a_new_mount_do_not_count_until_they_are_checked() {
+    let mut grid = Grid::new(alike(0..12));
+    for (restarted, (_, node)) in (1..=4).zip(followers(&grid)) {
+        grid.disk(node).mount.0 += 1;
+        assert_eq!(grid.status().supernodes[0].fragments, 12 - restarted);
+    }
+    assert_eq!(grid.status().health, Health::Unavailable);
+}
+
+#[test]
+fn only_the_first_end_recorded_stands() {
+    let mut grid = Grid::new(alike(0..12));
+    let (first, outlook) = (grid.first(), grid.outlook());
+    let mut layout = Layout::new(&grid.map, &outlook);
+    for number in [7, 8] {
+        let end = Position { term: first.term, number };
+        end_term(&mut grid.map, &outlook, &mut layout, (first.prefix, first.term), end, &Cause::default());
+    }
+    assert_eq!((grid.first().term, grid.first().start.number), (Term(2), 7));
+}
+
+#[test]
+fn a_rebuilt_map_reuses_no_term_that_the_lost_one_may_have_given_out() {
+    let mut grid = Grid::new(alike(0..12));
+    grid.map.version = GENERATION + 5;
+    grid.end_terms([(grid.first().prefix, Cause::default())]);
+    assert_eq!(grid.first().term, Term(GENERATION));
+}
+
+#[test]
+fn forgotten_disks_count_as_fenced_only_if_an_intact_peer_answers() {
+    let start = Position { term: Term(3), number: 40 };
+    let ending = Ending { term: Term(4), start, quorum: 9, forgotten: 4 };
+    let mut answers = vec![Fenced { last: Position { number: 30, ..start }, same_mount: false }; 8];
+    assert_eq!(ending.end(&answers), None);
+    answers[0].last = Position { term: Term(4), number: 41 };
+    assert_eq!(ending.end(&answers), Some(answers[0].last));
+    assert_eq!(ending.end(&answers[..4]), None);
+    assert!(!ending.is_durable(5, 3) && ending.is_durable(8, 0));
+}
+
+#[test]
+fn strangers_and_doubles_are_refused_and_a_live_node_is_not_forgotten() {
+    let mut grid = Grid::new(alike(0..12));
+    let mut double = node(3, 0, TB);
+    double.card.peer_endpoint = "elsewhere:1".into();
+    assert!(matches!(admit(&mut grid.map, &double, |_| true), Err(Refusal::NameInUse(_))));
+    assert_eq!(admit(&mut grid.map, &double, |_| false), Ok(NodeId(3)));
+    double.card.name = "renamed".into();
+    assert!(matches!(admit(&mut grid.map, &double, |_| false), Err(Refusal::DiskInUse { .. })));
+    let stranger = NodeReport { map: Some((GridId(2), 1)), ..node(99, 0, TB) };
+    assert!(matches!(admit(&mut grid.map, &stranger, |_| false), Err(Refusal::OtherGrid(_))));
+    let outlook = grid.outlook();
+    assert!(matches!(forget(&mut grid.map, &outlook, "n1"), Err(Refusal::StillUp(_))));
+}
