@@ -14,7 +14,7 @@ use tokio::{
 use crate::{
     Client, Error, Progress, Result,
     keeper::{HOLD_EVERY, keep},
-    leaves::{Input, Leaf, Portion, leaves},
+    leaves::{Input, Leaf, Portion, Source, leaves},
     roots,
     session::Session,
     tree::{Builder, Child, Closing, Pointer},
@@ -54,6 +54,23 @@ impl Client {
         source: impl Stream<Item = io::Result<Bytes>> + Send,
         options: PutOptions,
     ) -> Result<Stored> {
+        let input = Input::new(source, self.options.chunking.job_bytes(), options.progress.clone());
+        self.put_from(key, Source::Stream(input), options).await
+    }
+
+    /// The same for a source that blocks or computes, such as a file. It is advanced inside the host's compute jobs,
+    /// one at a time, so each byte is cut and hashed by the core that has just read it.
+    pub async fn put_blocking(
+        &self,
+        key: &Key,
+        source: impl Iterator<Item = io::Result<Bytes>> + Send + 'static,
+        options: PutOptions,
+    ) -> Result<Stored> {
+        let input = Input::new(stream::iter(source), self.options.chunking.job_bytes(), options.progress.clone());
+        self.put_from(key, Source::blocking(input), options).await
+    }
+
+    async fn put_from(&self, key: &Key, mut input: Source<'_>, options: PutOptions) -> Result<Stored> {
         if options.metadata.len() > MAX_METADATA_BYTES {
             let why = format!("the metadata is over the limit of {MAX_METADATA_BYTES} bytes");
             return Err(Error::Refused(api::Error::Invalid(why)));
@@ -61,8 +78,7 @@ impl Client {
         let session = Session::new(self);
         let domain = session.domain().await?;
         let progress = &options.progress;
-        let mut input = Input::new(source, self.options.chunking.job_bytes(), progress.clone());
-        let first = input.next().await?;
+        let first = input.first(self).await?;
         let put = Put { session: &session, domain, key, options: &options };
         let root = if first.is_last { put.small(first, &mut input).await } else { put.run(first, &mut input).await }?;
         progress.done.raise_to(root.bytes);
@@ -89,7 +105,7 @@ struct Put<'a> {
 
 impl Put<'_> {
     /// A backup that is all at hand can start again if its receipts expire.
-    async fn small(&self, all: Portion, input: &mut Input<'_>) -> Result<Root> {
+    async fn small(&self, all: Portion, input: &mut Source<'_>) -> Result<Root> {
         for _ in 0..MOST_RECOVERIES {
             match self.run(all.clone(), input).await {
                 Err(error) if error.is_expired() => {}
@@ -99,7 +115,7 @@ impl Put<'_> {
         Err(Error::EXPIRED)
     }
 
-    async fn run(&self, first: Portion, input: &mut Input<'_>) -> Result<Root> {
+    async fn run(&self, first: Portion, input: &mut Source<'_>) -> Result<Root> {
         let (session, is_small) = (self.session, first.is_last);
         let upload = Upload { session, ledger: Arc::default(), progress: &self.options.progress, is_small };
         let mut keeping = pin!(async {
@@ -127,7 +143,7 @@ impl Put<'_> {
     }
 
     /// Returns the top of the tree once all that lies under it is stored.
-    async fn store_tree(&self, upload: &Upload<'_>, first: Portion, input: &mut Input<'_>) -> Result<Pending> {
+    async fn store_tree(&self, upload: &Upload<'_>, first: Portion, input: &mut Source<'_>) -> Result<Pending> {
         let client = &self.session.client;
         let window_permits = (client.options.window_bytes / PERMIT_BYTES).clamp(1, 1 << 24);
         // The window bounds it.

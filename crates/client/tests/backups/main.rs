@@ -103,9 +103,21 @@ async fn a_put_reads_only_a_window_ahead_of_the_grid() {
 #[tokio::test(start_paused = true)]
 async fn an_input_that_fails_leaves_no_root() {
     let grid = Grid::default();
-    let source = stream::iter([Ok(noise("half", 50_000).into()), Err(std::io::ErrorKind::BrokenPipe.into())]);
-    let outcome = grid.client().put(&ledger(), source, PutOptions::default()).await;
-    assert!(matches!(outcome, Err(Error::Input(_))) && grid.state().roots.is_empty());
+    let pieces = || [Ok(noise("half", 50_000).into()), Err(std::io::ErrorKind::BrokenPipe.into())].into_iter();
+    let streamed = grid.client().put(&ledger(), stream::iter(pieces()), PutOptions::default()).await;
+    let blocking = grid.client().put_blocking(&ledger(), pieces(), PutOptions::default()).await;
+    assert!(matches!([streamed, blocking], [Err(Error::Input(_)), Err(Error::Input(_))]));
+    assert!(grid.state().roots.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_blocking_source_gives_the_same_tree() {
+    let client = Grid::default().client();
+    for data in [0, 100, 4096, 100_000].map(|length| noise("same", length)) {
+        let pieces: Vec<_> = data.chunks(3000).map(|piece| Ok(Bytes::copy_from_slice(piece))).collect();
+        let blocking = client.put_blocking(&ledger(), pieces.into_iter(), PutOptions::default()).await.unwrap();
+        assert_eq!(blocking.root.address, put(&client, &data).await.unwrap().root.address);
+    }
 }
 
 #[tokio::test(start_paused = true)]

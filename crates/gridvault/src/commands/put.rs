@@ -4,13 +4,11 @@ use std::{
     os::fd::AsFd,
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
-    thread,
     time::Instant,
 };
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures::{Stream, stream};
 use gridvault_api::Key;
 use gridvault_client::{Progress, PutOptions};
 use gridvault_grpc::Traffic;
@@ -20,7 +18,6 @@ use super::console::{self, named, note, pace, size};
 use crate::connect::GridArgs;
 
 const PIECE_BYTES: usize = 1 << 20;
-const PIECES_AHEAD: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,7 +45,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         bar.set_position(progress.done_bytes());
         bar.set_message(format!("({} new)", size(progress.new_bytes())));
     };
-    let stored = console::showing(bar, update, client.put(&args.key, pieces(file)?, options))
+    let stored = console::showing(bar, update, client.put_blocking(&args.key, pieces(file), options))
         .await
         .with_context(|| format!("cannot store {}", console::shown(&args.key)))?;
 
@@ -78,37 +75,20 @@ fn open(path: Option<&Path>) -> anyhow::Result<File> {
     }
 }
 
-/// Reads on a thread of its own, so that an input that goes quiet holds nothing else up.
-fn pieces(mut file: File) -> io::Result<impl Stream<Item = io::Result<Bytes>> + Send> {
+fn pieces(mut file: File) -> impl Iterator<Item = io::Result<Bytes>> + Send {
     console::widen_pipe(&file);
-    let (sender, mut receiver) = tokio::sync::mpsc::channel(PIECES_AHEAD);
-    thread::Builder::new().name("input".into()).spawn(move || {
-        // Fresh memory costs about as much as hashing it, so buffers come back. There are never more than the
-        // client has held at once.
-        let (home, spare) = mpsc::channel();
-        loop {
+    // Fresh memory costs about as much as hashing it, so buffers come back. There are never more than the client has
+    // held at once.
+    let (home, spare) = mpsc::channel();
+    let mut more = true;
+    std::iter::from_fn(move || {
+        more.then(|| {
             let mut bytes = spare.try_recv().unwrap_or_else(|_| Vec::with_capacity(PIECE_BYTES));
             bytes.clear();
-            let read = file.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut bytes);
-            let more = matches!(read, Ok(PIECE_BYTES));
-            let piece = read.map(|_| Bytes::from_owner(Buffer { bytes, home: home.clone() }));
-            if sender.blocking_send((piece, more)).is_err() || !more {
-                return;
-            }
-        }
-    })?;
-    // The end is said in so many words. A reader that died must not pass for a stream that is complete.
-    let mut more = true;
-    Ok(stream::poll_fn(move |context| {
-        if !more {
-            return None.into();
-        }
-        receiver.poll_recv(context).map(|received| {
-            let piece;
-            (piece, more) = received.unwrap_or_else(|| (Err(io::ErrorKind::UnexpectedEof.into()), false));
-            Some(piece)
+            more = file.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut bytes)? == PIECE_BYTES;
+            Ok(Bytes::from_owner(Buffer { bytes, home: home.clone() }))
         })
-    }))
+    })
 }
 
 struct Buffer {
