@@ -10,10 +10,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use serde::Serialize;
 
 use super::{
+    etcd,
     grid::{GATEWAY_PORT, Grid, Member, PEER_PORT, Role},
     ports::{self, Turn},
     process::{self, Process},
@@ -27,7 +28,9 @@ const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
 /// Starts stopped members, and waits until they listen. Returns a message for each that has ended instead.
 pub fn start(grid: &mut Grid, names: &[String]) -> anyhow::Result<Vec<String>> {
     let chosen: Vec<usize> = (0..grid.members().len()).filter(|&at| names.contains(&grid.members()[at].name)).collect();
-    ensure!(chosen.iter().all(|&at| grid.members()[at].role != Role::Etcd) || has_etcd(), NO_ETCD);
+    for member in chosen.iter().map(|&at| &grid.members()[at]).filter(|member| member.role == Role::Etcd) {
+        etcd::prepare(grid, member)?;
+    }
     let predecessors = chosen.iter().filter_map(|&at| grid.members()[at].process.as_ref());
     process::wait_until_gone(&predecessors.filter(|old| old.is_dying()).collect::<Vec<_>>(), BIND_PATIENCE);
 
@@ -50,12 +53,6 @@ pub fn start(grid: &mut Grid, names: &[String]) -> anyhow::Result<Vec<String>> {
         member.role != Role::Node || greets(member.ports[GATEWAY_PORT])
     });
     Ok(started.iter().filter(|member| member.pid().is_none()).map(|member| obituary(grid, member)).collect())
-}
-
-const NO_ETCD: &str = "etcd is not installed; on Debian, run `apt-get install etcd-server`";
-
-fn has_etcd() -> bool {
-    std::env::split_paths(&std::env::var_os("PATH").unwrap_or_default()).any(|folder| folder.join("etcd").is_file())
 }
 
 /// A member keeps its ports unless something else has taken them.
@@ -86,7 +83,7 @@ fn spawn(grid: &Grid, member: &Member) -> anyhow::Result<Process> {
     let command = match member.role {
         Role::Node => daemon(grid, member, &node_options(grid, member))?,
         Role::Coordinator => daemon(grid, member, &coordinator_options(grid, member))?,
-        Role::Etcd => etcd(grid, member),
+        Role::Etcd => etcd::command(grid, member),
     };
     Process::spawn(&command, &grid.working_folder(), &grid.log(member))
 }
@@ -131,32 +128,6 @@ pub fn registry(grid: &Grid, coordinator: &Member) -> coordinator::RegistryOptio
         etcd: grid.with_role(Role::Etcd).map(|member| member.endpoint(PEER_PORT)).collect(),
         etcd_prefix: None,
     }
-}
-
-fn etcd(grid: &Grid, member: &Member) -> Vec<OsString> {
-    // Members record each other's addresses for good, so those are sockets in the working folder, which nobody else
-    // can take. etcd wants even these to look like `host:port`.
-    let socket = |member: &Member| format!("unix://localhost:{}", member.index + 1);
-    let cluster: Vec<_> = grid.with_role(Role::Etcd).map(|other| format!("{}={}", other.name, socket(other))).collect();
-    let flags = [
-        format!("--name={}", member.name),
-        format!("--listen-client-urls=http://{}", member.endpoint(PEER_PORT)),
-        format!("--advertise-client-urls=http://{}", member.endpoint(PEER_PORT)),
-        format!("--listen-peer-urls={}", socket(member)),
-        format!("--initial-advertise-peer-urls={}", socket(member)),
-        format!("--initial-cluster={}", cluster.join(",")),
-        // Each revision is a whole map, and only the last is ever read.
-        "--auto-compaction-mode=periodic".into(),
-        "--auto-compaction-retention=1m".into(),
-        "--snapshot-count=1000".into(),
-        format!("--max-request-bytes={}", 10 << 20),
-        // Half of the usual, which is meant for a real network.
-        "--heartbeat-interval=50".into(),
-        "--election-timeout=500".into(),
-        "--logger=zap".into(),
-    ];
-    let program = ["etcd".into(), "--data-dir".into(), grid.data(member).into()];
-    program.into_iter().chain(flags.map(OsString::from)).collect()
 }
 
 fn wait_for_each(members: &[&Member], patience: Duration, is_ready: impl Fn(&Member) -> bool) {

@@ -9,6 +9,7 @@
 //! DIR/data/NAME/         all that a process stores, and nothing else: damage it as you like
 //! ```
 
+mod etcd;
 mod grid;
 mod launch;
 mod ports;

@@ -1,0 +1,96 @@
+//! The etcd members of a local grid.
+
+use std::{
+    ffi::OsString,
+    io::{Read, Write},
+    net::TcpStream,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use serde_json::{Value, json};
+
+use super::grid::{Grid, Member, PEER_PORT, Role};
+
+/// etcd refuses a change of members until the others have been connected for five seconds.
+const REJOIN_PATIENCE: Duration = Duration::from_secs(30);
+
+pub fn command(grid: &Grid, member: &Member) -> Vec<OsString> {
+    let cluster: Vec<_> = grid.with_role(Role::Etcd).map(|other| format!("{}={}", other.name, socket(other))).collect();
+    let flags = [
+        format!("--name={}", member.name),
+        format!("--listen-client-urls=http://{}", member.endpoint(PEER_PORT)),
+        format!("--advertise-client-urls=http://{}", member.endpoint(PEER_PORT)),
+        format!("--listen-peer-urls={}", socket(member)),
+        format!("--initial-advertise-peer-urls={}", socket(member)),
+        format!("--initial-cluster={}", cluster.join(",")),
+        // Heeded only by a member whose folder is empty.
+        format!("--initial-cluster-state={}", if is_rejoining(grid, member) { "existing" } else { "new" }),
+        // Each revision is a whole map, and only the last is ever read.
+        "--auto-compaction-mode=periodic".into(),
+        "--auto-compaction-retention=1m".into(),
+        "--snapshot-count=1000".into(),
+        format!("--max-request-bytes={}", 10 << 20),
+        // Half of the usual, which is meant for a real network.
+        "--heartbeat-interval=50".into(),
+        "--election-timeout=500".into(),
+        "--logger=zap".into(),
+    ];
+    let program = ["etcd".into(), "--data-dir".into(), grid.data(member).into()];
+    program.into_iter().chain(flags.map(OsString::from)).collect()
+}
+
+/// Members record each other's addresses for good, so those are sockets in the working folder, which nobody else can
+/// take. etcd wants even these to look like `host:port`.
+fn socket(member: &Member) -> String {
+    format!("unix://localhost:{}", member.index + 1)
+}
+
+fn has_data(grid: &Grid, member: &Member) -> bool {
+    grid.data(member).join("member/wal").read_dir().is_ok_and(|mut files| files.next().is_some())
+}
+
+fn running_with_data(grid: &Grid) -> impl Iterator<Item = &Member> {
+    grid.with_role(Role::Etcd).filter(|other| other.pid().is_some() && has_data(grid, other))
+}
+
+/// It has lost its folder, and the cluster has carried on without it.
+fn is_rejoining(grid: &Grid, member: &Member) -> bool {
+    member.process.is_some() && !has_data(grid, member) && running_with_data(grid).count() >= 2
+}
+
+/// A member that has forgotten its votes may come back only as a new one, so the others are told to expect that.
+pub fn prepare(grid: &Grid, member: &Member) -> anyhow::Result<()> {
+    let path = std::env::var_os("PATH").unwrap_or_default();
+    let installed = std::env::split_paths(&path).any(|folder| folder.join("etcd").is_file());
+    ensure!(installed, "etcd is not installed; on Debian, run `apt-get install etcd-server`");
+    let Some(other) = running_with_data(grid).next().filter(|_| is_rejoining(grid, member)) else { return Ok(()) };
+    let started = Instant::now();
+    loop {
+        match replace_member(&other.endpoint(PEER_PORT), &socket(member)) {
+            Err(_) if started.elapsed() < REJOIN_PATIENCE => std::thread::sleep(Duration::from_millis(250)),
+            outcome => return outcome.with_context(|| format!("etcd will not take {} back", member.name)),
+        }
+    }
+}
+
+fn replace_member(endpoint: &str, socket: &str) -> anyhow::Result<()> {
+    let listed = post(endpoint, "list", &json!({}))?;
+    for old in listed["members"].as_array().into_iter().flatten().filter(|old| old["peerURLs"][0] == socket) {
+        post(endpoint, "remove", &json!({ "ID": old["ID"] }))?;
+    }
+    post(endpoint, "add", &json!({ "peerURLs": [socket] })).map(drop)
+}
+
+/// In HTTP/1.0, where a reply is simply all that comes before the connection closes.
+fn post(endpoint: &str, action: &str, request: &Value) -> anyhow::Result<Value> {
+    let (mut stream, body) = (TcpStream::connect(endpoint)?, request.to_string());
+    stream.set_read_timeout(Some(Duration::from_secs(10)))?;
+    let head = format!("POST /v3/cluster/member/{action} HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
+    stream.write_all((head + &body).as_bytes())?;
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply)?;
+    let (head, body) = reply.split_once("\r\n\r\n").context("etcd's reply is cut short")?;
+    ensure!(head.split(' ').nth(1) == Some("200"), "{}", body.trim());
+    Ok(serde_json::from_str(body)?)
+}
