@@ -2,7 +2,7 @@ use async_trait::async_trait;
 use gridvault_block::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, Status};
+use crate::{Planned, Result, Status};
 
 /// What an operator may ask.
 #[async_trait]
@@ -27,6 +27,8 @@ pub enum Order {
     Forget { node: String },
     /// How fast each node may do background work.
     SetBudget { bytes_per_second: u64 },
+    /// Changes nothing: says what would move if `add` typical nodes joined and those in `drain` left.
+    Preview { add: u32, drain: Vec<String> },
 }
 
 /// Says, from a later status, whether an order has been carried out.
@@ -37,12 +39,22 @@ pub enum Ticket {
     Collected { epoch: Epoch },
     Scrubbed { pass: u64 },
     Drained { node: String },
+    Previewed(Preview),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Preview {
+    pub planned: Planned,
+    /// How full the fullest disk would be afterwards.
+    pub fullest_percent: u32,
+    /// Slots that would be left on draining nodes, for want of a place.
+    pub stranded_slots: u32,
 }
 
 impl Ticket {
     pub fn is_done(&self, status: &Status) -> bool {
         match self {
-            Self::Done => true,
+            Self::Done | Self::Previewed(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,
             Self::Drained { node } => status.nodes.iter().all(|other| other.name != *node || other.drained),

@@ -9,14 +9,14 @@ mod error;
 mod root;
 mod status;
 
-pub use admin::{AdminApi, Order, Ticket};
+pub use admin::{AdminApi, Order, Preview, Ticket};
 pub use blocks::{BlockApi, MAX_ADDRESSES, MAX_READ_BYTES, MAX_WRITE_BYTES, NewBlock, StoredBlock, Welcome};
 pub use error::{Error, Result};
 pub use root::{
     Key, ListRequest, Listing, MAX_KEY_BYTES, MAX_LISTED, MAX_METADATA_BYTES, RequestId, Retention, Retire, Root,
     RootRequest, Version,
 };
-pub use status::{CollectionStatus, Health, Margin, NodeStatus, Status, SupernodeStatus, Usage};
+pub use status::{CollectionStatus, Health, Margin, NodeStatus, Planned, Status, SupernodeStatus, Usage};
 
 /// All that a gateway serves.
 pub trait Gateway: BlockApi + AdminApi {}

@@ -23,6 +23,10 @@ pub struct Status {
     pub stored_bytes: u64,
     /// Fragments that are still to be rebuilt or moved.
     pub pending_bytes: u64,
+    /// What the balancer has yet to begin.
+    pub planned: Planned,
+    /// The least time that pending and planned work can take, by the busiest node's budget.
+    pub seconds_left: u64,
     pub collection: CollectionStatus,
     /// The last scrub pass that is complete everywhere.
     pub scrubbed: u64,
@@ -43,6 +47,15 @@ pub enum Health {
     Degraded,
     /// Every block has 12 fragments on live, caught-up nodes.
     Healthy,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Planned {
+    pub splits: u32,
+    /// Slots that change owner.
+    pub moves: u32,
+    /// The fragments in those slots.
+    pub bytes: u64,
 }
 
 /// How many more of each may be lost right now, in the worst case, with every block still readable.

@@ -323,6 +323,7 @@ fn obey(map: &mut Map, watch: &Watch, now_ms: u64, order: &Order) -> Result<Tick
             steering::forget(map, &watch.outlook(map), node)?;
             Ticket::Done
         }
+        Order::Preview { add, drain } => Ticket::Previewed(steering::preview(map, &watch.reports, *add, drain)?),
         Order::SetBudget { bytes_per_second } => {
             map.settings.budget_bytes_per_second = *bytes_per_second;
             Ticket::Done

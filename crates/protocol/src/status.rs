@@ -4,13 +4,13 @@
 
 use std::collections::BTreeMap;
 
-use gridvault_api::{CollectionStatus, Health, Margin, NodeStatus, Status, SupernodeStatus};
+use gridvault_api::{CollectionStatus, Health, Margin, NodeStatus, Planned, Status, SupernodeStatus};
 
 use crate::{
     QUORUM, SLOTS,
     map::{Card, Holder, Map, NodeId, Standing, Supernode},
     report::{Condition, Contents, NodeReport, Survey},
-    steering::{Outlook, plan},
+    steering::{Outlook, Plan, plan},
 };
 
 /// `reports` holds the nodes that have just answered.
@@ -30,13 +30,14 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
     let supernodes: Vec<_> = all().map(|supernode| supernode_status(map, &outlook, supernode)).collect();
     let nodes = node_statuses(map, &outlook, &reports);
     let health = supernodes.iter().map(|supernode| supernode.health).min().unwrap_or_default();
+    let plan = plan(map, &outlook);
     let settled = health == Health::Healthy
         && !map.loss_suspected
         && supernodes.iter().all(|supernode| supernode.moving_slots == 0 && !supernode.splitting)
         && surveys().flatten().all(|survey| !survey.mending)
         && nodes.iter().all(|node| node.drained || !node.draining)
         && reports.values().all(|report| is_swept(map, report))
-        && plan(map, &outlook).is_empty();
+        && plan.is_empty();
     let has_verdict = |contents: Contents| contents.has_verdict && contents.epoch == map.collection.epoch;
     Status {
         health,
@@ -50,6 +51,12 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
         packed_bytes: sum(|contents| contents.packed_bytes),
         stored_bytes: nodes.iter().map(|node| node.used_bytes).sum(),
         pending_bytes: surveys().flatten().map(|survey| survey.pending_bytes).sum(),
+        planned: Planned {
+            splits: plan.splits.len() as u32,
+            moves: plan.moves.len() as u32,
+            bytes: plan.moves.iter().map(|step| outlook.slot_bytes(step.prefix)).sum(),
+        },
+        seconds_left: seconds_left(map, &outlook, &plan),
         collection: CollectionStatus {
             verdicts: all().filter(|supernode| has_verdict(contents(supernode, &outlook))).count() as u32,
             condemned_bytes: sum(|contents| contents.condemned_bytes),
@@ -68,6 +75,24 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
 
 fn contents(supernode: &Supernode, outlook: &Outlook) -> Contents {
     outlook.chain(supernode).and_then(|chain| chain.contents).unwrap_or_default()
+}
+
+/// Counts only what each node has to write, so it is a lower bound.
+fn seconds_left(map: &Map, outlook: &Outlook, plan: &Plan) -> u64 {
+    let mut to_write = BTreeMap::<NodeId, u64>::new();
+    for step in &plan.moves {
+        *to_write.entry(step.to.node).or_default() += outlook.slot_bytes(step.prefix);
+    }
+    for supernode in map.supernodes.values() {
+        let Some(survey) = outlook.survey(supernode) else { continue };
+        let lacking = survey.caught_up.iter().filter(|caught_up| !**caught_up).count() as u64;
+        for (slot, caught_up) in supernode.slots.iter().zip(survey.caught_up) {
+            let to_fill = if caught_up { 0 } else { survey.pending_bytes / lacking };
+            let to_filter = contents(supernode, outlook).inherited_bytes / QUORUM as u64;
+            *to_write.entry(slot.owner.node).or_default() += to_fill + to_filter;
+        }
+    }
+    to_write.into_values().max().unwrap_or(0).div_ceil(map.settings.budget_bytes_per_second.max(1))
 }
 
 /// Whether the node has this very map, and has deleted what that lets it.

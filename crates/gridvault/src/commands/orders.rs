@@ -1,10 +1,10 @@
 //! Commands that give the grid an order. It is carried out even if the command is interrupted.
 
 use anyhow::{Context, ensure};
-use gridvault_api::{Order, Status, Ticket};
+use gridvault_api::{Order, Planned, Status, Ticket};
 use gridvault_client::Client;
 
-use super::console::{self, note, print, size};
+use super::console::{self, count, note, print, size};
 use crate::units::parse_size;
 
 #[derive(clap::Args)]
@@ -73,6 +73,15 @@ pub enum NodeOrder {
     },
     /// Give up a dead node, and rebuild what it held elsewhere
     Forget { name: String },
+    /// Show what adding or draining nodes would move, and change nothing
+    Preview {
+        /// How many nodes would join, like the present ones and spread over the same racks
+        #[arg(long, default_value_t = 0, value_name = "N")]
+        add: u32,
+        /// A node that would be drained; may be repeated
+        #[arg(long, value_name = "NAME")]
+        drain: Vec<String>,
+    },
 }
 
 impl NodeOrder {
@@ -89,6 +98,20 @@ impl NodeOrder {
                 client.wait_for(&ticket, show).await.with_context(|| format!("{name} is not drained yet"))?;
                 drop(spinner);
                 note(format_args!("{name} is drained. Stop it, then run `gridvault node forget {name}`."));
+            }
+            Self::Preview { add, drain } => {
+                let Ticket::Previewed(preview) = order_node(client, Order::Preview { add, drain }).await? else {
+                    anyhow::bail!("the grid did not answer with a preview");
+                };
+                let Planned { splits, moves, bytes } = preview.planned;
+                let (splits, moves) = (count(splits as usize, "supernode"), count(moves as usize, "slot"));
+                print(format_args!("This would split {splits} and move {moves}, or {}.", size(bytes)))?;
+                print(format_args!("The fullest disk would then be {}% full.", preview.fullest_percent))?;
+                ensure!(
+                    preview.stranded_slots == 0,
+                    "{} would find no room; add nodes first",
+                    count(preview.stranded_slots as usize, "slot")
+                );
             }
             Self::Forget { name } => {
                 order_node(client, Order::Forget { node: name.clone() }).await?;

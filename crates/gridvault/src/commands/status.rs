@@ -119,6 +119,13 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
         ("Collection", format!("epoch {}, {round}; {waiting} waiting to be freed", status.epoch)),
         ("Budget", format!("{}/s a node for background work", size(status.budget_bytes_per_second))),
     ];
+    let splitting = status.supernodes.iter().filter(|one| one.splitting).count() + status.planned.splits as usize;
+    let moving = status.supernodes.iter().map(|one| one.moving_slots).sum::<u32>() + status.planned.moves;
+    if splitting > 0 || moving > 0 {
+        let (splitting, moving) = (count(splitting, "supernode"), count(moving as usize, "slot"));
+        let left = indicatif::HumanDuration(Duration::from_secs(status.seconds_left));
+        rows.push(("Under way", format!("{splitting} to split, {moving} to move or rebuild; at least {left} more")));
+    }
     if status.lost_blocks > 0 {
         rows.insert(1, ("Lost", format!("{} out of reach", count(status.lost_blocks as usize, "block"))));
     }

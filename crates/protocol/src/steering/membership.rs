@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_block::{Epoch, ReceiptKey};
 
-use super::{Layout, Outlook, layout::order, plan};
+use super::{Layout, Outlook, layout::order, preview::settle_at_once};
 use crate::{
     SLOTS,
     map::{
@@ -32,6 +32,8 @@ pub enum Refusal {
     StillUp(String),
     #[error("without {0} there would be fewer than 12 nodes; add one first")]
     TooFewLeft(String),
+    #[error("at most {0} nodes can be previewed")]
+    TooManyAdded(u32),
 }
 
 /// The first map of a grid, or `None` if fewer than 12 of `nodes` have a disk.
@@ -75,28 +77,9 @@ pub fn form(
         layout.add(&supernode, &outlook);
         map.supernodes.insert(prefix, supernode);
     }
-    while settle_at_once(&mut map, &outlook) {}
+    // While there is no data, the balancer's plan costs nothing.
+    settle_at_once(&mut map, &outlook);
     Some(map)
-}
-
-/// While there is no data, the balancer's plan costs nothing. Returns whether it had one.
-fn settle_at_once(map: &mut Map, outlook: &Outlook) -> bool {
-    let plan = plan(map, outlook);
-    for step in &plan.moves {
-        map.supernodes.entry(step.prefix).and_modify(|supernode| {
-            let slot = &mut supernode.slots[usize::from(step.slot)];
-            (slot.owner, slot.mount) = (step.to, outlook.mount(step.to));
-        });
-    }
-    for (&prefix, &leader) in &plan.leaders {
-        map.supernodes.entry(prefix).and_modify(|supernode| supernode.leader = leader);
-    }
-    for prefix in &plan.splits {
-        if let Some((children, parent)) = prefix.children().zip(map.supernodes.remove(prefix)) {
-            map.supernodes.extend(children.map(|prefix| (prefix, Supernode { prefix, ..parent.clone() })));
-        }
-    }
-    !plan.is_empty()
 }
 
 /// Takes in a node that has registered: a new one, or a known one at a new address.

@@ -9,6 +9,7 @@ mod layout;
 mod loss;
 mod membership;
 mod outlook;
+mod preview;
 mod succession;
 #[cfg(test)]
 mod tests;
@@ -19,4 +20,5 @@ pub use layout::Layout;
 pub use loss::Losses;
 pub use membership::{Refusal, admit, drain, forget, form, refresh};
 pub use outlook::Outlook;
+pub use preview::preview;
 pub use succession::{Cause, GENERATION, Wish, end_term, release_formers, successor};

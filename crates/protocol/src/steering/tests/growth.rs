@@ -109,3 +109,18 @@ fn a_degraded_supernode_is_neither_split_nor_moved() {
     let plan = plan(&grid.map, &outlook);
     assert!(!plan.is_empty() && plan.wishes(&grid.map, &outlook).is_empty());
 }
+
+#[test]
+fn a_preview_says_what_will_move() {
+    let mut grid = Grid::new(alike(0..24));
+    grid.packed_bytes = 9 * TB;
+    grid.work();
+    let preview = preview(&grid.map, &grid.up, 17, &["n1".into()]).unwrap();
+    grid.add(alike(24..41));
+    drain(&mut grid.map, "n1").unwrap();
+    assert!(grid.status().planned.moves > 0 && grid.status().seconds_left > 0);
+    grid.settle();
+    assert_eq!((preview.planned.splits as usize, preview.stranded_slots), (grid.map.supernodes.len() - 32, 0));
+    assert!((0.9..1.1).contains(&(preview.planned.bytes as f64 / (grid.moved * TB as f64))));
+    assert!((30..=33).contains(&preview.fullest_percent));
+}

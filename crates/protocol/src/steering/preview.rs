@@ -1,0 +1,94 @@
+//! Where the balancer would take a grid, without moving a byte.
+
+use std::collections::BTreeMap;
+
+use gridvault_api::{Planned, Preview};
+
+use super::{Layout, Outlook, Refusal, admit, drain, plan};
+use crate::{
+    QUORUM,
+    map::{Card, DiskId, Holder, Map, NodeId, Supernode},
+    prefix::Prefix,
+    report::{DiskReport, NodeReport},
+};
+
+const MAX_ADDED: u32 = 1000;
+
+/// What it would take to add `add` nodes like those that are up, and to drain those named.
+pub fn preview(
+    map: &Map,
+    reports: &BTreeMap<NodeId, NodeReport>,
+    add: u32,
+    drained: &[String],
+) -> Result<Preview, Refusal> {
+    if add > MAX_ADDED {
+        return Err(Refusal::TooManyAdded(MAX_ADDED));
+    }
+    let now = Outlook::new(map, reports);
+    let (mut after, mut all) = (map.clone(), reports.clone());
+    let one_host =
+        reports.values().all(|report| reports.values().take(1).all(|first| first.card.host == report.card.host));
+    for (number, model) in (0..add).zip(reports.values().cycle()) {
+        let name = format!("new node {number}");
+        let host = if one_host { model.card.host.clone() } else { name.clone() };
+        let disks = model.disks.iter().map(|disk| {
+            let id = DiskId(xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), disk.id.0));
+            DiskReport { id, used_bytes: 0, full: false, failed: false, ..*disk }
+        });
+        let (disks, card) = (disks.collect(), Card { name: name.clone(), host, ..model.card.clone() });
+        let report = NodeReport { card, disks, leading: Vec::new(), ..model.clone() };
+        all.insert(admit(&mut after, &report, |_| false)?, report);
+    }
+    for name in drained {
+        drain(&mut after, name)?;
+    }
+    let outlook = Outlook::new(&after, &all);
+    settle_at_once(&mut after, &outlook);
+
+    let mut planned = Planned { splits: (after.supernodes.len() - map.supernodes.len()) as u32, ..Planned::default() };
+    let mut used = BTreeMap::<Holder, f64>::new();
+    for parent in map.supernodes.values() {
+        let packed = now.chain(parent).and_then(|chain| chain.contents).map_or(0, |contents| contents.packed_bytes);
+        for heir in after.heirs(parent.prefix) {
+            let bytes = packed as f64 / QUORUM as f64 * heir.prefix.share() / parent.prefix.share();
+            for (old, new) in parent.slots.iter().zip(&heir.slots) {
+                *used.entry(new.owner).or_default() += bytes;
+                if old.owner != new.owner {
+                    planned.moves += 1;
+                    planned.bytes += bytes as u64;
+                }
+            }
+        }
+    }
+    let disks = Layout::new(&after, &outlook).disks;
+    let fullest =
+        used.iter().filter_map(|(holder, bytes)| Some(bytes / disks.get(holder)?.capacity)).fold(0.0, f64::max);
+    let slots = after.supernodes.values().flat_map(|supernode| &supernode.slots);
+    let stranded = slots.filter(|slot| disks.get(&slot.owner).is_some_and(|disk| disk.draining));
+    Ok(Preview { planned, fullest_percent: (100.0 * fullest).ceil() as u32, stranded_slots: stranded.count() as u32 })
+}
+
+/// Carries out the balancer's plans on the map alone, as if there were no data.
+pub(super) fn settle_at_once(map: &mut Map, outlook: &Outlook) {
+    loop {
+        let plan = plan(map, outlook);
+        if plan.is_empty() {
+            return;
+        }
+        for prefix in &plan.splits {
+            if let Some((children, parent)) = Prefix::children(*prefix).zip(map.supernodes.remove(prefix)) {
+                map.supernodes.extend(children.map(|prefix| (prefix, Supernode { prefix, ..parent.clone() })));
+            }
+        }
+        // What was planned for a supernode that has just split is planned again for its children.
+        for step in &plan.moves {
+            map.supernodes.entry(step.prefix).and_modify(|supernode| {
+                let slot = &mut supernode.slots[usize::from(step.slot)];
+                (slot.owner, slot.mount) = (step.to, outlook.mount(step.to));
+            });
+        }
+        for (&prefix, &leader) in &plan.leaders {
+            map.supernodes.entry(prefix).and_modify(|supernode| supernode.leader = leader);
+        }
+    }
+}
