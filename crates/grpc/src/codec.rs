@@ -1,12 +1,19 @@
-use std::marker::PhantomData;
+use std::{any::TypeId, marker::PhantomData};
 
-use prost::Message;
+use bytes::Buf;
+use gridvault_api::{MAX_ADDRESSES, MAX_WRITE_BYTES};
+use prost::{
+    DecodeError, Message,
+    encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},
+};
 use tonic::{
     Status,
     codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
 };
 
-/// Like tonic's own codec, but it sizes its buffer once, and blames a malformed message on the sender.
+use crate::proto::WriteRequest;
+
+/// Like tonic's own codec, but it sizes its buffer once, counts before it allocates, and blames a malformed message on the sender.
 pub struct Protobuf<Out, In>(PhantomData<(Out, In)>);
 
 impl<Out, In> Default for Protobuf<Out, In> {
@@ -40,11 +47,65 @@ impl<Out: Message, In> Encoder for Protobuf<Out, In> {
     }
 }
 
-impl<Out, In: Message + Default> Decoder for Protobuf<Out, In> {
+impl<Out, In: Message + Default + 'static> Decoder for Protobuf<Out, In> {
     type Item = In;
     type Error = Status;
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<In>, Status> {
-        In::decode(buffer).map(Some).map_err(|error| Status::invalid_argument(error.to_string()))
+        let malformed = |error: DecodeError| Status::invalid_argument(error.to_string());
+        if is_overcrowded(buffer.chunk(), TypeId::of::<In>() == TypeId::of::<WriteRequest>()).map_err(malformed)? {
+            return Err(Status::invalid_argument("the message has too many addresses, receipts or blocks"));
+        }
+        In::decode(buffer).map(Some).map_err(malformed)
+    }
+}
+
+/// An empty receipt takes two bytes on the wire and a hundred once decoded, so a message's length is no bound on its
+/// memory. These limits are loose: the exact ones are the gateway's. Only a write has lists within its list.
+fn is_overcrowded(message: &[u8], is_write: bool) -> Result<bool, DecodeError> {
+    let (mut outer, mut inner) = (0, 0);
+    for_each_field(message, |tag, content| {
+        outer += 1;
+        if is_write && tag == 1 {
+            for_each_field(content, |_, _| {
+                inner += 1;
+                Ok(())
+            })?;
+        }
+        Ok(())
+    })?;
+    Ok(outer > 2 * MAX_ADDRESSES || inner > MAX_WRITE_BYTES / 64)
+}
+
+/// Visits the fields that have a length, which the entries of lists do.
+fn for_each_field(
+    mut message: &[u8],
+    mut visit: impl FnMut(u32, &[u8]) -> Result<(), DecodeError>,
+) -> Result<(), DecodeError> {
+    while !message.is_empty() {
+        let (tag, wire_type) = decode_key(&mut message)?;
+        let before = message;
+        skip_field(wire_type, tag, &mut message, DecodeContext::default())?;
+        if wire_type == WireType::LengthDelimited {
+            let mut content = &before[..before.len() - message.len()];
+            decode_varint(&mut content)?;
+            visit(tag, content)?;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::proto::{NewBlock, Receipt};
+
+    #[test]
+    fn a_flood_of_empty_entries_is_seen_without_decoding_it() {
+        let overcrowded = |blocks, children| {
+            let block = NewBlock { children: vec![Receipt::default(); children], ..NewBlock::default() };
+            is_overcrowded(&WriteRequest { blocks: vec![block; blocks] }.encode_to_vec(), true).unwrap()
+        };
+        assert!(!overcrowded(MAX_ADDRESSES, 9) && overcrowded(100_000, 0) && overcrowded(1, 100_000));
     }
 }
