@@ -55,7 +55,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(300), discover: true, chunking: Chunking::STANDARD, window_bytes: 48 << 20 }
+        Self { timeout: Duration::from_secs(300), discover: true, chunking: Chunking::STANDARD, window_bytes: 32 << 20 }
     }
 }
 

@@ -1,5 +1,6 @@
 //! The `gridvault` command. Each group of commands is a module; results go to stdout and all else to stderr.
 
+mod allocator;
 mod bench;
 mod commands;
 mod connect;
@@ -53,7 +54,10 @@ impl Command {
     fn run(self, grid: &connect::GridArgs) -> anyhow::Result<()> {
         match self {
             Self::Bench(command) => command.run(grid),
-            Self::Client(command) => block_on(command.run(grid)),
+            Self::Client(command) => {
+                allocator::tune_for_streaming();
+                block_on(command.run(grid))
+            }
             Self::Node(NodeCommand::Order(order)) => block_on(async { order.run(&grid.client()?).await }),
             Self::Node(NodeCommand::Run(node)) => node.run(),
             Self::Coordinator(command) => command.run(),

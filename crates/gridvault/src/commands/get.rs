@@ -22,6 +22,7 @@ use super::console::{self, named, note, pace};
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// The backup's name
     key: Key,
     /// Where to write it; the file appears only when it is complete [default: stdout]
     file: Option<PathBuf>,

@@ -18,9 +18,11 @@ use super::console::{self, named, note, pace, size};
 use crate::connect::GridArgs;
 
 const PIECE_BYTES: usize = 1 << 20;
+const MOST_SPARE_PIECES: usize = 12;
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// The backup's name, such as db1/nightly
     key: Key,
     /// What to store [default: stdin]
     file: Option<PathBuf>,
@@ -77,9 +79,8 @@ fn open(path: Option<&Path>) -> anyhow::Result<File> {
 
 fn pieces(mut file: File) -> impl Iterator<Item = io::Result<Bytes>> + Send {
     console::widen_pipe(&file);
-    // Fresh memory costs about as much as hashing it, so buffers come back. There are never more than the client has
-    // held at once.
-    let (home, spare) = mpsc::channel();
+    // Fresh memory costs about as much as hashing it, so buffers come back.
+    let (home, spare) = mpsc::sync_channel(MOST_SPARE_PIECES);
     let mut more = true;
     std::iter::from_fn(move || {
         more.then(|| {
@@ -93,7 +94,7 @@ fn pieces(mut file: File) -> impl Iterator<Item = io::Result<Bytes>> + Send {
 
 struct Buffer {
     bytes: Vec<u8>,
-    home: mpsc::Sender<Vec<u8>>,
+    home: mpsc::SyncSender<Vec<u8>>,
 }
 
 impl AsRef<[u8]> for Buffer {
@@ -104,6 +105,6 @@ impl AsRef<[u8]> for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        let _ = self.home.send(std::mem::take(&mut self.bytes));
+        let _ = self.home.try_send(std::mem::take(&mut self.bytes));
     }
 }

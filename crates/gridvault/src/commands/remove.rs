@@ -6,6 +6,7 @@ use super::console::{note, shown};
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// The backup's name
     key: Key,
     /// Only this version
     #[arg(long, value_name = "V")]
