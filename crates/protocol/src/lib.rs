@@ -1,12 +1,26 @@
 //! The grid's decisions, as pure functions and state machines with no clock, socket or disk.
 
+pub mod checkpoint;
+pub mod chores;
+pub mod coding;
+pub mod frame;
+pub mod locate;
+pub mod manifest;
 pub mod map;
 pub mod prefix;
 pub mod report;
+pub mod round;
+pub mod state;
 pub mod status;
 pub mod steering;
+pub mod survey;
 
 /// The peers of a supernode, and the fragments of a block.
 pub const SLOTS: usize = 12;
 /// The fragments that a block can be read from, and the peers that it takes to end or confirm a term.
 pub const QUORUM: usize = 9;
+
+/// Notes that a rare path was taken, so that tests can prove that they reached it.
+pub fn mark(mark: &'static str) {
+    tracing::debug!(target: "mark", mark);
+}

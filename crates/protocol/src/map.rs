@@ -184,6 +184,8 @@ pub struct Collection {
     /// An operator is waiting for this epoch: rounds follow each other at once until it is reached, and leaders then
     /// compact until little is left to gain.
     pub ordered: Epoch,
+    /// The last of those orders that every supernode has carried out.
+    pub compacted: Epoch,
     /// The round of this epoch is to be audited, or the next round if it has passed.
     pub audit_due: Epoch,
     pub audited: Epoch,

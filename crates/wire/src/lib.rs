@@ -3,6 +3,8 @@
 //! A request is a protocol version, a kind and a body. Each kind of request names its lane and its type of reply.
 
 pub mod control;
+pub mod leader;
+pub mod peer;
 pub mod round;
 mod rpc;
 

@@ -5,6 +5,7 @@
 //! any coordinator, and a new leader replays its own part from what the others have kept.
 
 use gridvault_block::{Address, Epoch};
+pub use gridvault_protocol::round::Phase;
 use gridvault_protocol::{map::Leader, prefix::Prefix};
 use serde::{Deserialize, Serialize};
 
@@ -14,14 +15,6 @@ requests! {
     10: Step => bool, on Background;
     11: Conclude => Conclusion, on Background;
     12: Pull => Pulled, on Copy;
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Phase {
-    Up,
-    Down,
-    /// Optional: counts again from the roots, for comparison.
-    Audit,
 }
 
 /// A phase begins with a level that has no senders, and ends with one in which nobody sends.

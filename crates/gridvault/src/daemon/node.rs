@@ -4,6 +4,7 @@ use std::{io::ErrorKind, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, ensure};
 use clap::Args;
+use gridvault_node::{Node, NodeConfig};
 use gridvault_os::OsDisk;
 use gridvault_platform::{Disk, Endpoint};
 use gridvault_protocol::map::Card;
@@ -98,6 +99,25 @@ async fn serve(options: Options, disks: Vec<Arc<dyn Disk>>) -> anyhow::Result<()
         host: options.host.map_or_else(host_name, Ok)?,
         rack: options.rack.unwrap_or_else(|| "default".into()),
     };
-    let _ = (card, disks, coordinator::LISTEN);
-    anyhow::bail!("this build has no node")
+    let config = NodeConfig {
+        card: card.clone(),
+        coordinators: if options.coordinators.is_empty() {
+            vec![coordinator::LISTEN.into()]
+        } else {
+            options.coordinators
+        },
+        disk_capacity_bytes: options.capacity.map(|capacity| capacity.bytes() / options.disks.len() as u64),
+    };
+    let (platform, network) = super::platform();
+    let node = Node::start(config, platform, disks).await.context("cannot start the node")?;
+    tracing::info!(
+        name = card.name,
+        peers = card.peer_endpoint,
+        clients = card.gateway_endpoint,
+        "the node is listening"
+    );
+    tokio::select! {
+        outcome = gridvault_grpc::serve(clients, node.gateway()) => Ok(outcome?),
+        () = network.serve(peers, card.peer_endpoint, node.clone()) => Ok(()),
+    }
 }

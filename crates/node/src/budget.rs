@@ -1,0 +1,69 @@
+//! R13: one allowance for all the background work that touches a node, whoever ordered it.
+//!
+//! Work is counted in bytes read, written or received, which its CPU time follows. It runs up a debt that drains at
+//! the grid's configured rate, and waits while the debt is more than its urgency allows.
+
+use std::{sync::Arc, time::Duration};
+
+use gridvault_protocol::map::{Map, Settings};
+use gridvault_wire::peer::Urgency;
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::Instant};
+
+/// The part of the budget that is left while the node is taking backups.
+const SHARE_WHILE_BUSY: f64 = 1.0 / 3.0;
+const BUSY_FOR: Duration = Duration::from_secs(1);
+/// A change of the budget is noticed this soon, even by work that is already waiting.
+const LONGEST_NAP: Duration = Duration::from_millis(250);
+
+pub struct Budget {
+    map: watch::Receiver<Option<Arc<Map>>>,
+    account: Mutex<Account>,
+}
+
+struct Account {
+    debt_bytes: f64,
+    as_of: Instant,
+    busy_until: Instant,
+}
+
+impl Budget {
+    pub fn new(map: watch::Receiver<Option<Arc<Map>>>) -> Self {
+        let now = Instant::now();
+        Self { map, account: Mutex::new(Account { debt_bytes: 0.0, as_of: now, busy_until: now }) }
+    }
+
+    /// Notes that a client is being served.
+    pub fn yield_to_clients(&self) {
+        self.account.lock().busy_until = Instant::now() + BUSY_FOR;
+    }
+
+    pub async fn spend(&self, bytes: usize, urgency: Urgency) {
+        while let Some(wait) = self.try_spend(bytes, urgency) {
+            tokio::time::sleep(wait.clamp(Duration::from_millis(1), LONGEST_NAP)).await;
+        }
+    }
+
+    fn try_spend(&self, bytes: usize, urgency: Urgency) -> Option<Duration> {
+        // The more urgent pay less for each byte, and may go on at a debt that stops the others.
+        let (price, credit_seconds) = match urgency {
+            Urgency::Low => (10.0, 0.0),
+            Urgency::Normal => (1.0, 0.05),
+            Urgency::High => (0.5, 0.1),
+            Urgency::Critical => (0.1, 0.2),
+        };
+        let configured = self.map.borrow().as_ref().map(|map| map.settings.budget_bytes_per_second);
+        let full_rate = configured.unwrap_or(Settings::default().budget_bytes_per_second).max(1) as f64;
+        let (mut account, now) = (self.account.lock(), Instant::now());
+        let rate = if now < account.busy_until { full_rate * SHARE_WHILE_BUSY } else { full_rate };
+        account.debt_bytes = (account.debt_bytes - (now - account.as_of).as_secs_f64() * rate).max(0.0);
+        account.as_of = now;
+
+        let excess_seconds = account.debt_bytes / rate - credit_seconds;
+        if excess_seconds > 0.0 {
+            return Some(Duration::try_from_secs_f64(excess_seconds).unwrap_or(Duration::MAX));
+        }
+        account.debt_bytes += bytes as f64 * price;
+        None
+    }
+}

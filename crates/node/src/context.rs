@@ -1,0 +1,67 @@
+//! What the peers, the leaders and the gateway of one node have in common.
+
+use std::{sync::Arc, time::Duration};
+
+use gridvault_platform::{Host, Network, Platform};
+use gridvault_protocol::map::{Map, NodeId};
+use gridvault_wire::{Fault, Request};
+use tokio::sync::watch;
+
+use crate::{budget::Budget, gather::Shunned};
+
+pub struct Context {
+    pub host: Arc<dyn Host>,
+    pub network: Arc<dyn Network>,
+    pub budget: Budget,
+    pub shunned: Shunned,
+    map: watch::Sender<Option<Arc<Map>>>,
+}
+
+impl Context {
+    pub fn new(Platform { host, network }: Platform) -> Self {
+        let map = watch::Sender::new(None);
+        Self { host, network, budget: Budget::new(map.subscribe()), shunned: Shunned::default(), map }
+    }
+
+    pub fn map(&self) -> Result<Arc<Map>, Fault> {
+        self.map.borrow().clone().ok_or_else(|| Fault::NotNow("the node has not yet joined a grid".into()))
+    }
+
+    /// The present map if it passes `test`, or else the first that does.
+    pub async fn map_where(&self, test: impl Fn(&Map) -> bool) -> Arc<Map> {
+        let mut maps = self.map.subscribe();
+        loop {
+            if let Some(map) = maps.borrow_and_update().clone().filter(|map| test(map)) {
+                return map;
+            }
+            // The sender is ours, so this cannot fail.
+            let _ = maps.changed().await;
+        }
+    }
+
+    pub async fn map_after(&self, version: u64) -> Arc<Map> {
+        self.map_where(|map| map.version > version).await
+    }
+
+    /// R8: a map is taken only if it is newer than the last, and of the same grid.
+    pub fn offer_map(&self, offered: Arc<Map>) {
+        self.map.send_if_modified(|map| {
+            let newer = map.as_ref().is_none_or(|map| map.grid == offered.grid && map.version < offered.version);
+            if newer {
+                *map = Some(offered);
+            }
+            newer
+        });
+    }
+
+    pub async fn ask<R: Request>(&self, node: NodeId, request: &R, patience: Duration) -> Result<R::Reply, Fault> {
+        let map = self.map()?;
+        let endpoint = map.endpoint(node).ok_or_else(|| Fault::Unreachable("the node has left the grid".into()))?;
+        gridvault_wire::ask(&*self.network, endpoint, request, patience).await
+    }
+}
+
+/// Gives up on `work` after `patience`, with a reason that names what was being waited for.
+pub async fn within<T>(patience: Duration, what: &str, work: impl Future<Output = T>) -> Result<T, Fault> {
+    tokio::time::timeout(patience, work).await.map_err(|_| Fault::NotNow(format!("still waiting for {what}")))
+}

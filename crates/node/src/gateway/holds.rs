@@ -1,0 +1,27 @@
+//! The epochs of the receipts that this gateway's clients may still hold.
+//!
+//! The coordinator waits for them to be renewed, for a bounded time. That is courtesy only: no promise rests on it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use gridvault_block::Epoch;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// Long enough for a client to notice that this gateway is out of its reach, and to speak to another.
+const LINGER: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub struct Holds(Mutex<BTreeMap<Epoch, Instant>>);
+
+impl Holds {
+    pub fn note(&self, epoch: Epoch) {
+        self.0.lock().insert(epoch, Instant::now());
+    }
+
+    pub fn oldest(&self) -> Option<Epoch> {
+        let mut holds = self.0.lock();
+        holds.retain(|_, noted| noted.elapsed() < LINGER);
+        holds.keys().next().copied()
+    }
+}

@@ -1,0 +1,192 @@
+//! The public API, as every node serves it. It keeps nothing that a client would miss on moving to another.
+//!
+//! This is where hostile input ends: limits and receipts are checked here, and nodes trust each other from here on.
+
+mod admin;
+mod holds;
+mod read;
+mod route;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
+use gridvault_api::{
+    BlockApi, Error, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, NewBlock, Result,
+    Root, RootRequest, StoredBlock, Version, Welcome,
+};
+use gridvault_block::{Address, BadBlock, Domain, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
+use gridvault_platform::Endpoint;
+use gridvault_protocol::{
+    manifest::Shape,
+    map::{Map, Standing},
+};
+use gridvault_wire::leader::{List, LookUp, Query, Renew, Upload, Write, WriteRoot};
+
+pub use self::holds::Holds;
+use self::route::Retries;
+use crate::context::Context;
+
+/// A client is told of at most this many other gateways.
+const GATEWAYS_NAMED: usize = 32;
+const LISTINGS_AT_ONCE: usize = 32;
+
+pub struct Gateway {
+    pub context: Arc<Context>,
+    pub holds: Arc<Holds>,
+    pub coordinators: Vec<Endpoint>,
+    /// Of the callers that this gateway serves.
+    pub domain: Domain,
+}
+
+impl Gateway {
+    /// Begins a call that may hand out receipts, which the grid should give the caller time to renew.
+    fn begin(&self, items: usize) -> Result<Arc<Map>> {
+        check_count(items)?;
+        let map = self.context.map()?;
+        self.holds.note(map.collection.epoch);
+        Ok(map)
+    }
+
+    /// R1: a receipt is the only proof that a block's whole subtree is stored.
+    fn check_receipt(&self, map: &Map, receipt: &Receipt) -> Result<()> {
+        match map.receipt_key.issued(receipt, self.domain) {
+            true => Ok(()),
+            false => Err(Error::Invalid(format!("the receipt for {} was not issued by this grid", receipt.address))),
+        }
+    }
+
+    fn upload(&self, map: &Map, NewBlock { address, children, packed }: NewBlock) -> Result<Upload> {
+        let largest = packed.bytes.len().max(packed.data_bytes as usize);
+        if largest > MAX_DATA_BYTES {
+            return Err(BadBlock::TooLarge(largest).into());
+        }
+        let subtree = Subtree::of(packed.data_bytes as usize, &children)?;
+        children.iter().try_for_each(|receipt| self.check_receipt(map, receipt))?;
+        let oldest_receipt = children.iter().map(|receipt| receipt.epoch).min();
+        let children = (!children.is_empty()).then(|| children.iter().map(|receipt| receipt.address).collect());
+        Ok(Upload { address, shape: Shape { domain: self.domain, subtree, children }, oldest_receipt, packed })
+    }
+
+    fn hold_for<'a>(&self, receipts: impl IntoIterator<Item = &'a Receipt>) {
+        receipts.into_iter().map(|receipt| receipt.epoch).min().into_iter().for_each(|epoch| self.holds.note(epoch));
+    }
+
+    async fn list_once(&self, request: &ListRequest) -> Result<Listing> {
+        let map = self.context.map()?;
+        let list = |supernode| self.ask_leader(supernode, |leader| List { leader, request: request.clone() });
+        let lists: Vec<_> = map.supernodes.values().map(list).collect();
+        let mut lists = stream::iter(lists).buffer_unordered(LISTINGS_AT_ONCE);
+        let mut merged = Listing::default();
+        while let Some(listing) = lists.try_next().await? {
+            merged.roots.extend(listing.roots);
+            merged.roots.sort_by(|a, b| (&a.key, a.version).cmp(&(&b.key, b.version)));
+            merged.more |= listing.more || merged.roots.len() > request.page_size();
+            merged.roots.truncate(request.page_size());
+        }
+        Ok(merged)
+    }
+}
+
+fn check_count(items: usize) -> Result<()> {
+    match items {
+        ..=MAX_ADDRESSES => Ok(()),
+        _ => Err(Error::Invalid(format!("a request for {items} blocks is over the limit of {MAX_ADDRESSES}"))),
+    }
+}
+
+#[async_trait]
+impl BlockApi for Gateway {
+    async fn hello(&self) -> Result<Welcome> {
+        let map = self.begin(0)?;
+        let active: Vec<_> = map.nodes.values().filter(|member| member.standing == Standing::Active).collect();
+        let from = self.context.host.random() as usize % active.len().max(1);
+        let named = active.iter().cycle().skip(from).take(active.len().min(GATEWAYS_NAMED));
+        let gateways = named.map(|member| member.card.gateway_endpoint.clone()).collect();
+        Ok(Welcome { domain: self.domain, epoch: map.collection.epoch, gateways })
+    }
+
+    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
+        self.begin(addresses.len())?;
+        let query = |leader, addresses| Query { leader, domain: self.domain, addresses };
+        let receipts = self.scatter(&addresses, |address| *address, query).await?;
+        self.hold_for(receipts.iter().flatten());
+        Ok(receipts)
+    }
+
+    async fn write(&self, blocks: Vec<NewBlock>) -> Result<Vec<Receipt>> {
+        let map = self.begin(blocks.len())?;
+        let weight: usize = blocks.iter().map(NewBlock::weight).sum();
+        let uploads = blocks.into_iter().map(|block| self.upload(&map, block)).collect::<Result<Vec<_>>>()?;
+        if weight > MAX_WRITE_BYTES {
+            return Err(Error::Invalid(format!("a write of {weight} bytes is over the limit of {MAX_WRITE_BYTES}")));
+        }
+        let receipts =
+            self.scatter(&uploads, |upload| upload.address, |leader, uploads| Write { leader, uploads }).await?;
+        self.hold_for(&receipts);
+        Ok(receipts)
+    }
+
+    async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
+        let map = self.begin(receipts.len())?;
+        receipts.iter().try_for_each(|receipt| self.check_receipt(&map, receipt))?;
+        let renewed =
+            self.scatter(&receipts, |receipt| receipt.address, |leader, receipts| Renew { leader, receipts }).await?;
+        self.hold_for(&renewed);
+        Ok(renewed)
+    }
+
+    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
+        let epoch = self.context.map()?.collection.epoch;
+        if epoch.honours(oldest) {
+            self.holds.note(oldest.min(epoch));
+        }
+        Ok(epoch)
+    }
+
+    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+        check_count(addresses.len())?;
+        self.read_blocks(&addresses).await
+    }
+
+    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
+        let map = self.context.map()?;
+        match &request.retain {
+            None if request.retire.is_none() => {
+                return Err(Error::Invalid("a root request must retain or retire".into()));
+            }
+            None => {}
+            Some(retention) if retention.metadata.len() > MAX_METADATA_BYTES => {
+                return Err(Error::Invalid(format!(
+                    "a root's metadata is over the limit of {MAX_METADATA_BYTES} bytes"
+                )));
+            }
+            Some(retention) => self.check_receipt(&map, &retention.receipt)?,
+        }
+        let (mut retries, mut in_doubt) = (Retries::new(&self.context), false);
+        loop {
+            match self
+                .ask_leader_of(request.key.address(), |leader| WriteRoot { leader, request: request.clone() })
+                .await
+            {
+                // The attempt before may have landed, and been forgotten since. The caller must not think otherwise.
+                Err(Error::Expired) if in_doubt => return Err(Error::Unavailable("a leader did not answer".into())),
+                Err(error) => retries.pause(error).await?,
+                made => return made,
+            }
+            in_doubt = true;
+        }
+    }
+
+    async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
+        let look_up = || self.ask_leader_of(key.address(), |leader| LookUp { leader, key: key.clone(), version });
+        Retries::new(&self.context).run(look_up).await?.ok_or_else(|| match version {
+            Some(version) => Error::NotFound(format!("there is no version {version} of {key}")),
+            None => Error::NotFound(format!("there is no backup named {key}")),
+        })
+    }
+
+    async fn list(&self, request: ListRequest) -> Result<Listing> {
+        Retries::new(&self.context).run(|| self.list_once(&request)).await
+    }
+}

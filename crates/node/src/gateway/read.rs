@@ -1,0 +1,185 @@
+//! Reading blocks: find where they lie, from the leader or else from any peer, and gather nine fragments of each.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use gridvault_api::{Error, MAX_READ_BYTES, Result, StoredBlock};
+use gridvault_block::{Address, Packed};
+use gridvault_protocol::{
+    QUORUM,
+    locate::Whereabouts,
+    map::{Map, Supernode},
+};
+use gridvault_wire::{
+    leader::{Locate, Located},
+    peer::Find,
+};
+
+use super::{
+    Gateway,
+    route::{Retries, by_supernode},
+};
+use crate::gather::{Purpose, Shortfall, gather, seats};
+
+/// Blocks are located this many at a time, which bounds a reply whatever their children.
+const WINDOW: usize = 512;
+const FIND_PATIENCE: Duration = Duration::from_secs(1);
+
+impl Gateway {
+    pub(super) async fn read_blocks(&self, addresses: &[Address]) -> Result<Vec<StoredBlock>> {
+        let (mut blocks, mut bytes) = (Vec::new(), 0);
+        while blocks.len() < addresses.len() && bytes <= MAX_READ_BYTES {
+            let window = &addresses[blocks.len()..addresses.len().min(blocks.len() + WINDOW)];
+            let read = Retries::new(&self.context).run(|| self.read_window(window, MAX_READ_BYTES - bytes)).await?;
+            bytes += read.iter().map(|block| weight(block.packed.bytes.len(), &block.children)).sum::<usize>();
+            blocks.extend(read);
+        }
+        Ok(blocks)
+    }
+
+    /// Reads up to and including the block that passes `room`.
+    async fn read_window(&self, addresses: &[Address], room: usize) -> Result<Vec<StoredBlock>> {
+        let map = self.context.map()?;
+        let mut places =
+            for_each_supernode(&map, addresses, addresses, |supernode, share| self.locate(supernode, share)).await?;
+        let mut bytes = 0;
+        let fits = |place: &&Whereabouts| {
+            let fits = bytes <= room;
+            let packed_bytes = place.copies.iter().map(|copy| copy.payload.packed_bytes).max().unwrap_or(0);
+            bytes += weight(packed_bytes as usize, place.shape.children());
+            fits
+        };
+        places.truncate(places.iter().take_while(fits).count());
+
+        let wanted: Vec<_> = addresses.iter().copied().zip(&places).collect();
+        let fetch = |supernode, share| self.fetch(&map, supernode, share);
+        let packed = for_each_supernode(&map, &addresses[..wanted.len()], &wanted, fetch).await?;
+        let block =
+            |(place, packed): (&Whereabouts, _)| StoredBlock { children: place.shape.children().to_vec(), packed };
+        Ok(places.iter().zip(packed).map(block).collect())
+    }
+
+    async fn locate(&self, supernode: &Supernode, addresses: Vec<Address>) -> Result<Vec<Whereabouts>> {
+        let shunned = supernode.leader().is_none_or(|(node, _)| self.context.shunned.contains(node));
+        if shunned && let Some(found) = self.find(supernode, &addresses).await {
+            return Ok(found);
+        }
+        match self.locate_at_leader(supernode, &addresses, false).await {
+            Ok(located) => Ok(located.into_iter().map(|located| located.whereabouts).collect()),
+            Err(error @ Error::Unavailable(_)) if !shunned => self.find(supernode, &addresses).await.ok_or(error),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn locate_at_leader(
+        &self,
+        supernode: &Supernode,
+        addresses: &[Address],
+        confirm: bool,
+    ) -> Result<Vec<Located>> {
+        let locate = |leader| Locate { leader, domain: self.domain, addresses: addresses.to_vec(), confirm };
+        let located = self.ask_leader(supernode, locate).await?;
+        let found = |(located, address): (Option<_>, _)| {
+            located.ok_or_else(|| Error::NotFound(format!("there is no block {address}")))
+        };
+        located.into_iter().zip(addresses).map(found).collect()
+    }
+
+    /// R7: with no leader, from the disks of its peers. One that is behind may not know a block, so others are tried.
+    async fn find(&self, supernode: &Supernode, addresses: &[Address]) -> Option<Vec<Whereabouts>> {
+        let mut holders: Vec<_> = seats(supernode).map(|seat| seat.holder).collect();
+        let first = self.context.host.random() as usize % holders.len();
+        holders.rotate_left(first);
+        holders.sort_by_cached_key(|holder| self.context.shunned.contains(holder.node));
+        let mut answers = 0;
+        for holder in holders {
+            let find = Find { holder, prefix: supernode.prefix, domain: self.domain, addresses: addresses.to_vec() };
+            match self.context.ask(holder.node, &find, FIND_PATIENCE).await {
+                Ok(found) if found.iter().all(Option::is_some) => return found.into_iter().collect(),
+                // At most three are behind, so after four answers the block is most likely not there at all.
+                Ok(_) if answers == 3 => break,
+                Ok(_) => answers += 1,
+                Err(_) => self.context.shunned.add(holder.node),
+            }
+        }
+        None
+    }
+
+    async fn fetch(
+        &self,
+        map: &Map,
+        supernode: &Supernode,
+        wanted: Vec<(Address, &Whereabouts)>,
+    ) -> Result<Vec<Packed>> {
+        let mut read: Vec<Option<Packed>> = vec![None; wanted.len()];
+        for attempt in 0.. {
+            let open: Vec<_> = (0..wanted.len()).filter(|&index| read[index].is_none()).collect();
+            let copies: Option<Vec<_>> =
+                open.iter().map(|&index| wanted[index].1.copies.iter().nth_back(attempt).copied()).collect();
+            let Some(copies) = copies.filter(|copies| !copies.is_empty()) else { break };
+            for (index, gathered) in
+                open.into_iter().zip(gather(&self.context, supernode, &copies, Purpose::Client).await)
+            {
+                let (address, place) = wanted[index];
+                match gathered {
+                    Ok(packed) => read[index] = Some(packed),
+                    Err(_) if attempt + 1 < place.copies.len() => {}
+                    Err(shortfall) => return Err(self.explain(map, supernode, address, place, &shortfall).await),
+                }
+            }
+        }
+        read.into_iter().collect::<Option<_>>().ok_or_else(|| Error::Unavailable("a block has no copy".into()))
+    }
+
+    /// A block is called lost only if it has not moved meanwhile, and no holder that might have it was silent.
+    async fn explain(
+        &self,
+        map: &Map,
+        supernode: &Supernode,
+        address: Address,
+        place: &Whereabouts,
+        shortfall: &Shortfall,
+    ) -> Error {
+        let why = format!("block {address} has only {} of the {QUORUM} fragments that it needs", shortfall.found);
+        let in_doubt = |shortfall: &Shortfall| shortfall.might_be_met(|seat| !map.is_forgotten(seat.holder));
+        if !in_doubt(shortfall) {
+            // A second look, since fragments that were being handed over could have slipped between two questions.
+            let again = gather(&self.context, supernode, &place.copies, Purpose::Client).await;
+            if again.iter().all(|gathered| gathered.as_ref().is_err_and(|shortfall| !in_doubt(shortfall))) {
+                match self.locate_at_leader(supernode, &[address], true).await {
+                    Ok(now) if now == [Located { term: supernode.term, whereabouts: place.clone() }] => {
+                        return Error::Lost(why);
+                    }
+                    Err(collected @ Error::NotFound(_)) => return collected,
+                    _ => {}
+                }
+            }
+        }
+        Error::Unavailable(format!("{why} in reach"))
+    }
+}
+
+fn weight(packed_bytes: usize, children: &[Address]) -> usize {
+    packed_bytes + 40 * (1 + children.len())
+}
+
+/// Has `work` done on each supernode's share of `items`, all at once, and returns its results in their order.
+async fn for_each_supernode<'a, T: Clone, A, F: Future<Output = Result<Vec<A>>>>(
+    map: &'a Map,
+    addresses: &[Address],
+    items: &[T],
+    work: impl Fn(&'a Supernode, Vec<T>) -> F,
+) -> Result<Vec<A>> {
+    let groups = by_supernode(map, addresses.iter().copied().enumerate())?;
+    let mut shares = Vec::new();
+    for (supernode, indexes) in &groups {
+        shares.push(work(supernode, indexes.iter().map(|&index| items[index].clone()).collect()));
+    }
+    let results = try_join_all(shares).await?;
+    let mut ordered = Vec::new();
+    for ((_, indexes), results) in groups.into_iter().zip(results) {
+        ordered.extend(indexes.into_iter().zip(results));
+    }
+    ordered.sort_unstable_by_key(|(index, _)| *index);
+    Ok(ordered.into_iter().map(|(_, result)| result).collect())
+}

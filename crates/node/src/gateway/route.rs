@@ -1,0 +1,156 @@
+//! Getting requests to the right leaders, while leaders change and supernodes split.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::join_all;
+use gridvault_api::{Error, Result};
+use gridvault_block::Address;
+use gridvault_protocol::map::{Leader, Map, NodeId, Supernode};
+use gridvault_wire::{Fault, Request, peer::Ping};
+use tokio::time::Instant;
+
+use super::Gateway;
+use crate::context::Context;
+
+/// For a leader that is alive. Giving up on a busy one sooner would only add a retry to its load.
+const PATIENCE: Duration = Duration::from_secs(30);
+const PING_EVERY: Duration = Duration::from_millis(600);
+const PING_PATIENCE: Duration = Duration::from_millis(1200);
+/// After this the fault may be this gateway's own, and the client had better try another.
+const RETRY_FOR: Duration = Duration::from_millis(1700);
+
+pub struct Retries<'a> {
+    context: &'a Context,
+    began: Instant,
+    pause: Duration,
+    map_version: u64,
+}
+
+impl<'a> Retries<'a> {
+    pub fn new(context: &'a Context) -> Self {
+        let map_version = context.map().map_or(0, |map| map.version);
+        Self { context, began: Instant::now(), pause: Duration::from_millis(10), map_version }
+    }
+
+    /// Waits a little, or for a new map, unless it is time to hand `error` to the client.
+    pub async fn pause(&mut self, error: Error) -> Result<()> {
+        if !matches!(error, Error::Unavailable(_)) || self.began.elapsed() >= RETRY_FOR {
+            return Err(error);
+        }
+        if let Ok(map) = tokio::time::timeout(self.pause, self.context.map_after(self.map_version)).await {
+            self.map_version = map.version;
+        }
+        self.pause = (self.pause * 2).min(Duration::from_millis(200));
+        Ok(())
+    }
+
+    pub async fn run<T, F: Future<Output = Result<T>>>(mut self, attempt: impl Fn() -> F) -> Result<T> {
+        loop {
+            match attempt().await {
+                Err(error) => self.pause(error).await?,
+                done => return done,
+            }
+        }
+    }
+}
+
+pub fn supernode_of<'a>(map: &'a Map, address: &Address) -> Result<&'a Supernode> {
+    map.supernode_of(address).ok_or_else(|| Error::Unavailable("the grid has not been formed yet".into()))
+}
+
+/// The indexes of `addresses`, by the supernode that each belongs to.
+pub fn by_supernode(
+    map: &Map,
+    addresses: impl Iterator<Item = (usize, Address)>,
+) -> Result<Vec<(&Supernode, Vec<usize>)>> {
+    let mut groups = BTreeMap::new();
+    for (index, address) in addresses {
+        let supernode = supernode_of(map, &address)?;
+        groups.entry(supernode.prefix).or_insert_with(|| (supernode, Vec::new())).1.push(index);
+    }
+    Ok(groups.into_values().collect())
+}
+
+impl Gateway {
+    /// Sends each leader its share of `items`, and puts their answers back in order. Only what fails is sent again.
+    pub(super) async fn scatter<T: Clone, A, R: Request<Reply = Vec<A>>>(
+        &self,
+        items: &[T],
+        address: impl Fn(&T) -> Address,
+        request: impl Fn(Leader, Vec<T>) -> R,
+    ) -> Result<Vec<A>> {
+        let mut answers: Vec<Option<A>> = items.iter().map(|_| None).collect();
+        let mut retries = Retries::new(&self.context);
+        loop {
+            let map = self.context.map()?;
+            let open = (0..items.len()).filter(|&index| answers[index].is_none());
+            let groups = by_supernode(&map, open.map(|index| (index, address(&items[index]))))?;
+            if groups.is_empty() {
+                return Ok(answers.into_iter().flatten().collect());
+            }
+            let mut asks = Vec::new();
+            for (supernode, indexes) in &groups {
+                let share = indexes.iter().map(|&index| items[index].clone()).collect();
+                asks.push(self.ask_leader(supernode, |leader| request(leader, share)));
+            }
+            let mut worst = None;
+            for ((_, indexes), reply) in groups.iter().zip(join_all(asks).await) {
+                match reply {
+                    Ok(reply) => indexes.iter().zip(reply).for_each(|(&index, answer)| answers[index] = Some(answer)),
+                    Err(error) if error.is_retryable() => {
+                        worst = worst.filter(|worst| *worst == Error::Full).or(Some(error))
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            if let Some(error) = worst {
+                retries.pause(error).await?;
+            }
+        }
+    }
+
+    pub(super) async fn ask_leader_of<R: Request>(
+        &self,
+        address: Address,
+        request: impl FnOnce(Leader) -> R,
+    ) -> Result<R::Reply> {
+        self.ask_leader(supernode_of(&*self.context.map()?, &address)?, request).await
+    }
+
+    /// Waits for as long as the leader is alive and the map still names it.
+    pub(super) async fn ask_leader<R: Request>(
+        &self,
+        supernode: &Supernode,
+        request: impl FnOnce(Leader) -> R,
+    ) -> Result<R::Reply> {
+        let (node, leader) =
+            supernode.leader().ok_or_else(|| Error::Unavailable("a supernode has no leader".into()))?;
+        let request = request(leader);
+        let gone = async {
+            // Most requests are answered long before this, and so cost no subscription to the map.
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            let deposed =
+                |map: &Map| map.supernodes.get(&leader.prefix).and_then(Supernode::leader) != Some((node, leader));
+            tokio::select! {
+                biased;
+                _ = self.context.map_where(deposed) => Fault::Fenced,
+                fault = self.until_silent(node) => fault,
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = self.context.ask(node, &request, PATIENCE) => Ok(reply?),
+            fault = gone => Err(fault.into()),
+        }
+    }
+
+    async fn until_silent(&self, node: NodeId) -> Fault {
+        loop {
+            tokio::time::sleep(PING_EVERY).await;
+            if let Err(fault) = self.context.ask(node, &Ping, PING_PATIENCE).await {
+                self.context.shunned.add(node);
+                return fault;
+            }
+        }
+    }
+}

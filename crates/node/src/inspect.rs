@@ -1,0 +1,53 @@
+//! Reading a disk's files without a node, for checks that trust no status.
+
+use std::{io, sync::Arc};
+
+use gridvault_platform::Files;
+use gridvault_protocol::{
+    frame,
+    manifest::{ContainerId, Location},
+    map::Map,
+    prefix::Prefix,
+    state::State,
+};
+
+use crate::{
+    peer::{containers::read_fragments, log::Log},
+    store::{ChainFile, FileName, Volume},
+};
+
+/// Changes nothing. It does not replay the journal, so after a power cut a disk may hold more than it shows.
+pub struct Inspector(Volume);
+
+impl Inspector {
+    pub fn open(files: Arc<dyn Files>) -> io::Result<Self> {
+        Volume::open(files, Arc::default()).map(Self)
+    }
+
+    pub fn saved_map(&self) -> Option<Map> {
+        frame::decode(&self.0.read_all(FileName::Map).ok()?).ok()
+    }
+
+    /// The chains that the disk has any file of.
+    pub fn chains(&self) -> Vec<Prefix> {
+        self.0.chains()
+    }
+
+    /// The state at the end of the disk's log of `chain`, if it has one.
+    pub fn state(&self, chain: Prefix) -> io::Result<Option<State>> {
+        let log = Log::load(&self.0, chain);
+        log.exists().then(|| log.replay(&self.0, chain, None)).transpose()
+    }
+
+    /// Each container that is kept under `chain`, with its slot.
+    pub fn containers(&self, chain: Prefix) -> Vec<(ContainerId, u8)> {
+        let container = |(file, _)| if let ChainFile::Container(id, slot) = file { Some((id, slot)) } else { None };
+        self.0.files_of(chain).into_iter().filter_map(container).collect()
+    }
+
+    /// For each of a supernode's `locations`, whether the disk has a good fragment of it for this slot.
+    pub fn has_fragments(&self, supernode: Prefix, slot: u8, locations: &[Location]) -> Vec<bool> {
+        let fragments = read_fragments(&self.0, supernode, slot, locations).into_iter().zip(locations);
+        fragments.map(|(bytes, at)| bytes.is_some_and(|bytes| at.payload.verifies(slot.into(), &bytes))).collect()
+    }
+}

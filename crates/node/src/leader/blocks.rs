@@ -1,0 +1,174 @@
+//! Queries, writes, renewals and locating. A hit on a live block reads one snapshot, and writes nothing.
+
+use std::sync::Arc;
+
+use gridvault_api::Error;
+use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
+use gridvault_protocol::{
+    SLOTS,
+    coding::Coded,
+    manifest::{Record, Shape},
+    map::Map,
+    state::{Entry, Offer, Outcome, State},
+};
+use gridvault_wire::{
+    Fault,
+    leader::{Locate, Located, Query, Renew, Upload, Write},
+};
+
+use super::{Leader, OPENING_PATIENCE, sequencer::Item};
+use crate::context::within;
+
+impl Leader {
+    pub async fn query(self: Arc<Self>, Query { domain, addresses, .. }: Query) -> Result<Vec<Option<Receipt>>, Fault> {
+        let (map, state) = self.ready_for_writers().await?;
+        let loss_suspected = map.loss_suspected || self.reconciler.has_lost_blocks();
+        let mut receipts = vec![None; addresses.len()];
+        let mut condemned = Vec::new();
+        for (index, address) in addresses.iter().enumerate() {
+            match self.offer(&state, domain, address) {
+                // R10: it might stand for a block that is lost. The client will ask for its children instead.
+                Offer::Hit(entry) if loss_suspected && !entry.shape.is_leaf() => {}
+                Offer::Hit(entry) => receipts[index] = Some(sign(&map, *address, &entry.shape, state.epoch())),
+                Offer::AfterTouch(entry) => condemned.push((index, *address, &entry.shape)),
+                Offer::Missing => {}
+            }
+        }
+        let touches = condemned.iter().map(|(_, address, _)| touch(*address, None)).collect();
+        for ((index, address, shape), (outcome, _)) in condemned.iter().zip(self.propose(touches).await?) {
+            if let Outcome::Touched(epoch) = outcome {
+                receipts[*index] = Some(sign(&map, *address, shape, epoch));
+            }
+        }
+        Ok(receipts)
+    }
+
+    pub async fn write(self: Arc<Self>, Write { uploads, .. }: Write) -> Result<Vec<Receipt>, Fault> {
+        let (map, state) = self.ready_for_writers().await?;
+        if !uploads.iter().all(|upload| state.honours(upload.oldest_receipt)) {
+            return Err(Error::Expired.into());
+        }
+        if !uploads.iter().all(|upload| state.prefix.contains(&upload.address)) {
+            return Err(Fault::Misdirected);
+        }
+        let is_hit =
+            |upload: &Upload| matches!(self.offer(&state, upload.shape.domain, &upload.address), Offer::Hit(_));
+        let uploads: Vec<_> = uploads.into_iter().map(|upload| (is_hit(&upload), upload)).collect();
+        if self.peers.any_full() && !uploads.iter().all(|(_, upload)| self.is_sound(&state, &upload.address)) {
+            return Err(Error::Full.into());
+        }
+
+        let sign_as_hit = |(_, upload): &(_, Upload)| sign(&map, upload.address, &upload.shape, state.epoch());
+        let mut receipts: Vec<_> = uploads.iter().map(sign_as_hit).collect();
+        let new: Vec<_> = (0..uploads.len()).filter(|&index| !uploads[index].0).collect();
+        let items = self.context.host.compute(|| verify_and_code(uploads)).await.map_err(Error::from)?;
+        let applied = self.propose(items).await?;
+
+        // R6: a new copy of a damaged block takes the old one's place only now that it is known to be whole.
+        let state = self.state().await?;
+        let mut healings = Vec::new();
+        for (index, (outcome, copy)) in new.into_iter().zip(applied) {
+            let Receipt { address, domain, subtree, .. } = receipts[index];
+            receipts[index] = map.receipt_key.sign(address, domain, subtree, touched_in(outcome)?);
+            if !self.is_sound(&state, &address) {
+                healings.push(Item::Record(Record::Healed { address, location: copy.ok_or_else(raced)? }));
+            }
+        }
+        let healed = self.propose(healings).await?.iter().all(|(outcome, _)| *outcome == Outcome::Done);
+        if healed { Ok(receipts) } else { Err(raced()) }
+    }
+
+    pub async fn renew(self: Arc<Self>, Renew { mut receipts, .. }: Renew) -> Result<Vec<Receipt>, Fault> {
+        let (map, state) = self.ready_for_writers().await?;
+        let renewed = |old: Receipt, epoch| map.receipt_key.sign(old.address, old.domain, old.subtree, epoch);
+        let (mut touched, mut touches) = (Vec::new(), Vec::new());
+        for receipt in &mut receipts {
+            if !state.epoch().honours(receipt.epoch) {
+                return Err(Error::Expired.into());
+            }
+            if let Offer::Hit(_) = state.offer(receipt.domain, &receipt.address) {
+                *receipt = renewed(*receipt, state.epoch());
+            } else {
+                touches.push(touch(receipt.address, Some(receipt.epoch)));
+                touched.push(receipt);
+            }
+        }
+        for (receipt, (outcome, _)) in touched.into_iter().zip(self.propose(touches).await?) {
+            *receipt = renewed(*receipt, touched_in(outcome)?);
+        }
+        Ok(receipts)
+    }
+
+    pub async fn locate(self: Arc<Self>, request: Locate) -> Result<Vec<Option<Located>>, Fault> {
+        let (state, term) = (self.state().await?, self.supernode.term);
+        let locate = |address| Some(Located { term, whereabouts: state.entry(request.domain, address)?.into() });
+        let located: Vec<_> = request.addresses.iter().map(locate).collect();
+        if request.confirm || located.contains(&None) {
+            self.peers.confirm().await?;
+        }
+        Ok(located)
+    }
+
+    /// Writers are answered once all 12 have joined, and the leader knows which containers are out of reach.
+    pub(super) async fn ready_for_writers(&self) -> Result<(Arc<Map>, Arc<State>), Fault> {
+        self.context.budget.yield_to_clients();
+        let ready = async {
+            self.reconciler.first_look().await;
+            self.chain_where(|chain| chain.open).await
+        };
+        let chain = within(OPENING_PATIENCE, "", ready).await;
+        let short = |_| Fault::NotNow(format!("writing needs {SLOTS} live nodes, and a supernode is short of one"));
+        Ok((self.context.map()?, chain.map_err(short)?.state))
+    }
+
+    fn offer<'a>(&self, state: &'a State, domain: Domain, address: &Address) -> Offer<'a> {
+        match state.offer(domain, address) {
+            Offer::Hit(entry) | Offer::AfterTouch(entry) if !self.is_in_reach(entry) => Offer::Missing,
+            offer => offer,
+        }
+    }
+
+    /// Whether the block is stored, and no new copy of it is needed.
+    pub(super) fn is_sound(&self, state: &State, address: &Address) -> bool {
+        state.index.get(address).is_some_and(|entry| self.is_in_reach(entry)) && state.index.damage(address).is_none()
+    }
+
+    fn is_in_reach(&self, entry: &Entry) -> bool {
+        !self.reconciler.is_out_of_reach(entry.location.container)
+    }
+}
+
+/// R2: every upload is checked against its address, even one that is a hit. Returns an item for each of the others.
+fn verify_and_code(uploads: Vec<(bool, Upload)>) -> Result<Vec<Item>, BadBlock> {
+    let mut items = Vec::new();
+    for (is_hit, Upload { address, shape, oldest_receipt, packed }) in uploads {
+        let actual = Address::of(shape.domain, shape.children(), &packed.unpack()?);
+        if actual != address {
+            return Err(BadBlock::WrongAddress { expected: address, actual });
+        }
+        if !is_hit {
+            items.push(Item::Block { address, shape, oldest_receipt, coded: Coded::new(&packed) });
+        }
+    }
+    Ok(items)
+}
+
+fn sign(map: &Map, address: Address, shape: &Shape, epoch: Epoch) -> Receipt {
+    map.receipt_key.sign(address, shape.domain, shape.subtree, epoch)
+}
+
+fn touch(address: Address, oldest_receipt: Option<Epoch>) -> Item {
+    Item::Record(Record::Touch { address, oldest_receipt })
+}
+
+fn touched_in(outcome: Outcome) -> Result<Epoch, Fault> {
+    match outcome {
+        Outcome::Touched(epoch) => Ok(epoch),
+        Outcome::Expired => Err(Error::Expired.into()),
+        _ => Err(raced()),
+    }
+}
+
+fn raced() -> Fault {
+    Fault::NotNow("the block was collected or moved while it was being written".into())
+}

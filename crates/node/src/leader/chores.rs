@@ -1,0 +1,262 @@
+//! Carrying out the reconciler's chores: copy, verify, and only then commit (R11).
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
+use gridvault_block::Address;
+use gridvault_protocol::{
+    SLOTS,
+    checkpoint::Writer,
+    chores::{Chore, Urgency},
+    manifest::{ContainerId, Location, Record, rewritten},
+    state::{Damage, State},
+};
+use gridvault_wire::{
+    Fault,
+    peer::{CheckLog, CheckpointStep, Checkpointing, Fill, Wanted},
+};
+use tokio::time::Instant;
+
+use super::Leader;
+
+/// Listing a container's blocks takes a pass over the index, so one pass lists them for this many chores.
+const CHORES_PER_SURVEY: usize = 64;
+const CHORES_AT_ONCE: usize = 3;
+/// No new chore is begun after this long, since something more pressing may have come up.
+const SHIFT: Duration = Duration::from_secs(2);
+/// Long, because a peer's work waits for its budget.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+const ALL_SLOTS: [u8; SLOTS] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
+
+#[derive(Default)]
+pub struct Done {
+    pub failed: bool,
+    pub reexamined: usize,
+    pub rotten_slots: BTreeSet<u8>,
+}
+
+/// The blocks of some containers, in the order in which they lie.
+type Contents = BTreeMap<ContainerId, Vec<(Address, Location)>>;
+
+/// What the owners made of one request to fill a container.
+#[derive(Default)]
+struct Filling {
+    /// Indexes of the blocks that some owner could not get.
+    unreadable: BTreeSet<usize>,
+    rotten_slots: Vec<u8>,
+}
+
+impl Leader {
+    pub(super) async fn do_chores(&self, state: Arc<State>, mut chores: Vec<Chore>) -> Done {
+        // Those for damaged blocks are few, and count only if all of them are done in one go.
+        let is_reexamination = |chore: &Chore| matches!(chore, Chore::Reexamine(_));
+        let must = chores.iter().rposition(is_reexamination).map_or(0, |last| last + 1);
+        let must = if chores.first().is_some_and(is_reexamination) { must } else { 0 };
+        chores.truncate(CHORES_PER_SURVEY.max(must));
+        let (listed, containers) = (state.clone(), chores.iter().flat_map(containers_of).copied().collect());
+        let contents = self.context.host.compute(move || list_contents(&listed, containers)).await;
+
+        let (began, mut done) = (Instant::now(), Done::default());
+        let (mut waiting, mut running) = (chores.iter().enumerate(), FuturesUnordered::new());
+        loop {
+            while running.len() < CHORES_AT_ONCE
+                && let Some((_, chore)) = waiting.next().filter(|(index, _)| *index < must || began.elapsed() < SHIFT)
+            {
+                let (state, contents) = (&state, &contents);
+                running.push(async move { (chore, self.do_chore(state, contents, chore).await) });
+            }
+            match running.next().await {
+                None => return done,
+                Some((chore, Ok(rotten_slots))) => {
+                    done.reexamined += usize::from(is_reexamination(chore));
+                    done.rotten_slots.extend(rotten_slots);
+                }
+                Some((chore, Err(fault))) => {
+                    tracing::debug!(prefix = ?self.supernode.prefix, ?chore, %fault, "a chore is put off");
+                    done.failed = true;
+                }
+            }
+        }
+    }
+
+    /// Returns the slots in which rot was found.
+    async fn do_chore(&self, state: &Arc<State>, contents: &Contents, chore: &Chore) -> Result<Vec<u8>, Fault> {
+        let blocks: Vec<_> = containers_of(chore).iter().filter_map(|id| contents.get(id)).flatten().copied().collect();
+        match chore {
+            Chore::Fill { container, slots, urgency } => {
+                return Ok(self.fill_in_place(state, *container, &blocks, slots, *urgency).await?.rotten_slots);
+            }
+            Chore::Reexamine(container) => return self.reexamine(state, *container, &blocks).await,
+            Chore::Rewrite(_) => self.rewrite(state, blocks).await?,
+            Chore::Close => drop(self.record(Record::Close).await?),
+            Chore::CheckLog(slot) => {
+                let seat = self.peers.seats[usize::from(*slot)];
+                self.context.ask(seat.holder.node, &CheckLog(seat), PATIENCE).await?;
+            }
+            Chore::Checkpoint => self.checkpoint().await?,
+        }
+        Ok(Vec::new())
+    }
+
+    async fn fill_in_place(
+        &self,
+        state: &State,
+        container: ContainerId,
+        blocks: &[(Address, Location)],
+        slots: &[u8],
+        urgency: Urgency,
+    ) -> Result<Filling, Fault> {
+        let length = state.index.containers().get(&container).map_or(0, |container| container.length);
+        let wanted = |(address, from): &(Address, Location)| Wanted {
+            from: *from,
+            offset: from.offset,
+            damaged: state.index.damage(address).is_some(),
+        };
+        let filling = self.fill(container, length, blocks.iter().map(wanted).collect(), slots, urgency).await?;
+        self.record_losses(state, blocks, &filling).await?;
+        self.reconciler.suspects.lock().retain(|(id, slot)| *id != container || !slots.contains(slot));
+        Ok(filling)
+    }
+
+    /// R6: a damaged block is whole again once all 12 owners have been seen to hold it.
+    async fn reexamine(
+        &self,
+        state: &State,
+        container: ContainerId,
+        blocks: &[(Address, Location)],
+    ) -> Result<Vec<u8>, Fault> {
+        let filling = self.fill_in_place(state, container, blocks, &ALL_SLOTS, Urgency::High).await?;
+        let (mut whole, mut lost) = (Vec::new(), Vec::new());
+        for (index, &(address, location)) in blocks.iter().enumerate() {
+            match state.index.damage(&address) {
+                Some(_) if !filling.unreadable.contains(&index) => whole.push((address, location)),
+                // Something points at it, so it had a receipt and was whole once.
+                Some(Damage::Unconfirmed) if state.index.get(&address).is_some_and(|entry| entry.tally.count > 0) => {
+                    lost.push((address, location));
+                }
+                _ => {}
+            }
+        }
+        if !whole.is_empty() {
+            gridvault_protocol::mark("a damaged block found whole");
+            self.record(Record::Whole(whole)).await?;
+        }
+        if !lost.is_empty() {
+            self.record(Record::Lost(lost)).await?;
+        }
+        Ok(filling.rotten_slots)
+    }
+
+    /// Damaged blocks stay behind, with whatever fragments they have left.
+    async fn rewrite(&self, state: &State, mut copies: Vec<(Address, Location)>) -> Result<(), Fault> {
+        copies.retain(|(address, _)| state.index.damage(address).is_none());
+        let into = self.sequencer.new_container(self.supernode.term);
+        let wanted = |(_, from, to): (_, _, Location)| Wanted { from, offset: to.offset, damaged: false };
+        let length = rewritten(into, &copies).last().map_or(0, |(_, _, to)| to.end());
+        let copy = async {
+            let filling = self
+                .fill(into, length, rewritten(into, &copies).map(wanted).collect(), &ALL_SLOTS, Urgency::Normal)
+                .await?;
+            self.record_losses(state, &copies, &filling).await
+        };
+        copy.await.inspect_err(|_| self.sequencer.unpin(into))?;
+        // If this fails, the record may be in the chain all the same, and so the container stays pinned.
+        self.record(Record::Rewrite { into, copies }).await?;
+        self.sequencer.unpin(into);
+        gridvault_protocol::mark("a rewritten container");
+        Ok(())
+    }
+
+    async fn fill(
+        &self,
+        container: ContainerId,
+        length: u32,
+        wanted: Vec<Wanted>,
+        slots: &[u8],
+        urgency: Urgency,
+    ) -> Result<Filling, Fault> {
+        let fill = async |slot: u8| {
+            let seat = self.peers.seats[usize::from(slot)];
+            let request = Fill { seat, container, length, wanted: wanted.clone(), urgency };
+            self.context.ask(seat.holder.node, &request, PATIENCE).await
+        };
+        let mut filling = Filling::default();
+        for (slot, filled) in slots.iter().zip(join_all(slots.iter().copied().map(fill)).await) {
+            let filled = filled?;
+            filling.unreadable.extend(filled.unreadable.iter().map(|index| *index as usize));
+            filling.rotten_slots.extend(filled.was_rotten.then_some(*slot));
+        }
+        Ok(filling)
+    }
+
+    /// Fails if a sound block was unreadable, since then some owner has left its file as it was.
+    async fn record_losses(
+        &self,
+        state: &State,
+        blocks: &[(Address, Location)],
+        filling: &Filling,
+    ) -> Result<(), Fault> {
+        let unreadable = filling.unreadable.iter().filter_map(|index| blocks.get(*index).copied());
+        let lost: Vec<_> = unreadable.filter(|(address, _)| state.index.damage(address).is_none()).collect();
+        if lost.is_empty() {
+            return Ok(());
+        }
+        let fault = Fault::NotNow(format!("{} blocks could not be read", lost.len()));
+        self.record(Record::Lost(lost)).await?;
+        Err(fault)
+    }
+
+    /// R3: no peer trims its log before all 12 have the checkpoint.
+    async fn checkpoint(&self) -> Result<(), Fault> {
+        let state = self.chain_where(|chain| chain.open).await.state;
+        let (position, mut writer, mut offset) = (state.position, Writer::new(State::clone(&state)), 0);
+        let tell_all = async |step: CheckpointStep| {
+            let tell = async |request: Checkpointing| self.context.ask(request.0.holder.node, &request, PATIENCE).await;
+            try_join_all(self.peers.seats.map(|seat| tell(Checkpointing(seat, step.clone())))).await
+        };
+        let checkpoint = loop {
+            let (piece, finished);
+            ((piece, finished), writer) = self.context.host.compute(move || (writer.piece(), writer)).await;
+            let bytes = Bytes::from(piece);
+            self.context.budget.spend(bytes.len() * SLOTS, Urgency::High).await;
+            tell_all(CheckpointStep::Write { position, offset, bytes: bytes.clone() }).await?;
+            offset += bytes.len() as u64;
+            if let Some(checkpoint) = finished {
+                break checkpoint;
+            }
+        };
+        tell_all(CheckpointStep::Seal(checkpoint)).await?;
+        tell_all(CheckpointStep::Trim(checkpoint)).await?;
+        gridvault_protocol::mark("a checkpoint");
+        Ok(())
+    }
+}
+
+fn containers_of(chore: &Chore) -> &[ContainerId] {
+    match chore {
+        Chore::Fill { container, .. } | Chore::Reexamine(container) => std::slice::from_ref(container),
+        Chore::Rewrite(sources) => sources,
+        Chore::Close | Chore::CheckLog(_) | Chore::Checkpoint => &[],
+    }
+}
+
+fn list_contents(state: &State, containers: BTreeSet<ContainerId>) -> Contents {
+    let mut contents = Contents::new();
+    for (address, entry) in state.index.range(..).take_while(|_| !containers.is_empty()) {
+        if containers.contains(&entry.location.container) {
+            contents.entry(entry.location.container).or_default().push((*address, entry.location));
+        }
+    }
+    contents.values_mut().for_each(|blocks| blocks.sort_unstable_by_key(|(_, location)| location.offset));
+    contents
+}

@@ -1,0 +1,158 @@
+//! The leader of one term of one supernode.
+//!
+//! It orders the chain, one batch at a time, and answers only from state that 12 disks have acknowledged (R2, R4). It
+//! never replaces a peer or ends its own term: it reports what it sees, and is dropped when the map moves on.
+
+mod blocks;
+mod chores;
+mod peers;
+mod reconciler;
+mod roots;
+mod roster;
+mod round;
+mod sequencer;
+
+use std::{sync::Arc, time::Duration};
+
+use gridvault_protocol::{
+    manifest::{Link, Manifest, Record},
+    map::{Position, Supernode},
+    report::{ChainReport, Condition},
+    state::State,
+};
+use gridvault_wire::Fault;
+use tokio::sync::{mpsc, watch};
+
+pub use self::roster::Roster;
+use self::{
+    peers::Peers,
+    reconciler::Reconciler,
+    round::Rounds,
+    sequencer::{Proposal, Sequencer},
+};
+use crate::{
+    context::{Context, within},
+    peer::Peer,
+    tasks::Tasks,
+};
+
+/// How long a request waits for a term that is still opening, before its gateway is told to try again.
+const OPENING_PATIENCE: Duration = Duration::from_millis(500);
+
+pub struct Leader {
+    context: Arc<Context>,
+    tasks: Tasks,
+    /// As it was when the term began. Only `formers` and `home` may have changed in the map since.
+    supernode: Supernode,
+    peers: Peers,
+    chain: watch::Sender<Option<Chain>>,
+    sequencer: Sequencer,
+    reconciler: Reconciler,
+    rounds: Rounds,
+}
+
+/// What a leader knows of its chain. A leader that stays hands it on to its next term.
+#[derive(Clone)]
+struct Chain {
+    state: Arc<State>,
+    /// The term's first batch is acknowledged, and so is every batch in `state`.
+    ///
+    /// Before that, `state` is the end of the term before, which the map has made final, plus that first batch. Any
+    /// leader would write one to the same effect, so it is safe to look up, repair and release by it.
+    open: bool,
+}
+
+impl Leader {
+    fn start(context: Arc<Context>, disk: Arc<Peer>, supernode: Supernode, before: Option<Chain>) -> Arc<Self> {
+        let tasks = Tasks::new(context.host.clone());
+        let (sequencer, proposals) = Sequencer::new();
+        let peers = Peers::new(context.clone(), &supernode);
+        let (chain, reconciler, rounds) = (watch::Sender::new(None), Reconciler::default(), Rounds::default());
+        let leader = Arc::new(Self { context, tasks, supernode, peers, chain, sequencer, reconciler, rounds });
+        leader.tasks.spawn(leader.clone().lead(disk, before, proposals));
+        leader.tasks.spawn(leader.clone().reconcile());
+        leader.tasks.spawn(leader.clone().follow_epochs());
+        leader
+    }
+
+    async fn lead(self: Arc<Self>, disk: Arc<Peer>, before: Option<Chain>, proposals: mpsc::Receiver<Proposal>) {
+        let (joined, loaded) = tokio::join!(biased; self.peers.join_all(), self.load(&disk, before));
+        let open = async {
+            let (state, first) = loaded?;
+            joined?;
+            self.peers.append_to_all(&first, None).await?;
+            self.chain.send_replace(Some(Chain { state: state.clone(), open: true }));
+            self.reconciler.wake();
+            tracing::debug!(prefix = ?self.supernode.prefix, term = %self.supernode.term, "the term is open");
+            self.sequence(state, proposals).await
+        };
+        let Err(fault) = open.await;
+        self.peers.give_up(&fault);
+    }
+
+    /// Publishes the state with which the term begins, and returns it with the term's first batch.
+    async fn load(&self, disk: &Peer, before: Option<Chain>) -> Result<(Arc<State>, Manifest), Fault> {
+        let Supernode { prefix, term, start, leader, ref slots } = self.supernode;
+        let seat = self.peers.joined(leader).await?;
+        let previous_acknowledged = before.as_ref().is_some_and(|chain| chain.open && chain.state.position == start);
+        let known = before.map(|chain| Arc::unwrap_or_clone(chain.state));
+        let mut state = disk.load_state(seat, start, known).await.inspect_err(|fault| self.peers.give_up(fault))?;
+
+        let peers = Box::new(slots.each_ref().map(|slot| slot.owner));
+        let link = Link { position: Position { term, number: start.number + 1 }, previous: start };
+        let first = Manifest { link, records: vec![Record::Open { prefix, peers, previous_acknowledged }] };
+        let apply = move || {
+            state.apply(&first);
+            (Arc::new(state), first)
+        };
+        let (state, first) = self.context.host.compute(apply).await;
+        self.chain.send_replace(Some(Chain { state: state.clone(), open: false }));
+        Ok((state, first))
+    }
+
+    fn chain(&self) -> Option<Chain> {
+        self.chain.borrow().clone()
+    }
+
+    /// The chain now if it passes `test`, or else as soon as it does.
+    async fn chain_where(&self, test: impl Fn(&Chain) -> bool) -> Chain {
+        let mut chains = self.chain.subscribe();
+        loop {
+            if let Some(chain) = chains.borrow_and_update().clone().filter(&test) {
+                return chain;
+            }
+            // The sender is ours, so this cannot fail.
+            let _ = chains.changed().await;
+        }
+    }
+
+    /// For reading, which a term allows before all 12 have joined it.
+    async fn state(&self) -> Result<Arc<State>, Fault> {
+        Ok(within(OPENING_PATIENCE, "the leader to load its state", self.chain_where(|_| true)).await?.state)
+    }
+
+    /// The supernode as the map has it now, unless the term has ended.
+    fn in_map(&self) -> Result<Supernode, Fault> {
+        let (map, ours) = (self.context.map()?, &self.supernode);
+        map.supernodes.get(&ours.prefix).filter(|mapped| mapped.term == ours.term).cloned().ok_or(Fault::Fenced)
+    }
+
+    fn report(&self) -> ChainReport {
+        let (chain, (laggards, isolated)) = (self.chain(), self.peers.laggards());
+        let condition = match &chain {
+            _ if self.peers.is_broken() => Condition::Broken,
+            Some(Chain { open: true, .. }) => Condition::Open,
+            _ => Condition::Opening,
+        };
+        let (contents, survey) = (chain.map(|chain| chain.state.contents()), self.reconciler.survey());
+        ChainReport {
+            prefix: self.supernode.prefix,
+            term: self.supernode.term,
+            condition,
+            laggards,
+            isolated,
+            contents,
+            survey,
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! A term's twelve peers, as its leader sees them: waiting for all of them (R4), or for nine (R7).
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
+use gridvault_protocol::{QUORUM, SLOTS, frame, manifest::Manifest, map::Supernode};
+use gridvault_wire::{
+    Fault, Request,
+    peer::{Append, Confirm, Fragments, Join, Joined, Room, Seat},
+};
+use parking_lot::Mutex;
+use tokio::{sync::watch, time::Instant};
+
+use crate::context::Context;
+
+/// A request that has had no answer for this long is sent again.
+const PATIENCE: Duration = Duration::from_secs(8);
+const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
+/// A peer lags once it is this far behind the ninth to answer, and twice as far as that one took.
+const LAG: Duration = Duration::from_millis(1200);
+const ISOLATED_AFTER: Duration = Duration::from_secs(2);
+
+pub struct Peers {
+    context: Arc<Context>,
+    pub seats: [Seat; SLOTS],
+    /// An owner that was down when the term was made can never join it.
+    pub mounted: [bool; SLOTS],
+    joined: watch::Sender<[bool; SLOTS]>,
+    full: [AtomicBool; SLOTS],
+    broken: AtomicBool,
+    wait: Mutex<Option<Wait>>,
+    confirmations_begun: AtomicU64,
+    /// The number of the last round of confirmations that succeeded. One runs at a time, for all who wait.
+    confirmed: tokio::sync::Mutex<u64>,
+}
+
+/// The batch, or the joining, that is under way.
+struct Wait {
+    began: Instant,
+    ninth_answer: Option<Instant>,
+    /// When each peer that is still awaited was last seen to make progress.
+    awaited: [Option<Instant>; SLOTS],
+}
+
+impl Peers {
+    pub fn new(context: Arc<Context>, Supernode { prefix, term, slots, .. }: &Supernode) -> Self {
+        let seat = |slot: usize| Seat { holder: slots[slot].owner, prefix: *prefix, term: *term, slot: slot as u8 };
+        Self {
+            context,
+            seats: std::array::from_fn(seat),
+            mounted: slots.each_ref().map(|slot| slot.mount.is_some()),
+            joined: watch::Sender::default(),
+            full: Default::default(),
+            broken: AtomicBool::new(false),
+            wait: Mutex::new(None),
+            confirmations_begun: AtomicU64::new(0),
+            confirmed: tokio::sync::Mutex::new(0),
+        }
+    }
+
+    /// One peer's failure does not stop the others, since nine are enough to answer lookups.
+    pub async fn join_all(&self) -> Result<(), Fault> {
+        self.begin_waiting();
+        join_all(self.seats.map(|seat| self.join(seat))).await.into_iter().collect()
+    }
+
+    async fn join(&self, seat: Seat) -> Result<(), Fault> {
+        let slot = usize::from(seat.slot);
+        if !self.mounted[slot] {
+            return std::future::pending().await;
+        }
+        let mut copied = 0;
+        while let Joined::Copying { copied_bytes } = self.insist(seat, &Join(seat)).await? {
+            if copied_bytes != std::mem::replace(&mut copied, copied_bytes) {
+                self.heard_from(slot, Some(Instant::now()));
+            }
+        }
+        self.heard_from(slot, None);
+        self.joined.send_modify(|joined| joined[slot] = true);
+        Ok(())
+    }
+
+    /// Waits until this slot's owner has joined.
+    pub async fn joined(&self, slot: u8) -> Result<Seat, Fault> {
+        let slot = usize::from(slot) % SLOTS;
+        self.joined.subscribe().wait_for(|joined| joined[slot]).await.map_err(|_| Fault::Fenced)?;
+        Ok(self.seats[slot])
+    }
+
+    /// R4: returns once the batch is durable on all 12, and waits for as long as that could still happen.
+    pub async fn append_to_all(&self, manifest: &Manifest, fragments: Option<[Fragments; SLOTS]>) -> Result<(), Fault> {
+        let (manifest, mut fragments) = (Bytes::from(frame::encode(manifest)), fragments.into_iter().flatten());
+        let append = async |request: Append| {
+            let slot = usize::from(request.seat.slot);
+            self.note_full(slot, self.insist(request.seat, &request).await? == Room::Full);
+            self.heard_from(slot, None);
+            Ok(())
+        };
+        self.begin_waiting();
+        let requests = self.seats.map(|seat| Append { seat, manifest: manifest.clone(), fragments: fragments.next() });
+        try_join_all(requests.map(append)).await.map(drop)
+    }
+
+    /// Asks until the peer answers, or says that it never will in this term.
+    async fn insist<R: Request>(&self, seat: Seat, request: &R) -> Result<R::Reply, Fault> {
+        let mut pause = Duration::from_millis(20);
+        loop {
+            match self.context.ask(seat.holder.node, request, PATIENCE).await {
+                Err(Fault::Unreachable(_) | Fault::NotNow(_)) => tokio::time::sleep(pause).await,
+                reply => return reply.inspect_err(|fault| self.give_up(fault)),
+            }
+            pause = (pause * 2).min(Duration::from_millis(500));
+        }
+    }
+
+    /// R7: succeeds only if, at some time after the call, the term had not yet ended.
+    pub async fn confirm(&self) -> Result<(), Fault> {
+        let begun_before = self.confirmations_begun.load(Relaxed);
+        let confirm = async {
+            let mut confirmed = self.confirmed.lock().await;
+            if *confirmed > begun_before {
+                return Some(());
+            }
+            let number = self.confirmations_begun.fetch_add(1, Relaxed) + 1;
+            let ask = async |seat: Seat| self.context.ask(seat.holder.node, &Confirm(seat), CONFIRM_PATIENCE).await;
+            let mut answers: FuturesUnordered<_> = self.seats.map(ask).into_iter().collect();
+            let mut confirmations = 0;
+            while confirmations < QUORUM {
+                confirmations += usize::from(answers.next().await?.is_ok());
+            }
+            *confirmed = number;
+            Some(())
+        };
+        let confirmed = tokio::time::timeout(CONFIRM_PATIENCE, confirm).await.ok().flatten();
+        confirmed.ok_or_else(|| Fault::NotNow(format!("fewer than {QUORUM} of a supernode's {SLOTS} peers answer")))
+    }
+
+    /// Notes that no batch can be acknowledged in this term any more.
+    pub fn give_up(&self, fault: &Fault) {
+        if !self.broken.swap(true, Relaxed) {
+            let Seat { prefix, term, .. } = self.seats[0];
+            tracing::debug!(?prefix, %term, %fault, "the term is broken");
+        }
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.broken.load(Relaxed)
+    }
+
+    pub fn note_full(&self, slot: usize, full: bool) {
+        self.full[slot].store(full, Relaxed);
+    }
+
+    pub fn any_full(&self) -> bool {
+        self.full.iter().any(|full| full.load(Relaxed))
+    }
+
+    /// The slots that keep the chain waiting, and whether so many do that the fault may be the leader's own.
+    pub fn laggards(&self) -> (Vec<u8>, bool) {
+        let Some(wait) = &*self.wait.lock() else { return (Vec::new(), false) };
+        let Some(ninth) = wait.ninth_answer else {
+            let moving = wait.awaited.iter().filter(|seen| seen.is_none_or(|seen| seen.elapsed() < ISOLATED_AFTER));
+            return (Vec::new(), moving.count() < QUORUM);
+        };
+        let allowance = LAG.max(2 * (ninth - wait.began));
+        let lags =
+            |slot: &u8| wait.awaited[usize::from(*slot)].is_some_and(|seen| seen.max(ninth).elapsed() > allowance);
+        ((0..SLOTS as u8).filter(lags).collect(), false)
+    }
+
+    fn begin_waiting(&self) {
+        let began = Instant::now();
+        *self.wait.lock() = Some(Wait { began, ninth_answer: None, awaited: [Some(began); SLOTS] });
+    }
+
+    /// `None` if the peer has finished.
+    fn heard_from(&self, slot: usize, progress: Option<Instant>) {
+        if let Some(wait) = &mut *self.wait.lock() {
+            wait.awaited[slot] = progress;
+            if wait.awaited.iter().filter(|awaited| awaited.is_none()).count() >= QUORUM {
+                wait.ninth_answer.get_or_insert_with(Instant::now);
+            }
+        }
+    }
+}

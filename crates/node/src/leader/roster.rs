@@ -1,0 +1,55 @@
+//! The terms that a node leads, kept in step with the map.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use gridvault_protocol::{
+    map::{self, Map},
+    prefix::Prefix,
+    report::ChainReport,
+};
+use gridvault_wire::Fault;
+use parking_lot::Mutex;
+
+use super::Leader;
+use crate::{context::Context, peer::Peer};
+
+/// A term is started at most once: it names a mount, and its leader stays here for as long as the map has it.
+#[derive(Default)]
+pub struct Roster(Mutex<BTreeMap<Prefix, Arc<Leader>>>);
+
+impl Roster {
+    pub fn follow(&self, context: &Arc<Context>, map: &Map, disks: &[Arc<Peer>]) {
+        let mut leaders = self.0.lock();
+        let has_ended = |prefix: &Prefix, leader: &mut Arc<Leader>| {
+            map.supernodes.get(prefix).is_none_or(|supernode| supernode.term != leader.supernode.term)
+        };
+        let ended: Vec<_> = leaders.extract_if(.., has_ended).map(|(_, leader)| leader).collect();
+        ended.iter().for_each(|leader| leader.tasks.end());
+
+        for supernode in map.supernodes.values() {
+            let mount = supernode.leading_slot().mount;
+            let Some(disk) = disks.iter().find(|disk| Some(disk.store.mount) == mount) else { continue };
+            leaders.entry(supernode.prefix).or_insert_with(|| {
+                let before = ended.iter().find(|leader| {
+                    leader.supernode.prefix.covers(supernode.prefix) && leader.supernode.term.next() == supernode.term
+                });
+                Leader::start(
+                    context.clone(),
+                    disk.clone(),
+                    supernode.clone(),
+                    before.and_then(|leader| leader.chain()),
+                )
+            });
+        }
+    }
+
+    pub fn get(&self, wanted: map::Leader) -> Result<Arc<Leader>, Fault> {
+        let leader = self.0.lock().get(&wanted.prefix).cloned();
+        leader.filter(|leader| leader.supernode.leading_slot().mount == Some(wanted.mount)).ok_or(Fault::Misdirected)
+    }
+
+    pub fn reports(&self) -> Vec<ChainReport> {
+        let leaders: Vec<_> = self.0.lock().values().cloned().collect();
+        leaders.iter().map(|leader| leader.report()).collect()
+    }
+}

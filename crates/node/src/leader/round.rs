@@ -1,0 +1,176 @@
+//! A leader's part in collection: entering epochs, and working through the levels of a round.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use gridvault_block::{Address, Epoch};
+use gridvault_protocol::{
+    manifest::Record,
+    map::Supernode,
+    prefix::Prefix,
+    round::{Changes, Round},
+    state::State,
+};
+use gridvault_wire::{
+    Fault,
+    peer::Urgency,
+    round::{Conclude, Conclusion, Level, Pull, Pulled, Step},
+};
+use parking_lot::Mutex;
+
+use super::Leader;
+use crate::context::within;
+
+const CHANGES_PER_MESSAGE: usize = 1 << 15;
+const PULLS_AT_ONCE: usize = 16;
+const PATIENCE: Duration = Duration::from_secs(5);
+
+type Sent = Arc<[(Address, u64)]>;
+
+#[derive(Default)]
+pub struct Rounds {
+    /// Held while a level is worked out.
+    round: tokio::sync::Mutex<Round>,
+    /// What this supernode has sent in each level so far, in the order of the addresses. It is kept until the epoch
+    /// ends, so that another's new leader can replay its part (R18).
+    sent: Mutex<(Epoch, Vec<Sent>)>,
+}
+
+impl Rounds {
+    fn sent(&self, epoch: Epoch, level: usize) -> Option<Sent> {
+        let (ours, levels) = &*self.sent.lock();
+        levels.get(level).filter(|_| *ours == epoch).cloned()
+    }
+}
+
+impl Leader {
+    pub(super) async fn follow_epochs(self: Arc<Self>) {
+        loop {
+            let epoch = self.chain_where(|chain| chain.open).await.state.epoch().next();
+            let map = self.context.map_where(|map| map.collection.epoch >= epoch).await;
+            drop(self.record(Record::Advance { epoch, kill: !map.collection.audit_failed }).await);
+            if self.frozen(epoch).await.is_ok() {
+                self.reconciler.wake();
+            } else {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        }
+    }
+
+    /// Any state within an epoch has what was frozen at its start.
+    async fn frozen(&self, epoch: Epoch) -> Result<Arc<State>, Fault> {
+        let state = self.state().await?;
+        if state.epoch() == epoch {
+            Ok(state)
+        } else {
+            Err(Fault::NotNow(format!("the supernode is not in epoch {epoch}")))
+        }
+    }
+
+    pub async fn step(self: Arc<Self>, Step { epoch, levels, .. }: Step) -> Result<bool, Fault> {
+        drop(self.work_through(epoch, &levels).await?);
+        let last = levels.len().checked_sub(1).and_then(|last| self.rounds.sent(epoch, last));
+        Ok(!last.ok_or_else(|| Fault::NotNow("the round has moved on".into()))?.is_empty())
+    }
+
+    pub async fn conclude(
+        self: Arc<Self>,
+        Conclude(Step { epoch, levels, .. }): Conclude,
+    ) -> Result<Conclusion, Fault> {
+        let mut round = self.work_through(epoch, &levels).await?;
+        let state = self.frozen(epoch).await?;
+        if state.collection.has_verdict() {
+            gridvault_protocol::mark("a rerun round");
+        } else {
+            let tallies = self.compute_with(&mut round, move |round| round.verdict(&state).collect::<Vec<_>>()).await;
+            let mut parts: Vec<_> = tallies.chunks(CHANGES_PER_MESSAGE).collect();
+            let last = parts.pop().unwrap_or_default();
+            for part in parts {
+                self.record(Record::Verdict { epoch, tallies: part.to_vec(), last: false }).await?;
+            }
+            self.record(Record::Verdict { epoch, tallies: last.to_vec(), last: true }).await?;
+        }
+
+        let state = self.frozen(epoch).await?;
+        let disputed = self.compute_with(&mut round, move |round| round.disputed(&state)).await;
+        if let Some(block) = disputed {
+            tracing::error!(%block, %epoch, "the audit disagrees with a block's count, so killing stops");
+        }
+        Ok(Conclusion { audit_agrees: disputed.is_none() })
+    }
+
+    async fn work_through(&self, epoch: Epoch, levels: &[Level]) -> Result<tokio::sync::MutexGuard<'_, Round>, Fault> {
+        let mut round = within(PATIENCE, "the level before", self.rounds.round.lock()).await?;
+        let state = self.frozen(epoch).await?;
+        if self.rounds.sent.lock().0 != epoch {
+            (*round, *self.rounds.sent.lock()) = (Round::default(), (epoch, Vec::new()));
+        }
+        let done = self.rounds.sent.lock().1.len();
+        if levels.len() > done + 1 {
+            gridvault_protocol::mark("a replayed part of a round");
+        }
+        for (number, Level { phase, senders }) in levels.iter().enumerate().skip(done) {
+            let received = self.receive(epoch, number.saturating_sub(1) as u32, senders).await?;
+            self.context.budget.spend(size_of::<Address>() * received.len(), Urgency::High).await;
+            let (state, phase) = (state.clone(), *phase);
+            match self.compute_with(&mut round, move |round| round.level(&state, phase, &received)).await {
+                Ok(sent) => self.rounds.sent.lock().1.push(sent.into_iter().collect()),
+                Err(abort) => {
+                    tracing::error!(%abort, %epoch, "the round is aborted, and nothing more will be collected");
+                    *self.rounds.sent.lock() = Default::default();
+                    return Err(Fault::NotNow(abort.to_string()));
+                }
+            }
+        }
+        Ok(round)
+    }
+
+    async fn compute_with<T: Send + 'static>(
+        &self,
+        round: &mut Round,
+        work: impl FnOnce(&mut Round) -> T + Send + 'static,
+    ) -> T {
+        let mut lent = std::mem::take(round);
+        let result;
+        (result, *round) = self.context.host.compute(move || (work(&mut lent), lent)).await;
+        result
+    }
+
+    /// All that `senders` sent to this supernode in `level`.
+    async fn receive(&self, epoch: Epoch, level: u32, senders: &[Prefix]) -> Result<Changes, Fault> {
+        let map = self.context.map()?;
+        if senders.iter().any(|sender| map.heirs(*sender).next().is_none()) {
+            return Err(Fault::NotNow("the leader's map is older than the coordinator's".into()));
+        }
+        let heirs = senders.iter().flat_map(|sender| map.heirs(*sender));
+        let pulls: Vec<_> = heirs.map(|heir| self.pull_from(heir, epoch, level)).collect();
+        let mut pulls = stream::iter(pulls).buffer_unordered(PULLS_AT_ONCE);
+        let mut received = Changes::new();
+        while let Some(changes) = pulls.try_next().await? {
+            changes.into_iter().for_each(|(address, change)| *received.entry(address).or_default() += change);
+        }
+        Ok(received)
+    }
+
+    async fn pull_from(&self, sender: &Supernode, epoch: Epoch, level: u32) -> Result<Vec<(Address, u64)>, Fault> {
+        let (node, leader) = sender.leader().ok_or(Fault::Misdirected)?;
+        let mut changes = Vec::new();
+        loop {
+            let pull = Pull { leader, epoch, level, prefix: self.supernode.prefix, skip: changes.len() as u64 };
+            let pulled = self.context.ask(node, &pull, PATIENCE).await?;
+            changes.extend(pulled.changes);
+            if !pulled.more {
+                return Ok(changes);
+            }
+        }
+    }
+
+    pub async fn pull(self: Arc<Self>, Pull { epoch, level, prefix, skip, .. }: Pull) -> Result<Pulled, Fault> {
+        let sent = self.rounds.sent(epoch, level as usize);
+        let sent = sent.ok_or_else(|| Fault::NotNow("a new leader has yet to replay its part of the round".into()))?;
+        let first = sent.partition_point(|(address, _)| address < prefix.addresses().start());
+        let rest = sent.get(first.saturating_add(skip as usize)..).unwrap_or_default();
+        let mut theirs = rest.iter().copied().take_while(|(address, _)| prefix.contains(address));
+        Ok(Pulled { changes: theirs.by_ref().take(CHANGES_PER_MESSAGE).collect(), more: theirs.next().is_some() })
+    }
+}

@@ -1,0 +1,232 @@
+//! Turning proposals into batches, one batch at a time.
+//!
+//! All that arrives while a batch is in flight goes into the next. So every batch is built on acknowledged state, logs
+//! differ by one batch at most, and a term's end leaves at most one batch in doubt.
+
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+
+use gridvault_block::{Address, Epoch};
+use gridvault_protocol::{
+    SLOTS,
+    chores::{MAX_CONTAINER_BLOCKS, container_length},
+    coding::Coded,
+    manifest::{ContainerId, Link, Location, Manifest, Record, Shape},
+    map::{Position, Term},
+    state::{Outcome, State},
+};
+use gridvault_wire::{Fault, peer::Fragments};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+use super::{Chain, Leader};
+use crate::context::within;
+
+const MAX_BATCH_BYTES: usize = 8 << 20;
+const MAX_WAITING_BYTES: usize = 32 << 20;
+const MAX_WAITING_PROPOSALS: usize = 4096;
+const PATIENCE: Duration = Duration::from_secs(20);
+/// A chain that falls idle for this long writes an empty batch, to put on record that the last was acknowledged.
+const IDLE: Duration = Duration::from_millis(300);
+
+pub enum Item {
+    Record(Record),
+    /// Becomes a touch if the block is stored by the time that its turn comes.
+    Block {
+        address: Address,
+        shape: Shape,
+        oldest_receipt: Option<Epoch>,
+        coded: Coded,
+    },
+}
+
+impl Item {
+    /// Roughly what it adds to a batch, before coding.
+    fn weight(&self) -> usize {
+        128 + match self {
+            Self::Block { shape, coded, .. } => coded.payload.packed_bytes as usize + 32 * shape.children().len(),
+            Self::Record(Record::Root { request, .. }) => {
+                request.key.as_str().len() + request.retain.as_ref().map_or(0, |retention| retention.metadata.len())
+            }
+            Self::Record(Record::Verdict { tallies, .. }) => 64 * tallies.len(),
+            Self::Record(Record::Rewrite { copies, .. } | Record::Lost(copies) | Record::Whole(copies)) => {
+                64 * copies.len()
+            }
+            Self::Record(_) => 0,
+        }
+    }
+}
+
+/// What came of an item, and where its fragments went if they were stored.
+pub type Applied = (Outcome, Option<Location>);
+
+pub struct Proposal {
+    items: Vec<Item>,
+    reply: oneshot::Sender<Vec<Applied>>,
+    room: OwnedSemaphorePermit,
+}
+
+pub struct Sequencer {
+    proposals: mpsc::Sender<Proposal>,
+    room: Arc<Semaphore>,
+    containers: Mutex<NewContainers>,
+}
+
+#[derive(Default)]
+struct NewContainers {
+    next: u32,
+    /// Peers may have files of these, and the state may yet come to name them, so they must not be released.
+    pinned: BTreeSet<ContainerId>,
+}
+
+impl Sequencer {
+    pub fn new() -> (Self, mpsc::Receiver<Proposal>) {
+        let (proposals, receiver) = mpsc::channel(MAX_WAITING_PROPOSALS);
+        let room = Arc::new(Semaphore::new(MAX_WAITING_BYTES));
+        (Self { proposals, room, containers: Mutex::default() }, receiver)
+    }
+
+    /// It starts pinned.
+    pub fn new_container(&self, term: Term) -> ContainerId {
+        let mut containers = self.containers.lock();
+        let id = ContainerId { term, number: containers.next };
+        containers.next += 1;
+        containers.pinned.insert(id);
+        id
+    }
+
+    /// Only once the record that names it has been applied, or is certain never to be written.
+    pub fn unpin(&self, id: ContainerId) {
+        self.containers.lock().pinned.remove(&id);
+    }
+
+    pub fn pinned(&self) -> BTreeSet<ContainerId> {
+        self.containers.lock().pinned.clone()
+    }
+}
+
+impl Leader {
+    /// Returns once the items are acknowledged. After a fault, they may or may not come to be in the chain.
+    pub(super) async fn propose(&self, items: Vec<Item>) -> Result<Vec<Applied>, Fault> {
+        if items.is_empty() {
+            return Ok(Vec::new());
+        }
+        // Refusing at once keeps a stalled chain from filling the lanes that lookups need.
+        if self.peers.is_broken() || !self.peers.laggards().0.is_empty() {
+            return Err(Fault::NotNow(format!("writing needs {SLOTS} live nodes, and a supernode is short of one")));
+        }
+        let weight = items.iter().map(Item::weight).sum::<usize>().min(MAX_WAITING_BYTES);
+        let propose = async {
+            let room = self.sequencer.room.clone().acquire_many_owned(weight as u32).await.ok()?;
+            let (reply, applied) = oneshot::channel();
+            self.sequencer.proposals.send(Proposal { items, reply, room }).await.ok()?;
+            applied.await.ok()
+        };
+        let applied = within(PATIENCE, "a supernode's peers", self.tasks.unless_ended(propose)).await?;
+        applied.flatten().ok_or(Fault::Fenced)
+    }
+
+    pub(super) async fn record(&self, record: Record) -> Result<Outcome, Fault> {
+        let applied = self.propose(vec![Item::Record(record)]).await?;
+        applied.into_iter().next().map(|(outcome, _)| outcome).ok_or(Fault::Fenced)
+    }
+
+    pub(super) async fn sequence(
+        &self,
+        mut state: Arc<State>,
+        mut proposals: mpsc::Receiver<Proposal>,
+    ) -> Result<Infallible, Fault> {
+        loop {
+            let mut next = match state.index.has_tail() {
+                true => tokio::time::timeout(IDLE, proposals.recv()).await.ok().flatten(),
+                false => Some(proposals.recv().await.ok_or(Fault::Fenced)?),
+            };
+            let mut batch = Batch::default();
+            let mut waiting = Vec::new();
+            while let Some(Proposal { items, reply, room }) = next {
+                if !reply.is_closed() {
+                    let placed: Vec<_> = items.into_iter().map(|item| self.add(&mut batch, &state, item)).collect();
+                    batch.weight += room.num_permits();
+                    waiting.push((reply, placed, room));
+                }
+                next = if batch.weight < MAX_BATCH_BYTES { proposals.try_recv().ok() } else { None };
+            }
+
+            let mut outcomes = self.commit(&mut state, batch).await?.into_iter();
+            for (reply, placed, _room) in waiting {
+                let applied = placed.into_iter().zip(&mut outcomes).map(|(location, outcome)| (outcome, location));
+                drop(reply.send(applied.collect()));
+            }
+        }
+    }
+
+    /// Adds one record, and returns where the item's fragments go if they are needed.
+    fn add(&self, batch: &mut Batch, state: &State, item: Item) -> Option<Location> {
+        let (record, location) = match item {
+            Item::Record(record) => (record, None),
+            Item::Block { address, oldest_receipt, .. }
+                if self.is_sound(state, &address) || !batch.addresses.insert(address) =>
+            {
+                (Record::Touch { address, oldest_receipt }, None)
+            }
+            Item::Block { address, shape, oldest_receipt, coded } => {
+                let (container, offset) = match batch.blocks.last() {
+                    Some((last, _)) => (last.container, last.end()),
+                    None => self.place(state),
+                };
+                let location = Location { container, offset, payload: coded.payload };
+                batch.blocks.push((location, coded));
+                (Record::Block { address, shape, location, oldest_receipt }, Some(location))
+            }
+        };
+        batch.records.push(record);
+        location
+    }
+
+    /// Where a batch's first block goes. All its blocks go into one container.
+    fn place(&self, state: &State) -> (ContainerId, u32) {
+        let limit = self.context.map().map_or(0, |map| container_length(&map.settings));
+        match state.index.open() {
+            Some((id, open)) if open.length < limit && open.blocks < MAX_CONTAINER_BLOCKS => (id, open.length),
+            _ => (self.sequencer.new_container(self.supernode.term), 0),
+        }
+    }
+
+    async fn commit(&self, state: &mut Arc<State>, batch: Batch) -> Result<Vec<Outcome>, Fault> {
+        let previous = state.position;
+        let link = Link { position: Position { number: previous.number + 1, ..previous }, previous };
+        let fragments = batch.fragments();
+        let container = fragments.as_ref().map(|[first, ..]| first.container);
+        let manifest = Manifest { link, records: batch.records };
+        drop(batch.blocks);
+        self.peers.append_to_all(&manifest, fragments).await?;
+
+        let slow = |record: &Record| {
+            matches!(record, Record::Advance { .. } | Record::Verdict { .. } | Record::Rewrite { .. })
+        };
+        let (is_slow, mut next) = (manifest.records.iter().any(slow), State::clone(state));
+        let apply = move || (next.apply(&manifest), Arc::new(next));
+        let outcomes;
+        (outcomes, *state) = if is_slow { self.context.host.compute(apply).await } else { apply() };
+        self.chain.send_replace(Some(Chain { state: state.clone(), open: true }));
+        container.into_iter().for_each(|id| self.sequencer.unpin(id));
+        Ok(outcomes)
+    }
+}
+
+#[derive(Default)]
+struct Batch {
+    records: Vec<Record>,
+    blocks: Vec<(Location, Coded)>,
+    addresses: BTreeSet<Address>,
+    weight: usize,
+}
+
+impl Batch {
+    fn fragments(&self) -> Option<[Fragments; SLOTS]> {
+        let (Location { container, offset, .. }, _) = *self.blocks.first()?;
+        Some(std::array::from_fn(|slot| {
+            let fragments: Vec<_> = self.blocks.iter().map(|(_, coded)| coded.fragment(slot)).collect();
+            Fragments { container, offset, bytes: fragments.concat().into() }
+        }))
+    }
+}

@@ -1,0 +1,183 @@
+//! A node: a peer on each of its disks, the leader of some supernodes, and a gateway to all of them.
+//!
+//! Everything outside the process is reached through `gridvault_platform`, so this same code runs in the simulator.
+//! A node never changes the map, and never talks to the registry.
+
+mod budget;
+mod context;
+mod gateway;
+mod gather;
+pub mod inspect;
+mod leader;
+mod peer;
+mod serve;
+mod store;
+mod tasks;
+
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::future::join_all;
+use gridvault_api::Usage;
+use gridvault_block::Domain;
+use gridvault_platform::{Disk, Endpoint, Platform};
+use gridvault_protocol::{
+    map::{Card, Holder},
+    report::NodeReport,
+};
+use gridvault_wire::{
+    Fault,
+    control::{Probe, Register},
+};
+use parking_lot::{Mutex, RwLock};
+use tokio::time::Instant;
+
+use crate::{
+    context::Context,
+    gateway::{Gateway, Holds},
+    leader::Roster,
+    peer::Peer,
+    store::Counters,
+};
+
+/// A node that has not been probed for this long announces itself to the coordinators.
+const FORSAKEN_AFTER: Duration = Duration::from_secs(1);
+const REGISTER_EVERY: Duration = Duration::from_millis(250);
+const REMOUNT_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub card: Card,
+    pub coordinators: Vec<Endpoint>,
+    /// How much of each disk may be used, if not all of it.
+    pub disk_capacity_bytes: Option<u64>,
+}
+
+pub struct Node {
+    config: NodeConfig,
+    context: Arc<Context>,
+    counters: Arc<Counters>,
+    peers: RwLock<Vec<Arc<Peer>>>,
+    roster: Roster,
+    holds: Arc<Holds>,
+    /// By which coordinator, and when.
+    last_probed: Mutex<Option<(String, Instant)>>,
+}
+
+impl Node {
+    /// Recovers the disks and joins the grid. A disk that cannot be opened is left out, unless it is the only one.
+    pub async fn start(config: NodeConfig, platform: Platform, disks: Vec<Arc<dyn Disk>>) -> io::Result<Arc<Self>> {
+        let context = Arc::new(Context::new(platform));
+        let (counters, peers, roster, holds, last_probed) = Default::default();
+        let node = Arc::new(Self { config, context, counters, peers, roster, holds, last_probed });
+
+        let mut failure = io::Error::other("a node needs at least one disk");
+        for mounted in join_all(disks.into_iter().map(|disk| node.mount(disk))).await {
+            match mounted {
+                Ok(peer) if node.peers().iter().any(|other| other.store.id == peer.store.id) => {
+                    return Err(io::Error::other(format!("{} is a copy of another disk", peer.store.disk.label())));
+                }
+                Ok(peer) => node.peers.write().push(peer),
+                Err(error) => failure = error,
+            }
+        }
+        if node.peers().is_empty() {
+            return Err(failure);
+        }
+        node.context.host.spawn(node.clone().follow_map());
+        node.context.host.spawn(node.clone().stay_registered());
+        node.context.host.spawn(node.clone().remount_when_there_is_room());
+        Ok(node)
+    }
+
+    pub fn gateway(&self) -> Arc<dyn gridvault_api::Gateway> {
+        let (context, holds, coordinators) =
+            (self.context.clone(), self.holds.clone(), self.config.coordinators.clone());
+        Arc::new(Gateway { context, holds, coordinators, domain: Domain::SHARED })
+    }
+
+    async fn mount(&self, disk: Arc<dyn Disk>) -> io::Result<Arc<Peer>> {
+        let label = disk.label();
+        let mounted =
+            Peer::mount(self.context.clone(), disk, self.config.disk_capacity_bytes, self.counters.clone()).await;
+        let named =
+            mounted.map_err(|error| io::Error::new(error.kind(), format!("cannot use the disk at {label}: {error}")));
+        named.inspect_err(|error| tracing::error!("{error}"))
+    }
+
+    fn peers(&self) -> Vec<Arc<Peer>> {
+        self.peers.read().clone()
+    }
+
+    fn peer(&self, holder: Holder) -> Result<Arc<Peer>, Fault> {
+        self.peers.read().iter().find(|peer| peer.store.id == holder.disk).cloned().ok_or(Fault::Misdirected)
+    }
+
+    async fn follow_map(self: Arc<Self>) {
+        let mut version = 0;
+        loop {
+            let map = self.context.map_after(version).await;
+            self.roster.follow(&self.context, &map, &self.peers());
+            version = map.version;
+        }
+    }
+
+    async fn stay_registered(self: Arc<Self>) {
+        loop {
+            if self.coordinator().is_none() {
+                let (network, register) = (&*self.context.network, Register(self.report()));
+                let tell = |coordinator| gridvault_wire::ask(network, coordinator, &register, FORSAKEN_AFTER);
+                join_all(self.config.coordinators.iter().map(String::as_str).map(tell)).await;
+            }
+            tokio::time::sleep(REGISTER_EVERY).await;
+        }
+    }
+
+    /// A disk that ran out of space recovers as it would after a crash, under a new mount.
+    async fn remount_when_there_is_room(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(REMOUNT_EVERY).await;
+            for (index, failed) in self.peers().into_iter().enumerate().filter(|(_, peer)| peer.store.may_recover()) {
+                failed.unmount().await;
+                if let Ok(peer) = self.mount(failed.store.disk.clone()).await {
+                    self.peers.write()[index] = peer;
+                }
+            }
+        }
+    }
+
+    fn probed(&self, Probe { coordinator, map }: Probe) -> NodeReport {
+        map.into_iter().for_each(|map| self.context.offer_map(map));
+        if let Some(name) = coordinator {
+            *self.last_probed.lock() = Some((name, Instant::now()));
+        }
+        self.report()
+    }
+
+    fn coordinator(&self) -> Option<String> {
+        self.last_probed.lock().clone().filter(|(_, when)| when.elapsed() < FORSAKEN_AFTER).map(|(name, _)| name)
+    }
+
+    fn report(&self) -> NodeReport {
+        let (peers, process) = (self.peers(), self.context.host.usage());
+        NodeReport {
+            card: self.config.card.clone(),
+            map: self.context.map().ok().map(|map| (map.grid, map.version)),
+            disks: peers.iter().map(|peer| peer.store.report()).collect(),
+            leading: self.roster.reports(),
+            oldest_hold: self.holds.oldest(),
+            coordinator: self.coordinator(),
+            sweep_due: peers.iter().any(|peer| peer.sweep_due()),
+            usage: Usage {
+                cpu_ms: process.cpu_ms,
+                peak_memory_bytes: process.peak_memory_bytes,
+                disk_reads: self.counters.reads.load(Relaxed),
+                disk_syncs: self.counters.syncs.load(Relaxed),
+                disk_written_bytes: self.counters.written_bytes.load(Relaxed),
+            },
+        }
+    }
+}

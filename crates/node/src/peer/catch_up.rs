@@ -1,0 +1,162 @@
+//! Copying a log from another peer: for a stand-in, a peer that missed a batch, or the child of a split.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use gridvault_platform::Endpoint;
+use gridvault_protocol::{
+    checkpoint::{Checkpoint, PIECE_BYTES},
+    frame::Corrupt,
+    map::{Holder, Position},
+    prefix::Prefix,
+};
+use gridvault_wire::{
+    Fault, Request,
+    peer::{Compare, Comparison, ReadCheckpoint, ReadLog},
+};
+
+use super::{
+    Peer,
+    log::{Log, checkpoint_file, log_file},
+    replica::Replica,
+};
+use crate::store::Edit;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How far back two logs are compared before one is copied whole. A void tail is one batch long.
+const COMPARED_POSITIONS: usize = 4;
+
+/// A log on some disk.
+struct Source<'a> {
+    holder: Holder,
+    endpoint: &'a str,
+    prefix: Prefix,
+}
+
+impl Peer {
+    /// Makes the replica's log pass through `end`, durably. The caller holds its pen.
+    pub(super) async fn catch_up(
+        &self,
+        replica: &Replica,
+        me: Holder,
+        end: Position,
+        sources: &[(Holder, Endpoint)],
+    ) -> Result<(), Fault> {
+        if replica.notes.lock().log.contains(end) {
+            return Ok(());
+        }
+        if end == Position::default() {
+            return self.restart_log(replica, None).await;
+        }
+        let mut fault = Fault::NotNow("no peer in reach has the log".into());
+        // This disk first, since after a split it has the parent's log. Then whoever answers first.
+        for local in [true, false] {
+            let mine: Vec<_> = replica.log().latest().take(COMPARED_POSITIONS).collect();
+            let compare = async |(holder, endpoint): &(Holder, Endpoint)| {
+                let request = Compare { holder: *holder, prefix: replica.chain, end, mine: mine.clone() };
+                self.ask(endpoint, &request).await
+            };
+            let mut answers = FuturesUnordered::new();
+            for source in sources.iter().filter(|(holder, _)| (*holder == me) == local) {
+                answers.push(async move { (source, compare(source).await) });
+            }
+            while let Some(((holder, endpoint), answer)) = answers.next().await {
+                let Ok(comparison) = answer else { continue };
+                let source = Source { holder: *holder, endpoint, prefix: comparison.prefix };
+                match self.copy_log(replica, &source, comparison, end).await {
+                    Ok(()) => return Ok(()),
+                    Err(failed) if self.store.volume.failure().is_some() => return Err(failed),
+                    Err(failed) => fault = Fault::NotNow(format!("copying the log from {endpoint}: {failed}")),
+                }
+            }
+        }
+        Err(fault)
+    }
+
+    async fn copy_log(
+        &self,
+        replica: &Replica,
+        source: &Source<'_>,
+        Comparison { base, shared, .. }: Comparison,
+        end: Position,
+    ) -> Result<(), Fault> {
+        let mut log = match shared.and_then(|shared| replica.log().through(shared)) {
+            Some(log) => log,
+            None => {
+                if let Some(base) = base {
+                    self.copy_checkpoint(replica, source, base).await?;
+                }
+                self.restart_log(replica, base).await?;
+                replica.log()
+            }
+        };
+        while log.last() != end {
+            let request = ReadLog { holder: source.holder, prefix: source.prefix, after: log.last(), end };
+            let (offset, frames) = (log.bytes(), self.ask(source.endpoint, &request).await?);
+            if frames.is_empty() || log.extend(&frames).is_err() {
+                return Err(Fault::NotNow(Corrupt.to_string()));
+            }
+            replica.notes.lock().copied_bytes += frames.len() as u64;
+            self.store.commit(Edit::replace_from(log_file(replica.chain), offset, frames)).await?;
+            replica.notes.lock().log = log.clone();
+        }
+        Ok(())
+    }
+
+    async fn copy_checkpoint(&self, replica: &Replica, source: &Source<'_>, base: Checkpoint) -> Result<(), Fault> {
+        let draft = self.store.draft();
+        let copy = async {
+            for offset in (0..base.bytes).step_by(PIECE_BYTES) {
+                let Source { holder, prefix, endpoint } = *source;
+                let piece =
+                    self.ask(endpoint, &ReadCheckpoint { holder, prefix, position: base.position, offset }).await?;
+                replica.notes.lock().copied_bytes += piece.len() as u64;
+                self.store.run(move |volume| volume.write(draft, offset, &piece)).await?;
+            }
+            self.store.run(move |volume| base.verify(|offset, length| volume.read(draft, offset, length))).await?;
+            self.store.install(draft, checkpoint_file(replica.chain, base.position)).await
+        };
+        let copied = copy.await;
+        if copied.is_err() {
+            self.store.remove(draft).await?;
+        }
+        copied
+    }
+
+    /// Empties the log, leaving only a checkpoint that is already here, or none.
+    pub(super) async fn restart_log(&self, replica: &Replica, base: Option<Checkpoint>) -> Result<(), Fault> {
+        let (log, bytes) = Log::after(base);
+        self.store.commit(Edit::replace(log_file(replica.chain), bytes)).await?;
+        {
+            let mut notes = replica.notes.lock();
+            (notes.log, notes.joined, notes.sealed, notes.checked) = (log, None, None, Some(self.scrub_pass()));
+        }
+        self.remove_other_checkpoints(replica).await
+    }
+
+    async fn ask<R: Request>(&self, endpoint: &str, request: &R) -> Result<R::Reply, Fault> {
+        gridvault_wire::ask(&*self.context.network, endpoint, request, PATIENCE).await
+    }
+
+    pub async fn compare(self: Arc<Self>, Compare { prefix, end, mine, .. }: Compare) -> Result<Comparison, Fault> {
+        let comparison = |replica: Arc<Replica>| {
+            let log = &replica.notes.lock().log;
+            let shared = mine.iter().copied().find(|position| *position <= end && log.contains(*position));
+            log.contains(end).then_some(Comparison { prefix: replica.chain, base: log.base, shared })
+        };
+        self.lineage(prefix).into_iter().find_map(comparison).ok_or(Fault::Misdirected)
+    }
+
+    pub async fn read_log(self: Arc<Self>, ReadLog { prefix, after, end, .. }: ReadLog) -> Result<Bytes, Fault> {
+        let span = self.known_replica(prefix)?.notes.lock().log.span(after, end, PIECE_BYTES as u64);
+        let span = span.ok_or(Fault::Misdirected)?;
+        let length = (span.end - span.start) as usize;
+        self.store.run(move |volume| volume.read(log_file(prefix), span.start, length).map(Bytes::from)).await
+    }
+
+    pub async fn read_checkpoint(self: Arc<Self>, request: ReadCheckpoint) -> Result<Bytes, Fault> {
+        let name = checkpoint_file(request.prefix, request.position);
+        self.store.run(move |volume| volume.read(name, request.offset, PIECE_BYTES).map(Bytes::from)).await
+    }
+}

@@ -1,0 +1,119 @@
+//! Which containers a disk has, and reading fragments out of them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use gridvault_platform::MAX_MESSAGE_BYTES;
+use gridvault_protocol::{
+    manifest::{ContainerId, Location},
+    prefix::Prefix,
+};
+use gridvault_wire::{
+    Fault,
+    peer::{CopyFragments, Held, Inventory, ReadFragments, Seat, TakeInventory},
+};
+use parking_lot::Mutex;
+
+use super::Peer;
+use crate::store::{ChainFile, FileName, Volume};
+
+/// Fragments this close together are read at once: a hard disk passes over far more in the time of one seek.
+const MAX_GAP_BYTES: u32 = 64 << 10;
+
+/// The scrub pass in which each file was last known to be good, for the blocks under some prefix.
+///
+/// Deliberately not durable: after a restart, nothing on the disk has been checked (R8).
+#[derive(Default)]
+pub(super) struct Checks(Mutex<BTreeMap<(ContainerId, u8, Prefix), u64>>);
+
+impl Checks {
+    pub fn note(&self, seat: &Seat, container: ContainerId, pass: u64) {
+        self.0.lock().insert((container, seat.slot, seat.prefix), pass);
+    }
+
+    fn get(&self, seat: &Seat, container: ContainerId) -> Option<u64> {
+        let checks = self.0.lock();
+        seat.prefix.lineage().filter_map(|prefix| checks.get(&(container, seat.slot, prefix)).copied()).max()
+    }
+
+    /// Forgets all that was known of a file that is kept under `chain`.
+    pub fn forget(&self, chain: Prefix, container: ContainerId, slot: u8) {
+        let range = (container, slot, Prefix::ALL)..(container, slot.saturating_add(1), Prefix::ALL);
+        self.0.lock().extract_if(range, |(_, _, prefix), _| chain.overlaps(*prefix)).for_each(drop);
+    }
+}
+
+/// The file that has a slot's fragments for `prefix`: its own, or else the one that it inherits.
+pub(crate) fn container_file(volume: &Volume, prefix: Prefix, container: ContainerId, slot: u8) -> Option<FileName> {
+    let mut files = prefix.lineage().map(|chain| FileName::Chain(chain, ChainFile::Container(container, slot)));
+    files.find(|file| volume.length(*file).is_some())
+}
+
+/// The bytes at each location, unchecked. What the disk fails to read comes back empty, like any other bad fragment.
+pub(crate) fn read_fragments(volume: &Volume, prefix: Prefix, slot: u8, locations: &[Location]) -> Vec<Option<Bytes>> {
+    let mut order: Vec<_> = locations.iter().enumerate().collect();
+    order.sort_unstable_by_key(|(_, location)| (location.container, location.offset));
+    let mut fragments = vec![None; locations.len()];
+    let close = |(_, a): &(_, &Location), (_, b): &(_, &Location)| {
+        a.container == b.container && b.offset <= a.end().saturating_add(MAX_GAP_BYTES)
+    };
+    for run in order.chunk_by(close) {
+        let (_, first) = run[0];
+        let Some(file) = container_file(volume, prefix, first.container, slot) else { continue };
+        let end = run.iter().map(|(_, location)| location.end()).fold(first.offset, u32::max);
+        let end = u64::from(end).min(volume.length(file).unwrap_or(0));
+        let read = volume.read(file, first.offset.into(), end.saturating_sub(first.offset.into()) as usize);
+        let read = read.map(Bytes::from);
+        for &(index, location) in run {
+            let range = (location.offset - first.offset) as usize..(location.end() - first.offset) as usize;
+            fragments[index] = match &read {
+                Ok(bytes) => (range.end <= bytes.len()).then(|| bytes.slice(range)),
+                Err(_) => Some(Bytes::new()),
+            };
+        }
+    }
+    fragments
+}
+
+fn fragment_bytes(locations: &[Location]) -> usize {
+    locations.iter().map(|location| location.payload.fragment_bytes() as usize).sum()
+}
+
+impl Peer {
+    pub async fn read_fragments(self: Arc<Self>, request: ReadFragments) -> Result<Vec<Option<Bytes>>, Fault> {
+        let ReadFragments { seat, locations } = request;
+        if fragment_bytes(&locations) > MAX_MESSAGE_BYTES / 2 {
+            return Err(Fault::Malformed("it asks for more fragments than a reply can hold".into()));
+        }
+        self.store.run(move |volume| Ok(read_fragments(volume, seat.prefix, seat.slot, &locations))).await
+    }
+
+    pub async fn copy_fragments(self: Arc<Self>, request: CopyFragments) -> Result<Vec<Option<Bytes>>, Fault> {
+        let CopyFragments(request, urgency) = request;
+        self.context.budget.spend(fragment_bytes(&request.locations), urgency).await;
+        self.read_fragments(request).await
+    }
+
+    pub async fn take_inventory(self: Arc<Self>, TakeInventory(seat): TakeInventory) -> Result<Inventory, Fault> {
+        self.claim(&seat).await?;
+        let (mount, full) = (self.store.mount, self.store.is_full());
+        let mut inventory = Inventory { full, ..Inventory::empty(mount) };
+        for chain in seat.prefix.lineage() {
+            for (file, length) in self.store.volume.files_of(chain) {
+                if let ChainFile::Container(id, slot) = file
+                    && slot == seat.slot
+                {
+                    let (length, checked) = (length.try_into().unwrap_or(u32::MAX), self.checks.get(&seat, id));
+                    inventory.containers.entry(id).or_insert(Held { length, checked, shared: chain != seat.prefix });
+                }
+            }
+        }
+        if let Ok(replica) = self.known_replica(seat.prefix) {
+            inventory.joined = replica.check_joined(seat.term).is_ok();
+            let notes = replica.notes.lock();
+            (inventory.log_checked, inventory.log_bytes) = (notes.checked, notes.log.bytes());
+            inventory.checkpoint_bytes = notes.log.base.map_or(0, |base| base.bytes);
+        }
+        Ok(inventory)
+    }
+}

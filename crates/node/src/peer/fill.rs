@@ -1,0 +1,217 @@
+//! Making one file of a container what it should be, from the cheapest source of each fragment.
+//!
+//! Fragments are copied or decoded, never recompressed, and each is verified against the payload that the chain
+//! names for it (R9). The file is replaced whole, so a crash leaves either the old one or the new.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use gridvault_protocol::{coding::Coded, manifest::ContainerId, map::Supernode};
+use gridvault_wire::{
+    Fault,
+    peer::{Fill, Filled, Seat, Urgency, Wanted},
+};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::{
+    Peer,
+    containers::{container_file, read_fragments},
+};
+use crate::{
+    context::within,
+    gather::{self, Purpose, gather, is_owner, seats},
+    store::{ChainFile, FileName, Volume},
+};
+
+/// For each urgency, so that what is most endangered never queues behind the rest.
+const FILLS_AT_ONCE: usize = 3;
+const QUEUE_PATIENCE: Duration = Duration::from_secs(30);
+/// Missing fragments are fetched about this many bytes at a time, which is nine times as much when they are decoded.
+const STEP_BYTES: u32 = 512 << 10;
+
+pub(super) struct Fills {
+    turns: [Semaphore; 4],
+    /// Fills of one container go one after another, so that none can undo what another has mended.
+    files: Mutex<BTreeMap<ContainerId, Weak<tokio::sync::Mutex<()>>>>,
+}
+
+impl Default for Fills {
+    fn default() -> Self {
+        Self { turns: std::array::from_fn(|_| Semaphore::new(FILLS_AT_ONCE)), files: Mutex::default() }
+    }
+}
+
+impl Fills {
+    fn lock_of(&self, container: ContainerId) -> Arc<tokio::sync::Mutex<()>> {
+        let mut files = self.files.lock();
+        files.retain(|_, lock| lock.strong_count() > 0);
+        let lock = files.get(&container).and_then(Weak::upgrade).unwrap_or_default();
+        files.insert(container, Arc::downgrade(&lock));
+        lock
+    }
+}
+
+/// The file as it is being put together.
+struct Draft {
+    slot: usize,
+    wanted: Vec<Wanted>,
+    bytes: Vec<u8>,
+    /// Indexes into `wanted`.
+    missing: Vec<usize>,
+    changed: bool,
+}
+
+impl Draft {
+    /// Starts from all that this disk has.
+    fn from_disk(volume: &Volume, Fill { seat, container, length, wanted, .. }: Fill) -> Self {
+        // Bytes that nobody asked for stay too: a block may have been healed into them since the leader looked.
+        let file = container_file(volume, seat.prefix, container, seat.slot);
+        let mut bytes = file.and_then(|file| volume.read_all(file).ok()).unwrap_or_default();
+        let changed = bytes.len() < length as usize;
+        bytes.resize(bytes.len().max(length as usize), 0);
+
+        let slot = usize::from(seat.slot);
+        let present = |Wanted { from, offset, .. }: &Wanted| {
+            let fragment =
+                bytes.get(*offset as usize..).and_then(|rest| rest.get(..from.payload.fragment_bytes() as usize));
+            fragment.is_some_and(|fragment| from.payload.verifies(slot, fragment))
+        };
+        let missing = (0..wanted.len()).filter(|&index| !present(&wanted[index])).collect();
+        let mut draft = Self { slot, wanted, bytes, missing, changed };
+
+        if draft.wanted.iter().any(|wanted| wanted.from.container != container) {
+            let missing = std::mem::take(&mut draft.missing);
+            let sources: Vec<_> = missing.iter().map(|&index| draft.wanted[index].from).collect();
+            draft.missing = draft.take(&missing, read_fragments(volume, seat.prefix, seat.slot, &sources));
+        }
+        draft
+    }
+
+    /// Puts in the fragments that verify, and returns the indexes that are still missing.
+    fn take(&mut self, indexes: &[usize], fragments: impl IntoIterator<Item = Option<Bytes>>) -> Vec<usize> {
+        let mut fragments = fragments.into_iter();
+        let mut take = |index: usize| {
+            let Wanted { from, offset, .. } = self.wanted[index];
+            let fragment = fragments.next()?.filter(|fragment| from.payload.verifies(self.slot, fragment))?;
+            let place = offset as usize..offset as usize + fragment.len();
+            self.bytes.resize(self.bytes.len().max(place.end), 0);
+            self.bytes[place].copy_from_slice(&fragment);
+            self.changed = true;
+            Some(())
+        };
+        indexes.iter().copied().filter(|&index| take(index).is_none()).collect()
+    }
+
+    /// The next few of the missing.
+    fn step(&mut self) -> Vec<usize> {
+        let mut bytes = 0;
+        let fits = |index: &&usize| {
+            let room = bytes < STEP_BYTES;
+            bytes += self.wanted[**index].from.payload.fragment_bytes();
+            room
+        };
+        let count = self.missing.iter().take_while(fits).count();
+        self.missing.drain(..count).collect()
+    }
+}
+
+impl Peer {
+    pub async fn fill(self: Arc<Self>, request: Fill) -> Result<Filled, Fault> {
+        let Fill { seat, container, length, urgency, .. } = request;
+        let lock = self.fills.lock_of(container);
+        let queue = async { (self.fills.turns[urgency as usize].acquire().await, lock.lock().await) };
+        let _turn = within(QUEUE_PATIENCE, "other repairs", queue).await?;
+        self.context.budget.spend(length as usize, urgency).await;
+        let (supernode, pass) = (self.claim(&seat).await?, self.scrub_pass());
+
+        let old = container_file(&self.store.volume, seat.prefix, container, seat.slot);
+        let was_there = old.and_then(|file| self.store.volume.length(file)) >= Some(length.into());
+        let mut draft = self.store.run(move |volume| Ok(Draft::from_disk(volume, request))).await?;
+        let was_rotten = was_there && draft.missing.iter().any(|&index| !draft.wanted[index].damaged);
+        if was_rotten {
+            tracing::warn!(chain = ?seat.prefix, ?container, disk = self.store.disk.label(), "mending rotten fragments");
+            gridvault_protocol::mark("a rotten fragment");
+            self.checks.forget(seat.prefix, container, seat.slot);
+        }
+
+        let mut unreadable = Vec::new();
+        let mut formers: Vec<_> = seats(&supernode).filter(|other| other.slot == seat.slot && *other != seat).collect();
+        while !draft.missing.is_empty() {
+            let step = draft.step();
+            let step = self.copy_from_formers(&mut draft, step, &mut formers, urgency).await;
+            unreadable.extend(self.decode(&mut draft, &step, &seat, urgency).await?);
+        }
+
+        if unreadable.iter().all(|&index| draft.wanted[index].damaged) {
+            if draft.changed {
+                self.install(&seat, container, draft.bytes).await?;
+            }
+            self.checks.note(&seat, container, pass);
+        }
+        Ok(Filled { unreadable: unreadable.into_iter().map(|index| index as u32).collect(), was_rotten })
+    }
+
+    /// Returns what is still missing. A former that fails to answer is not asked again.
+    async fn copy_from_formers(
+        &self,
+        draft: &mut Draft,
+        mut missing: Vec<usize>,
+        formers: &mut Vec<Seat>,
+        urgency: Urgency,
+    ) -> Vec<usize> {
+        for former in formers.clone() {
+            if missing.is_empty() || self.context.shunned.contains(former.holder.node) {
+                continue;
+            }
+            let locations = missing.iter().map(|&index| draft.wanted[index].from).collect();
+            match gather::copy_or_shun(&self.context, former, locations, urgency).await {
+                Some(fragments) => missing = draft.take(&missing, fragments),
+                None => formers.retain(|other| *other != former),
+            }
+        }
+        missing
+    }
+
+    /// Returns what cannot be decoded. Fails if that might only be because an owner did not answer.
+    async fn decode(
+        &self,
+        draft: &mut Draft,
+        missing: &[usize],
+        seat: &Seat,
+        urgency: Urgency,
+    ) -> Result<Vec<usize>, Fault> {
+        if missing.is_empty() {
+            return Ok(Vec::new());
+        }
+        let locations: Vec<_> = missing.iter().map(|&index| draft.wanted[index].from).collect();
+        let bytes = locations.iter().map(|location| location.payload.packed_bytes as usize).sum();
+        self.context.budget.spend(bytes, urgency).await;
+        let supernode: Supernode = self.claim(seat).await?;
+        let blocks = gather(&self.context, &supernode, &locations, Purpose::Background(urgency)).await;
+
+        let mut shortfalls = blocks.iter().filter_map(|block| block.as_ref().err());
+        if shortfalls.any(|shortfall| shortfall.might_be_met(|seat| is_owner(&supernode, seat))) {
+            return Err(Fault::NotNow("too few of the other owners answered".into()));
+        }
+        let slot = draft.slot;
+        let recode = move |packed| Bytes::copy_from_slice(Coded::new(&packed).fragment(slot));
+        let recode_all = move || blocks.into_iter().map(|block| block.ok().map(recode)).collect::<Vec<_>>();
+        Ok(draft.take(missing, self.context.host.compute(recode_all).await))
+    }
+
+    async fn install(&self, seat: &Seat, container: ContainerId, bytes: Vec<u8>) -> Result<(), Fault> {
+        let draft = self.store.draft();
+        self.store.run(move |volume| volume.write(draft, 0, &bytes)).await?;
+        self.store.install(draft, FileName::Chain(seat.prefix, ChainFile::Container(container, seat.slot))).await?;
+        // If the term has ended meanwhile, nobody may come to count on this file, or to say that it is not needed.
+        if self.claim(seat).await.is_err() {
+            self.sweeper.nudge(seat.prefix);
+        }
+        Ok(())
+    }
+}

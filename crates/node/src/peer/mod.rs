@@ -1,0 +1,132 @@
+//! One disk as a peer of its supernodes: it keeps their logs and fragments, and does as their leaders say.
+//!
+//! A peer applies no manifest and holds no index. It knows positions, files and checksums.
+
+mod catch_up;
+mod checkpoints;
+pub mod containers;
+mod fill;
+pub mod log;
+mod replica;
+mod sweep;
+mod terms;
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use gridvault_platform::Disk;
+use gridvault_protocol::{
+    frame,
+    map::{Map, Supernode},
+    prefix::Prefix,
+};
+use gridvault_wire::{Fault, peer::Seat};
+use parking_lot::Mutex;
+use tokio::sync::{RwLock, watch};
+
+use self::{containers::Checks, fill::Fills, replica::Replica, sweep::Sweeper};
+use crate::{
+    context::{Context, within},
+    store::{Counters, Edit, FileName, Store, Volume},
+    tasks::Tasks,
+};
+
+/// How long a request waits for the map that its sender already has.
+const MAP_PATIENCE: Duration = Duration::from_millis(400);
+
+pub struct Peer {
+    pub store: Arc<Store>,
+    context: Arc<Context>,
+    tasks: Tasks,
+    replicas: Mutex<BTreeMap<Prefix, Arc<Replica>>>,
+    /// The newest map that is durable on this disk.
+    saved_map: watch::Sender<Option<Arc<Map>>>,
+    /// R11: a file is deleted under this lock, and only while the map has the term that released it. Whatever lets a
+    /// later term count on this disk passes through the lock once that term is in the map, which voids the release.
+    claims: RwLock<()>,
+    checks: Checks,
+    fills: Fills,
+    sweeper: Sweeper,
+}
+
+impl Peer {
+    pub async fn mount(
+        context: Arc<Context>,
+        disk: Arc<dyn Disk>,
+        capacity_bytes: Option<u64>,
+        counters: Arc<Counters>,
+    ) -> io::Result<Arc<Self>> {
+        let tasks = Tasks::new(context.host.clone());
+        let store = Store::open(&tasks, disk, capacity_bytes, counters).await?;
+        let load = |volume: &Volume| {
+            let replica = |chain| (chain, Arc::new(Replica::load(volume, chain)));
+            let map = volume.read_all(FileName::Map).ok().and_then(|bytes| frame::decode::<Arc<Map>>(&bytes).ok());
+            Ok((volume.chains().into_iter().map(replica).collect(), map))
+        };
+        let (replicas, map) = store.run(load).await.map_err(io::Error::other)?;
+        if let Some(map) = &map {
+            if context.map().is_ok_and(|known| known.grid != map.grid) {
+                tasks.end();
+                return Err(io::Error::other("it belongs to another grid than this node's other disks"));
+            }
+            context.offer_map(map.clone());
+        }
+
+        let (claims, checks, fills, sweeper) = Default::default();
+        let (replicas, saved_map) = (Mutex::new(replicas), watch::Sender::new(map));
+        let peer = Arc::new(Self { store, context, tasks, replicas, saved_map, claims, checks, fills, sweeper });
+        peer.tasks.spawn(peer.clone().keep_map_saved());
+        peer.tasks.spawn(peer.clone().keep_swept());
+        Ok(peer)
+    }
+
+    /// Ends the mount of a disk that has failed.
+    pub async fn unmount(&self) {
+        self.tasks.end();
+        self.store.quiesce().await;
+    }
+
+    async fn keep_map_saved(self: Arc<Self>) {
+        loop {
+            let saved = self.saved_map.borrow().as_ref().map_or(0, |map| map.version);
+            let map = self.context.map_after(saved).await;
+            if self.store.commit(Edit::replace(FileName::Map, frame::encode(&map))).await.is_err() {
+                return;
+            }
+            self.saved_map.send_replace(Some(map));
+        }
+    }
+
+    fn replica(&self, chain: Prefix) -> Arc<Replica> {
+        self.replicas.lock().entry(chain).or_insert_with(|| Arc::new(Replica::new(chain))).clone()
+    }
+
+    fn known_replica(&self, chain: Prefix) -> Result<Arc<Replica>, Fault> {
+        self.replicas.lock().get(&chain).cloned().ok_or(Fault::Misdirected)
+    }
+
+    /// The replicas of `prefix` and of its ancestors, nearest first.
+    fn lineage(&self, prefix: Prefix) -> Vec<Arc<Replica>> {
+        prefix.lineage().filter_map(|chain| self.known_replica(chain).ok()).collect()
+    }
+
+    /// The sender's supernode, once this node's map has caught up with its term. From then on, no release from an
+    /// earlier term is acted on.
+    async fn claim(&self, seat: &Seat) -> Result<Supernode, Fault> {
+        let map = within(MAP_PATIENCE, "the map", self.context.map_where(|map| has_reached(map, seat))).await?;
+        drop(self.claims.read().await);
+        supernode_of(&map, seat).cloned()
+    }
+
+    fn scrub_pass(&self) -> u64 {
+        self.context.map().map_or(0, |map| map.scrub.pass)
+    }
+}
+
+/// Whether `map` has the seat's term, or a later one.
+fn has_reached(map: &Map, seat: &Seat) -> bool {
+    map.heirs(seat.prefix).next().is_some_and(|heir| heir.term >= seat.term)
+}
+
+fn supernode_of<'a>(map: &'a Map, seat: &Seat) -> Result<&'a Supernode, Fault> {
+    map.supernodes.get(&seat.prefix).filter(|supernode| supernode.term == seat.term).ok_or(Fault::Fenced)
+}

@@ -1,0 +1,158 @@
+//! Deleting what no supernode needs from this disk any more (R11).
+//!
+//! The disk asks, rather than waiting to be told, so that nothing depends on a message having arrived: whatever a
+//! crash, a void term or a long absence has left here is found by the next sweep. A file goes only when the leaders of
+//! all the supernodes that its chain has become have released it, each in the term that is still in the map.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::future::{join_all, try_join_all};
+use gridvault_protocol::{
+    map::{Holder, Map, Supernode},
+    prefix::Prefix,
+};
+use gridvault_wire::{
+    Fault,
+    leader::{AskRelease, Release},
+    peer::Sweep,
+};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::{Peer, replica::Promise};
+use crate::store::{ChainFile, FileName};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Sweeper {
+    progress: Mutex<Progress>,
+    nudged: Notify,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// Prefixes whose files are to be looked at again, though the map has not changed.
+    nudges: BTreeSet<Prefix>,
+    /// The version of the map under which there was nothing left to do.
+    clean: Option<u64>,
+}
+
+impl Sweeper {
+    pub fn nudge(&self, prefix: Prefix) {
+        let mut progress = self.progress.lock();
+        progress.nudges.insert(prefix);
+        progress.clean = None;
+        self.nudged.notify_one();
+    }
+}
+
+impl Peer {
+    pub async fn sweep_soon(self: Arc<Self>, Sweep(seat): Sweep) -> Result<(), Fault> {
+        self.sweeper.nudge(seat.prefix);
+        Ok(())
+    }
+
+    pub fn sweep_due(&self) -> bool {
+        let failed = self.store.volume.failure().is_some();
+        !failed && self.context.map().is_ok_and(|map| self.sweeper.progress.lock().clean != Some(map.version))
+    }
+
+    pub(super) async fn keep_swept(self: Arc<Self>) {
+        // For each chain that has been swept, its heirs as they were then.
+        let mut swept = BTreeMap::<Prefix, Vec<Supernode>>::new();
+        while self.store.volume.failure().is_none() {
+            let map = self.context.map_after(0).await;
+            let nudges = std::mem::take(&mut self.sweeper.progress.lock().nudges);
+            swept.retain(|chain, heirs| {
+                map.heirs(*chain).eq(heirs.iter()) && !nudges.iter().any(|nudge| nudge.overlaps(*chain))
+            });
+            let due: Vec<_> =
+                self.store.volume.chains().into_iter().filter(|chain| !swept.contains_key(chain)).collect();
+            let outcomes = join_all(due.iter().map(|chain| self.sweep(&map, *chain))).await;
+            for (chain, _) in due.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok()) {
+                swept.insert(*chain, map.heirs(*chain).cloned().collect());
+            }
+
+            if outcomes.iter().any(Result::is_err) {
+                tokio::time::sleep(RETRY_AFTER).await;
+                continue;
+            }
+            {
+                let mut progress = self.sweeper.progress.lock();
+                progress.clean = progress.nudges.is_empty().then_some(map.version);
+            }
+            tokio::select! {
+                biased;
+                _ = self.context.map_after(map.version) => {}
+                () = self.sweeper.nudged.notified() => {}
+            }
+        }
+    }
+
+    /// Succeeds if nothing more will be released until the map changes or a leader says so.
+    async fn sweep(&self, map: &Map, chain: Prefix) -> Result<(), Fault> {
+        let not_now = |why: &str| Fault::NotNow(why.into());
+        let node = map.nodes.iter().find(|(_, member)| member.disks.contains_key(&self.store.id));
+        let Some((&node, _)) = node else { return Ok(()) };
+        let holder = Holder { node, disk: self.store.id };
+
+        let container = |(file, _)| if let ChainFile::Container(id, slot) = file { Some((id, slot)) } else { None };
+        let files: Vec<_> = self.store.volume.files_of(chain).into_iter().filter_map(container).collect();
+        let ask = async |heir: &Supernode| {
+            let (node, leader) = heir.leader().ok_or_else(|| not_now("there is no leader"))?;
+            let request =
+                AskRelease { leader, term: heir.term, map_version: map.version, holder, chain, files: files.clone() };
+            self.context.ask(node, &request, PATIENCE).await
+        };
+        let releases: Vec<Release> = try_join_all(map.heirs(chain).map(ask)).await?;
+        if releases.is_empty() {
+            return Err(not_now("the map is older than the disk"));
+        }
+
+        for (index, &(id, slot)) in files.iter().enumerate() {
+            if releases.iter().all(|release| release.files.get(index) == Some(&true)) {
+                let _claims = self.claims.write().await;
+                self.check_unclaimed(map, chain)?;
+                self.store.remove(FileName::Chain(chain, ChainFile::Container(id, slot))).await?;
+                self.checks.forget(chain, id, slot);
+                gridvault_protocol::mark("a released container");
+            }
+        }
+        if releases.iter().all(|release| release.log) {
+            self.remove_log(map, chain).await?;
+        }
+        if releases.iter().any(|release| release.ask_again) { Err(not_now("an owner is behind")) } else { Ok(()) }
+    }
+
+    /// A release is void once a later term may count on this disk again.
+    fn check_unclaimed(&self, released_under: &Map, chain: Prefix) -> Result<(), Fault> {
+        let terms = |map: &Map| map.heirs(chain).map(|heir| (heir.prefix, heir.term)).collect::<Vec<_>>();
+        if terms(&*self.context.map()?) == terms(released_under) { Ok(()) } else { Err(Fault::Fenced) }
+    }
+
+    /// The promise goes too: the saved map, which has a later term, keeps the disk from joining an old one.
+    async fn remove_log(&self, map: &Map, chain: Prefix) -> Result<(), Fault> {
+        let replica = self.replica(chain);
+        let _pen = replica.pen.lock().await;
+        self.check_unclaimed(map, chain)?;
+        let saved = self.saved_map.borrow().as_ref().is_some_and(|saved| saved.version >= map.version);
+        let promise = replica.promise();
+        // The coordinator may be a step ahead of this node's map, and count on this log to end a later term.
+        if !saved || map.heirs(chain).any(|heir| promise >= Promise::joined(heir.term)) {
+            return Err(Fault::NotNow("a newer map is on its way".into()));
+        }
+        *replica.notes.lock() = Default::default();
+        for (file, _) in self.store.volume.files_of(chain) {
+            if !matches!(file, ChainFile::Container(..)) {
+                self.store.remove(FileName::Chain(chain, file)).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,140 @@
+//! A peer's part in terms: joining one, taking its batches in order, and refusing it once fenced (R4, R5, R7).
+
+use std::sync::Arc;
+
+use gridvault_protocol::{
+    frame,
+    manifest::Link,
+    map::{Map, Position},
+};
+use gridvault_wire::{
+    Fault,
+    control::{Adopt, Fence},
+    peer::{Append, Confirm, Fragments, Join, Joined, Room, Seat},
+};
+
+use super::{
+    MAP_PATIENCE, Peer, has_reached,
+    log::log_file,
+    replica::{Promise, Replica},
+    supernode_of,
+};
+use crate::{
+    gather::seats,
+    store::{ChainFile, Edit, FileName},
+};
+
+impl Peer {
+    pub async fn join(self: Arc<Self>, Join(seat): Join) -> Result<Joined, Fault> {
+        let replica = self.replica(seat.prefix);
+        let join = async {
+            let mut saved = self.saved_map.subscribe();
+            let reached = saved.wait_for(|map| map.as_ref().is_some_and(|map| has_reached(map, &seat))).await;
+            let map = reached.ok().and_then(|map| map.clone()).ok_or(Fault::Misdirected)?;
+            let (pen, peer, replica) = (replica.pen.clone().lock_owned().await, self.clone(), replica.clone());
+            // Copying a long log outlasts this request. The leader asks again, and meanwhile sees it make progress.
+            let enter = async move {
+                let _pen = pen;
+                peer.enter_term(&replica, &map, seat).await
+            };
+            self.context.host.detach(enter).await
+        };
+        match tokio::time::timeout(MAP_PATIENCE, join).await {
+            Ok(entered) => entered.map(|()| Joined::Done),
+            Err(_) => Ok(Joined::Copying { copied_bytes: replica.notes.lock().copied_bytes }),
+        }
+    }
+
+    async fn enter_term(&self, replica: &Replica, map: &Map, seat: Seat) -> Result<(), Fault> {
+        match replica.check_joined(seat.term) {
+            Err(Fault::Misdirected) => {}
+            joined_or_fenced => return joined_or_fenced,
+        }
+        let supernode = supernode_of(map, &seat)?;
+        let ours = supernode.slots.get(usize::from(seat.slot)).is_some_and(|slot| slot.mount == Some(self.store.mount));
+        // Having joined this term before and left it, the disk has lost batches that it said were durable.
+        if !ours || replica.promise() == Promise::joined(seat.term) {
+            return Err(Fault::Misdirected);
+        }
+
+        let holders = seats(supernode).map(|seat| seat.holder);
+        let sources: Vec<_> = holders.filter_map(|holder| Some((holder, map.endpoint(holder.node)?.into()))).collect();
+        self.catch_up(replica, seat.holder, supernode.start, &sources).await?;
+
+        // Whatever lies past the start is void (R5).
+        let log = replica.log().through(supernode.start).ok_or(Fault::Misdirected)?;
+        let promise = Promise::joined(seat.term);
+        let mut edits = replica.edits_to_promise(promise);
+        edits.push(Edit::SetLength { name: log_file(seat.prefix), length: log.bytes() });
+        self.store.commit(edits).await?;
+        let mut notes = replica.notes.lock();
+        (notes.promise, notes.log, notes.joined, notes.sealed) = (promise, log, Some(seat.term), None);
+        Ok(())
+    }
+
+    pub async fn append(self: Arc<Self>, Append { seat, manifest, fragments }: Append) -> Result<Room, Fault> {
+        let link: Link = frame::decode(&manifest).map_err(|corrupt| Fault::Malformed(corrupt.to_string()))?;
+        let replica = self.known_replica(seat.prefix)?;
+        let _pen = replica.pen.lock().await;
+        replica.check_joined(seat.term)?;
+        let offset = {
+            let log = &replica.notes.lock().log;
+            match log.last() {
+                last if last >= link.position => return Ok(self.room()),
+                last if last == link.previous => log.bytes(),
+                _ => return Err(Fault::Misdirected),
+            }
+        };
+
+        let end = offset + manifest.len() as u64;
+        let mut edits = vec![Edit::Write { name: log_file(seat.prefix), offset, bytes: manifest }];
+        if let Some(Fragments { container, offset, bytes }) = fragments {
+            self.context.budget.yield_to_clients();
+            if offset == 0 {
+                self.checks.note(&seat, container, self.scrub_pass());
+            }
+            let name = FileName::Chain(seat.prefix, ChainFile::Container(container, seat.slot));
+            edits.push(Edit::Write { name, offset: offset.into(), bytes });
+        }
+        self.store.commit(edits).await?;
+        replica.notes.lock().log.push(link.position, end);
+        Ok(self.room())
+    }
+
+    /// Waits for no disk. A fence that is still being written has not been answered, so no later term rests on it.
+    pub async fn confirm(self: Arc<Self>, Confirm(seat): Confirm) -> Result<(), Fault> {
+        match self.known_replica(seat.prefix)?.promise().cmp(&Promise::joined(seat.term)) {
+            std::cmp::Ordering::Less => Err(Fault::NotNow("the peer has not joined the term".into())),
+            std::cmp::Ordering::Equal => Ok(()),
+            std::cmp::Ordering::Greater => Err(Fault::Fenced),
+        }
+    }
+
+    pub async fn fence(self: Arc<Self>, Fence { prefix, term, .. }: Fence) -> Result<Position, Fault> {
+        let replica = self.replica(prefix);
+        let _pen = replica.pen.lock().await;
+        let promise = Promise::fenced(term);
+        if replica.promise() > promise {
+            return Err(Fault::Fenced);
+        }
+        if replica.promise() < promise {
+            self.store.commit(replica.edits_to_promise(promise)).await?;
+            replica.notes.lock().promise = promise;
+        }
+        // A failed disk may show batches that are not durable.
+        self.store.volume.failure().map_or(Ok(replica.last()), |failure| Err(Fault::Disk(failure.to_string())))
+    }
+
+    pub async fn adopt(self: Arc<Self>, Adopt { holder, prefix, term, end, sources }: Adopt) -> Result<(), Fault> {
+        let replica = self.known_replica(prefix)?;
+        let _pen = replica.pen.lock().await;
+        if replica.promise() != Promise::fenced(term) {
+            return Err(Fault::Fenced);
+        }
+        self.catch_up(&replica, holder, end, &sources).await
+    }
+
+    fn room(&self) -> Room {
+        if self.store.is_full() { Room::Full } else { Room::Enough }
+    }
+}

@@ -1,0 +1,75 @@
+//! A node's peer port: each kind of request, and who answers it.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use gridvault_platform::Service;
+use gridvault_wire::{
+    Incoming, Request,
+    control::{Adopt, Fence, Probe, SavedMap},
+    leader::{AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
+    peer::{
+        Append, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping, ReadCheckpoint,
+        ReadFragments, ReadLog, Sweep, TakeInventory,
+    },
+    reject,
+    round::{Conclude, Pull, Step},
+};
+
+use crate::Node;
+
+#[async_trait]
+impl Service for Node {
+    async fn handle(self: Arc<Self>, request: Bytes) -> Bytes {
+        let incoming = match Incoming::parse(request) {
+            Ok(incoming) => incoming,
+            Err(fault) => return reject(fault),
+        };
+        // Each arm is boxed, or every request would pay for a future as large as the largest handler's.
+        macro_rules! route {
+            ($($kind:ty => |$request:ident| $answer:expr,)*) => {
+                match incoming.kind {
+                    $(<$kind>::KIND => incoming.serve(async |$request: $kind| $answer).boxed().await,)*
+                    _ => incoming.unknown(),
+                }
+            };
+        }
+        route! {
+            Probe => |probe| Ok(self.probed(probe)),
+            Ping => |_ping| Ok(()),
+            SavedMap => |_request| Ok(self.context.map().ok()),
+
+            Fence => |request| self.peer(request.holder)?.fence(request).await,
+            Adopt => |request| self.peer(request.holder)?.adopt(request).await,
+            Join => |request| self.peer(request.0.holder)?.join(request).await,
+            Append => |request| self.peer(request.seat.holder)?.append(request).await,
+            Confirm => |request| self.peer(request.0.holder)?.confirm(request).await,
+            Checkpointing => |request| self.peer(request.0.holder)?.checkpoint(request).await,
+            Compare => |request| self.peer(request.holder)?.compare(request).await,
+            ReadLog => |request| self.peer(request.holder)?.read_log(request).await,
+            ReadCheckpoint => |request| self.peer(request.holder)?.read_checkpoint(request).await,
+            Find => |request| self.peer(request.holder)?.find(request).await,
+            ReadFragments => |request| self.peer(request.seat.holder)?.read_fragments(request).await,
+            CopyFragments => |request| self.peer(request.0.seat.holder)?.copy_fragments(request).await,
+            TakeInventory => |request| self.peer(request.0.holder)?.take_inventory(request).await,
+            Fill => |request| self.peer(request.seat.holder)?.fill(request).await,
+            CheckLog => |request| self.peer(request.0.holder)?.check_log(request).await,
+            Sweep => |request| self.peer(request.0.holder)?.sweep_soon(request).await,
+
+            Query => |request| self.roster.get(request.leader)?.query(request).await,
+            Write => |request| self.roster.get(request.leader)?.write(request).await,
+            Renew => |request| self.roster.get(request.leader)?.renew(request).await,
+            Locate => |request| self.roster.get(request.leader)?.locate(request).await,
+            WriteRoot => |request| self.roster.get(request.leader)?.write_root(request).await,
+            LookUp => |request| self.roster.get(request.leader)?.look_up(request).await,
+            List => |request| self.roster.get(request.leader)?.list(request).await,
+            Suspect => |request| self.roster.get(request.leader)?.suspect(request).await,
+            AskRelease => |request| self.roster.get(request.leader)?.release(request).await,
+            Step => |request| self.roster.get(request.leader)?.step(request).await,
+            Conclude => |request| self.roster.get(request.0.leader)?.conclude(request).await,
+            Pull => |request| self.roster.get(request.leader)?.pull(request).await,
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! One mounted disk: its identity, its room, and the two ways of changing it durably.
+//!
+//! Small changes are committed through the journal. Large files are written as drafts and then installed.
+//! A store knows nothing of terms or blocks.
+
+mod journal;
+mod name;
+mod volume;
+
+use std::{io, sync::Arc};
+
+use gridvault_platform::{Disk, Files, Host};
+use gridvault_protocol::{
+    frame,
+    map::{DiskId, Mount},
+    report::DiskReport,
+};
+use gridvault_wire::Fault;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{RwLock, mpsc, oneshot};
+
+use self::journal::{Journal, Request};
+pub use self::{
+    journal::Edit,
+    name::{ChainFile, FileName},
+    volume::{Counters, Volume},
+};
+use crate::tasks::Tasks;
+
+/// Raised with every change to the files that an older node would misread.
+const FORMAT: u32 = 1;
+const MAX_WAITING_COMMITS: usize = 1024;
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    format: u32,
+    disk: DiskId,
+}
+
+pub struct Store {
+    pub id: DiskId,
+    pub mount: Mount,
+    pub volume: Arc<Volume>,
+    pub disk: Arc<dyn Disk>,
+    host: Arc<dyn Host>,
+    capacity_bytes: u64,
+    journal: mpsc::Sender<Request>,
+    /// Each job holds this for reading, so that the disk can be mounted again when none is left.
+    jobs: Arc<RwLock<()>>,
+}
+
+impl Store {
+    /// Recovers the disk. If that fails for want of space, the store opens as failed, and can still be read.
+    pub async fn open(
+        tasks: &Tasks,
+        disk: Arc<dyn Disk>,
+        capacity_bytes: Option<u64>,
+        counters: Arc<Counters>,
+    ) -> io::Result<Arc<Self>> {
+        let host = tasks.host.clone();
+        let (files, fresh) = (disk.files(), DiskId(host.random()));
+        let recover = move |_: &dyn Files| {
+            let volume = Volume::open(files, counters)?;
+            let known = read_identity(&volume)?;
+            let mut drafts = volume.names().into_iter().filter(|name| matches!(name, FileName::Draft(_)));
+            let recovered = drafts.try_for_each(|draft| volume.remove(draft)).and_then(|()| journal::replay(&volume));
+            if volume.failure().is_none() {
+                recovered?;
+            }
+            let id = match known.filter(|_| promises_are_legible(&volume)) {
+                Some(id) => id,
+                None => write_identity(&volume, fresh)?,
+            };
+            io::Result::Ok((volume, id))
+        };
+        let (volume, id) = disk.run(recover).await?;
+
+        let (journal, requests) = mpsc::channel(MAX_WAITING_COMMITS);
+        let capacity_bytes = capacity_bytes.unwrap_or(volume.space().total_bytes);
+        let (mount, volume, jobs) = (Mount(host.random()), Arc::new(volume), Arc::default());
+        let store = Arc::new(Self { id, mount, volume, disk, host, capacity_bytes, journal, jobs });
+        tasks.spawn(Journal::new(store.clone()).run(requests));
+        Ok(store)
+    }
+
+    pub async fn run<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Volume) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Fault> {
+        let (volume, running) = (self.volume.clone(), self.jobs.clone().read_owned().await);
+        let job = move |_: &dyn Files| {
+            let _running = running;
+            job(&volume)
+        };
+        self.disk.run(job).await.map_err(|error| Fault::Disk(error.to_string()))
+    }
+
+    /// Makes all of `edits` durable, or after a crash perhaps none of them.
+    pub async fn commit(&self, edits: Vec<Edit>) -> Result<(), Fault> {
+        self.ask_journal(|reply| Request::Commit(edits, reply)).await?
+    }
+
+    /// A name to write a large file under, until it is complete.
+    pub fn draft(&self) -> FileName {
+        FileName::Draft(self.host.random())
+    }
+
+    pub async fn install(&self, draft: FileName, name: FileName) -> Result<(), Fault> {
+        self.settle(name).await?;
+        self.run(move |volume| volume.install(draft, name)).await
+    }
+
+    pub async fn remove(&self, name: FileName) -> Result<(), Fault> {
+        self.settle(name).await?;
+        self.run(move |volume| volume.remove(name)).await
+    }
+
+    /// Otherwise a replay could bring back pieces of a file that has been replaced or deleted.
+    async fn settle(&self, name: FileName) -> Result<(), Fault> {
+        match self.ask_journal(|reply| Request::Settle(name, reply)).await? {
+            Some(flush) => flush.await,
+            None => Ok(()),
+        }
+    }
+
+    async fn ask_journal<T>(&self, request: impl FnOnce(oneshot::Sender<T>) -> Request) -> Result<T, Fault> {
+        let (reply, answer) = oneshot::channel();
+        drop(self.journal.send(request(reply)).await);
+        answer.await.map_err(|_| Fault::Disk("it has been unmounted".into()))
+    }
+
+    async fn measure_space(&self) {
+        let measure = |volume: &Volume| {
+            volume.measure_space();
+            Ok(())
+        };
+        drop(self.run(measure).await);
+    }
+
+    /// R13: the reserve is for records, checkpoints and rewrites, so that a full grid can still free space.
+    pub fn is_full(&self) -> bool {
+        const GIB: u64 = 1 << 30;
+        let reserve = (self.capacity_bytes / 8).min((self.capacity_bytes / 32).max(8 * GIB));
+        let space = self.volume.space();
+        self.volume.used_bytes() + reserve > self.capacity_bytes || space.free_bytes < GIB.min(space.total_bytes / 8)
+    }
+
+    /// Whether it failed only for want of space, and has some again. Any other failure lasts until a restart.
+    pub fn may_recover(&self) -> bool {
+        let for_space = self.volume.failure().is_some_and(|error| error.kind() == io::ErrorKind::StorageFull);
+        let space = self.volume.space();
+        for_space && space.free_bytes > (256 << 20).min(space.total_bytes / 64)
+    }
+
+    /// Waits for the jobs of a failed store. Those that come later change nothing.
+    pub async fn quiesce(&self) {
+        drop(self.jobs.write().await);
+    }
+
+    pub fn report(&self) -> DiskReport {
+        DiskReport {
+            id: self.id,
+            mount: self.mount,
+            capacity_bytes: self.capacity_bytes,
+            used_bytes: self.volume.used_bytes(),
+            full: self.is_full(),
+            failed: self.volume.failure().is_some(),
+        }
+    }
+}
+
+fn read_identity(volume: &Volume) -> io::Result<Option<DiskId>> {
+    match frame::decode_either(&volume.read_all(FileName::Identity)?) {
+        Ok(Identity { format: FORMAT, disk }) => Ok(Some(disk)),
+        Ok(Identity { format, .. }) => Err(io::Error::other(format!("it is in format {format}, not {FORMAT}"))),
+        Err(_) => Ok(None),
+    }
+}
+
+/// A disk that cannot tell what it has promised must not answer under the name that it promised it in.
+fn promises_are_legible(volume: &Volume) -> bool {
+    volume.failure().is_some() || illegible_promises(volume).is_empty()
+}
+
+fn illegible_promises(volume: &Volume) -> Vec<FileName> {
+    let legible = |name| volume.read_all(name).is_ok_and(|bytes| frame::decode_either::<()>(&bytes).is_ok());
+    let promises = volume.names().into_iter().filter(|name| matches!(name, FileName::Chain(_, ChainFile::Promise)));
+    promises.filter(|name| !legible(*name)).collect()
+}
+
+/// R8: the disk starts anew. Fragments that it may have are kept until they are released, like any others.
+fn write_identity(volume: &Volume, disk: DiskId) -> io::Result<DiskId> {
+    let draft = FileName::Draft(disk.0);
+    volume.write(draft, 0, &frame::encode_twice(&Identity { format: FORMAT, disk }))?;
+    volume.install(draft, FileName::Identity)?;
+    illegible_promises(volume).into_iter().try_for_each(|name| volume.remove(name))?;
+    Ok(disk)
+}

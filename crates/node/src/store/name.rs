@@ -1,0 +1,73 @@
+//! The files on a disk.
+
+use std::fmt;
+
+use gridvault_protocol::{manifest::ContainerId, map::Term, prefix::Prefix};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FileName {
+    Identity,
+    Map,
+    Journal(u64),
+    /// Still being written. Whatever drafts a crash leaves are deleted.
+    Draft(u64),
+    Chain(Prefix, ChainFile),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ChainFile {
+    Promise,
+    Log,
+    /// By the number of its last batch.
+    Checkpoint(u64),
+    /// One slot's fragments. The file serves the chain that it is kept under, and all that chain's descendants.
+    Container(ContainerId, u8),
+}
+
+impl FileName {
+    /// `None` for what is not ours, such as `lost+found`.
+    pub fn parse(path: &str) -> Option<Self> {
+        let name = match path.split('/').collect::<Vec<_>>()[..] {
+            ["identity"] => Self::Identity,
+            ["map"] => Self::Map,
+            ["journal", number] => Self::Journal(number.parse().ok()?),
+            ["drafts", number] => Self::Draft(number.parse().ok()?),
+            ["chains", chain, file] => Self::Chain(chain.strip_prefix('p')?.parse().ok()?, ChainFile::parse(file)?),
+            _ => return None,
+        };
+        (name.to_string() == path).then_some(name)
+    }
+}
+
+impl ChainFile {
+    fn parse(file: &str) -> Option<Self> {
+        Some(match file.split(['-', '.']).collect::<Vec<_>>()[..] {
+            ["promise"] => Self::Promise,
+            ["log"] => Self::Log,
+            ["checkpoint", number] => Self::Checkpoint(number.parse().ok()?),
+            ["container", term, number, slot] => {
+                let id = ContainerId { term: Term(term.parse().ok()?), number: number.parse().ok()? };
+                Self::Container(id, slot.parse().ok()?)
+            }
+            _ => return None,
+        })
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Identity => write!(f, "identity"),
+            Self::Map => write!(f, "map"),
+            Self::Journal(number) => write!(f, "journal/{number}"),
+            Self::Draft(number) => write!(f, "drafts/{number}"),
+            Self::Chain(chain, ChainFile::Promise) => write!(f, "chains/p{chain}/promise"),
+            Self::Chain(chain, ChainFile::Log) => write!(f, "chains/p{chain}/log"),
+            Self::Chain(chain, ChainFile::Checkpoint(number)) => write!(f, "chains/p{chain}/checkpoint-{number}"),
+            Self::Chain(chain, ChainFile::Container(id, slot)) => {
+                write!(f, "chains/p{chain}/container-{}-{}.{slot}", id.term, id.number)
+            }
+        }
+    }
+}

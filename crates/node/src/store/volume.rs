@@ -1,0 +1,169 @@
+//! A disk's files by their typed names, with their lengths kept in memory and the first failure remembered.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use gridvault_platform::{Files, Space};
+use gridvault_protocol::prefix::Prefix;
+use parking_lot::Mutex;
+
+use super::{ChainFile, FileName};
+
+/// Since the process started, over all its disks.
+#[derive(Default)]
+pub struct Counters {
+    pub reads: AtomicU64,
+    pub syncs: AtomicU64,
+    pub written_bytes: AtomicU64,
+}
+
+/// Methods that touch the disk block, and belong inside [`super::Store::run`].
+pub struct Volume {
+    files: Arc<dyn Files>,
+    counters: Arc<Counters>,
+    ledger: Mutex<Ledger>,
+    failure: OnceLock<io::Error>,
+}
+
+struct Ledger {
+    lengths: BTreeMap<FileName, u64>,
+    used_bytes: u64,
+    space: Space,
+}
+
+impl Volume {
+    pub fn open(files: Arc<dyn Files>, counters: Arc<Counters>) -> io::Result<Self> {
+        let ours = |(path, length): (String, u64)| Some((FileName::parse(&path)?, length));
+        let lengths: BTreeMap<_, _> = files.list()?.into_iter().filter_map(ours).collect();
+        let ledger = Ledger { used_bytes: lengths.values().sum(), lengths, space: files.space()? };
+        Ok(Self { files, counters, ledger: Mutex::new(ledger), failure: OnceLock::new() })
+    }
+
+    pub fn length(&self, name: FileName) -> Option<u64> {
+        self.ledger.lock().lengths.get(&name).copied()
+    }
+
+    pub fn names(&self) -> Vec<FileName> {
+        self.ledger.lock().lengths.keys().copied().collect()
+    }
+
+    /// The files that are kept under a chain, with their lengths.
+    pub fn files_of(&self, chain: Prefix) -> Vec<(ChainFile, u64)> {
+        let ledger = self.ledger.lock();
+        let files = ledger.lengths.range(FileName::Chain(chain, ChainFile::Promise)..);
+        let of_chain = |(name, length): (&FileName, &u64)| match *name {
+            FileName::Chain(prefix, file) if prefix == chain => Some((file, *length)),
+            _ => None,
+        };
+        files.map_while(of_chain).collect()
+    }
+
+    /// Every chain that has a file here.
+    pub fn chains(&self) -> Vec<Prefix> {
+        let ledger = self.ledger.lock();
+        let mut chains = Vec::new();
+        for name in ledger.lengths.keys() {
+            if let FileName::Chain(prefix, _) = *name
+                && chains.last() != Some(&prefix)
+            {
+                chains.push(prefix);
+            }
+        }
+        chains
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.ledger.lock().used_bytes
+    }
+
+    /// As it was when last measured.
+    pub fn space(&self) -> Space {
+        self.ledger.lock().space
+    }
+
+    pub fn measure_space(&self) {
+        if let Ok(space) = self.files.space() {
+            self.ledger.lock().space = space;
+        }
+    }
+
+    /// The first change that failed. No other has been tried since.
+    pub fn failure(&self) -> Option<&io::Error> {
+        self.failure.get()
+    }
+
+    pub fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.counters.reads.fetch_add(1, Relaxed);
+        self.files.read(&name.to_string(), offset, length)
+    }
+
+    /// Nothing, if there is no such file.
+    pub fn read_all(&self, name: FileName) -> io::Result<Vec<u8>> {
+        self.length(name).map_or(Ok(Vec::new()), |length| self.read(name, 0, length as usize))
+    }
+
+    pub fn write(&self, name: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.change(|files| files.write(&name.to_string(), offset, bytes))?;
+        self.counters.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        self.ledger.lock().resize(name, |length| Some(length.unwrap_or(0).max(offset + bytes.len() as u64)));
+        Ok(())
+    }
+
+    pub fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {
+        self.change(|files| files.set_length(&name.to_string(), length))?;
+        self.ledger.lock().resize(name, |_| Some(length));
+        Ok(())
+    }
+
+    pub fn sync(&self, name: FileName) -> io::Result<()> {
+        self.counters.syncs.fetch_add(1, Relaxed);
+        self.change(|files| files.sync(&name.to_string()))
+    }
+
+    /// Durably puts a draft in the place of `name`.
+    pub fn install(&self, draft: FileName, name: FileName) -> io::Result<()> {
+        self.sync(draft)?;
+        self.change(|files| files.rename(&draft.to_string(), &name.to_string()))?;
+        let mut ledger = self.ledger.lock();
+        let length = ledger.resize(draft, |_| None);
+        ledger.resize(name, |_| length);
+        Ok(())
+    }
+
+    pub fn remove(&self, name: FileName) -> io::Result<()> {
+        self.change(|files| files.remove(&name.to_string()))?;
+        self.ledger.lock().resize(name, |_| None);
+        Ok(())
+    }
+
+    /// After a failed sync the kernel may drop the pages and report the next sync as a success, so there is no next.
+    fn change(&self, change: impl FnOnce(&dyn Files) -> io::Result<()>) -> io::Result<()> {
+        if self.failure().is_none()
+            && let Err(error) = change(&*self.files)
+        {
+            tracing::error!(%error, "a disk has failed, and takes no more writes");
+            self.failure.get_or_init(|| error);
+        }
+        self.failure().map_or(Ok(()), |error| Err(io::Error::new(error.kind(), error.to_string())))
+    }
+}
+
+impl Ledger {
+    /// Returns the length that the file had.
+    fn resize(&mut self, name: FileName, resize: impl FnOnce(Option<u64>) -> Option<u64>) -> Option<u64> {
+        let old = self.lengths.get(&name).copied();
+        let new = resize(old);
+        match new {
+            Some(length) => self.lengths.insert(name, length),
+            None => self.lengths.remove(&name),
+        };
+        self.used_bytes = self.used_bytes + new.unwrap_or(0) - old.unwrap_or(0);
+        old
+    }
+}

@@ -1,0 +1,136 @@
+//! One supernode's part of a collection round (R16), level by level.
+//!
+//! It reads only what was frozen when the epoch began. What a block sends in a level depends on nothing but the sum
+//! of what it was sent before, so the result is the same whoever computes it, however often, and however the
+//! addresses are divided among supernodes at the time (R18).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridvault_block::Address;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    manifest::Tally,
+    state::{Entry, State},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Counts what has become wanted.
+    Up,
+    /// Condemns what no longer is.
+    Down,
+    /// Optional: counts again from the roots, for comparison.
+    Audit,
+}
+
+/// By how much the counts of blocks change: up or down, as the phase says.
+pub type Changes = BTreeMap<Address, u64>;
+
+/// The counts are wrong. The round cannot finish, so the epoch stays open and nothing more is killed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Abort {
+    #[error("something points at block {0}, which is not stored")]
+    UnknownChild(Address),
+    #[error("the count of block {0} would fall below zero")]
+    NegativeCount(Address),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Round {
+    phase: Option<Phase>,
+    tallies: BTreeMap<Address, Tally>,
+    /// The audit's own, which start from nothing.
+    recount: BTreeMap<Address, Tally>,
+}
+
+impl Round {
+    /// Applies what was sent to this supernode in the level before, and returns what it sends in this one.
+    pub fn level(&mut self, state: &State, phase: Phase, received: &Changes) -> Result<Changes, Abort> {
+        let mut sent = Changes::new();
+        if self.phase.replace(phase) != Some(phase) {
+            sent = from_roots(state, phase);
+            // Blocks touched two epochs ago were kept by that touch alone, unless something has come to point at them.
+            for address in state.collection.touched(if phase == Phase::Down { 2 } else { 1 }) {
+                self.visit(state, phase, *address, 0, &mut sent)?;
+            }
+        }
+        for (address, change) in received {
+            self.visit(state, phase, *address, *change, &mut sent)?;
+        }
+        Ok(sent)
+    }
+
+    fn visit(
+        &mut self,
+        state: &State,
+        phase: Phase,
+        address: Address,
+        change: u64,
+        sent: &mut Changes,
+    ) -> Result<(), Abort> {
+        let entry = state.index.get(&address).ok_or(Abort::UnknownChild(address))?;
+        let tally = match phase {
+            Phase::Up | Phase::Down => self.tallies.entry(address).or_insert(entry.tally),
+            Phase::Audit => self.recount.entry(address).or_default(),
+        };
+        if phase == Phase::Down {
+            tally.count = tally.count.checked_sub(change).ok_or(Abort::NegativeCount(address))?;
+            let wanted = tally.count > 0 || state.collection.touched(1).contains(&address);
+            if tally.counted && !wanted {
+                *tally = Tally { count: 0, counted: false, condemned: Some(state.epoch()) };
+                send_to_children(entry, sent);
+            }
+        } else {
+            tally.count += change;
+            if !tally.counted {
+                if tally.condemned.is_some() && !entry.shape.is_leaf() {
+                    crate::mark("a revived subtree");
+                }
+                *tally = Tally { counted: true, condemned: None, ..*tally };
+                send_to_children(entry, sent);
+            }
+        }
+        Ok(())
+    }
+
+    /// The tallies that have changed, as absolute values.
+    pub fn verdict(&self, state: &State) -> impl Iterator<Item = (Address, Tally)> {
+        let tallies = self.tallies.iter().map(|(address, tally)| (*address, *tally));
+        tallies.filter(|(address, tally)| state.index.get(address).is_some_and(|entry| entry.tally != *tally))
+    }
+
+    /// The first block for which the audit, if there was one, disagrees with the verdict in `state`.
+    pub fn disputed(&self, state: &State) -> Option<Address> {
+        let mut entries = state.index.range(..).take_while(|_| self.phase == Some(Phase::Audit));
+        let disputed = entries.find(|(address, entry)| {
+            let judged = state.collection.verdict_on(address).unwrap_or(entry.tally);
+            let recounted = self.recount.get(address).copied().unwrap_or_default();
+            let wrongly_condemned = recounted.counted && judged.condemned.is_some();
+            (judged.count, judged.counted) != (recounted.count, recounted.counted) || wrongly_condemned
+        });
+        disputed.map(|(address, _)| *address)
+    }
+}
+
+fn from_roots(state: &State, phase: Phase) -> Changes {
+    let mut sent = Changes::new();
+    if phase == Phase::Audit {
+        let mut roots = BTreeMap::<Address, i64>::new();
+        state.roots.frozen().for_each(|(top, change)| *roots.entry(top).or_default() += change);
+        sent.extend(roots.into_iter().filter(|(_, count)| *count > 0).map(|(top, count)| (top, count as u64)));
+    } else {
+        // Changes under different keys do not cancel: a split may put those keys in different supernodes.
+        let sign = if phase == Phase::Up { 1 } else { -1 };
+        for (top, change) in state.roots.frozen_changes().filter(|(_, change)| change.signum() == sign) {
+            *sent.entry(top).or_default() += change.unsigned_abs();
+        }
+    }
+    sent
+}
+
+fn send_to_children(parent: &Entry, sent: &mut Changes) {
+    for child in parent.shape.children().iter().collect::<BTreeSet<_>>() {
+        *sent.entry(*child).or_default() += 1;
+    }
+}

@@ -1,0 +1,255 @@
+//! Which blocks a supernode has, where they lie, and which of them cannot be counted on.
+
+use std::ops::RangeBounds;
+
+use gridvault_block::Address;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Outcome, filtered};
+use crate::{
+    manifest::{ContainerId, Location, Shape, Tally, rewritten},
+    prefix::Prefix,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub shape: Shape,
+    pub location: Location,
+    pub tally: Tally,
+}
+
+/// Sizes are those of one peer's file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Container {
+    /// A peer whose file is this long has a fragment of each of its blocks that is not damaged.
+    pub length: u32,
+    pub live_bytes: u32,
+    pub blocks: u32,
+}
+
+impl Container {
+    pub fn garbage_bytes(&self) -> u32 {
+        self.length.saturating_sub(self.live_bytes)
+    }
+}
+
+/// R6: a damaged block is counted and read like any other, but is reported missing to writers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Damage {
+    /// Its batch was the last of a term, and may never have reached all 12 peers, or been acknowledged.
+    Unconfirmed,
+    /// It was whole once, and has been found with fewer than 9 fragments.
+    Lost,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Index {
+    /// A checkpoint keeps these apart, in pages that a peer can search.
+    #[serde(skip)]
+    pub(crate) entries: OrdMap<Address, Entry>,
+    /// One leaves this table with its last block, unless it is open, and never comes back.
+    containers: OrdMap<ContainerId, Container>,
+    open: Option<ContainerId>,
+    damaged: OrdMap<Address, Damage>,
+    tail: Option<Tail>,
+    packed_bytes: u64,
+    condemned_bytes: u64,
+}
+
+/// What the last batch added, which is in doubt until another batch follows it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Tail {
+    container: ContainerId,
+    offset: u32,
+    blocks: imbl::Vector<Address>,
+}
+
+impl Index {
+    pub fn get(&self, address: &Address) -> Option<&Entry> {
+        self.entries.get(address)
+    }
+
+    pub fn range(&self, addresses: impl RangeBounds<Address>) -> impl Iterator<Item = (&Address, &Entry)> {
+        self.entries.range(addresses)
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn containers(&self) -> &OrdMap<ContainerId, Container> {
+        &self.containers
+    }
+
+    /// The container that the last blocks went into, unless it has been closed.
+    pub fn open(&self) -> Option<(ContainerId, Container)> {
+        self.open.and_then(|id| Some((id, *self.containers.get(&id)?)))
+    }
+
+    pub fn damage(&self, address: &Address) -> Option<Damage> {
+        self.damaged.get(address).copied()
+    }
+
+    pub fn damaged(&self) -> impl Iterator<Item = (Address, Damage, &Entry)> {
+        self.damaged.iter().filter_map(|(address, damage)| Some((*address, *damage, self.get(address)?)))
+    }
+
+    /// Whether a term that ended here would leave blocks unconfirmed.
+    pub fn has_tail(&self) -> bool {
+        self.tail.is_some()
+    }
+
+    pub fn packed_bytes(&self) -> u64 {
+        self.packed_bytes
+    }
+
+    pub fn condemned_bytes(&self) -> u64 {
+        self.condemned_bytes
+    }
+
+    pub(super) fn begin_batch(&mut self, previous_in_doubt: bool) {
+        if let Some(tail) = self.tail.take().filter(|_| previous_in_doubt) {
+            crate::mark("an unconfirmed batch");
+            if let Some(container) = self.containers.get_mut(&tail.container) {
+                container.length = tail.offset;
+            }
+            self.damaged.extend(tail.blocks.into_iter().map(|address| (address, Damage::Unconfirmed)));
+        }
+    }
+
+    /// Notes that the present batch has put fragments at `location`, whether or not they come to be used.
+    pub(super) fn extend(&mut self, location: Location) {
+        let Location { container, offset, .. } = location;
+        if self.open != Some(container) {
+            self.close();
+            self.open = Some(container);
+        }
+        self.tail.get_or_insert_with(|| Tail { container, offset, blocks: imbl::Vector::new() });
+        self.reach(location);
+    }
+
+    pub(super) fn insert(&mut self, address: Address, shape: Shape, location: Location) {
+        if let Some(tail) = &mut self.tail {
+            tail.blocks.push_back(address);
+        }
+        self.put(address, Entry { shape, location, tally: Tally::default() });
+    }
+
+    pub(super) fn close(&mut self) {
+        if let Some(closed) = self.open.take() {
+            self.drop_if_empty(closed);
+        }
+    }
+
+    pub(super) fn set_tally(&mut self, address: Address, tally: Tally) {
+        if let Some(entry) = self.get(&address) {
+            self.put(address, Entry { tally, ..entry.clone() });
+        }
+    }
+
+    pub(super) fn kill(&mut self, address: &Address) {
+        self.damaged.remove(address);
+        if let Some(entry) = self.entries.remove(address) {
+            self.subtract(&entry);
+        }
+    }
+
+    /// Only for copies that are still in use: a block may have been killed, or healed, since it was looked at.
+    pub(super) fn set_damage(&mut self, copies: &[(Address, Location)], damage: Option<Damage>) {
+        for &(address, location) in copies {
+            match damage {
+                _ if !self.lies_at(&address, location) => {}
+                Some(damage) => drop(self.damaged.insert(address, damage)),
+                None => {
+                    self.damaged.remove(&address);
+                    self.reach(location);
+                }
+            }
+        }
+    }
+
+    pub(super) fn heal(&mut self, address: Address, location: Location) -> Outcome {
+        // A container that has left the table may have been deleted, and the new copy with it.
+        if self.get(&address).is_none() || !self.containers.contains_key(&location.container) {
+            return Outcome::Missing;
+        }
+        crate::mark("a healed block");
+        self.relocate(address, location);
+        Outcome::Done
+    }
+
+    /// R11: moves the entries that still point at their sources, and never makes or removes one.
+    pub(super) fn rewrite(&mut self, into: ContainerId, copies: &[(Address, Location)]) {
+        for (address, from, to) in rewritten(into, copies) {
+            self.reach(to);
+            if self.lies_at(&address, from) {
+                self.relocate(address, to);
+            } else {
+                crate::mark("a kill during a rewrite");
+            }
+        }
+        self.drop_if_empty(into);
+    }
+
+    /// Forgets the blocks that are not under `prefix`. The containers stay as they are, seen through that prefix.
+    pub(super) fn narrow(&mut self, prefix: Prefix) {
+        let whole = std::mem::take(self);
+        self.damaged = filtered(&whole.damaged, |address, _| prefix.contains(address));
+        for (address, entry) in whole.range(prefix.addresses()) {
+            let id = entry.location.container;
+            let length = whole.containers.get(&id).map_or(0, |container| container.length);
+            self.containers.entry(id).or_default().length = length;
+            self.put(*address, entry.clone());
+        }
+    }
+
+    fn lies_at(&self, address: &Address, location: Location) -> bool {
+        self.get(address).is_some_and(|entry| entry.location == location)
+    }
+
+    /// Only ever to a copy that is on all 12 peers.
+    fn relocate(&mut self, address: Address, location: Location) {
+        if let Some(entry) = self.get(&address) {
+            self.put(address, Entry { location, ..entry.clone() });
+            self.damaged.remove(&address);
+        }
+    }
+
+    fn reach(&mut self, location: Location) {
+        let container = self.containers.entry(location.container).or_default();
+        container.length = container.length.max(location.end());
+    }
+
+    fn put(&mut self, address: Address, entry: Entry) {
+        let payload = entry.location.payload;
+        let container = self.containers.entry(entry.location.container).or_default();
+        container.blocks += 1;
+        container.live_bytes += payload.fragment_bytes();
+        self.packed_bytes += u64::from(payload.packed_bytes);
+        self.condemned_bytes += entry.tally.condemned.map_or(0, |_| u64::from(payload.packed_bytes));
+        if let Some(replaced) = self.entries.insert(address, entry) {
+            self.subtract(&replaced);
+        }
+    }
+
+    fn subtract(&mut self, entry: &Entry) {
+        let payload = entry.location.payload;
+        let container = self.containers.entry(entry.location.container).or_default();
+        container.blocks -= 1;
+        container.live_bytes -= payload.fragment_bytes();
+        self.packed_bytes -= u64::from(payload.packed_bytes);
+        self.condemned_bytes -= entry.tally.condemned.map_or(0, |_| u64::from(payload.packed_bytes));
+        self.drop_if_empty(entry.location.container);
+    }
+
+    fn drop_if_empty(&mut self, id: ContainerId) {
+        if self.open != Some(id) && self.containers.get(&id).is_some_and(|container| container.blocks == 0) {
+            self.containers.remove(&id);
+        }
+    }
+}

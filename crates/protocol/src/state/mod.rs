@@ -1,0 +1,181 @@
+//! A supernode's state: a pure function of its manifests in order (R3).
+//!
+//! Its maps are persistent, so a copy costs nothing. A leader publishes a new state with each acknowledged batch,
+//! and queries, checkpoints and rounds each read the copy that they started with.
+
+mod collection;
+mod index;
+mod roots;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use gridvault_api::Root;
+use gridvault_block::{Address, Domain, Epoch};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    collection::Collection,
+    index::{Container, Damage, Entry, Index},
+    roots::Roots,
+};
+use crate::{
+    manifest::{Location, Manifest, Record, Shape},
+    map::{Position, Term},
+    prefix::Prefix,
+    report::Contents,
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    pub prefix: Prefix,
+    /// The first term under this prefix. Containers of earlier terms are inherited.
+    pub born: Term,
+    /// Of the last batch applied.
+    pub position: Position,
+    pub index: Index,
+    pub roots: Roots,
+    pub collection: Collection,
+}
+
+/// What came of a record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Done,
+    /// The block was touched in this epoch, which is the one that its receipt must bear (R2).
+    Touched(Epoch),
+    /// The root request has been applied, now or before, and made this version.
+    Rooted(Option<Root>),
+    /// It rests on a receipt or a request that is not honoured in this epoch (R14).
+    Expired,
+    /// What it speaks of is gone, or was never there.
+    Missing,
+}
+
+/// R15: what a query for a block may be told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Offer<'a> {
+    Hit(&'a Entry),
+    /// A condemned leaf: a hit once a touch has been acknowledged.
+    AfterTouch(&'a Entry),
+    Missing,
+}
+
+impl State {
+    pub fn epoch(&self) -> Epoch {
+        self.collection.epoch
+    }
+
+    /// Applies the next batch of the chain, and returns an outcome for each record.
+    pub fn apply(&mut self, manifest: &Manifest) -> Vec<Outcome> {
+        assert_eq!(manifest.link.previous, self.position, "a log is checked for gaps before it is applied");
+        self.position = manifest.link.position;
+        self.index.begin_batch(matches!(manifest.records[..], [Record::Open { previous_acknowledged: false, .. }]));
+        manifest.records.iter().map(|record| self.apply_record(record)).collect()
+    }
+
+    fn apply_record(&mut self, record: &Record) -> Outcome {
+        match record {
+            Record::Open { prefix, .. } => self.open(*prefix),
+            Record::Block { address, shape, location, oldest_receipt } => {
+                return self.store(*address, shape, *location, *oldest_receipt);
+            }
+            Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
+            Record::Close => self.index.close(),
+            Record::Root { request, time_ms } => return self.roots.apply(request, *time_ms, self.collection.epoch),
+            Record::Lost(copies) => self.index.set_damage(copies, Some(Damage::Lost)),
+            Record::Whole(copies) => self.index.set_damage(copies, None),
+            Record::Healed { address, location } => return self.index.heal(*address, *location),
+            Record::Rewrite { into, copies } => self.index.rewrite(*into, copies),
+            Record::Verdict { epoch, tallies, last } => self.collection.add_to_verdict(*epoch, tallies, *last),
+            Record::Advance { epoch, kill } => {
+                if self.collection.advance(*epoch, *kill, &mut self.index) {
+                    self.roots.advance(*epoch);
+                }
+            }
+        }
+        Outcome::Done
+    }
+
+    fn open(&mut self, prefix: Prefix) {
+        self.index.close();
+        if prefix != self.prefix {
+            (self.prefix, self.born) = (prefix, self.position.term);
+            self.index.narrow(prefix);
+            self.roots.narrow(prefix);
+            self.collection.narrow(prefix);
+        }
+    }
+
+    fn store(&mut self, address: Address, shape: &Shape, location: Location, receipt: Option<Epoch>) -> Outcome {
+        self.index.extend(location);
+        if self.honours(receipt) && self.index.get(&address).is_none() {
+            self.index.insert(address, shape.clone(), location);
+        }
+        self.touch(address, receipt)
+    }
+
+    fn touch(&mut self, address: Address, receipt: Option<Epoch>) -> Outcome {
+        if !self.honours(receipt) {
+            return Outcome::Expired;
+        }
+        if self.index.get(&address).is_none() {
+            return Outcome::Missing;
+        }
+        self.collection.touch(address);
+        Outcome::Touched(self.epoch())
+    }
+
+    pub fn honours(&self, oldest_receipt: Option<Epoch>) -> bool {
+        oldest_receipt.is_none_or(|issued| self.epoch().honours(issued))
+    }
+
+    /// A block as `domain` sees it.
+    pub fn entry(&self, domain: Domain, address: &Address) -> Option<&Entry> {
+        self.index.get(address).filter(|entry| entry.shape.domain == domain)
+    }
+
+    pub fn offer(&self, domain: Domain, address: &Address) -> Offer<'_> {
+        match self.entry(domain, address) {
+            None => Offer::Missing,
+            Some(_) if self.index.damage(address).is_some() => Offer::Missing,
+            Some(entry) if entry.tally.condemned.is_none() => {
+                if self.collection.is_being_condemned(address) {
+                    crate::mark("a hit in the condemning epoch");
+                }
+                Offer::Hit(entry)
+            }
+            Some(entry) if self.collection.touched_lately(address) => Offer::Hit(entry),
+            Some(entry) if entry.shape.is_leaf() => Offer::AfterTouch(entry),
+            // Its children may have been killed already. Only their receipts can show otherwise.
+            Some(_) => Offer::Missing,
+        }
+    }
+
+    pub fn contents(&self) -> Contents {
+        let before_coding = |fragment_bytes: u32| u64::from(fragment_bytes) * crate::QUORUM as u64;
+        let containers = self.index.containers();
+        let inherited = containers.iter().take_while(|(id, _)| id.term < self.born);
+        let own = containers.iter().skip_while(|(id, _)| id.term < self.born);
+        // Damaged blocks stay where they are until they are healed or collected, and no split waits for them.
+        let damaged = self.index.damaged().map(|(_, _, entry)| entry.location);
+        let left_behind = damaged.filter(|location| location.container.term < self.born);
+        let left_behind: u64 = left_behind.map(|location| before_coding(location.payload.fragment_bytes())).sum();
+        Contents {
+            epoch: self.epoch(),
+            has_verdict: self.collection.has_verdict(),
+            blocks: self.index.len() as u64,
+            packed_bytes: self.index.packed_bytes(),
+            logical_bytes: self.roots.logical_bytes(),
+            condemned_bytes: self.index.condemned_bytes(),
+            garbage_bytes: own.map(|(_, container)| before_coding(container.garbage_bytes())).sum(),
+            inherited_bytes: inherited.map(|(_, container)| before_coding(container.live_bytes)).sum::<u64>()
+                - left_behind,
+        }
+    }
+}
+
+/// The entries of `map` that pass `keep`.
+fn filtered<K: Ord + Clone, V: Clone>(map: &OrdMap<K, V>, keep: impl Fn(&K, &V) -> bool) -> OrdMap<K, V> {
+    map.iter().filter(|(key, value)| keep(key, value)).map(|(key, value)| (key.clone(), value.clone())).collect()
+}

@@ -1,0 +1,168 @@
+//! Comparing what a supernode's disks hold with what its chain says that they should.
+//!
+//! Nothing here is remembered from one term to the next. A leader asks every holder what it has, and so finds the
+//! same things after a crash, a rollback, a stand-in or a move, without knowing which of them happened.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    QUORUM, SLOTS,
+    manifest::ContainerId,
+    map::{Holder, Mount, Supernode},
+    report::{Spread, Survey},
+    state::{Container, Damage, State},
+};
+
+/// R8: a disk that has been mounted again counts as caught up once this much of each slot, the newest, has been read
+/// and verified. If any of that has rotted, all of the slot must be. Otherwise scrubbing sees to the rest.
+const SAMPLE_BYTES: u64 = 128 << 20;
+
+/// What one disk has of one slot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    pub mount: Mount,
+    /// The disk has joined the term of the leader that asked.
+    pub joined: bool,
+    pub full: bool,
+    pub containers: BTreeMap<ContainerId, Held>,
+    /// As [`Held::checked`], for the log and its checkpoint.
+    pub log_checked: Option<u64>,
+    pub log_bytes: u64,
+    pub checkpoint_bytes: u64,
+}
+
+impl Inventory {
+    pub fn empty(mount: Mount) -> Self {
+        let containers = BTreeMap::new();
+        Self { mount, joined: false, full: false, containers, log_checked: None, log_bytes: 0, checkpoint_bytes: 0 }
+    }
+
+    fn whole(&self, id: ContainerId, container: &Container) -> Option<Held> {
+        self.containers.get(&id).copied().filter(|held| held.length >= container.length)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    pub length: u32,
+    /// The scrub pass in which the file was last written or verified, if that was under the present mount.
+    pub checked: Option<u64>,
+    /// The file is an ancestor's, and stays until its other heirs have done with it too.
+    pub shared: bool,
+}
+
+/// What a leader has heard from the holders of one slot.
+#[derive(Clone, Debug, Default)]
+pub struct Holdings {
+    /// The owner's latest answer in this term.
+    pub owner: Option<Inventory>,
+    /// The owner did not answer this time. Whether it is down is for the coordinator to say.
+    pub silent: bool,
+    /// Those that answered this time.
+    pub formers: Vec<(Holder, Inventory)>,
+    /// Rot has been found on the owner's disk, so no file there is taken on trust.
+    pub distrusted: bool,
+}
+
+impl Holdings {
+    /// The owner's inventory, if the owner can be given work.
+    pub fn answering(&self) -> Option<&Inventory> {
+        self.owner.as_ref().filter(|_| !self.silent)
+    }
+}
+
+/// How an owner stands with one container.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Lacks,
+    /// It has a file, which must be verified before it counts.
+    Unproven,
+    /// With the scrub pass in which that was last verified.
+    Holds(Option<u64>),
+}
+
+/// One container that has blocks which are not damaged.
+#[derive(Clone, Debug)]
+pub struct Finding {
+    pub id: ContainerId,
+    pub container: Container,
+    pub sound_blocks: u32,
+    pub owners: [Standing; SLOTS],
+    pub spread: Spread,
+}
+
+impl Finding {
+    pub fn fragments(&self) -> usize {
+        self.spread.iter().flatten().count()
+    }
+
+    /// Its blocks are reported missing to writers, like damaged ones, for as long as this lasts.
+    pub fn is_out_of_reach(&self) -> bool {
+        self.fragments() < QUORUM
+    }
+}
+
+/// Newest first. `state` must be from before the holders were asked, or their files may seem short.
+pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<Finding> {
+    let mut damaged = BTreeMap::<ContainerId, u32>::new();
+    state.index.damaged().for_each(|(_, _, entry)| *damaged.entry(entry.location.container).or_default() += 1);
+
+    let mut findings = Vec::new();
+    let mut newer_bytes = 0;
+    for (&id, &container) in state.index.containers().iter().rev() {
+        let sound_blocks = container.blocks - damaged.get(&id).unwrap_or(&0);
+        if sound_blocks == 0 {
+            continue;
+        }
+        let sampled = newer_bytes < SAMPLE_BYTES;
+        newer_bytes += u64::from(container.length);
+        let mut finding =
+            Finding { id, container, sound_blocks, owners: [Standing::Lacks; SLOTS], spread: [None; SLOTS] };
+        for (slot, holdings) in holdings.iter().enumerate() {
+            let former = holdings.formers.iter().find(|(_, inventory)| inventory.whole(id, &container).is_some());
+            finding.owners[slot] = match holdings.owner.as_ref().map(|owner| owner.whole(id, &container)) {
+                // It has acknowledged all of this term's containers, whatever it last said.
+                Some(None) if holdings.silent && id.term == supernode.term => Standing::Holds(None),
+                None | Some(None) => Standing::Lacks,
+                // R11: a former is released only for a copy that has been verified.
+                Some(Some(Held { checked: None, .. })) if sampled || holdings.distrusted || former.is_some() => {
+                    Standing::Unproven
+                }
+                Some(Some(held)) => Standing::Holds(held.checked),
+            };
+            let owner = holdings.owner.as_ref().filter(|_| finding.owners[slot] != Standing::Lacks);
+            let owner = owner.map(|inventory| (supernode.slots[slot].owner, inventory.mount));
+            finding.spread[slot] = owner.or(former.map(|(holder, inventory)| (*holder, inventory.mount)));
+        }
+        findings.push(finding);
+    }
+    findings
+}
+
+/// The part of a leader's report that follows from its findings alone.
+pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS], findings: &[Finding]) -> Survey {
+    let joined = |slot: usize| holdings[slot].owner.as_ref().filter(|owner| owner.joined);
+    // Roots are in the log, and new blocks will be spread as it is.
+    let log: Spread = std::array::from_fn(|slot| Some((supernode.slots[slot].owner, joined(slot)?.mount)));
+    let spreads: BTreeSet<_> = findings.iter().map(|finding| finding.spread).chain([log]).collect();
+
+    let caught_up = std::array::from_fn(|slot| {
+        joined(slot).is_some_and(|owner| owner.log_checked.is_some())
+            && findings.iter().all(|finding| matches!(finding.owners[slot], Standing::Holds(_)))
+    });
+    let pending = |finding: &Finding| {
+        let lacking = finding.owners.iter().filter(|standing| **standing == Standing::Lacks).count();
+        lacking as u64 * u64::from(finding.container.live_bytes)
+    };
+    let out_of_reach = findings.iter().filter(|finding| finding.is_out_of_reach());
+    let lost = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost).count() as u64;
+    Survey {
+        spreads: spreads.into_iter().collect(),
+        caught_up,
+        pending_bytes: findings.iter().map(pending).sum(),
+        lost_blocks: lost + out_of_reach.map(|finding| u64::from(finding.sound_blocks)).sum::<u64>(),
+        ..Survey::default()
+    }
+}

@@ -1,0 +1,207 @@
+//! To a disk, as the holder of a supernode's log and fragments.
+
+use bytes::Bytes;
+use gridvault_block::{Address, Domain};
+use gridvault_protocol::{
+    checkpoint::Checkpoint,
+    locate::Whereabouts,
+    manifest::{ContainerId, Location},
+    map::{Holder, Position, Term},
+    prefix::Prefix,
+};
+pub use gridvault_protocol::{
+    chores::Urgency,
+    survey::{Held, Inventory},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::rpc::requests;
+
+requests! {
+    20: Join => Joined, on Append;
+    21: Append => Room, on Append;
+    22: Confirm => (), on Control;
+    23: Checkpointing => (), on Append;
+
+    24: Compare => Comparison, on Read;
+    25: ReadLog => Bytes, on Read;
+    26: ReadCheckpoint => Bytes, on Read;
+    27: Find => Vec<Option<Whereabouts>>, on Read;
+    28: ReadFragments => Vec<Option<Bytes>>, on Read;
+    29: CopyFragments => Vec<Option<Bytes>>, on Copy;
+
+    30: TakeInventory => Inventory, on Read;
+    31: Fill => Filled, on Background;
+    32: CheckLog => (), on Background;
+    33: Sweep => (), on Control;
+    34: Ping => (), on Control;
+}
+
+/// One slot of one supernode on one disk, in the sender's term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    pub holder: Holder,
+    pub prefix: Prefix,
+    pub term: Term,
+    pub slot: u8,
+}
+
+/// Has an owner make its log end exactly where the term starts, and take the term's batches from then on.
+/// It acts on its own saved map, never on the sender's word.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join(pub Seat);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Joined {
+    Done,
+    /// Ask again. For as long as this number moves, the peer is not stuck.
+    Copying {
+        copied_bytes: u64,
+    },
+}
+
+/// One batch, for one peer. The reply means that it is durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub seat: Seat,
+    /// A frame, which goes into the log as it is.
+    pub manifest: Bytes,
+    pub fragments: Option<Fragments>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fragments {
+    pub container: ContainerId,
+    pub offset: u32,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Room {
+    Enough,
+    /// The leader should take no new blocks. What it does send is still stored, out of the disk's reserve.
+    Full,
+}
+
+/// R7: succeeds if the disk has joined the term and has not been fenced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Confirm(pub Seat);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkpointing(pub Seat, pub CheckpointStep);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CheckpointStep {
+    Write {
+        position: Position,
+        offset: u64,
+        bytes: Bytes,
+    },
+    /// Makes the file durable, and checks it.
+    Seal(Checkpoint),
+    /// Drops the log up to the checkpoint, which all 12 peers have sealed (R3).
+    Trim(Checkpoint),
+}
+
+/// Asks whether a disk has the log of `prefix`, or of an ancestor, as far as `end`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Compare {
+    pub holder: Holder,
+    pub prefix: Prefix,
+    pub end: Position,
+    /// The last positions of the sender's own log, newest first.
+    pub mine: Vec<Position>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Comparison {
+    /// The log to copy from.
+    pub prefix: Prefix,
+    pub base: Option<Checkpoint>,
+    /// The first of the sender's positions that this log passes through on its way to `end`.
+    pub shared: Option<Position>,
+}
+
+/// Some of the frames that follow `after`, none of them past `end`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLog {
+    pub holder: Holder,
+    pub prefix: Prefix,
+    pub after: Position,
+    pub end: Position,
+}
+
+/// One piece of a checkpoint's file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadCheckpoint {
+    pub holder: Holder,
+    pub prefix: Prefix,
+    pub position: Position,
+    pub offset: u64,
+}
+
+/// Locates blocks from the disk's own checkpoint and log, which may be behind.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Find {
+    pub holder: Holder,
+    pub prefix: Prefix,
+    pub domain: Domain,
+    pub addresses: Vec<Address>,
+}
+
+/// The bytes at each location, unchecked, or `None` where the disk has none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadFragments {
+    pub seat: Seat,
+    pub locations: Vec<Location>,
+}
+
+/// The same, under the holder's budget (R13).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyFragments(pub ReadFragments, pub Urgency);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TakeInventory(pub Seat);
+
+/// Has an owner make its file of a container hold these fragments, verified and durable.
+///
+/// It takes each from the cheapest source: its own disk, a former holder, or nine other slots. This one request is
+/// scrubbing, repair, hand-back, migration, compaction and the second half of a split.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fill {
+    pub seat: Seat,
+    pub container: ContainerId,
+    /// The least length of the file.
+    pub length: u32,
+    pub wanted: Vec<Wanted>,
+    pub urgency: Urgency,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Wanted {
+    /// Where the fragment is now: in the same container, unless this is a rewrite.
+    pub from: Location,
+    pub offset: u32,
+    /// It may leave a hole. If any other is unreadable, the file stays as it was.
+    pub damaged: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Filled {
+    /// Indexes of the wanted fragments for which fewer than 9 others could be found, though every owner answered.
+    pub unreadable: Vec<u32>,
+    /// The file was there, with bad fragments in it.
+    pub was_rotten: bool,
+}
+
+/// Has an owner read its log and checkpoint through. If they have rotted it drops them, and leaves the term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckLog(pub Seat);
+
+/// Tells a holder that it has files which it would be allowed to delete, if it asked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sweep(pub Seat);
+
+/// Tells a node that is busy from one that is gone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ping;
