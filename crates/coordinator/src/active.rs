@@ -166,6 +166,15 @@ impl Active {
         match event {
             Event::Ended(prefix, term, end) => self.terms.attempted(prefix, term, end),
             Event::Concluded(epoch, outcome) => self.schedule.concluded(epoch, outcome),
+            // In a large grid this takes seconds, which failover cannot wait.
+            Event::Ordered(Order::Preview { add, drain }, reply) if self.informed => {
+                let (map, reports) = (self.shared.map(), self.shared.watch.lock().reports.clone());
+                self.shared.coordinator.platform.host.compute_boxed(Box::new(move || {
+                    _ = reply
+                        .send(steering::preview(&map, &reports, add, &drain).map(Ticket::Previewed).map_err(invalid));
+                }));
+            }
+            Event::Ordered(Order::Preview { .. }, _) => {}
             Event::Ordered(order, reply) if self.orders.len() < MAX_EVENTS => {
                 self.orders.push((Instant::now(), order, reply));
             }
@@ -271,7 +280,7 @@ impl Active {
                 Err(steering::Refusal::StillUp(_)) if at.elapsed() < FORGET_WAITS => {
                     self.orders.push((at, order, reply))
                 }
-                ticket => tickets.push((reply, ticket.map_err(|refusal| Error::Invalid(refusal.to_string())))),
+                ticket => tickets.push((reply, ticket.map_err(invalid))),
             }
         }
 
@@ -323,12 +332,16 @@ fn obey(map: &mut Map, watch: &Watch, now_ms: u64, order: &Order) -> Result<Tick
             steering::forget(map, &watch.outlook(map), node)?;
             Ticket::Done
         }
-        Order::Preview { add, drain } => Ticket::Previewed(steering::preview(map, &watch.reports, *add, drain)?),
+        Order::Preview { .. } => Ticket::Done,
         Order::SetBudget { bytes_per_second } => {
             map.settings.budget_bytes_per_second = *bytes_per_second;
             Ticket::Done
         }
     })
+}
+
+fn invalid(refusal: steering::Refusal) -> Error {
+    Error::Invalid(refusal.to_string())
 }
 
 /// Whether most slots' owners are out of sight. Nodes that are long dead own none.

@@ -3,7 +3,10 @@
 //! A slot moves only off a draining node, to a less crowded host or rack, or to a disk that stays lighter than the one
 //! it leaves was. Each of these is a step downhill, so plans come to an end and never undo one another.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use super::{
     Layout, Outlook, Wish,
@@ -12,7 +15,7 @@ use super::{
 };
 use crate::{
     SLOTS,
-    map::{Holder, Map, NodeId, Supernode},
+    map::{Holder, Map, NodeId, Slot, Supernode},
     prefix::Prefix,
     report::Condition,
 };
@@ -58,12 +61,12 @@ pub fn plan(map: &Map, outlook: &Outlook) -> Plan {
     };
     for supernode in map.supernodes.values() {
         for (index, slot) in supernode.slots.iter().enumerate() {
-            if slot.home.is_none() && outlook.disk(slot.owner).is_some() {
+            if is_movable(slot, outlook) {
                 planner.seats.entry(slot.owner).or_default().push((supernode.prefix, index));
             }
         }
     }
-    planner.drain_and_spread();
+    map.supernodes.values().for_each(|supernode| planner.drain_and_spread(supernode));
     planner.level();
     planner.split(map);
     if planner.plan.moves.is_empty() {
@@ -119,6 +122,10 @@ fn is_whole(supernode: &Supernode, outlook: &Outlook) -> bool {
         && survey.is_some_and(|survey| survey.lost_blocks == 0 && !survey.mending && outlook.fragments(survey) == SLOTS)
 }
 
+fn is_movable(slot: &Slot, outlook: &Outlook) -> bool {
+    slot.home.is_none() && outlook.disk(slot.owner).is_some()
+}
+
 fn behind(supernode: &Supernode) -> usize {
     supernode.slots.iter().filter(|slot| !slot.formers.is_empty()).count()
 }
@@ -157,26 +164,26 @@ impl Planner<'_> {
     }
 
     /// Moves the slots that are on draining nodes, or in a host or rack that has too many of their supernode's.
-    fn drain_and_spread(&mut self) {
-        for prefix in self.supernodes.keys().copied().collect::<Vec<_>>() {
-            // A stand-in's place is not meant to last, so it is no reason to move its neighbours.
-            let lasting = self.supernodes[&prefix].slots.iter().all(|slot| slot.home.is_none());
-            let mut slots: Vec<_> = self.supernodes[&prefix].slots.iter().map(|slot| slot.owner).enumerate().collect();
-            slots.retain(|(index, owner)| self.seats.get(owner).is_some_and(|seats| seats.contains(&(prefix, *index))));
-            slots.sort_by_key(|(_, owner)| {
-                std::cmp::Reverse(self.layout.disks.get(owner).map(|disk| (disk.draining, order(disk.load_with(0.0)))))
-            });
-            for (index, owner) in slots {
-                let draining = self.layout.disks.get(&owner).is_some_and(|disk| disk.draining);
-                let vacancy = self.layout.vacancy(&self.supernodes[&prefix], index);
-                let crowding = self.layout.crowding(&vacancy, owner.node);
-                if draining || (lasting && crowding != [0, 0]) {
-                    let to =
-                        self.layout.choose(&vacancy, prefix, |to, disk| self.can_take(to, disk, prefix).then_some(()));
-                    if let Some(to) = to.filter(|to| draining || self.layout.crowding(&vacancy, to.node) < crowding) {
-                        self.shift(prefix, index, to);
-                    }
-                }
+    fn drain_and_spread(&mut self, supernode: &Supernode) {
+        // A stand-in's place is not meant to last, so it is no reason to move its neighbours.
+        let crowded = supernode.slots.iter().all(|slot| slot.home.is_none()) && self.layout.is_crowded(supernode);
+        let slots = supernode.slots.iter().enumerate();
+        let mut suspects: Vec<_> = slots
+            .filter(|(_, slot)| (crowded || self.layout.is_draining(slot.owner)) && is_movable(slot, self.outlook))
+            .map(|(index, slot)| (self.layout.disks[&slot.owner], index, slot.owner.node))
+            .collect();
+        suspects.sort_by_key(|(disk, ..)| Reverse((disk.draining, order(disk.load_with(0.0)))));
+
+        let prefix = supernode.prefix;
+        for (disk, index, node) in suspects {
+            let vacancy = self.layout.vacancy(&self.supernodes[&prefix], index);
+            let crowding = self.layout.crowding(&vacancy, node);
+            if !disk.draining && crowding == [0, 0] {
+                continue;
+            }
+            let to = self.layout.choose(&vacancy, prefix, |to, disk| self.can_take(to, disk, prefix).then_some(()));
+            if let Some(to) = to.filter(|to| disk.draining || self.layout.crowding(&vacancy, to.node) < crowding) {
+                self.shift(prefix, index, to);
             }
         }
     }

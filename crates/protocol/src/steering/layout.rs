@@ -160,6 +160,18 @@ impl Layout {
         })
     }
 
+    /// Whether any host or rack has more of the supernode's slots than its quota.
+    pub(super) fn is_crowded(&self, supernode: &Supernode) -> bool {
+        let domains = supernode.slots.iter().filter_map(|slot| self.domains.get(&slot.owner.node));
+        let mut domains: Vec<usize> = domains.flatten().copied().collect();
+        domains.sort_unstable();
+        domains.chunk_by(usize::eq).any(|same| same.len() > self.quotas[same[0]])
+    }
+
+    pub(super) fn is_draining(&self, holder: Holder) -> bool {
+        self.disks.get(&holder).is_some_and(|disk| disk.draining)
+    }
+
     /// The best disk for a slot of `prefix`: by `rank`, which may rule a disk out, then by spread, then by load.
     pub(super) fn choose<R: Ord>(
         &self,

@@ -224,7 +224,7 @@ impl Draft<'_> {
         let candidates = self.next.slots.iter().enumerate().filter(|(_, slot)| slot.mount.is_some());
         let best = candidates.min_by_key(|(index, slot)| {
             let doubtful = self.outlook.on_probation.contains(&slot.owner);
-            let leaving = self.layout.disks.get(&slot.owner).is_none_or(|disk| disk.draining);
+            let leaving = self.layout.is_draining(slot.owner);
             let unfit = (*index == leader, self.is_slow(*index), !slot.formers.is_empty(), doubtful, leaving);
             (unfit, order(self.layout.leads(slot.owner.node)), shuffle(self.next.prefix, slot.owner))
         });
