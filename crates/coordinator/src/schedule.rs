@@ -98,6 +98,10 @@ impl Schedule {
         let entered = map.supernodes.values().filter_map(|supernode| Some(outlook.chain(supernode)?.contents?.epoch));
         map.collection.epoch = entered.fold(map.collection.epoch, Epoch::max);
 
+        // Leaders of later terms need not carry out the order again.
+        let compacted = map.supernodes.values().map(|supernode| Some(outlook.survey(supernode)?.compacted)).min();
+        map.collection.compacted = map.collection.compacted.max(compacted.flatten().unwrap_or_default());
+
         let (collection, round) = (&mut map.collection, &mut self.round);
         let Some(outcome) = round.outcome.filter(|_| round.epoch == collection.epoch) else { return };
         // The verdicts kill only at the next advance, so this is in time to stop them.
