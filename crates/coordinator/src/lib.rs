@@ -36,6 +36,7 @@ use gridvault_wire::{
 };
 use parking_lot::Mutex;
 pub use rebuild::{RebuildError, rebuild};
+pub use store::{MAP_KEY, StoreError, decode_map};
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep},

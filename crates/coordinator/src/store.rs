@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use gridvault_platform::{Registry, RegistryError, Revision};
 use gridvault_protocol::map::Map;
 
-const KEY: &str = "map";
+pub const MAP_KEY: &str = "map";
 const FORMAT: u8 = 1;
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -34,22 +34,27 @@ impl Store {
 
     /// `known` saves decoding a map that has not changed.
     pub async fn read(&self, known: Option<&Stored>) -> Result<Option<Stored>, StoreError> {
-        let Some((revision, bytes)) = patiently(self.registry.get(KEY)).await? else { return Ok(None) };
+        let Some((revision, bytes)) = patiently(self.registry.get(MAP_KEY)).await? else { return Ok(None) };
         if let Some(known) = known.filter(|known| known.revision == revision) {
             return Ok(Some(known.clone()));
         }
-        let [FORMAT, packed @ ..] = &*bytes else { return Err(format_error("it is of another format")) };
-        let map = postcard::from_bytes(&zstd::decode_all(packed).map_err(format_error)?).map_err(format_error)?;
-        Ok(Some(Stored { revision, map }))
+        Ok(Some(Stored { revision, map: decode_map(&bytes)? }))
     }
 
     /// `None` if the registry has moved on. After an error the swap may still happen, but never after a later one.
     pub async fn swap(&self, expected: Option<Revision>, map: Map) -> Result<Option<Stored>, StoreError> {
         let packed =
             zstd::bulk::compress(&postcard::to_stdvec(&map).map_err(format_error)?, 1).map_err(format_error)?;
-        let revision = patiently(self.registry.swap(KEY, expected, [&[FORMAT], &packed[..]].concat().into())).await?;
+        let revision =
+            patiently(self.registry.swap(MAP_KEY, expected, [&[FORMAT], &packed[..]].concat().into())).await?;
         Ok(revision.map(|revision| Stored { revision, map: Arc::new(map) }))
     }
+}
+
+/// What the registry holds under [`MAP_KEY`].
+pub fn decode_map(bytes: &[u8]) -> Result<Arc<Map>, StoreError> {
+    let [FORMAT, packed @ ..] = bytes else { return Err(format_error("it is of another format")) };
+    postcard::from_bytes(&zstd::decode_all(packed).map_err(format_error)?).map_err(format_error)
 }
 
 pub async fn patiently<T>(call: impl Future<Output = Result<T, RegistryError>>) -> Result<T, RegistryError> {

@@ -6,14 +6,14 @@ use gridvault_platform::Files;
 use gridvault_protocol::{
     frame,
     manifest::{ContainerId, Location},
-    map::Map,
+    map::{Map, Position},
     prefix::Prefix,
     state::State,
 };
 
 use crate::{
     peer::{containers::read_fragments, log::Log},
-    store::{ChainFile, FileName, Volume},
+    store::{ChainFile, FileName, Volume, replay},
 };
 
 /// Changes nothing. It does not replay the journal, so after a power cut a disk may hold more than it shows.
@@ -24,6 +24,11 @@ impl Inspector {
         Volume::open(files, Arc::default()).map(Self)
     }
 
+    /// Replays the journal first, as a node would. That writes, so it is for a copy of a disk.
+    pub fn recover(files: Arc<dyn Files>) -> io::Result<Self> {
+        Self::open(files).and_then(|inspector| replay(&inspector.0).map(|()| inspector))
+    }
+
     pub fn saved_map(&self) -> Option<Map> {
         frame::decode(&self.0.read_all(FileName::Map).ok()?).ok()
     }
@@ -31,6 +36,11 @@ impl Inspector {
     /// The chains that the disk has any file of.
     pub fn chains(&self) -> Vec<Prefix> {
         self.0.chains()
+    }
+
+    /// Where the disk's log of `chain` ends.
+    pub fn last(&self, chain: Prefix) -> Position {
+        Log::load(&self.0, chain).last()
     }
 
     /// The state at the end of the disk's log of `chain`, if it has one.

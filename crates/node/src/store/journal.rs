@@ -70,7 +70,7 @@ pub(super) enum Request {
 }
 
 /// Applies what a crash left in the journal, and empties it.
-pub(super) fn replay(volume: &Volume) -> io::Result<()> {
+pub fn replay(volume: &Volume) -> io::Result<()> {
     let segments: Vec<_> = volume.names().into_iter().filter(|name| matches!(name, FileName::Journal(_))).collect();
     let mut touched = BTreeSet::new();
     for &segment in &segments {

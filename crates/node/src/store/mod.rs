@@ -21,7 +21,7 @@ use tokio::sync::{RwLock, mpsc, oneshot};
 
 use self::journal::{Journal, Request};
 pub use self::{
-    journal::Edit,
+    journal::{Edit, replay},
     name::{ChainFile, FileName},
     volume::{Counters, Volume},
 };

@@ -1,0 +1,224 @@
+//! The machines of a simulated grid, and the hands that start and stop them.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use gridvault_api::Gateway;
+use gridvault_block::Epoch;
+use gridvault_coordinator::{Coordinator, CoordinatorConfig, MAP_KEY, decode_map};
+use gridvault_node::{Node, NodeConfig};
+use gridvault_protocol::map::{Card, Map, Settings};
+use parking_lot::Mutex;
+
+use crate::{
+    ledger::Ledger,
+    world::{Blow, Process, SimDisk, SimRegistry, World},
+};
+
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub nodes: usize,
+    /// Each node has from one disk up to this many.
+    pub most_disks: usize,
+    pub disk_bytes: u64,
+    pub racks: usize,
+    pub coordinators: usize,
+    pub settings: Settings,
+}
+
+/// One supernode with tiny containers and checkpoints, which neither splits, collects nor rebuilds unless asked to.
+impl Default for Shape {
+    fn default() -> Self {
+        let settings = Settings {
+            slots_per_node: 0,
+            container_bytes: 4 << 10,
+            checkpoint_after_bytes: 8 << 10,
+            ..Settings::default()
+        };
+        Self { nodes: 16, most_disks: 1, disk_bytes: 1 << 30, racks: 1, coordinators: 1, settings }
+    }
+}
+
+pub struct Grid {
+    pub world: Arc<World>,
+    pub shape: Shape,
+    pub registry: Arc<SimRegistry>,
+    pub ledger: Ledger,
+    machines: Mutex<BTreeMap<String, Machine>>,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    bytes: Bytes,
+    map: Option<Arc<Map>>,
+    epoch: Epoch,
+}
+
+struct Machine {
+    /// A coordinator has none.
+    disks: Vec<Arc<SimDisk>>,
+    process: Arc<Process>,
+    gateway: Option<Arc<dyn Gateway>>,
+    /// It never runs again.
+    scrapped: bool,
+}
+
+impl Grid {
+    pub fn start(world: &Arc<World>, shape: Shape) -> Arc<Self> {
+        let (registry, (ledger, machines, known)) = (SimRegistry::new(world), Default::default());
+        let grid = Arc::new(Self { world: world.clone(), shape, registry, ledger, machines, known });
+        for name in grid.coordinators() {
+            grid.install(&name, Vec::new());
+        }
+        for _ in 0..grid.shape.nodes {
+            grid.add_node();
+        }
+        grid
+    }
+
+    pub fn add_node(self: &Arc<Self>) -> String {
+        let name = format!("node{:02}", self.machines.lock().len() - self.shape.coordinators);
+        let disk = |number| SimDisk::new(&self.world, format!("{name}/{number}"), self.shape.disk_bytes);
+        self.install(&name, (0..self.world.dice.within(1..=self.shape.most_disks)).map(disk).collect());
+        name
+    }
+
+    pub fn coordinators(&self) -> Vec<String> {
+        (0..self.shape.coordinators).map(|number| format!("coord{number}")).collect()
+    }
+
+    /// Up or down, but not scrapped.
+    pub fn nodes(&self) -> Vec<String> {
+        let machines = self.machines.lock();
+        let nodes = machines.iter().filter(|(_, machine)| !machine.disks.is_empty() && !machine.scrapped);
+        nodes.map(|(name, _)| name.clone()).collect()
+    }
+
+    pub fn machines(&self) -> Vec<String> {
+        [self.coordinators(), self.nodes()].concat()
+    }
+
+    pub fn disks(&self, name: &str) -> Vec<Arc<SimDisk>> {
+        self.machines.lock()[name].disks.clone()
+    }
+
+    pub fn process(&self, name: &str) -> Arc<Process> {
+        self.machines.lock()[name].process.clone()
+    }
+
+    /// `None` while the node is starting.
+    pub fn gateway(&self, name: &str) -> Option<(Arc<Process>, Arc<dyn Gateway>)> {
+        let machines = self.machines.lock();
+        machines.get(name).and_then(|machine| Some((machine.process.clone(), machine.gateway.clone()?)))
+    }
+
+    /// The truth: what is in the registry, or was until it was lost.
+    pub fn map(&self) -> Option<Arc<Map>> {
+        let mut known = self.known.lock();
+        if let Some(bytes) = self.registry.peek(MAP_KEY).filter(|bytes| *bytes != known.bytes) {
+            let map = decode_map(&bytes).ok()?;
+            *known = Known { bytes, epoch: known.epoch.max(map.collection.epoch), map: Some(map) };
+        }
+        known.map.clone()
+    }
+
+    /// The last that has been opened, which a rebuilt map may not know.
+    pub fn epoch(&self) -> Epoch {
+        self.map();
+        self.known.lock().epoch
+    }
+
+    pub fn lose_registry(&self) {
+        tracing::info!("Lose the registry");
+        self.map();
+        self.registry.wipe();
+    }
+
+    pub fn strike(&self, name: &str, blow: Blow) {
+        self.process(name).strike(blow);
+        if blow == Blow::PowerOff {
+            self.disks(name).iter().for_each(|disk| disk.lose_power());
+        }
+    }
+
+    pub fn scrap(&self, name: &str) {
+        self.strike(name, Blow::PowerOff);
+        tracing::info!("Scrap {name}");
+        self.machines.lock().entry(name.to_owned()).and_modify(|machine| machine.scrapped = true);
+    }
+
+    /// Resumes or restarts a machine's process, if it needs that.
+    pub fn revive(self: &Arc<Self>, name: &str) {
+        let process = self.process(name);
+        if process.is_dead() && !self.machines.lock()[name].scrapped {
+            self.install(name, self.disks(name));
+        }
+        process.resume();
+    }
+
+    /// Ends every fault that is not damage.
+    pub fn calm(self: &Arc<Self>) {
+        self.world.wires.calm();
+        self.registry.process.resume();
+        for name in self.machines() {
+            self.disks(&name).iter().for_each(|disk| disk.set_ailment(None));
+            self.revive(&name);
+        }
+    }
+
+    /// Nodes hold the world, and through its tasks the grid.
+    pub fn dismantle(&self) {
+        let machines = std::mem::take(&mut *self.machines.lock());
+        machines.values().for_each(|machine| machine.process.strike(Blow::Kill));
+    }
+
+    fn install(self: &Arc<Self>, name: &str, disks: Vec<Arc<SimDisk>>) {
+        tracing::info!("Start {name}");
+        let process = Process::new(&self.world, name);
+        let machine = Machine { disks: disks.clone(), process: process.clone(), gateway: None, scrapped: false };
+        let before = self.machines.lock().insert(name.to_owned(), machine);
+        drop(before);
+        if disks.is_empty() {
+            process.spawn(self.clone().run_coordinator(process.clone()));
+        } else {
+            process.spawn(self.clone().run_node(process.clone(), disks));
+        }
+    }
+
+    async fn run_coordinator(self: Arc<Self>, process: Arc<Process>) {
+        let Shape { nodes, settings, .. } = self.shape.clone();
+        let config = CoordinatorConfig { name: process.name.clone(), form_at: nodes, settings };
+        let coordinator = Coordinator::start(config, process.platform(), self.registry.connect(&process));
+        self.world.wires.listen(&process, coordinator);
+    }
+
+    async fn run_node(self: Arc<Self>, process: Arc<Process>, disks: Vec<Arc<SimDisk>>) {
+        let name = &process.name;
+        let card = Card {
+            name: name.clone(),
+            peer_endpoint: name.clone(),
+            gateway_endpoint: name.clone(),
+            host: name.clone(),
+            rack: format!("rack{}", name.bytes().map(usize::from).sum::<usize>() % self.shape.racks),
+        };
+        let config = NodeConfig { card, coordinators: self.coordinators(), disk_capacity_bytes: None };
+        let disks = disks.iter().map(|disk| disk.mount(&process)).collect();
+        match Node::start(config, process.platform(), disks).await {
+            Ok(_) if process.is_dead() => {}
+            Ok(node) => {
+                self.machines.lock().entry(name.clone()).and_modify(|machine| machine.gateway = Some(node.gateway()));
+                self.world.wires.listen(&process, node);
+            }
+            Err(error) => {
+                tracing::warn!("cannot start: {error}");
+                process.strike(Blow::Kill);
+            }
+        }
+    }
+}
+
+/// Gives `work` a bounded virtual time.
+pub async fn within<T>(limit: Duration, what: &str, work: impl Future<Output = crate::Check<T>>) -> crate::Check<T> {
+    tokio::time::timeout(limit, work).await.unwrap_or_else(|_| Err(format!("{what} took more than {limit:?}")))
+}

@@ -1,0 +1,108 @@
+//! Checks that read what a power cut would leave on the disks, and trust no status.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridvault_block::Address;
+use gridvault_node::inspect::Inspector;
+use gridvault_protocol::{
+    SLOTS,
+    map::{Holder, Map, Supernode},
+    state::State,
+};
+
+use crate::{Check, grid::Grid};
+
+struct Platters<'a> {
+    map: &'a Map,
+    /// By node.
+    disks: BTreeMap<String, Vec<Inspector>>,
+}
+
+/// P1, R11, R12: each of `blocks` has a good fragment on 12 nodes that the map names, less one for each `harmed` node.
+pub fn check_fragments(grid: &Grid, blocks: &BTreeSet<Address>, harmed: usize) -> Check {
+    let Some(map) = grid.map() else { return Ok(()) };
+    let platters = Platters::of(grid, &map);
+    for supernode in map.supernodes.values() {
+        let Some(state) = platters.state(supernode) else { continue };
+        let blocks: Vec<_> = blocks.range(supernode.prefix.addresses()).collect();
+        let locate = |address: &&Address| {
+            let entry =
+                state.index.get(address).ok_or_else(|| format!("P3: the live block {address:?} is in no index"));
+            entry.map(|entry| entry.location)
+        };
+        let locations = blocks.iter().map(locate).collect::<Check<Vec<_>>>()?;
+        let mut found = vec![(BTreeSet::new(), BTreeSet::new()); blocks.len()];
+        for (slot, holders) in (0..).zip(&supernode.slots) {
+            for (holder, disk) in holders.holders().flat_map(|it| platters.at(it).map(move |disk| (it, disk))) {
+                for (has, (slots, nodes)) in
+                    disk.has_fragments(supernode.prefix, slot, &locations).iter().zip(&mut found)
+                {
+                    slots.extend(has.then_some(slot));
+                    nodes.extend(has.then_some(holder.node));
+                }
+            }
+        }
+        for ((address, location), (slots, nodes)) in blocks.iter().zip(locations).zip(found) {
+            if slots.len().min(nodes.len()) + harmed < SLOTS {
+                let (container, nodes) = (location.container, nodes.len());
+                tracing::error!("{supernode:?}");
+                return Err(format!(
+                    "P1: with {harmed} nodes harmed, {address:?} in {container:?} has only the fragments {slots:?}, on \
+                     {nodes} nodes"
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// P3: the grid has these blocks and no others, and no node has a file that it has no need of.
+pub fn check_nothing_else(grid: &Grid, blocks: &BTreeSet<Address>) -> Check {
+    let map = grid.map().ok_or("there is no map")?;
+    let platters = Platters::of(grid, &map);
+    let mut needed = BTreeSet::new();
+    for supernode in map.supernodes.values() {
+        let (prefix, state) = (supernode.prefix, platters.state(supernode).ok_or("a supernode has no log")?);
+        if !state.index.range(..).map(|(address, _)| address).eq(blocks.range(prefix.addresses())) {
+            return Err(format!("P3: after collection, {prefix:?} has other blocks than its roots reach"));
+        }
+        for (slot, owner) in (0..).zip(supernode.slots.iter().map(|slot| platters.name(slot.owner))) {
+            needed.insert((owner, prefix, None));
+            needed.extend(state.index.containers().keys().map(|id| (owner, prefix, Some((*id, slot)))));
+        }
+    }
+    for (node, disk) in platters.disks.iter().flat_map(|(node, disks)| disks.iter().map(move |disk| (node, disk))) {
+        for chain in disk.chains() {
+            let mut files = [None].into_iter().chain(disk.containers(chain).into_iter().map(Some));
+            if let Some(spare) = files.find(|file| !needed.contains(&(node.as_str(), chain, *file))) {
+                return Err(format!("on a settled grid, {node} has a needless file of {chain:?}: {spare:?}"));
+            }
+        }
+    }
+    Ok(())
+}
+
+impl<'a> Platters<'a> {
+    fn of(grid: &Grid, map: &'a Map) -> Self {
+        let open =
+            |node: &str| grid.disks(node).iter().filter_map(|disk| Inspector::recover(disk.platter()).ok()).collect();
+        Self { map, disks: grid.nodes().into_iter().map(|node| (node.clone(), open(&node))).collect() }
+    }
+
+    fn name(&self, holder: Holder) -> &'a str {
+        self.map.nodes.get(&holder.node).map_or("", |member| &member.card.name)
+    }
+
+    fn at(&self, holder: Holder) -> impl Iterator<Item = &Inspector> {
+        self.disks.get(self.name(holder)).into_iter().flatten()
+    }
+
+    /// From the longest log that has reached the present term, if there is one yet.
+    fn state(&self, supernode: &Supernode) -> Option<State> {
+        let disks = supernode.slots.iter().flat_map(|slot| self.at(slot.owner));
+        let mut logs: Vec<_> = disks.map(|disk| (disk.last(supernode.prefix), disk)).collect();
+        logs.retain(|(last, _)| last.term == supernode.term || *last == supernode.start);
+        let longest = logs.iter().map(|(last, _)| *last).max()?;
+        logs.iter().filter(|(last, _)| *last == longest).find_map(|(_, disk)| disk.state(supernode.prefix).ok()?)
+    }
+}

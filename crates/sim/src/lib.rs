@@ -1,0 +1,26 @@
+//! A whole grid of the real node, coordinator and client code, on one thread and on virtual time.
+//!
+//! A seed decides everything, so a seed and a commit replay any failure. [`run_seed`] draws a grid, a workload and a
+//! set of faults, and checks the promises. [`SimGrid`] offers the same rig to short scripted stories.
+
+mod grid;
+mod history;
+mod inspector;
+mod ledger;
+mod link;
+mod nemesis;
+mod plan;
+mod rig;
+mod run;
+mod story;
+mod user;
+mod workload;
+mod world;
+
+pub use grid::Shape;
+pub use run::{Outcome, run_seed, run_seeds};
+pub use story::{Past, SimGrid};
+pub use world::{Ailment, Blow, Marks};
+
+/// Says why, if a promise was broken.
+pub type Check<T = ()> = Result<T, String>;

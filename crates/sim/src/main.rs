@@ -1,0 +1,56 @@
+//! Runs many seeds, or replays one with its log.
+
+use std::{num::NonZero, ops::Range, process::ExitCode, time::Instant};
+
+use clap::Parser;
+use gridvault_sim::{Outcome, run_seed, run_seeds};
+use tracing::level_filters::LevelFilter;
+
+/// Puts simulated grids through storms of faults, and checks that they keep their promises.
+#[derive(Parser)]
+struct Args {
+    /// Run these seeds, from A up to but not including B
+    #[arg(long, value_name = "A..B", value_parser = parse_seeds, default_value = "0..1000")]
+    seeds: Range<u64>,
+    /// How many to run at once [default: one for each core]
+    #[arg(long)]
+    jobs: Option<NonZero<usize>>,
+    /// Run only this seed
+    #[arg(long, conflicts_with_all = ["seeds", "jobs"])]
+    seed: Option<u64>,
+    /// Print what happens in that seed: info, debug or trace
+    #[arg(long, value_name = "LEVEL", requires = "seed", num_args = 0..=1, default_missing_value = "debug")]
+    log: Option<LevelFilter>,
+    /// Print how many seeds reached each race and each fault
+    #[arg(long)]
+    marks: bool,
+}
+
+fn main() -> ExitCode {
+    let (args, began) = (Args::parse(), Instant::now());
+    let (mut seeds, mut failed, mut virtual_seconds, mut marks) = (0, 0, 0, gridvault_sim::Marks::new());
+    let mut tally = |outcome: Outcome| {
+        if let Err(reason) = outcome.verdict {
+            println!("seed {} failed: {reason}", outcome.seed);
+            failed += 1;
+        }
+        seeds += 1;
+        virtual_seconds += outcome.virtual_time.as_secs();
+        outcome.marks.into_keys().for_each(|mark| *marks.entry(mark).or_default() += 1);
+    };
+    let jobs = args.jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    match args.seed {
+        Some(seed) => tally(run_seed(seed, args.log.unwrap_or(LevelFilter::OFF))),
+        None => run_seeds(args.seeds, jobs, tally),
+    }
+    if args.marks {
+        marks.iter().for_each(|(mark, seeds)| println!("{seeds:>7}  {mark}"));
+    }
+    println!("{failed} of {seeds} seeds failed; {virtual_seconds} virtual seconds in {:.1?}", began.elapsed());
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
+    let bounds = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    bounds.ok_or_else(|| "write it like 0..10000".into())
+}

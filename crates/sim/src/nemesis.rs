@@ -1,0 +1,364 @@
+//! The faults of a storm.
+//!
+//! Those that only cost time come in any number. Those that destroy something stay within P1: they harm at most 3
+//! nodes, and then wait until the grid itself says that it is healthy again. If it says so too early, data is lost
+//! and the run fails.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use gridvault_api::{Health, Order};
+use gridvault_coordinator::{RebuildError, rebuild};
+use gridvault_protocol::{QUORUM, SLOTS};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Check,
+    grid::Grid,
+    inspector,
+    user::{HEALING_TIME, User},
+    world::{Ailment, Blow, Dice, Snapshot, Step, Weather},
+};
+
+const MOST_NODES: usize = 22;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    Strike(Blow),
+    StrikeCoordinator,
+    /// Waits for a step of some protocol, and strikes whoever takes it.
+    Ambush,
+    /// The same, but the whole grid loses power at that step.
+    Blackout,
+    Partition,
+    BadWeather,
+    RegistryOutage,
+    LostRegistry,
+    WrongClock,
+    SlowDisk,
+    FullDisk,
+    AddNodes,
+    Drain,
+    Harm(Harm),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Harm {
+    Rot,
+    Wipe,
+    RollBack,
+    FailingDisk,
+    Scrap,
+}
+
+impl Fault {
+    pub const ALL: [Self; 22] = [
+        Self::Strike(Blow::Freeze),
+        Self::Strike(Blow::Kill),
+        Self::Strike(Blow::PowerOff),
+        Self::StrikeCoordinator,
+        Self::Ambush,
+        Self::Ambush,
+        Self::Ambush,
+        Self::Blackout,
+        Self::Partition,
+        Self::BadWeather,
+        Self::RegistryOutage,
+        Self::LostRegistry,
+        Self::WrongClock,
+        Self::SlowDisk,
+        Self::FullDisk,
+        Self::AddNodes,
+        Self::Drain,
+        Self::Harm(Harm::Rot),
+        Self::Harm(Harm::Wipe),
+        Self::Harm(Harm::RollBack),
+        Self::Harm(Harm::FailingDisk),
+        Self::Harm(Harm::Scrap),
+    ];
+}
+
+pub struct Nemesis {
+    grid: Arc<Grid>,
+    operator: User,
+    /// They can be cut off too.
+    users: Vec<String>,
+    /// No fault begins after this.
+    pub spent: CancellationToken,
+    /// Every fault ends at this.
+    pub calm: CancellationToken,
+    books: Mutex<Books>,
+}
+
+#[derive(Default)]
+struct Books {
+    harmed: BTreeSet<String>,
+    harms_begun: u64,
+    harms_ended: u64,
+    /// Only a scrub would find some of the harm.
+    hidden: bool,
+    leaving: BTreeSet<String>,
+}
+
+impl Nemesis {
+    pub fn new(grid: &Arc<Grid>, users: Vec<String>) -> Self {
+        let (spent, calm) = Default::default();
+        let operator = User::new(grid, "operator", HEALING_TIME);
+        Self { grid: grid.clone(), operator, users, spent, calm, books: Mutex::default() }
+    }
+
+    /// Returns once the fault has been undone, as far as it can be.
+    pub async fn inflict(&self, fault: Fault) -> Check {
+        let (grid, dice, wires) = (&self.grid, self.dice(), &self.grid.world.wires);
+        grid.world.mark(&format!("fault: {fault:?}"));
+        match fault {
+            Fault::Strike(blow) => self.strike(&self.victims(), blow).await,
+            Fault::StrikeCoordinator => {
+                self.strike(&dice.several(dice.within(1..=3), grid.coordinators()), self.any_blow()).await;
+            }
+            Fault::Ambush => {
+                let blow = self.any_blow();
+                if let Some(victim) = self.ambush(blow).await {
+                    self.strike(&[victim], blow).await;
+                }
+            }
+            Fault::Blackout => {
+                if self.ambush(Blow::PowerOff).await.is_some() {
+                    self.strike(&grid.machines(), Blow::PowerOff).await;
+                }
+            }
+            Fault::Partition => self.partition().await,
+            Fault::BadWeather => {
+                let chance = |most: u64| if dice.chance(0.7) { dice.scale(1..=most) as f64 / 1000.0 } else { 0.0 };
+                wires.set_weather(Weather { slow: chance(300), lost: chance(100), late: chance(100) });
+                self.pause().await;
+                self.pause().await;
+                wires.set_weather(Weather::default());
+            }
+            Fault::RegistryOutage => {
+                grid.registry.process.strike(Blow::Freeze);
+                self.pause().await;
+                grid.registry.process.resume();
+            }
+            Fault::LostRegistry => self.lose_registry().await,
+            Fault::WrongClock => {
+                for name in dice.several(dice.within(1..=8), grid.machines()) {
+                    let sign = if dice.chance(0.5) { 1 } else { -1 };
+                    grid.process(&name).set_clock_error(sign * dice.scale(100..=1 << 41) as i64);
+                }
+            }
+            Fault::SlowDisk => {
+                self.ail(&self.victims(), if dice.chance(0.5) { Ailment::Slow } else { Ailment::Stalled }).await;
+            }
+            Fault::FullDisk => {
+                let nodes = if dice.chance(0.3) { grid.nodes() } else { self.victims() };
+                self.ail(&nodes, Ailment::Crowded(dice.scale(1..=4 << 20) - 1)).await;
+            }
+            Fault::AddNodes => {
+                for _ in 0..dice.within(1..=4).min(MOST_NODES.saturating_sub(grid.nodes().len())) {
+                    grid.add_node();
+                }
+            }
+            Fault::Drain => return self.drain().await,
+            Fault::Harm(harm) => self.harm(harm).await,
+        }
+        Ok(())
+    }
+
+    /// Allows 3 more nodes to be harmed, if the grid says that it has made good all harm so far.
+    pub async fn forgive(&self) -> Check {
+        let (harms, hidden) = match &*self.books.lock() {
+            books if books.harmed.is_empty() || books.harms_ended < books.harms_begun => return Ok(()),
+            books => (books.harms_begun, books.hidden),
+        };
+        if hidden {
+            self.operator.carry_out(Order::Scrub).await?;
+        }
+        self.operator.wait_until("healthy", |status| status.health == Health::Healthy).await?;
+        let mut books = self.books.lock();
+        if books.harms_begun == harms {
+            tracing::info!("the grid says that it has made good the harm to {:?}", books.harmed);
+            self.grid.world.mark("fault: harm was made good");
+            books.harmed.clear();
+            books.hidden = false;
+        }
+        Ok(())
+    }
+
+    /// At any moment, each block of a backup that is certainly live has all the fragments that were not destroyed.
+    pub fn inspect(&self) {
+        let (ledger, harmed) = (&self.grid.ledger, self.books.lock().harmed.len());
+        let blocks = ledger.reachable_from(&ledger.certainly_live());
+        inspector::check_fragments(&self.grid, &blocks, harmed).unwrap_or_else(|reason| self.grid.world.fail(reason));
+    }
+
+    /// Nodes that count as down, though the grid may not know yet.
+    pub fn rotten(&self) -> Vec<String> {
+        let books = self.books.lock();
+        books.harmed.iter().filter(|_| books.hidden).cloned().collect()
+    }
+
+    fn dice(&self) -> &Dice {
+        &self.grid.world.dice
+    }
+
+    async fn pause(&self) {
+        self.calm.run_until_cancelled(sleep(self.dice().millis(64..=16_000))).await;
+    }
+
+    fn any_blow(&self) -> Blow {
+        self.dice().pick([Blow::Freeze, Blow::Kill, Blow::PowerOff]).unwrap_or(Blow::Kill)
+    }
+
+    /// Mostly one node, and a leader more often than chance would have it.
+    fn victims(&self) -> Vec<String> {
+        let (dice, nodes) = (self.dice(), self.grid.nodes());
+        let leader = self.grid.map().and_then(|map| {
+            let (leader, _) = dice.pick(map.supernodes.values())?.leader()?;
+            Some(map.nodes.get(&leader)?.card.name.clone())
+        });
+        match leader {
+            Some(leader) if nodes.contains(&leader) && dice.chance(0.3) => vec![leader],
+            _ => dice.several(dice.scale(1..=5) as usize, nodes),
+        }
+    }
+
+    async fn strike(&self, names: &[String], blow: Blow) {
+        names.iter().for_each(|name| self.grid.strike(name, blow));
+        self.pause().await;
+        let returns = names.iter().map(async |name| {
+            self.calm.run_until_cancelled(sleep(self.dice().millis(1..=1000))).await;
+            self.grid.revive(name);
+        });
+        futures::future::join_all(returns).await;
+    }
+
+    async fn ambush(&self, blow: Blow) -> Option<String> {
+        let (world, dice) = (&self.grid.world, self.dice());
+        let mut steps = world.steps_seen();
+        // A step that is taken only once in a run has to be expected before it is seen.
+        steps.extend((0..4).map(|_| Step::Handled(dice.within(1..64))));
+        let mut traps: Vec<_> =
+            dice.several(3, steps).into_iter().map(|step| world.ambush(step, dice.scale(1..=16) - 1, blow)).collect();
+        let sprung = self.spent.run_until_cancelled(futures::future::select_all(traps.iter_mut())).await;
+        let victim = sprung.and_then(|(victim, ..)| victim.ok());
+        let others = traps.iter_mut().filter_map(|trap| trap.try_recv().ok());
+        others.for_each(|other| {
+            self.grid.strike(&other.name, blow);
+            self.grid.revive(&other.name);
+        });
+        victim.inspect(|_| self.inspect()).map(|victim| victim.name.clone())
+    }
+
+    async fn partition(&self) {
+        let (dice, wires) = (self.dice(), &self.grid.world.wires);
+        let everyone =
+            [self.grid.machines(), self.users.clone(), vec![self.grid.registry.process.name.clone()]].concat();
+        let side = if dice.chance(0.5) { self.victims() } else { dice.several(dice.within(1..=12), everyone.clone()) };
+        let others = everyone.into_iter().filter(|name| !side.contains(name));
+        // If some can still reach both sides, each of the three has its own idea of who is down.
+        let others = dice.several(if dice.chance(0.3) { dice.within(1..=12) } else { usize::MAX }, others);
+        let directions = dice.several(dice.within(1..=2), [(&side, &others), (&others, &side)]);
+        let cuts: Vec<_> = directions.into_iter().map(|(from, to)| wires.cut(from, to)).collect();
+        self.pause().await;
+        cuts.into_iter().for_each(|cut| wires.mend(cut));
+    }
+
+    async fn lose_registry(&self) {
+        let (grid, process) = (&self.grid, &self.operator.process);
+        grid.lose_registry();
+        self.pause().await;
+        loop {
+            // With every node that still exists in reach, it is safe to do without the others.
+            let force = self.calm.is_cancelled()
+                && grid.nodes().iter().all(|node| grid.gateway(node).is_some() && grid.process(node).is_running());
+            match rebuild(process.platform(), grid.registry.connect(process), grid.nodes(), force).await {
+                Ok(_) | Err(RebuildError::NotNeeded) => return,
+                Err(_) => sleep(Duration::from_secs(1)).await,
+            }
+        }
+    }
+
+    async fn ail(&self, nodes: &[String], ailment: Ailment) {
+        let disks = nodes.iter().flat_map(|node| self.dice().several(2, self.grid.disks(node)));
+        let disks: Vec<_> = disks.filter(|disk| disk.ailment().is_none()).collect();
+        disks.iter().for_each(|disk| disk.set_ailment(Some(ailment)));
+        self.pause().await;
+        disks.iter().filter(|disk| disk.ailment() == Some(ailment)).for_each(|disk| disk.set_ailment(None));
+    }
+
+    /// Makes sure that 12 nodes are left without this one.
+    fn dismiss(&self, node: &str) {
+        let mut books = self.books.lock();
+        books.leaving.insert(node.to_owned());
+        if self.grid.nodes().iter().filter(|node| !books.leaving.contains(*node)).count() < SLOTS {
+            self.grid.add_node();
+        }
+    }
+
+    /// A drained node is destroyed outside the allowance, since nothing may depend on it.
+    async fn drain(&self) -> Check {
+        let Some(node) = self.dice().pick(self.grid.nodes()) else { return Ok(()) };
+        let is_member = self.grid.map().is_some_and(|map| map.nodes.values().any(|member| member.card.name == node));
+        if !is_member || self.books.lock().leaving.len() >= 4 || self.books.lock().leaving.contains(&node) {
+            return Ok(());
+        }
+        self.dismiss(&node);
+        let order = Order::Drain { node: node.clone() };
+        // The grid refuses until it has heard of the node that makes up the number.
+        while self.operator.client.order(order.clone()).await.is_err() {
+            sleep(Duration::from_secs(1)).await;
+        }
+        self.operator.carry_out(order).await?;
+        self.grid.world.mark("fault: a drained node was scrapped");
+        self.grid.scrap(&node);
+        Ok(())
+    }
+
+    async fn harm(&self, harm: Harm) {
+        let (grid, dice) = (&self.grid, self.dice());
+        let Some(node) = dice.pick(self.victims()) else { return };
+        let disks = dice.several(dice.within(1..=3), grid.disks(&node));
+        let mut snapshots = vec![Snapshot::default(); disks.len()];
+        if let Harm::RollBack = harm {
+            snapshots = disks.iter().map(|disk| disk.snapshot()).collect();
+            self.pause().await;
+        }
+        {
+            let mut books = self.books.lock();
+            let allowed = books.harmed.contains(&node) || books.harmed.len() < SLOTS - QUORUM;
+            if !allowed || self.spent.is_cancelled() || books.leaving.contains(&node) {
+                return;
+            }
+            books.harmed.insert(node.clone());
+            books.harms_begun += 1;
+            books.hidden |= matches!(harm, Harm::Rot);
+        }
+        match harm {
+            Harm::Rot => disks.iter().for_each(|disk| disk.rot(dice.scale(1..=8) as usize)),
+            Harm::Wipe | Harm::RollBack => {
+                grid.strike(&node, Blow::PowerOff);
+                disks.iter().zip(snapshots).for_each(|(disk, snapshot)| disk.roll_back(snapshot));
+                self.strike(&[node], Blow::PowerOff).await;
+            }
+            Harm::FailingDisk => {
+                let chance = dice.scale(1..=100) as f64 / 100.0;
+                let ailment = dice.pick([Ailment::Failing(chance), Ailment::Unreadable(chance), Ailment::Dead]);
+                disks.iter().for_each(|disk| disk.set_ailment(ailment));
+                self.pause().await;
+                disks.iter().for_each(|disk| disk.set_ailment(None));
+                self.strike(&[node], Blow::PowerOff).await;
+            }
+            Harm::Scrap => {
+                self.dismiss(&node);
+                grid.scrap(&node);
+                if dice.chance(0.5) {
+                    self.pause().await;
+                    drop(self.operator.client.order(Order::Forget { node }).await);
+                }
+            }
+        }
+        self.books.lock().harms_ended += 1;
+    }
+}

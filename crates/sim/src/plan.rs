@@ -1,0 +1,67 @@
+//! What a seed is going to try.
+//!
+//! Each seed takes only some of the faults and some of the chores. With all of them at once, one hides another: a grid
+//! that is always cut in two never gets far enough with a split to be killed in the middle of it.
+
+use std::time::Duration;
+
+use gridvault_protocol::map::Settings;
+
+use crate::{grid::Shape, nemesis::Fault, workload::Chore, world::Dice};
+
+#[derive(Debug)]
+pub struct Plan {
+    pub shape: Shape,
+    pub users: usize,
+    pub keys: usize,
+    /// Drawn from with equal chances, so some are here more than once.
+    pub chores: Vec<Chore>,
+    pub faults: Vec<Fault>,
+    /// The longest pause between two faults.
+    pub fault_gap_ms: u64,
+    pub storm: Duration,
+    /// Afterwards, more nodes are destroyed than the code can make up for.
+    pub disaster: bool,
+}
+
+impl Plan {
+    pub fn draw(dice: &Dice) -> Self {
+        let usual = Settings::default();
+        let settings = Settings {
+            split_at_bytes: if dice.chance(0.5) { dice.scale(6 << 10..=40 << 10) } else { usual.split_at_bytes },
+            slots_per_node: dice.within(1..=3),
+            rebuild_after: dice.millis(500..=20_000),
+            epoch_every: if dice.chance(0.7) { dice.millis(500..=8_000) } else { usual.epoch_every },
+            hold_at_most: dice.millis(500..=10_000),
+            scrub_every: if dice.chance(0.2) { dice.millis(10_000..=60_000) } else { usual.scrub_every },
+            budget_bytes_per_second: dice.scale(256 << 10..=usual.budget_bytes_per_second),
+            container_bytes: dice.scale(1 << 10..=64 << 10),
+            checkpoint_after_bytes: dice.scale(1 << 10..=64 << 10),
+        };
+        let shape = Shape {
+            nodes: dice.within(12..=17),
+            most_disks: dice.within(1..=3),
+            racks: dice.within(1..=5),
+            coordinators: dice.within(1..=3),
+            settings,
+            ..Shape::default()
+        };
+        let mut chores = swarm(dice, &Chore::ALL);
+        chores.extend([Chore::BackUp, Chore::Restore]);
+        Self {
+            shape,
+            users: dice.within(1..=4),
+            keys: dice.scale(1..=8) as usize,
+            chores,
+            faults: swarm(dice, &Fault::ALL),
+            fault_gap_ms: dice.scale(1_000..=16_000),
+            storm: dice.millis(8_000..=40_000),
+            disaster: dice.chance(0.08),
+        }
+    }
+}
+
+fn swarm<T: Copy>(dice: &Dice, all: &[T]) -> Vec<T> {
+    let chosen = dice.several(dice.within(1..=all.len()), all.iter().copied());
+    chosen.into_iter().flat_map(|item| vec![item; dice.scale(1..=3) as usize]).collect()
+}

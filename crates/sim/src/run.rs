@@ -1,0 +1,214 @@
+//! One seed: a storm of faults under load, and then everything that the grid owes once it has passed.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use gridvault_api::{Order, Retire, Root};
+use gridvault_protocol::{QUORUM, SLOTS};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use tracing::level_filters::LevelFilter;
+
+use crate::{
+    Check,
+    grid::{Grid, within},
+    inspector,
+    nemesis::Nemesis,
+    plan::Plan,
+    rig::Rig,
+    user::{HEALING_TIME, User, key},
+    workload::Workload,
+    world::{Blow, Dice, Marks},
+};
+
+/// How long a client may go without progress on a grid that has at most 3 nodes down and no other fault.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Outcome {
+    pub seed: u64,
+    pub verdict: Check,
+    pub marks: Marks,
+    pub virtual_time: Duration,
+    /// Of every message and every write to a disk, with its time.
+    pub trace_hash: u64,
+}
+
+pub fn run_seed(seed: u64, log: LevelFilter) -> Outcome {
+    let plan = Plan::draw(&Dice::new(!seed));
+    let rig = Rig::new(seed, plan.shape.clone(), log);
+    let verdict = rig.run(weather(&rig.grid, &plan));
+    let (virtual_time, trace_hash) = rig.progress();
+    Outcome { seed, verdict, marks: rig.grid.world.marks(), virtual_time, trace_hash }
+}
+
+/// Hands each outcome to `report` as it comes, on the calling thread.
+pub fn run_seeds(seeds: Range<u64>, threads: usize, report: impl FnMut(Outcome)) {
+    let next = AtomicU64::new(seeds.start);
+    let (finished, outcomes) = std::sync::mpsc::sync_channel(threads);
+    std::thread::scope(|scope| {
+        for finished in vec![finished; threads] {
+            let mine = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+            let mut mine = mine.take_while(|seed| *seed < seeds.end);
+            scope.spawn(move || mine.try_for_each(|seed| finished.send(run_seed(seed, LevelFilter::OFF)).ok()));
+        }
+        outcomes.into_iter().for_each(report);
+    });
+}
+
+async fn weather(grid: &Arc<Grid>, plan: &Plan) -> Check {
+    tracing::info!("{plan:?}");
+    User::new(grid, "checker", PATIENCE).wait_until("formed", |status| status.writable).await?;
+    storm(grid, plan).await?;
+    if plan.disaster {
+        disaster(grid).await?;
+    }
+    reckon(grid).await?;
+    grid.ledger.check_histories()
+}
+
+async fn storm(grid: &Arc<Grid>, plan: &Plan) -> Check {
+    let dice = &grid.world.dice;
+    let names: Vec<_> = (0..plan.users).map(|number| format!("user{number}")).collect();
+    let nemesis = Arc::new(Nemesis::new(grid, names.clone()));
+    let workload = Arc::new(Workload::new(dice, plan.keys));
+    let mut tasks = JoinSet::new();
+    for name in names {
+        let user = User::new(grid, &name, dice.millis(2_000..=30_000));
+        let (workload, nemesis, chores) = (workload.clone(), nemesis.clone(), plan.chores.clone());
+        let work = user.process.clone().run(async move {
+            let dice = &user.grid.world.dice;
+            while let Some(chore) = dice.pick(&chores).filter(|_| !nemesis.spent.is_cancelled()) {
+                workload.perform(&user, *chore).await;
+                sleep(dice.millis(16..=3_000)).await;
+            }
+        });
+        tasks.spawn(async { work.await.unwrap_or_default() });
+    }
+    let faults = async {
+        while let Some(&fault) = dice.pick(&plan.faults) {
+            sleep(dice.millis(plan.fault_gap_ms / 16..=plan.fault_gap_ms)).await;
+            let (nemesis, world) = (nemesis.clone(), grid.world.clone());
+            tasks.spawn(async move { nemesis.inflict(fault).await.unwrap_or_else(|reason| world.fail(reason)) });
+        }
+    };
+    let forgiveness = async {
+        while nemesis.forgive().await.is_ok() {
+            sleep(Duration::from_millis(500)).await;
+        }
+    };
+    let inspections = async {
+        loop {
+            sleep(dice.millis(1_000..=8_000)).await;
+            nemesis.inspect();
+        }
+    };
+    drop(timeout(plan.storm, futures::future::join3(faults, forgiveness, inspections)).await);
+    nemesis.spent.cancel();
+
+    let last_words = last_words(grid).await;
+    tracing::info!("the storm is over");
+    nemesis.calm.cancel();
+    if let Some(root) = last_words {
+        lose_three_after(grid, &root, nemesis.rotten()).await?;
+    }
+    grid.calm();
+    within(HEALING_TIME, "finishing what was under way", async { Ok(tasks.join_all().await) }).await?;
+    grid.calm();
+    nemesis.forgive().await
+}
+
+/// Backs up new data, if the grid can take it with the faults that it has.
+async fn last_words(grid: &Arc<Grid>) -> Option<Root> {
+    // Long enough for its blocks to be its own.
+    let content = Bytes::from(grid.world.dice.bytes(1500));
+    let (user, key) = (User::new(grid, "last", PATIENCE), key("last words"));
+    timeout(Duration::from_secs(3), user.back_up(&key, &content)).await.ok()?.ok()
+}
+
+/// P1: however degraded the grid was when it acknowledged a backup, that backup can stand the loss of 3 more nodes.
+async fn lose_three_after(grid: &Arc<Grid>, root: &Root, rotten: Vec<String>) -> Check {
+    grid.world.mark("fault: 3 nodes lost right after an acknowledgement");
+    if grid.world.dice.chance(0.5) {
+        grid.machines().iter().for_each(|name| grid.strike(name, Blow::PowerOff));
+    }
+    // Lets the faults undo themselves first, since they revive what they have struck.
+    sleep(Duration::from_millis(1)).await;
+    grid.calm();
+    power_three_off(grid, rotten);
+    let restored = User::new(grid, "checker", PATIENCE).restore(root).await;
+    restored.map_err(|error| format!("P1: a backup did not survive 3 losses right after it was made: {error}"))
+}
+
+/// Destroys more than 3 nodes. Reads may fail but not lie, and backing the same data up again heals it (R6, R10).
+async fn disaster(grid: &Arc<Grid>) -> Check {
+    let (dice, user) = (&grid.world.dice, User::new(grid, "checker", PATIENCE));
+    user.wait_until_settled().await?;
+    let roots = user.roots().await?;
+    grid.world.mark("fault: disaster");
+    grid.ledger.set_beyond_the_promise(true);
+    let lost = dice.several(dice.within(4..=8), grid.nodes());
+    for node in &lost {
+        grid.scrap(node);
+        grid.add_node();
+    }
+    let hasty = User::new(grid, "hasty", Duration::from_secs(2));
+    join_all(roots.iter().map(|root| hasty.restore(root))).await;
+    for node in lost {
+        user.carry_out(Order::Forget { node }).await?;
+    }
+    user.wait_until("writable after a disaster", |status| status.writable).await?;
+    for root in &roots {
+        let mended = match grid.ledger.content_of(root) {
+            Some(content) => async { user.restore(&user.back_up(&root.key, &content).await?).await }.await,
+            None => user.client.retire(&root.key, Retire::Only(root.version)).await.map(drop),
+        };
+        mended.map_err(|error| format!("R10: after a disaster, a new backup of {root:?} is not whole: {error}"))?;
+    }
+    user.carry_out(Order::Collect { audit: true }).await?;
+    grid.ledger.set_beyond_the_promise(false);
+    Ok(())
+}
+
+/// The grid must heal, keep every live backup through 3 more losses, and collect exactly the rest.
+async fn reckon(grid: &Arc<Grid>) -> Check {
+    let user = User::new(grid, "checker", PATIENCE);
+    user.wait_until_settled().await?;
+    let roots = user.roots().await?;
+    inspector::check_fragments(grid, &grid.ledger.reachable_from(&roots), 0)?;
+    collect_exactly(&user).await?;
+    power_three_off(grid, Vec::new());
+    let roots = user.restore_all().await?;
+    grid.calm();
+    let retirements = roots.iter().map(|root| user.client.retire(&root.key, Retire::Only(root.version)));
+    try_join_all(retirements).await.map_err(|error| format!("P4: a backup could not be retired: {error}"))?;
+    collect_exactly(&user).await
+}
+
+pub async fn collect_exactly(user: &User) -> Check {
+    let roots = user.roots().await?;
+    user.carry_out(Order::Collect { audit: true }).await?;
+    let status = user.wait_until_settled().await?;
+    let live = user.grid.ledger.reachable_from(&roots);
+    if status.blocks != live.len() as u64 {
+        return Err(format!("P3: after collection there are {} blocks, and roots reach {}", status.blocks, live.len()));
+    }
+    inspector::check_fragments(&user.grid, &live, 0)?;
+    inspector::check_nothing_else(&user.grid, &live)
+}
+
+fn power_three_off(grid: &Grid, among_them: Vec<String>) {
+    let others = grid.nodes().into_iter().filter(|node| !among_them.contains(node));
+    let others = grid.world.dice.several(SLOTS - QUORUM - among_them.len(), others);
+    among_them.iter().chain(&others).for_each(|node| grid.strike(node, Blow::PowerOff));
+}

@@ -1,0 +1,154 @@
+//! Somebody with the real client, who knows what each of its answers ought to be.
+
+use std::{io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::Stream;
+use gridvault_api::{self as api, BlockApi, Gateway, Health, Key, Order, Root, Status};
+use gridvault_block::Address;
+use gridvault_client::{Chunking, Client, Error, Options, PutOptions};
+use tokio::time::{Instant, sleep};
+
+use crate::{Check, grid::Grid, link::Link, world::Process};
+
+/// How long a grid without faults may take to heal, or to carry out an order.
+pub const HEALING_TIME: Duration = Duration::from_secs(300);
+const RETRY_EVERY: Duration = Duration::from_millis(300);
+
+#[derive(Clone)]
+pub struct User {
+    pub grid: Arc<Grid>,
+    pub process: Arc<Process>,
+    pub client: Client,
+    patience: Duration,
+}
+
+impl User {
+    pub fn new(grid: &Arc<Grid>, name: &str, patience: Duration) -> Self {
+        let process = Process::new(&grid.world, name);
+        let options = Options { timeout: patience, chunking: Chunking::new(256, 4), ..Options::default() };
+        let link = Link { grid: grid.clone(), client: process.clone(), node: String::new() };
+        let connect =
+            move |node: &str| Ok(Arc::new(Link { node: node.to_owned(), ..link.clone() }) as Arc<dyn Gateway>);
+        let client = Client::new(process.platform().host, grid.nodes(), connect, options);
+        Self { grid: grid.clone(), process, client, patience }
+    }
+
+    pub fn link(&self, node: &str) -> Link {
+        Link { grid: self.grid.clone(), client: self.process.clone(), node: node.to_owned() }
+    }
+
+    /// Makes a call of the block API, at one gateway after another for as long as that may help.
+    pub async fn call<T, F>(&self, call: impl Fn(Link) -> F) -> api::Result<T>
+    where
+        F: Future<Output = api::Result<T>>,
+    {
+        let deadline = Instant::now() + self.patience;
+        loop {
+            match call(self.link(&self.grid.world.dice.pick(self.grid.nodes()).unwrap_or_default())).await {
+                Err(error) if error.is_retryable() && Instant::now() < deadline => sleep(RETRY_EVERY).await,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    pub async fn back_up(&self, key: &Key, content: &Bytes) -> Result<Root, Error> {
+        self.back_up_from(key, content, futures::stream::iter([Ok(content.clone())]), false).await
+    }
+
+    /// `source` must yield `content`, at whatever pace.
+    pub async fn back_up_from(
+        &self,
+        key: &Key,
+        content: &Bytes,
+        source: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+        replace: bool,
+    ) -> Result<Root, Error> {
+        let tag = self.grid.ledger.begin_backup(Some(content.clone()));
+        tracing::debug!("put {key}: {tag:?}, {} bytes, replace: {replace}", content.len());
+        let options = PutOptions { replace, metadata: tag.clone(), ..PutOptions::default() };
+        let outcome = self.client.put(key, source, options).await.map(|stored| stored.root);
+        tracing::debug!("put {key}: {outcome:?}");
+        match &outcome {
+            Ok(_) | Err(Error::InDoubt(_)) => {}
+            Err(Error::Refused(_) | Error::TimedOut(_)) => self.grid.ledger.deny_backup(&tag),
+            Err(error) => self.grid.world.fail(format!("P4: the backup of {key} failed for good: {error:?}")),
+        }
+        outcome
+    }
+
+    /// P1 to P3: reads a whole tree. It may be out of reach, but not wrong, and not gone unless it may be retired.
+    pub async fn restore(&self, root: &Root) -> Result<(), Error> {
+        let (world, ledger) = (&self.grid.world, &self.grid.ledger);
+        let outcome = match ledger.content_of(root) {
+            Some(content) => self.client.get_bytes(root).await.map(|restored| {
+                if restored != content {
+                    world.fail(format!("P1: {root:?} was restored with other bytes than were backed up"));
+                }
+            }),
+            None => self.walk(root.address).await,
+        };
+        tracing::debug!("get {} version {}: {outcome:?}", root.key, root.version);
+        match &outcome {
+            Ok(()) | Err(Error::TimedOut(_)) => {}
+            Err(_) if ledger.may_be_retired(root) || ledger.is_beyond_the_promise() => {}
+            Err(error) => world.fail(format!("P1, P3: part of {root:?} is gone: {error}")),
+        }
+        outcome
+    }
+
+    /// Restores every live backup, and returns their roots.
+    pub async fn restore_all(&self) -> Check<Vec<Root>> {
+        let roots = self.roots().await?;
+        let restore = async |root: &Root| self.restore(root).await.map_err(|error| format!("P1: {root:?}: {error}"));
+        futures::future::try_join_all(roots.iter().map(restore)).await?;
+        Ok(roots)
+    }
+
+    pub async fn roots(&self) -> Check<Vec<Root>> {
+        self.client.list_all("", true).await.map_err(|error| format!("P2: the roots cannot be listed: {error}"))
+    }
+
+    pub async fn wait_until(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Check<Status> {
+        let deadline = Instant::now() + HEALING_TIME;
+        loop {
+            match self.client.status().await {
+                Ok(status) if holds(&status) => return Ok(status),
+                status if Instant::now() > deadline => {
+                    tracing::error!("{status:#?}\n{:?}", self.grid.map());
+                    return Err(format!("the grid is not {what} after {HEALING_TIME:?}"));
+                }
+                _ => sleep(Duration::from_secs(1)).await,
+            }
+        }
+    }
+
+    pub async fn wait_until_settled(&self) -> Check<Status> {
+        let settled = |status: &Status| status.health == Health::Healthy && status.settled && status.writable;
+        self.wait_until("healthy and settled", settled).await
+    }
+
+    pub async fn carry_out(&self, order: Order) -> Check<Status> {
+        tracing::info!("{order:?}");
+        let ticket = self.client.order(order.clone()).await.map_err(|error| format!("{order:?} failed: {error}"))?;
+        self.wait_until(&format!("done with {order:?}"), |status| ticket.is_done(status)).await
+    }
+
+    /// The link checks each block against its address.
+    async fn walk(&self, top: Address) -> Result<(), Error> {
+        let mut edge = vec![top];
+        while !edge.is_empty() {
+            let asked = &edge;
+            let blocks = self.call(|link| async move { link.read(asked.clone()).await }).await;
+            let blocks = blocks
+                .map_err(|error| if error.is_retryable() { Error::TimedOut(error) } else { Error::Refused(error) })?;
+            edge.drain(..blocks.len());
+            edge.extend(blocks.into_iter().flat_map(|block| block.children));
+        }
+        Ok(())
+    }
+}
+
+pub fn key(name: &str) -> Key {
+    name.parse().expect("the simulator's keys are valid")
+}

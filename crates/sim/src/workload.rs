@@ -1,0 +1,232 @@
+//! What users do during the storm. They share a few keys and most of their data, so that they meet.
+
+use std::{io, time::Duration};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use gridvault_api::{self as api, BlockApi, Key, NewBlock, Order, RequestId, Retention, RootRequest};
+use gridvault_block::{Block, Domain, Epoch, Packed, Receipt};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    user::{User, key},
+    world::{Blow, Dice},
+};
+
+/// The longest wait for epochs, which a storm may keep from passing.
+const LONGEST_WAIT: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Chore {
+    BackUp,
+    Replace,
+    Restore,
+    LookUp,
+    List,
+    Remove,
+    /// Retires a backup, and makes it again while its blocks are on their way out.
+    BringBack,
+    /// Its input goes quiet, perhaps for several epochs.
+    BackUpSlowly,
+    /// The client is frozen in the middle, perhaps until its receipts have expired.
+    Oversleep,
+    Abandon,
+    /// Builds a tree through the block API, using each receipt in the last epoch that honours it.
+    BuildByHand,
+    Collect,
+    Scrub,
+}
+
+impl Chore {
+    pub const ALL: [Self; 13] = [
+        Self::BackUp,
+        Self::Replace,
+        Self::Restore,
+        Self::LookUp,
+        Self::List,
+        Self::Remove,
+        Self::BringBack,
+        Self::BackUpSlowly,
+        Self::Oversleep,
+        Self::Abandon,
+        Self::BuildByHand,
+        Self::Collect,
+        Self::Scrub,
+    ];
+}
+
+pub struct Workload {
+    keys: usize,
+    /// What backups are put together from.
+    passages: Vec<Bytes>,
+    contents: Mutex<Vec<Bytes>>,
+}
+
+impl Workload {
+    pub fn new(dice: &Dice, keys: usize) -> Self {
+        Self { keys, passages: (0..dice.within(2..=8)).map(|_| passage(dice)).collect(), contents: Mutex::default() }
+    }
+
+    /// A chore may fail. Whether it failed in a way that is allowed is checked by `user` and its links.
+    pub async fn perform(&self, user: &User, chore: Chore) {
+        let dice = &user.grid.world.dice;
+        let key = key(&format!("key{}", dice.within(0..self.keys)));
+        tracing::debug!("{chore:?} {key}");
+        match chore {
+            Chore::BackUp | Chore::Replace => {
+                let (content, replace) = (self.content(dice), matches!(chore, Chore::Replace));
+                let source = stream::iter([Ok(content.clone())]);
+                drop(user.back_up_from(&key, &content, source, replace).await);
+            }
+            Chore::Restore => {
+                if let Ok(root) = user.client.look_up(&key, None).await {
+                    drop(user.restore(&root).await);
+                }
+            }
+            Chore::LookUp => {
+                for _ in 0..dice.within(1..=5) {
+                    let key = &key;
+                    drop(user.call(|link| async move { link.look_up(key.clone(), None).await }).await);
+                }
+            }
+            Chore::List => {
+                if let Some(root) = dice.pick(user.roots().await.unwrap_or_default()) {
+                    drop(user.client.look_up(&root.key, Some(root.version)).await);
+                    drop(user.restore(&root).await);
+                }
+            }
+            Chore::Remove => {
+                let version = dice.pick(user.roots().await.unwrap_or_default()).filter(|_| dice.chance(0.5));
+                let (key, version) = version.map_or((key, None), |root| (root.key, Some(root.version)));
+                drop(user.client.remove(&key, version).await);
+            }
+            Chore::BringBack => drop(bring_back(user, &key).await),
+            Chore::BackUpSlowly => {
+                let content = self.content(dice);
+                drop(user.back_up_from(&key, &content, trickle(dice, &content, 8_000), false).await);
+            }
+            Chore::Oversleep => {
+                let (content, process) = (self.content(dice), user.process.clone());
+                let (awake, asleep) = (dice.millis(5..=500), dice.millis(500..=20_000));
+                tokio::spawn(async move {
+                    sleep(awake).await;
+                    process.strike(Blow::Freeze);
+                    sleep(asleep).await;
+                    process.resume();
+                });
+                drop(user.back_up_from(&key, &content, trickle(dice, &content, 300), false).await);
+            }
+            Chore::Abandon => {
+                let content = self.content(dice);
+                let backup = user.back_up_from(&key, &content, trickle(dice, &content, 50), false);
+                drop(timeout(dice.millis(5..=300), backup).await);
+            }
+            Chore::BuildByHand => drop(build_by_hand(user, key).await),
+            Chore::Collect => drop(user.client.order(Order::Collect { audit: dice.chance(0.5) }).await),
+            Chore::Scrub => drop(user.client.order(Order::Scrub).await),
+        }
+    }
+
+    fn content(&self, dice: &Dice) -> Bytes {
+        let mut contents = self.contents.lock();
+        if let Some(again) = dice.pick(contents.iter()).filter(|_| dice.chance(0.3)) {
+            return again.clone();
+        }
+        let part = |_| dice.pick(&self.passages).filter(|_| dice.chance(0.7)).cloned().unwrap_or_else(|| passage(dice));
+        let content = Bytes::from((0..dice.within(0..=5)).map(part).collect::<Vec<_>>().concat());
+        contents.push(content.clone());
+        content
+    }
+}
+
+fn passage(dice: &Dice) -> Bytes {
+    // With fewer bits to a byte it compresses, and with none it is a run of zeros.
+    let mask = dice.pick([0xff, 0xff, 0x03, 0x03, 0]).unwrap_or_default();
+    dice.bytes(dice.scale(100..=2000) as usize).into_iter().map(|byte| byte & mask).collect()
+}
+
+/// The content in a few pieces, with a pause after each.
+fn trickle(dice: &Dice, content: &Bytes, longest_ms: u64) -> impl Stream<Item = io::Result<Bytes>> + use<> {
+    let mut rest = content.clone();
+    let mut pieces: Vec<_> = (0..2).map(|_| rest.split_to(dice.within(0..=rest.len()))).collect();
+    pieces.extend([rest, Bytes::new()]);
+    let pauses: Vec<_> = [Duration::ZERO].into_iter().chain((0..3).map(|_| dice.millis(1..=longest_ms))).collect();
+    paced(pauses.into_iter().zip(pieces))
+}
+
+/// Each piece after its pause.
+pub fn paced(pieces: impl IntoIterator<Item = (Duration, Bytes)>) -> impl Stream<Item = io::Result<Bytes>> {
+    stream::iter(pieces).then(|(pause, piece)| async move {
+        sleep(pause).await;
+        Ok(piece)
+    })
+}
+
+async fn bring_back(user: &User, key: &Key) -> Option<()> {
+    let content = user.grid.ledger.content_of(&user.client.look_up(key, None).await.ok()?)?;
+    user.client.remove(key, None).await.ok()?;
+    let epoch = user.grid.epoch();
+    await_epoch(user, Epoch(epoch.0 + user.grid.world.dice.within(1..=4))).await;
+    user.back_up(key, &content).await.ok().map(drop)
+}
+
+/// The leaves come from a small set, and are packed either way (R9). Nothing is held, so epochs pass freely.
+async fn build_by_hand(user: &User, key: Key) -> api::Result<()> {
+    let dice = &user.grid.world.dice;
+    let leaves = (0..dice.within(1..=2)).map(|_| store(user, vec![dice.within(0..4); 300].into(), Vec::new()));
+    let mut receipts = futures::future::try_join_all(leaves).await?;
+    for _ in 0..dice.within(1..=2) {
+        receipts = dawdle(user, receipts).await?;
+        receipts = vec![store(user, Bytes::new(), receipts).await?];
+    }
+    let receipt = dawdle(user, receipts).await?[0];
+    let request = &RootRequest {
+        id: RequestId(u128::from(dice.any()).to_le_bytes()),
+        epoch: user.call(|link| async move { link.hello().await }).await?.epoch,
+        key,
+        retain: Some(Retention { receipt, metadata: user.grid.ledger.begin_backup(None) }),
+        retire: None,
+    };
+    if let Some(root) = user.call(|link| async move { link.write_root(request.clone()).await }).await? {
+        drop(user.restore(&root).await);
+    }
+    Ok(())
+}
+
+async fn store(user: &User, data: Bytes, children: Vec<Receipt>) -> api::Result<Receipt> {
+    let dice = &user.grid.world.dice;
+    let packed = if dice.chance(0.5) { Packed::new(&data) } else { Packed::raw(data.clone()) };
+    let address =
+        Block { children: children.iter().map(|child| child.address).collect(), data }.address(Domain::SHARED);
+    if dice.chance(0.7)
+        && let [Some(hit)] = user.call(|link| async move { link.query(vec![address]).await }).await?[..]
+    {
+        return Ok(hit);
+    }
+    let block = &NewBlock { address, children, packed };
+    Ok(user.call(|link| async move { link.write(vec![block.clone()]).await }).await?[0])
+}
+
+/// Often sits on the receipts until their last epoch, or just past it, and sometimes renews them then.
+async fn dawdle(user: &User, receipts: Vec<Receipt>) -> api::Result<Vec<Receipt>> {
+    let dice = &user.grid.world.dice;
+    let issued = receipts.iter().map(|receipt| receipt.epoch).min().unwrap_or_default();
+    await_epoch(user, Epoch(issued.0 + dice.pick([0, 0, 1, 1, 1, 1, 2]).unwrap_or_default())).await;
+    if dice.chance(0.2) {
+        let receipts = &receipts;
+        return user.call(|link| async move { link.renew(receipts.clone()).await }).await;
+    }
+    Ok(receipts)
+}
+
+async fn await_epoch(user: &User, epoch: Epoch) {
+    let (dice, deadline) = (&user.grid.world.dice, Instant::now() + LONGEST_WAIT);
+    let is_early = || user.grid.epoch() < epoch;
+    if is_early() && (user.grid.shape.settings.epoch_every > LONGEST_WAIT / 4 || dice.chance(0.3)) {
+        drop(user.client.order(Order::Collect { audit: false }).await);
+    }
+    while is_early() && Instant::now() < deadline {
+        sleep(dice.millis(8..=250)).await;
+    }
+}

@@ -1,0 +1,249 @@
+//! A disk that keeps exactly the promises of [`Files`], until it is told to break them.
+
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+
+use gridvault_platform::{Disk, Files, Job, Space};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::{Process, Step, World, file::File};
+
+pub struct SimDisk {
+    label: String,
+    capacity_bytes: u64,
+    world: Arc<World>,
+    state: Mutex<State>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ailment {
+    /// Each job takes up to a second.
+    Slow,
+    /// No job runs.
+    Stalled,
+    /// Something else has taken all but this many bytes of the file system.
+    Crowded(u64),
+    /// Each write and sync fails with this chance, having done any part of its work.
+    Failing(f64),
+    /// Each read fails with this chance.
+    Unreadable(f64),
+    /// Everything fails.
+    Dead,
+}
+
+#[derive(Clone, Default)]
+pub struct Snapshot(BTreeMap<String, File>);
+
+#[derive(Default)]
+struct State {
+    files: BTreeMap<String, File>,
+    ailment: Option<Ailment>,
+    /// What is not ours, of the file system.
+    foreign_bytes: u64,
+}
+
+impl State {
+    fn used_bytes(&self) -> u64 {
+        self.files.values().map(File::length).sum()
+    }
+}
+
+impl SimDisk {
+    pub fn new(world: &Arc<World>, label: String, capacity_bytes: u64) -> Arc<Self> {
+        Arc::new(Self { label, capacity_bytes, world: world.clone(), state: Mutex::default() })
+    }
+
+    pub fn mount(self: &Arc<Self>, process: &Arc<Process>) -> Arc<dyn Disk> {
+        Arc::new(Mounted { disk: self.clone(), process: process.clone() })
+    }
+
+    pub fn ailment(&self) -> Option<Ailment> {
+        self.state.lock().ailment
+    }
+
+    pub fn set_ailment(&self, ailment: Option<Ailment>) {
+        let mut state = self.state.lock();
+        if state.ailment != ailment {
+            tracing::info!("{} is {ailment:?}", self.label);
+        }
+        state.ailment = ailment;
+        state.foreign_bytes = match ailment {
+            Some(Ailment::Crowded(left)) => self.capacity_bytes.saturating_sub(state.used_bytes() + left),
+            _ => 0,
+        };
+    }
+
+    pub fn lose_power(&self) {
+        let dice = &self.world.dice;
+        let luck = dice.pick([0.0, 0.5, 0.9]).unwrap_or_default();
+        self.state.lock().files.retain(|_, file| file.lose_power(dice, luck));
+    }
+
+    /// Flips `count` bits. A small file is as likely to be hit as a large one.
+    pub fn rot(&self, count: usize) {
+        let (dice, files) = (&self.world.dice, &mut self.state.lock().files);
+        for _ in 0..count {
+            if let Some((name, file)) = dice.pick(files.iter_mut())
+                && let Some(offset) = file.rot(dice)
+            {
+                tracing::info!("Rot {}/{name} at {offset} of {}", self.label, file.length());
+            }
+        }
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        tracing::debug!("Snapshot {}", self.label);
+        Snapshot(self.state.lock().files.clone())
+    }
+
+    /// The default snapshot is of an empty disk.
+    pub fn roll_back(&self, to: Snapshot) {
+        tracing::info!("Roll {} back to {} files", self.label, to.0.len());
+        self.state.lock().files = to.0;
+        self.lose_power();
+    }
+
+    /// A copy of what a power cut would leave for certain, which can be used without disturbing the run.
+    pub fn platter(&self) -> Arc<dyn Files> {
+        let elsewhere = World::new(0);
+        let copy = Self::new(&elsewhere, format!("a copy of {}", self.label), u64::MAX);
+        let mut files = self.state.lock().files.clone();
+        files.retain(|_, file| file.lose_power(&elsewhere.dice, 0.0));
+        copy.state.lock().files = files;
+        copy.mount(&Process::new(&elsewhere, "inspector")).files()
+    }
+}
+
+#[derive(Clone)]
+struct Mounted {
+    disk: Arc<SimDisk>,
+    process: Arc<Process>,
+}
+
+impl Disk for Mounted {
+    fn label(&self) -> String {
+        self.disk.label.clone()
+    }
+
+    fn files(&self) -> Arc<dyn Files> {
+        Arc::new(self.clone())
+    }
+
+    fn submit(&self, job: Job) {
+        if self.process.is_dead() {
+            return;
+        }
+        let disk = self.disk.clone();
+        self.process.spawn(async move {
+            let longest = if disk.ailment() == Some(Ailment::Slow) { 1000 } else { 7 };
+            sleep(disk.world.dice.millis(1..=longest)).await;
+            while disk.ailment() == Some(Ailment::Stalled) {
+                sleep(Duration::from_millis(250)).await;
+            }
+            job();
+        });
+    }
+}
+
+impl Mounted {
+    fn inspect<T>(&self, look: impl FnOnce(&mut State) -> io::Result<T>) -> io::Result<T> {
+        let mut state = self.disk.state.lock();
+        // A job cannot be stopped in the middle, but once its process is dead the rest of it does nothing.
+        if self.process.is_dead() || state.ailment == Some(Ailment::Dead) {
+            return Err(broken());
+        }
+        look(&mut state)
+    }
+
+    /// `work` is told whether it is to fail.
+    fn change(
+        &self,
+        what: &'static str,
+        name: &str,
+        work: impl FnOnce(&mut State, bool) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let world = &self.disk.world;
+        self.inspect(|state| {
+            let fails = matches!(state.ailment, Some(Ailment::Failing(chance)) if world.dice.chance(chance));
+            tracing::trace!(fails, "{what} {}/{name}", self.disk.label);
+            world.trace((what, name));
+            work(state, fails)?;
+            if fails { Err(broken()) } else { Ok(()) }
+        })?;
+        world.step(&self.process, Step::Disk(what));
+        Ok(())
+    }
+
+    fn grow<'a>(&self, state: &'a mut State, name: &str, length: u64) -> io::Result<&'a mut File> {
+        let growth = length.saturating_sub(state.files.get(name).map_or(0, File::length));
+        if growth > 0 && growth > self.free_bytes(state) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        Ok(state.files.entry(name.to_owned()).or_default())
+    }
+
+    fn free_bytes(&self, state: &State) -> u64 {
+        self.disk.capacity_bytes.saturating_sub(state.used_bytes() + state.foreign_bytes)
+    }
+}
+
+impl Files for Mounted {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.inspect(|state| Ok(state.files.iter().map(|(name, file)| (name.clone(), file.length())).collect()))
+    }
+
+    fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.inspect(|state| match state.ailment {
+            Some(Ailment::Unreadable(chance)) if self.disk.world.dice.chance(chance) => Err(broken()),
+            _ => Ok(state.files.get(name).ok_or(io::ErrorKind::NotFound)?.read(offset, length)),
+        })
+    }
+
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.change("write", name, |state, fails| {
+            let written = if fails { self.disk.world.dice.within(0..=bytes.len()) } else { bytes.len() };
+            self.grow(state, name, offset + bytes.len() as u64)?.write(offset, &bytes[..written]);
+            Ok(())
+        })
+    }
+
+    fn set_length(&self, name: &str, length: u64) -> io::Result<()> {
+        self.change("set_length", name, |state, _| self.grow(state, name, length).map(|file| file.set_length(length)))
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.change("sync", name, |state, fails| {
+            let file = state.files.get_mut(name).ok_or(io::ErrorKind::NotFound)?;
+            if fails {
+                file.fail_sync(&self.disk.world.dice);
+            } else {
+                file.sync();
+            }
+            Ok(())
+        })
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.change("rename", to, |state, _| {
+            let mut file = state.files.remove(from).ok_or(io::ErrorKind::NotFound)?;
+            file.keep_name();
+            state.files.insert(to.to_owned(), file);
+            Ok(())
+        })
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.change("remove", name, |state, _| {
+            state.files.remove(name);
+            Ok(())
+        })
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        self.inspect(|state| Ok(Space { total_bytes: self.disk.capacity_bytes, free_bytes: self.free_bytes(state) }))
+    }
+}
+
+fn broken() -> io::Error {
+    io::Error::other("input/output error")
+}

@@ -1,0 +1,154 @@
+//! The platform's traits, filled with machines that exist only in memory and fail on request.
+//!
+//! All of it runs on one thread and on tokio's paused clock, and draws from one seeded generator. Nothing here knows
+//! what a grid is.
+
+mod dice;
+mod disk;
+mod file;
+mod network;
+mod process;
+mod recorder;
+mod registry;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
+    hash::{Hash, Hasher},
+    sync::Arc,
+    time::Duration,
+};
+
+pub use dice::Dice;
+pub use disk::{Ailment, SimDisk, Snapshot};
+pub use network::{Miss, Weather, Wires};
+use parking_lot::Mutex;
+pub use process::{Blow, Process};
+pub use recorder::Recorder;
+pub use registry::SimRegistry;
+use tokio::{
+    sync::{oneshot, watch},
+    time::Instant,
+};
+use xxhash_rust::xxh3::Xxh3;
+
+/// How often each mark was reached.
+pub type Marks = BTreeMap<String, u64>;
+
+pub struct World {
+    pub dice: Dice,
+    pub wires: Wires,
+    began: Instant,
+    trace: Mutex<Xxh3>,
+    failure: watch::Sender<Option<String>>,
+    marks: Mutex<Marks>,
+    steps: Mutex<Steps>,
+}
+
+/// A point in a process's work at which it can be struck.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Step {
+    /// A race or a stage that the code itself names.
+    Mark(String),
+    /// It has sent a request of this kind.
+    Sent(u8),
+    /// It has handled a request of this kind, and is about to reply.
+    Handled(u8),
+    /// It has done this to a file, perhaps in the middle of a job.
+    Disk(&'static str),
+    /// It has changed the registry, and does not know yet.
+    Swapped,
+}
+
+#[derive(Default)]
+struct Steps {
+    seen: BTreeSet<Step>,
+    ambushes: Vec<Ambush>,
+}
+
+struct Ambush {
+    step: Step,
+    skip: u64,
+    blow: Blow,
+    sprung: oneshot::Sender<Arc<Process>>,
+}
+
+impl World {
+    /// Call it inside the runtime, whose clock it reads.
+    pub fn new(seed: u64) -> Arc<Self> {
+        Arc::new(Self {
+            dice: Dice::new(seed),
+            wires: Wires::default(),
+            began: Instant::now(),
+            trace: Mutex::default(),
+            failure: watch::Sender::new(None),
+            marks: Mutex::default(),
+            steps: Mutex::default(),
+        })
+    }
+
+    pub fn now(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    /// Adds an event and its time to the hash by which two runs are compared.
+    pub fn trace(&self, event: impl Hash) {
+        (self.now(), event).hash(&mut *self.trace.lock());
+    }
+
+    pub fn trace_hash(&self) -> u64 {
+        self.trace.lock().finish()
+    }
+
+    /// Ends the run. Only the first reason is kept, since the others tend to follow from it.
+    pub fn fail(&self, reason: impl Display) {
+        if self.failure.borrow().is_none() {
+            tracing::error!("{reason}");
+            self.failure.send_replace(Some(format!("{reason} (at {:.3?})", self.now())));
+        }
+    }
+
+    pub async fn failure(&self) -> String {
+        let mut failure = self.failure.subscribe();
+        failure.wait_for(Option::is_some).await.ok().and_then(|reason| reason.clone()).unwrap_or_default()
+    }
+
+    pub fn mark(&self, mark: &str) {
+        *self.marks.lock().entry(mark.to_owned()).or_default() += 1;
+    }
+
+    pub fn marks(&self) -> Marks {
+        self.marks.lock().clone()
+    }
+
+    /// Each kind of step once, so that a draw from them finds the rare as easily as the common.
+    pub fn steps_seen(&self) -> Vec<Step> {
+        self.steps.lock().seen.iter().cloned().collect()
+    }
+
+    /// Strikes the process that takes `step`, after letting it pass `skip` times. Dropping the result calls it off.
+    pub fn ambush(&self, step: Step, skip: u64, blow: Blow) -> oneshot::Receiver<Arc<Process>> {
+        let (sprung, victim) = oneshot::channel();
+        self.steps.lock().ambushes.push(Ambush { step, skip, blow, sprung });
+        victim
+    }
+
+    fn step(&self, process: &Arc<Process>, step: Step) {
+        if !process.is_running() || !self.wires.is_listening(&process.name) {
+            return;
+        }
+        let mut steps = self.steps.lock();
+        steps.ambushes.retain(|ambush| !ambush.sprung.is_closed());
+        let due = steps.ambushes.iter_mut().position(|ambush| {
+            ambush.step == step && ambush.skip.checked_sub(1).inspect(|left| ambush.skip = *left).is_none()
+        });
+        let ambush = due.map(|index| steps.ambushes.remove(index));
+        steps.seen.insert(step);
+        drop(steps);
+        if let Some(Ambush { step, blow, sprung, .. }) = ambush {
+            tracing::info!("ambushed at {step:?}");
+            process.strike(blow);
+            drop(sprung.send(process.clone()));
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! Calls that are delayed, overtaken, lost on the way there or back, or delivered long after the caller gave up.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::pending,
+    sync::Arc,
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, Network, Service, Unreachable};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, oneshot},
+    time::{sleep, timeout},
+};
+
+use super::{Blow, Process, Step, process::Inside};
+
+/// The chances for each message. The default is a sound network.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    /// It takes up to half a second.
+    pub slow: f64,
+    pub lost: f64,
+    /// The call fails, and is delivered all the same, up to a minute later.
+    pub late: f64,
+}
+
+/// Why a call has no reply. A request may have been handled in either case.
+#[derive(Clone, Copy, Debug)]
+pub enum Miss {
+    /// The connection was refused or reset.
+    Reset,
+    /// Only a deadline would tell the caller.
+    Silence,
+}
+
+type Listener = (Arc<Process>, Arc<dyn Service>);
+
+/// The network. A process's name is also its endpoint.
+#[derive(Default)]
+pub struct Wires {
+    listeners: Mutex<BTreeMap<String, Listener>>,
+    weather: Mutex<Weather>,
+    /// Each cut loses what goes from one of its first set to one of its second.
+    cuts: Mutex<BTreeMap<u64, [BTreeSet<String>; 2]>>,
+    mended: Notify,
+    flushed: Notify,
+}
+
+impl Wires {
+    pub fn listen(&self, process: &Arc<Process>, service: Arc<dyn Service>) {
+        let before = self.listeners.lock().insert(process.name.clone(), (process.clone(), service));
+        drop(before);
+    }
+
+    pub(super) fn is_listening(&self, name: &str) -> bool {
+        self.listeners.lock().contains_key(name)
+    }
+
+    /// Services hold the world that holds them, so neither is freed until this is called.
+    pub fn unplug(&self) {
+        let listeners = std::mem::take(&mut *self.listeners.lock());
+        drop(listeners);
+    }
+
+    pub fn set_weather(&self, weather: Weather) {
+        tracing::info!("{weather:?}");
+        *self.weather.lock() = weather;
+    }
+
+    /// Stops messages in one direction, until [`Self::mend`] is given the number returned.
+    pub fn cut(&self, from: &[String], to: &[String]) -> u64 {
+        let mut cuts = self.cuts.lock();
+        let number = cuts.last_key_value().map_or(0, |(last, _)| last + 1);
+        tracing::info!("Cut {number}: {from:?} to {to:?}");
+        cuts.insert(number, [from, to].map(|side| side.iter().cloned().collect()));
+        number
+    }
+
+    pub fn mend(&self, cut: u64) {
+        tracing::info!("Mend {cut}");
+        self.cuts.lock().remove(&cut);
+        self.mended.notify_waiters();
+    }
+
+    /// Ends all cuts and bad weather, and delivers at once whatever is still on its way.
+    pub fn calm(&self) {
+        self.set_weather(Weather::default());
+        self.cuts.lock().clear();
+        self.mended.notify_waiters();
+        self.flushed.notify_waiters();
+    }
+
+    pub fn is_cut(&self, from: &str, to: &str) -> bool {
+        from != to && self.cuts.lock().values().any(|[senders, deaf]| senders.contains(from) && deaf.contains(to))
+    }
+}
+
+impl Process {
+    /// Sends a request to the process named `to`. On arrival, `answer` gives that process and its work on the request.
+    ///
+    /// The request is on its way as soon as this returns, whether or not anybody waits for the reply.
+    pub fn exchange<T, F, A>(self: &Arc<Self>, to: &str, answer: A) -> impl Future<Output = Result<T, Miss>>
+    where
+        A: FnOnce() -> Option<(Arc<Process>, F)> + Send + 'static,
+        T: Send + 'static,
+        F: Future<Output = T> + Send,
+    {
+        self.send(to, self.world.dice.chance(self.weather(to).late), answer)
+    }
+
+    /// As often as the weather makes a request late, delivers one that has been sent already a second time.
+    pub fn echo<T, F, A>(self: &Arc<Self>, to: &str, answer: A)
+    where
+        A: FnOnce() -> Option<(Arc<Process>, F)> + Send + 'static,
+        T: Send + 'static,
+        F: Future<Output = T> + Send,
+    {
+        if self.world.dice.chance(self.weather(to).late) {
+            drop(self.send(to, true, answer));
+        }
+    }
+
+    fn send<T, F, A>(self: &Arc<Self>, to: &str, late: bool, answer: A) -> impl Future<Output = Result<T, Miss>>
+    where
+        A: FnOnce() -> Option<(Arc<Process>, F)> + Send + 'static,
+        T: Send + 'static,
+        F: Future<Output = T> + Send,
+    {
+        let (reply, replied) = oneshot::channel();
+        let (sender, receiver) = (self.clone(), to.to_owned());
+        let delivery = async move {
+            let world = &sender.world;
+            if late {
+                drop(timeout(world.dice.millis(100..=60_000), world.wires.flushed.notified()).await);
+            }
+            let outcome = async {
+                sender.travel(&sender.name, &receiver).await?;
+                let (process, work) = answer().ok_or(Miss::Reset)?;
+                let done = process.clone().run(work).await;
+                match process.struck() {
+                    Some(Blow::PowerOff) => Err(Miss::Silence),
+                    Some(Blow::Kill) => Err(Miss::Reset),
+                    Some(Blow::Freeze) | None => done.ok_or(Miss::Reset),
+                }
+            };
+            drop(reply.send(outcome.await));
+        };
+        if !self.is_dead() {
+            tokio::spawn(delivery);
+        }
+        async move {
+            if late {
+                return Err(self.lose().await);
+            }
+            let outcome = replied.await.unwrap_or(Err(Miss::Silence));
+            self.travel(to, &self.name).await?;
+            outcome
+        }
+    }
+
+    fn weather(&self, to: &str) -> Weather {
+        if self.name == to { Weather::default() } else { *self.world.wires.weather.lock() }
+    }
+
+    async fn travel(&self, from: &str, to: &str) -> Result<(), Miss> {
+        let (dice, wires) = (&self.world.dice, &self.world.wires);
+        let weather = self.weather(if from == self.name { to } else { from });
+        if dice.chance(weather.slow) {
+            sleep(dice.millis(2..=500)).await;
+        } else if dice.chance(0.5) {
+            sleep(dice.millis(1..=2)).await;
+        }
+        if dice.chance(weather.lost) {
+            return Err(self.lose().await);
+        }
+        // A connection that outlives a cut delivers afterwards what it was given meanwhile.
+        while wires.is_cut(from, to) {
+            if dice.chance(0.5) {
+                return Err(Miss::Silence);
+            }
+            wires.mended.notified().await;
+        }
+        Ok(())
+    }
+
+    async fn lose(&self) -> Miss {
+        sleep(Duration::from_millis(1)).await;
+        if self.world.dice.chance(0.7) { Miss::Reset } else { Miss::Silence }
+    }
+}
+
+#[async_trait]
+impl Network for Inside {
+    async fn call(&self, to: &str, _: Lane, request: Bytes) -> Result<Bytes, Unreachable> {
+        let (world, endpoint) = (self.0.world.clone(), to.to_owned());
+        assert!(request.len() <= MAX_MESSAGE_BYTES, "a request of {} bytes", request.len());
+        let kind = request.get(1).copied().unwrap_or_default();
+        let call = self.0.exchange(to, move || {
+            let (process, service) = world.wires.listeners.lock().get(&endpoint)?.clone();
+            Some((process.clone(), async move {
+                world.trace((&endpoint, &request));
+                let reply = service.handle(request).await;
+                world.trace(&reply);
+                world.step(&process, Step::Handled(kind));
+                reply
+            }))
+        });
+        self.0.world.step(&self.0, Step::Sent(kind));
+        match call.await {
+            Ok(reply) => Ok(reply),
+            Err(Miss::Reset) => Err(Unreachable { to: to.to_owned(), why: "connection reset".into() }),
+            Err(Miss::Silence) => pending().await,
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! A process is a set of tasks that are frozen, resumed and killed together.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    future::poll_fn,
+    panic::{AssertUnwindSafe, catch_unwind},
+    pin::pin,
+    sync::Arc,
+    task::{Poll, Waker},
+    time::Duration,
+};
+
+use futures::future::BoxFuture;
+use gridvault_platform::{Host, Job, Platform, ProcessUsage};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::World;
+
+/// What a right clock reads when a run begins: the start of 2027.
+const DAWN_MS: u64 = 1_798_761_600_000;
+/// The clock moves only when every task waits, so a task that never does would hang the run.
+const MAX_POLLS_IN_ONE_INSTANT: u32 = 1_000_000;
+
+thread_local! {
+    static CURRENT: RefCell<Option<Arc<Process>>> = const { RefCell::new(None) };
+    static POLLS: Cell<(Duration, u32)> = const { Cell::new((Duration::ZERO, 0)) };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Blow {
+    /// Its calls wait, and it carries on later as if nothing had happened.
+    Freeze,
+    /// Its connections are reset, and what it has written stays in the machine's cache.
+    Kill,
+    /// Nothing answers for it. Its disks must lose their caches too.
+    PowerOff,
+}
+
+pub struct Process {
+    pub name: String,
+    pub world: Arc<World>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    struck: Option<Blow>,
+    clock_error_ms: i64,
+    tasks: BTreeMap<u64, Waker>,
+    tasks_started: u64,
+}
+
+impl Process {
+    pub fn new(world: &Arc<World>, name: &str) -> Arc<Self> {
+        Arc::new(Self { name: name.to_owned(), world: world.clone(), state: Mutex::default() })
+    }
+
+    /// The process whose task is running.
+    pub fn current() -> Option<Arc<Self>> {
+        CURRENT.with_borrow(Clone::clone)
+    }
+
+    pub fn platform(self: &Arc<Self>) -> Platform {
+        let inside = Arc::new(Inside(self.clone()));
+        Platform { host: inside.clone(), network: inside }
+    }
+
+    pub fn struck(&self) -> Option<Blow> {
+        self.state.lock().struck
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.struck().is_none()
+    }
+
+    pub fn is_dead(&self) -> bool {
+        matches!(self.struck(), Some(Blow::Kill | Blow::PowerOff))
+    }
+
+    /// A task that is running just now runs on until it waits, but a dead process reaches no disk and no wire.
+    pub fn strike(&self, blow: Blow) {
+        if !self.is_dead() {
+            tracing::info!("{blow:?} {}", self.name);
+            self.set(Some(blow));
+        }
+    }
+
+    pub fn resume(&self) {
+        if self.struck() == Some(Blow::Freeze) {
+            tracing::info!("Resume {}", self.name);
+            self.set(None);
+        }
+    }
+
+    pub fn set_clock_error(&self, milliseconds: i64) {
+        self.state.lock().clock_error_ms = milliseconds;
+    }
+
+    pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.clone().run(task));
+    }
+
+    /// Runs `task` as part of this process. The result is `None` if the process dies first.
+    pub async fn run<T>(self: Arc<Self>, task: impl Future<Output = T>) -> Option<T> {
+        let _enrolled = poll_fn(|context| Poll::Ready(Enrolled::new(&self, context.waker()))).await;
+        let mut task = pin!(task);
+        poll_fn(|context| {
+            match self.struck() {
+                Some(Blow::Freeze) => return Poll::Pending,
+                Some(Blow::Kill | Blow::PowerOff) => return Poll::Ready(None),
+                None => self.count_poll(),
+            }
+            // tokio runs tasks in the order in which they woke, which real cores do not.
+            if self.world.dice.chance(0.1) {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            let outer = CURRENT.replace(Some(self.clone()));
+            let polled = catch_unwind(AssertUnwindSafe(|| task.as_mut().poll(context)));
+            CURRENT.set(outer);
+            polled.map(|poll| poll.map(Some)).unwrap_or_else(|panic| {
+                let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+                self.world.fail(format!("{} panicked: {}", self.name, message.unwrap_or("no message")));
+                Poll::Ready(None)
+            })
+        })
+        .await
+    }
+
+    fn set(&self, struck: Option<Blow>) {
+        let mut state = self.state.lock();
+        state.struck = struck;
+        state.tasks.values().for_each(Waker::wake_by_ref);
+    }
+
+    fn count_poll(&self) {
+        let (now, (then, polls)) = (self.world.now(), POLLS.get());
+        POLLS.set((now, if now == then { polls + 1 } else { 0 }));
+        if now == then && polls > MAX_POLLS_IN_ONE_INSTANT {
+            self.world.fail(format!("{} spins without waiting", self.name));
+        }
+    }
+}
+
+/// Lets a process wake a task, to end or resume it, for as long as the task lives.
+struct Enrolled<'a>(&'a Process, u64);
+
+impl<'a> Enrolled<'a> {
+    fn new(process: &'a Process, waker: &Waker) -> Self {
+        let state = &mut *process.state.lock();
+        state.tasks_started += 1;
+        state.tasks.insert(state.tasks_started, waker.clone());
+        Self(process, state.tasks_started)
+    }
+}
+
+impl Drop for Enrolled<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().tasks.remove(&self.1);
+    }
+}
+
+/// A process as its own code sees it.
+pub(super) struct Inside(pub Arc<Process>);
+
+impl Host for Inside {
+    fn spawn_boxed(&self, task: BoxFuture<'static, ()>) {
+        if !self.0.is_dead() {
+            self.0.spawn(task);
+        }
+    }
+
+    fn compute_boxed(&self, job: Job) {
+        let dice = &self.0.world.dice;
+        let queued = dice.chance(0.2).then(|| dice.millis(1..=8));
+        self.spawn_boxed(Box::pin(async move {
+            if let Some(queued) = queued {
+                sleep(queued).await;
+            }
+            job();
+        }));
+    }
+
+    fn wall_clock_ms(&self) -> u64 {
+        (DAWN_MS + self.0.world.now().as_millis() as u64).saturating_add_signed(self.0.state.lock().clock_error_ms)
+    }
+
+    fn random(&self) -> u64 {
+        self.0.world.dice.any()
+    }
+
+    fn usage(&self) -> ProcessUsage {
+        ProcessUsage::default()
+    }
+}

@@ -1,0 +1,88 @@
+//! A linearizable registry at the far end of the network, so that a swap can land late, or land with its reply lost.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use gridvault_platform::{Registry, RegistryError, Revision};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::{Miss, Process, Step, World};
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+type Registers = BTreeMap<String, (Revision, Bytes)>;
+
+pub struct SimRegistry {
+    /// Freeze it for an outage.
+    pub process: Arc<Process>,
+    registers: Mutex<Registers>,
+}
+
+impl SimRegistry {
+    pub fn new(world: &Arc<World>) -> Arc<Self> {
+        Arc::new(Self { process: Process::new(world, "registry"), registers: Mutex::default() })
+    }
+
+    pub fn connect(self: &Arc<Self>, caller: &Arc<Process>) -> Arc<dyn Registry> {
+        Arc::new(Connection { registry: self.clone(), caller: caller.clone() })
+    }
+
+    pub fn peek(&self, key: &str) -> Option<Bytes> {
+        self.registers.lock().get(key).map(|(_, value)| value.clone())
+    }
+
+    pub fn wipe(&self) {
+        self.registers.lock().clear();
+    }
+}
+
+struct Connection {
+    registry: Arc<SimRegistry>,
+    caller: Arc<Process>,
+}
+
+impl Connection {
+    async fn call<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Registers) -> T + Send + 'static,
+    ) -> Result<T, RegistryError> {
+        let registry = self.registry.clone();
+        let answer = move || Some((registry.process.clone(), async move { work(&mut registry.registers.lock()) }));
+        let call = async {
+            match self.caller.exchange(&self.registry.process.name, answer).await {
+                Err(Miss::Silence) => std::future::pending().await,
+                outcome => outcome.ok(),
+            }
+        };
+        timeout(PATIENCE, call).await.ok().flatten().ok_or_else(|| RegistryError("no reply".into()))
+    }
+}
+
+#[async_trait]
+impl Registry for Connection {
+    async fn get(&self, key: &str) -> Result<Option<(Revision, Bytes)>, RegistryError> {
+        let key = key.to_owned();
+        self.call(move |registers| registers.get(&key).cloned()).await
+    }
+
+    async fn swap(
+        &self,
+        key: &str,
+        expected: Option<Revision>,
+        value: Bytes,
+    ) -> Result<Option<Revision>, RegistryError> {
+        let (key, caller) = (key.to_owned(), self.caller.clone());
+        self.call(move |registers| {
+            (registers.get(&key).map(|(revision, _)| *revision) == expected).then(|| {
+                // Drawn, so that nothing can rely on their order.
+                let revision = Revision(caller.world.dice.any());
+                registers.insert(key, (revision, value));
+                caller.world.step(&caller, Step::Swapped);
+                revision
+            })
+        })
+        .await
+    }
+}

@@ -1,0 +1,72 @@
+//! Stories of backups that meet collection, splits and full disks.
+
+use std::time::Duration;
+
+use gridvault_api::Order;
+use gridvault_block::Epoch;
+use gridvault_protocol::map::Settings;
+use gridvault_sim::{Blow, Shape, SimGrid};
+
+fn with(change: impl FnOnce(&mut Settings)) -> SimGrid {
+    let mut shape = Shape::default();
+    change(&mut shape.settings);
+    SimGrid::new(7, shape)
+}
+
+#[test]
+fn data_that_returns_at_any_stage_of_its_collection_survives() {
+    let grid = with(|settings| (settings.epoch_every, settings.slots_per_node) = (Duration::from_secs(2), 3));
+    for epochs_later in 0..6 {
+        let ledger = grid.data(3000);
+        grid.back_up("monday", &ledger);
+        grid.retire("monday");
+        let due = Epoch(grid.epoch().0 + epochs_later);
+        grid.wait_for_map(|map| map.collection.epoch >= due);
+        grid.wait(Duration::from_secs(1));
+        grid.back_up("tuesday", &ledger);
+        grid.collect();
+        assert_eq!(grid.restore("tuesday"), Ok(ledger));
+    }
+    grid.assert_reached("a hit in the condemning epoch");
+    grid.assert_reached("a revived subtree");
+    grid.assert_reached("a spared block");
+}
+
+#[test]
+fn a_backup_whose_input_is_quiet_for_many_epochs_succeeds() {
+    let grid = with(|settings| settings.epoch_every = Duration::from_secs(1));
+    let (ledger, began) = (grid.data(100_000), grid.epoch());
+    grid.finish(grid.begin_back_up("monday", &ledger, Duration::from_secs(30))).unwrap();
+    assert!(grid.epoch().0 > began.0 + 6);
+    grid.collect();
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn a_backup_that_is_cut_off_past_its_receipts_gets_an_error_and_no_root() {
+    let grid = with(|settings| settings.hold_at_most = Duration::from_secs(1));
+    let backup = grid.begin_back_up("monday", &grid.data(100_000), Duration::from_secs(25));
+    grid.wait(Duration::from_secs(2));
+    grid.cut(&["monday".into()], &grid.nodes());
+    grid.collect();
+    grid.calm();
+    assert!(grid.finish(backup).unwrap_err().is_expired());
+    assert!(grid.restore("monday").is_err());
+}
+
+#[test]
+fn a_grid_grows_and_drains_while_nodes_die() {
+    let grid = with(|settings| (settings.split_at_bytes, settings.rebuild_after) = (16 << 10, Duration::from_secs(2)));
+    let (ledger, first) = (grid.data(100_000), grid.nodes());
+    let backup = grid.begin_back_up("monday", &ledger, Duration::from_secs(1));
+    (0..6).for_each(|_| grid.add_node());
+    grid.wait_for_map(|map| map.supernodes.len() > 1);
+    grid.scrap(&grid.peers()[..3]);
+    grid.finish(backup).unwrap();
+    grid.collect();
+    let leaving = grid.nodes().into_iter().find(|node| first.contains(node)).unwrap();
+    grid.carry_out(Order::Drain { node: leaving.clone() });
+    grid.scrap(&[leaving]);
+    grid.strike(&grid.peers()[..3], Blow::PowerOff);
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}

@@ -1,0 +1,38 @@
+//! Some hundreds of seeds. `gridvault-sim` runs as many as you like.
+
+use gridvault_sim::{Marks, run_seed, run_seeds};
+use tracing::level_filters::LevelFilter;
+
+/// A run that never came near these would prove nothing about them.
+const RACES: [&str; 9] = [
+    "a hit in the condemning epoch",
+    "a revived subtree",
+    "a spared block",
+    "a rerun round",
+    "a kill during a rewrite",
+    "a split that meets a verdict",
+    "a retried root",
+    "an unconfirmed batch",
+    "a healed block",
+];
+
+#[test]
+fn the_promises_hold_through_storms_that_reach_the_races() {
+    let (mut failures, mut reached) = (Vec::new(), Marks::new());
+    run_seeds(0..300, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
+        failures.extend(outcome.verdict.err().map(|reason| (outcome.seed, reason)));
+        reached.extend(outcome.marks);
+    });
+    assert!(failures.is_empty(), "replay with `gridvault-sim --seed N --log`: {failures:#?}");
+    let missed: Vec<_> = RACES.iter().filter(|race| !reached.contains_key(**race)).collect();
+    assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..8 {
+        // Another thread has other hash keys, and has not run the seeds before.
+        let elsewhere = std::thread::spawn(move || run_seed(seed, LevelFilter::OFF));
+        assert_eq!(run_seed(seed, LevelFilter::OFF), elsewhere.join().unwrap());
+    }
+}

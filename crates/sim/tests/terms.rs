@@ -1,0 +1,230 @@
+//! Stories in which one of the rules for chains and terms is all that keeps a promise.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use gridvault_api::{Error, Health, Key, NewBlock, Order};
+use gridvault_block::{Address, Block, Domain, Packed};
+use gridvault_sim::{Ailment, Blow, Shape, SimGrid};
+
+fn grid() -> SimGrid {
+    SimGrid::new(7, Shape::default())
+}
+
+fn key(name: &str) -> Key {
+    name.parse().unwrap()
+}
+
+fn leaf(data: &Bytes, packed: Packed) -> NewBlock {
+    NewBlock { address: Block::leaf(data.clone()).address(Domain::SHARED), children: Vec::new(), packed }
+}
+
+fn write(grid: &SimGrid, gateway: &str, block: &NewBlock) -> Result<(), Error> {
+    grid.call(gateway, async |gateway| gateway.write(vec![block.clone()]).await.map(drop))
+}
+
+fn is_offered(grid: &SimGrid, gateway: &str, address: Address) -> bool {
+    matches!(grid.call(gateway, async |gateway| gateway.query(vec![address]).await).as_deref(), Ok([Some(_)]))
+}
+
+fn read(grid: &SimGrid, gateway: &str, address: Address) -> Result<Bytes, Error> {
+    grid.call(gateway, async |gateway| Ok(gateway.read(vec![address]).await?[0].packed.unpack()?))
+}
+
+/// Leaves `block` on all but the last `missing` peers, in a batch that was never acknowledged, and restarts the grid.
+fn interrupt_write(grid: &SimGrid, block: &NewBlock, missing: usize) -> Vec<String> {
+    let peers = grid.peers();
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.ail(&peers[12 - missing..], Ailment::Stalled);
+    assert!(write(grid, &peers[0], block).is_err());
+    grid.blackout();
+    peers
+}
+
+/// Freezes the leader until there is another, and wakes it where no news can reach it.
+fn depose_leader(grid: &SimGrid, meanwhile: impl FnOnce()) -> String {
+    let leader = grid.peers().remove(0);
+    let alone = std::slice::from_ref(&leader);
+    grid.strike(alone, Blow::Freeze);
+    grid.cut(alone, &grid.coordinators());
+    meanwhile();
+    grid.revive(alone);
+    leader
+}
+
+#[test]
+fn r2_a_block_that_does_not_match_its_address_is_not_stored() {
+    let grid = grid();
+    let (gateway, forged) = (&grid.peers()[1], leaf(&grid.data(500), Packed::raw(grid.data(500))));
+    assert!(matches!(write(&grid, gateway, &forged), Err(Error::Invalid(_))));
+    assert!(!is_offered(&grid, gateway, forged.address));
+}
+
+#[test]
+fn r2_a_block_is_no_hit_while_its_batch_is_pending() {
+    let grid = grid();
+    let (peers, data) = (grid.peers(), grid.data(500));
+    let block = leaf(&data, Packed::raw(data.clone()));
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.ail(&peers[11..], Ailment::Stalled);
+    assert!(write(&grid, &peers[0], &block).is_err());
+    assert!(!is_offered(&grid, &peers[0], block.address));
+    assert!(write(&grid, &peers[0], &block).is_err(), "nor is a second write answered from the first");
+}
+
+#[test]
+fn r2_a_root_is_not_seen_while_its_batch_is_pending() {
+    let grid = grid();
+    let (peers, ledger) = (grid.peers(), grid.data(2000));
+    grid.back_up("monday", &ledger);
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.ail(&peers[11..], Ailment::Stalled);
+    assert!(grid.try_back_up("tuesday", &ledger).is_err());
+    assert!(grid.call(&peers[0], async |gateway| gateway.look_up(key("tuesday"), None).await).is_err());
+}
+
+#[test]
+fn r4_a_backup_made_while_a_peer_is_down_survives_three_more() {
+    let grid = grid();
+    let (peers, ledger) = (grid.peers(), grid.data(3000));
+    grid.scrap(&peers[11..]);
+    grid.back_up("monday", &ledger);
+    grid.scrap(&peers[..3]);
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn r4_an_acknowledged_backup_is_on_every_platter() {
+    for seed in 0..8 {
+        let grid = SimGrid::new(seed, Shape::default());
+        let (peers, ledger) = (grid.peers(), grid.data(3000));
+        grid.back_up("monday", &ledger);
+        grid.blackout();
+        grid.scrap(&peers[..3]);
+        assert_eq!(grid.restore("monday"), Ok(ledger));
+    }
+}
+
+#[test]
+fn r4_eleven_nodes_serve_reads_and_refuse_writes() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let (peers, ledger) = (grid.peers(), grid.data(3000));
+    grid.back_up("monday", &ledger);
+    grid.strike(&peers[..1], Blow::Kill);
+    assert!(matches!(grid.try_back_up("tuesday", &grid.data(100)), Err(gridvault_client::Error::TimedOut(_))));
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn r5_disks_that_were_rolled_back_do_not_shorten_the_log() {
+    let grid = grid();
+    let (peers, ledger) = (grid.peers(), grid.data(3000));
+    let past = grid.snapshot(&peers[..3]);
+    grid.back_up("monday", &ledger);
+    grid.roll_back(past);
+    grid.blackout();
+    grid.settle();
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn r5_a_term_is_not_ended_by_fewer_than_nine_of_its_disks() {
+    let grid = grid();
+    let (peers, term) = (grid.peers(), grid.supernode().term);
+    grid.strike(&peers[..4], Blow::Kill);
+    grid.wait(Duration::from_secs(30));
+    assert_eq!(grid.supernode().term, term);
+    grid.revive(&peers[..1]);
+    grid.back_up("monday", &grid.data(100));
+}
+
+#[test]
+fn r5_nothing_is_acknowledged_past_the_end_of_a_term() {
+    // Without a 13th node the next term cannot open, so only the fence tells the peers that this one is over.
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let (data, term) = (grid.data(500), grid.supernode().term);
+    let old_leader = depose_leader(&grid, || grid.wait_for_map(|_| grid.supernode().term > term));
+    assert!(write(&grid, &old_leader, &leaf(&data, Packed::raw(data.clone()))).is_err());
+}
+
+#[test]
+fn r6_an_adopted_block_is_no_hit_until_it_is_whole() {
+    for missing in [1, 3, 4, 8] {
+        let grid = grid();
+        let data = grid.data(500);
+        let block = leaf(&data, Packed::raw(data.clone()));
+        let peers = interrupt_write(&grid, &block, missing);
+        grid.back_up("something else", &grid.data(10));
+        if !is_offered(&grid, &peers[11], block.address) {
+            assert_eq!(write(&grid, &peers[11], &block), Ok(()));
+        }
+        grid.scrap(&peers[..3]);
+        grid.wait(Duration::from_secs(5));
+        assert_eq!(read(&grid, &peers[11], block.address), Ok(data), "with {missing} fragments missing at first");
+    }
+}
+
+#[test]
+fn r7_a_deposed_leader_does_not_answer_with_an_old_root() {
+    let grid = grid();
+    let old = grid.back_up("ledger", &grid.data(100));
+    let old_leader = depose_leader(&grid, || drop(grid.back_up("ledger", &grid.data(100))));
+    assert_ne!(grid.call(&old_leader, async |gateway| gateway.look_up(key("ledger"), None).await), Ok(old));
+}
+
+#[test]
+fn r7_blocks_are_read_without_a_leader_or_a_coordinator() {
+    let grid = grid();
+    let root = grid.back_up("monday", &grid.data(20_000));
+    grid.strike(&[grid.coordinators(), grid.peers()[..3].to_vec()].concat(), Blow::Kill);
+    assert_eq!(grid.read(&root), Ok(()));
+}
+
+#[test]
+fn r8_a_node_with_an_old_or_empty_disk_counts_only_once_it_has_caught_up() {
+    for empty in [false, true] {
+        let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+        let (peers, ledger) = (grid.peers(), grid.data(20_000));
+        let past = grid.snapshot(&peers[1..4]);
+        grid.back_up("monday", &ledger);
+        grid.roll_back(past);
+        if empty {
+            grid.wipe(&peers[1..4]);
+        }
+        grid.calm();
+        grid.wait_until_healthy();
+        grid.scrap(&peers[4..7]);
+        assert_eq!(grid.restore("monday"), Ok(ledger));
+    }
+}
+
+#[test]
+fn r9_fragments_of_one_block_packed_two_ways_are_never_mixed() {
+    let grid = grid();
+    let data = Bytes::from(grid.data(100).repeat(20));
+    let (raw, compressed) = (leaf(&data, Packed::raw(data.clone())), leaf(&data, Packed::new(&data)));
+    let peers = interrupt_write(&grid, &raw, 6);
+    grid.back_up("something else", &grid.data(10));
+    assert_eq!(write(&grid, &peers[11], &compressed), Ok(()));
+    grid.wipe(&peers[..3]);
+    grid.calm();
+    grid.settle();
+    grid.scrap(&peers[3..6]);
+    grid.wait(Duration::from_secs(5));
+    assert_eq!(read(&grid, &peers[11], raw.address), Ok(data));
+}
+
+#[test]
+fn a_scrub_mends_rot_wherever_it_is() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let (peers, ledger) = (grid.peers(), grid.data(20_000));
+    grid.back_up("monday", &ledger);
+    for three in peers.chunks(3) {
+        grid.rot(three, 20);
+        grid.carry_out(Order::Scrub);
+        assert_eq!(grid.settle().health, Health::Healthy);
+    }
+    grid.blackout();
+    grid.scrap(&peers[..3]);
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
