@@ -25,5 +25,5 @@ need_to_build() {
         echo "Rust is missing: see https://rustup.rs" >&2
         return 1
     fi
-    need cc:build-essential protoc:protobuf-compiler "$@"
+    need cc:build-essential "$@"
 }
