@@ -7,6 +7,7 @@ mod connect;
 mod daemon;
 mod exit;
 mod folders;
+mod inspect;
 mod local;
 mod units;
 
@@ -40,6 +41,8 @@ enum Command {
     Coordinator(daemon::coordinator::Command),
     /// Run a whole grid on this machine
     Local(local::Args),
+    /// Count every block's fragments on the disks of a stopped grid, and print the census as JSON
+    Inspect(inspect::Args),
 }
 
 #[derive(Subcommand)]
@@ -61,6 +64,7 @@ impl Command {
             Self::Node(NodeCommand::Order(order)) => block_on(async { order.run(&grid.client()?).await }),
             Self::Node(NodeCommand::Run(node)) => node.run(),
             Self::Coordinator(command) => command.run(),
+            Self::Inspect(command) => command.run(),
             Self::Local(command) => command.run(),
         }
     }

@@ -6,14 +6,14 @@ use gridvault_platform::Files;
 use gridvault_protocol::{
     frame,
     manifest::{ContainerId, Location},
-    map::{Map, Position},
+    map::{DiskId, Map, Position},
     prefix::Prefix,
     state::State,
 };
 
 use crate::{
     peer::{containers::read_fragments, log::Log},
-    store::{ChainFile, FileName, Volume, replay},
+    store::{ChainFile, FileName, Volume, read_identity, replay},
 };
 
 /// Changes nothing. It does not replay the journal, so after a power cut a disk may hold more than it shows.
@@ -27,6 +27,14 @@ impl Inspector {
     /// Replays the journal first, as a node would. That writes, so it is for a copy of a disk.
     pub fn recover(files: Arc<dyn Files>) -> io::Result<Self> {
         Self::open(files).and_then(|inspector| replay(&inspector.0).map(|()| inspector))
+    }
+
+    pub fn id(&self) -> Option<DiskId> {
+        read_identity(&self.0).ok()?
+    }
+
+    pub fn has_log(&self, chain: Prefix) -> bool {
+        self.0.length(FileName::Chain(chain, ChainFile::Log)).is_some()
     }
 
     pub fn saved_map(&self) -> Option<Map> {

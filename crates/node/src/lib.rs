@@ -4,6 +4,7 @@
 //! A node never changes the map, and never talks to the registry.
 
 mod budget;
+mod census;
 mod context;
 mod gateway;
 mod gather;
@@ -35,6 +36,7 @@ use gridvault_wire::{
 use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
 
+pub use crate::census::Census;
 use crate::{
     context::Context,
     gateway::{Gateway, Holds},

@@ -169,7 +169,7 @@ impl Store {
     }
 }
 
-fn read_identity(volume: &Volume) -> io::Result<Option<DiskId>> {
+pub fn read_identity(volume: &Volume) -> io::Result<Option<DiskId>> {
     match frame::decode_either(&volume.read_all(FileName::Identity)?) {
         Ok(Identity { format: FORMAT, disk }) => Ok(Some(disk)),
         Ok(Identity { format, .. }) => Err(io::Error::other(format!("it is in format {format}, not {FORMAT}"))),

@@ -1,0 +1,29 @@
+//! `gridvault inspect`: what is really on the disks.
+
+use std::{io::Write, path::PathBuf};
+
+use anyhow::{Context, ensure};
+use gridvault_node::{Census, inspect::Inspector};
+use gridvault_os::OsDisk;
+use gridvault_platform::Disk;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder of every disk of every node. Their nodes must be stopped
+    #[arg(value_name = "DISK", required = true)]
+    disks: Vec<PathBuf>,
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<()> {
+        let open = |path: &PathBuf| {
+            ensure!(path.is_dir(), "{} is not a folder", path.display());
+            let disk = OsDisk::open(path).and_then(|disk| Inspector::open(disk.files()));
+            disk.with_context(|| format!("cannot read {}", path.display()))
+        };
+        let census = Census::take(&self.disks.iter().map(open).collect::<anyhow::Result<Vec<_>>>()?);
+        writeln!(std::io::stdout(), "{}", serde_json::to_string(&census)?)?;
+        ensure!(census.is_perfect(), "some block lacks a fragment, or something is left over");
+        Ok(())
+    }
+}

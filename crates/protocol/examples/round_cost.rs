@@ -1,0 +1,135 @@
+//! What a collection round costs as a grid grows, with the night's change held the same.
+//!
+//! `cargo run --release -p gridvault-protocol --example round_cost -- BLOCKS...`
+//!
+//! It drives the real state machines of 16 supernodes on one thread, with no disk or network, and times all that
+//! collection does in an epoch: the levels, the verdicts and the advance. Each backup is a tree of 64 pointer blocks
+//! with 64 leaves each. Every night the same number of them are replaced by versions in which 5% of the leaves are new.
+
+use std::{sync::Arc, time::Instant};
+
+use gridvault_api::{RequestId, Retention, Retire, RootRequest, Version};
+use gridvault_block::{Address, Codec, Domain, ReceiptKey, Subtree};
+use gridvault_protocol::{
+    coding::Payload,
+    manifest::{ContainerId, Link, Location, Manifest, Record, Shape},
+    map::{Position, Term},
+    round::{Changes, Phase, Round},
+    state::State,
+};
+
+const SUPERNODES: usize = 16;
+const FAN_OUT: u64 = 64;
+const CHANGED_BACKUPS: u64 = 500;
+const NIGHTS: u64 = 9;
+
+struct Grid {
+    states: Vec<State>,
+    waiting: Vec<Vec<Record>>,
+    stored: [u32; SUPERNODES],
+}
+
+fn supernode(address: &Address) -> usize {
+    usize::from(address.0[0]) * SUPERNODES / 256
+}
+
+impl Grid {
+    fn commit(&mut self) {
+        for (state, records) in self.states.iter_mut().zip(&mut self.waiting) {
+            let position = Position { term: Term(1), number: state.position.number + 1 };
+            let link = Link { position, previous: state.position };
+            // As in a leader, whose readers hold the state before.
+            let _snapshot = state.clone();
+            state.apply(&Manifest { link, records: std::mem::take(records) });
+        }
+    }
+
+    fn store(&mut self, name: [u64; 4], height: u8, children: Vec<Address>) -> Address {
+        let address = Address::of(Domain::SHARED, &children, name.map(u64::to_le_bytes).as_flattened());
+        let at = supernode(&address);
+        if self.states[at].index.get(&address).is_none() {
+            let payload = Payload { codec: Codec::Raw, data_bytes: 36, packed_bytes: 36, digest: 0 };
+            let (number, offset) = (self.stored[at] / 2048, self.stored[at] % 2048 * payload.fragment_bytes());
+            self.stored[at] += 1;
+            let location = Location { container: ContainerId { term: Term(1), number }, offset, payload };
+            let children = (height > 0).then(|| Arc::from(children));
+            let shape = Shape { domain: Domain::SHARED, subtree: Subtree { height, bytes: 0 }, children };
+            self.waiting[at].push(Record::Block { address, shape, location, oldest_receipt: None });
+        }
+        address
+    }
+
+    fn back_up(&mut self, backup: u64, night: u64) {
+        let pointer = |pointer: u64| {
+            // A run of ten leaves changes under every third pointer block.
+            let age = |leaf| if pointer.is_multiple_of(3) && leaf < 10 { night } else { 0 };
+            let leaves =
+                (0..FAN_OUT).map(|leaf| self.store([backup, pointer, leaf, age(leaf)], 0, Vec::new())).collect();
+            self.store([0; 4], 1, leaves)
+        };
+        let pointers = (0..FAN_OUT).map(pointer).collect();
+        let top = self.store([0; 4], 2, pointers);
+        let epoch = self.states[0].epoch();
+        let receipt = ReceiptKey([0; 32]).sign(top, Domain::SHARED, Subtree { height: 2, bytes: 0 }, epoch);
+        let request = RootRequest {
+            id: RequestId(u128::from(night).to_le_bytes()),
+            epoch,
+            key: format!("backup-{backup}").parse().expect("a valid key"),
+            retain: Some(Retention { receipt, metadata: Default::default() }),
+            retire: Some(Retire::Through(Version(night))),
+        };
+        self.waiting[supernode(&request.key.address())].push(Record::Root { request: request.into(), time_ms: 0 });
+        self.commit();
+    }
+
+    /// Returns how many changes of count were sent.
+    fn collect(&mut self) -> usize {
+        let (mut rounds, mut messages) = (vec![Round::default(); SUPERNODES], 0);
+        for phase in [Phase::Up, Phase::Down] {
+            let mut inboxes = vec![Changes::new(); SUPERNODES];
+            loop {
+                let mut next = vec![Changes::new(); SUPERNODES];
+                for ((round, state), inbox) in rounds.iter_mut().zip(&self.states).zip(&inboxes) {
+                    for (address, change) in round.level(state, phase, inbox).expect("the counts are right") {
+                        *next[supernode(&address)].entry(address).or_default() += change;
+                        messages += 1;
+                    }
+                }
+                inboxes = next;
+                if inboxes.iter().all(Changes::is_empty) {
+                    break;
+                }
+            }
+        }
+        for ((round, state), waiting) in rounds.iter().zip(&self.states).zip(&mut self.waiting) {
+            waiting.push(Record::Verdict { epoch: state.epoch(), tallies: round.verdict(state).collect(), last: true });
+            waiting.push(Record::Advance { epoch: state.epoch().next(), kill: true });
+        }
+        self.commit();
+        messages
+    }
+}
+
+fn main() {
+    for blocks in std::env::args().skip(1) {
+        let backups = blocks.parse::<u64>().expect("a number of blocks").div_ceil(FAN_OUT * (FAN_OUT + 1) + 1);
+        let mut grid =
+            Grid { states: vec![State::default(); SUPERNODES], waiting: vec![Vec::new(); SUPERNODES], stored: [0; _] };
+        for backup in 0..backups {
+            grid.back_up(backup, 0);
+            if backup % CHANGED_BACKUPS == 0 {
+                grid.collect();
+            }
+        }
+        for night in 1..=NIGHTS {
+            (0..CHANGED_BACKUPS.min(backups)).for_each(|backup| grid.back_up(backup, night));
+            let (before, began) = (grid.states.iter().map(|state| state.index.len()).sum::<usize>(), Instant::now());
+            let messages = grid.collect();
+            let killed = before - grid.states.iter().map(|state| state.index.len()).sum::<usize>();
+            // By then the first night's rounds are over, and as much is killed each night as is written.
+            if night > NIGHTS - 3 {
+                println!("{before} blocks: {messages} changes of count, {killed} killed, {:.2?}", began.elapsed());
+            }
+        }
+    }
+}
