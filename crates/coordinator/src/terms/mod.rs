@@ -3,7 +3,10 @@
 
 mod candidate;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 pub use candidate::end;
 use gridvault_protocol::{
@@ -27,6 +30,8 @@ const MAX_DOUBLINGS: u32 = 6;
 const PROVEN_AFTER: Duration = Duration::from_secs(3);
 /// A leader that has not taken up its term, or has peers that it cannot reach or replace, is changed after this.
 const LEADER_PATIENCE: Duration = Duration::from_secs(3);
+/// When more than 3 leaders are isolated at once, the whole grid is probably overloaded, and new terms would add to it.
+const GENERAL_STALL_PATIENCE: Duration = Duration::from_secs(10);
 /// Nodes tend to arrive together, and slots should move only once.
 const BALANCE_AFTER_JOIN: Duration = Duration::from_secs(2);
 const BALANCE_EVERY: Duration = Duration::from_millis(300);
@@ -110,6 +115,9 @@ impl Terms {
             wishes = steering::plan(map, outlook).wishes(map, outlook);
         }
         self.cases.retain(|prefix, _| map.supernodes.contains_key(prefix));
+        let isolated = map.supernodes.values().filter(|one| outlook.chain(one).is_some_and(|chain| chain.isolated));
+        let isolated: BTreeSet<_> = isolated.map(|supernode| supernode.leading_slot().owner.node).collect();
+        let patience = if isolated.len() > SLOTS - QUORUM { GENERAL_STALL_PATIENCE } else { Duration::ZERO };
         let mut due = Vec::new();
         for supernode in map.supernodes.values() {
             let case = self.cases.entry(supernode.prefix).or_insert_with(|| Case::new(supernode.term, 0));
@@ -119,7 +127,7 @@ impl Terms {
             if !case.may_end(map, outlook, watch, supernode) {
                 continue;
             }
-            let (mut cause, broken) = case.complaints(outlook, supernode);
+            let (mut cause, broken) = case.complaints(outlook, supernode, patience);
             let next = steering::successor(map, outlook, layout, supernode, &cause);
             let pairs = || supernode.slots.iter().zip(&next.slots);
             // A dead owner with no stand-in is no reason: the term is as good as a new read-only one.
@@ -200,7 +208,7 @@ impl Case {
     }
 
     /// What the leader has against its term, as far as it is time to listen, and whether the term is broken.
-    fn complaints(&mut self, outlook: &Outlook, supernode: &Supernode) -> (Cause, bool) {
+    fn complaints(&mut self, outlook: &Outlook, supernode: &Supernode, patience: Duration) -> (Cause, bool) {
         if self.stage != Stage::Running {
             return (self.cause.clone(), self.complaint);
         }
@@ -220,7 +228,7 @@ impl Case {
             return (Cause::default(), false);
         }
         let broken = condition == Some(Condition::Broken);
-        let Some(since) = self.troubled_since else {
+        let Some(since) = self.troubled_since.filter(|since| since.elapsed() >= patience) else {
             // If its terms keep breaking, the fault may be the leader's.
             return (Cause { depose: broken && self.streak >= 2, ..Cause::default() }, broken);
         };
