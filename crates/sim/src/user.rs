@@ -7,6 +7,8 @@ use futures::Stream;
 use gridvault_api::{self as api, BlockApi, Gateway, Health, Key, Order, Root, Status};
 use gridvault_block::Address;
 use gridvault_client::{Chunking, Client, Error, Options, PutOptions};
+use gridvault_protocol::{map::{Holder, Slot, Supernode}, steering::GENERATION};
+use gridvault_wire::{ask, control::Probe};
 use tokio::time::{Instant, sleep};
 
 use crate::{Check, grid::Grid, link::Link, world::Process};
@@ -115,7 +117,7 @@ impl User {
             match self.client.status().await {
                 Ok(status) if holds(&status) => return Ok(status),
                 status if Instant::now() > deadline => {
-                    tracing::error!("{status:#?}\n{:?}", self.grid.map());
+                    self.log_predicament(status.ok()).await;
                     return Err(format!("the grid is not {what} after {HEALING_TIME:?}"));
                 }
                 _ => sleep(Duration::from_secs(1)).await,
@@ -130,8 +132,42 @@ impl User {
 
     pub async fn carry_out(&self, order: Order) -> Check<Status> {
         tracing::info!("{order:?}");
-        let ticket = self.client.order(order.clone()).await.map_err(|error| format!("{order:?} failed: {error}"))?;
-        self.wait_until(&format!("done with {order:?}"), |status| ticket.is_done(status)).await
+        let rebuilds = || self.grid.map().map(|map| map.version / GENERATION);
+        loop {
+            let before = rebuilds();
+            let ticket = self.client.order(order.clone()).await.map_err(|error| format!("{order:?} failed: {error}"))?;
+            // An order that no node had heard of is lost with the registry, and has to be given again.
+            let is_over = |status: &Status| rebuilds() != before || ticket.is_done(status);
+            let status = self.wait_until(&format!("done with {order:?}"), is_over).await?;
+            if rebuilds() == before {
+                return Ok(status);
+            }
+        }
+    }
+
+    async fn log_predicament(&self, status: Option<Status>) {
+        let (Some(status), Some(map)) = (status, self.grid.map()) else { return };
+        tracing::error!("{:?}", Status { nodes: Vec::new(), supernodes: Vec::new(), ..status });
+        tracing::error!(map.version, map.loss_suspected, "{:?} {:?}", map.collection, map.scrub);
+        let name = |holder: Holder| map.nodes[&holder.node].card.name.as_str();
+        for Supernode { prefix, term, start, leader, slots } in map.supernodes.values() {
+            let holders = |slot: &Slot| {
+                let home = slot.home.map_or(String::new(), |home| format!("@{}", name(home)));
+                slot.holders().map(name).collect::<Vec<_>>().join("<") + &home
+            };
+            tracing::error!(?prefix, %term, ?start, leader, "{}", slots.each_ref().map(holders).join(" "));
+        }
+        for node in self.grid.nodes() {
+            let Ok(report) = ask(&*self.process.platform().network, &node, &Probe::default(), RETRY_EVERY).await else {
+                continue;
+            };
+            let ailing: Vec<_> = report.disks.iter().filter(|disk| disk.full || disk.failed).collect();
+            tracing::error!(node, map = ?report.map.map(|(_, version)| version), report.sweep_due, ?ailing);
+            for mut chain in report.leading {
+                chain.survey.iter_mut().for_each(|survey| survey.spreads.clear());
+                tracing::error!("{chain:?}");
+            }
+        }
     }
 
     /// The link checks each block against its address.
