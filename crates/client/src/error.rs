@@ -10,7 +10,7 @@ pub enum Error {
     /// The grid's final answer.
     #[error(transparent)]
     Refused(api::Error),
-    /// The timeout passed without progress. It holds the last failure.
+    /// The timeout passed without progress. It holds the failure that was met most.
     #[error("gave up waiting for the grid: {0}")]
     TimedOut(api::Error),
     /// A root request was sent and its fate is unknown. It may even take effect later.

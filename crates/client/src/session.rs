@@ -1,6 +1,6 @@
 //! Retries. The calls of one operation share a session, and give up only when none of them gets anywhere.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
 use gridvault_api::{self as api, Gateway};
 use gridvault_block::Domain;
@@ -40,7 +40,7 @@ impl Session {
         let started = Instant::now();
         let mut patience = Patience::new(self.client.options.timeout, self.successes.get());
         let mut limit = FIRST_ATTEMPT_LIMIT;
-        let mut last_failure = None;
+        let mut causes = Causes::default();
         let mut failures = 0u32;
         loop {
             let (turn, gateway) = gateways.current();
@@ -57,7 +57,7 @@ impl Session {
                     Ok(Err(failure)) => break failure,
                     Err(_) if patience.has_run_out(self.successes.get()) => {
                         gateways.failed(turn);
-                        return Err(Error::TimedOut(last_failure.unwrap_or_else(no_answer)));
+                        return Err(Error::TimedOut(causes.commonest()));
                     }
                     Err(_) if attempted.elapsed() >= limit => {
                         limit = limit.saturating_mul(2);
@@ -73,12 +73,12 @@ impl Session {
             if failure != api::Error::Full {
                 gateways.failed(turn);
             }
+            causes.add(&failure);
             if patience.has_run_out(self.successes.get()) {
-                return Err(Error::TimedOut(failure));
+                return Err(Error::TimedOut(causes.commonest()));
             }
             failures = failures.saturating_add(1);
             self.pause(&failure, failures).await;
-            last_failure = Some(failure);
         }
     }
 
@@ -114,6 +114,27 @@ impl Session {
             Some(domain) => Ok(domain),
             None => self.hello().await,
         }
+    }
+}
+
+/// The latest failures of a call. Each dead gateway fails in its own words, but what ails the grid is told by all the
+/// others, so the commonest failure says more than the last.
+#[derive(Default)]
+struct Causes(VecDeque<api::Error>);
+
+impl Causes {
+    const MOST: usize = 16;
+
+    fn add(&mut self, failure: &api::Error) {
+        if self.0.len() == Self::MOST {
+            self.0.pop_front();
+        }
+        self.0.push_back(failure.clone());
+    }
+
+    fn commonest(&self) -> api::Error {
+        let times = |failure: &&api::Error| self.0.iter().filter(|other| other == failure).count();
+        self.0.iter().max_by_key(times).cloned().unwrap_or_else(no_answer)
     }
 }
 
