@@ -1,11 +1,12 @@
 //! One backup or one restore, as a client does it. Neither returns an error: a failure is a result, and is counted.
 
-use std::{io, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use gridvault_api::{Key, Root};
 use gridvault_client::{Client, PutOptions};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
@@ -25,19 +26,21 @@ pub(crate) async fn back_up(
     due: Instant,
     tally: &mut Tally,
 ) -> Option<Root> {
-    let data_cpu = &mut tally.data_cpu;
-    let (mut stream, mut left) = (recipe.stream(), timed(data_cpu, || recipe.length()));
+    let data_cpu = Arc::new(Mutex::new(Duration::ZERO));
+    let (mut stream, mut left, spent) = (recipe.stream(), recipe.length(), data_cpu.clone());
     let pieces = std::iter::from_fn(move || {
         (left > 0).then(|| {
-            timed(data_cpu, || {
+            timed(&mut spent.lock(), || {
                 let mut piece = vec![0; left.min(PIECE_BYTES) as usize];
                 left -= stream.fill(&mut piece) as u64;
-                io::Result::Ok(Bytes::from(piece))
+                Ok(Bytes::from(piece))
             })
         })
     });
     let metadata = serde_json::to_vec(&recipe).expect("a recipe is only numbers").into();
-    match client.put(key, futures::stream::iter(pieces), PutOptions { metadata, ..PutOptions::default() }).await {
+    let outcome = client.put_blocking(key, pieces, PutOptions { metadata, ..PutOptions::default() }).await;
+    tally.data_cpu += *data_cpu.lock();
+    match outcome {
         Ok(stored) => {
             tally.completed.push(Completion { bytes: stored.bytes, took: due.elapsed() });
             tally.new_bytes += stored.new_bytes;

@@ -1,0 +1,105 @@
+//! Collection frees all that no root reaches, and nothing else (P3, P4).
+
+use std::{collections::BTreeSet, io::Write};
+
+use gridvault_api::{BlockApi, ListRequest};
+use gridvault_bench::Recipe;
+
+use crate::harness::{Grid, MIB, Signal, data, recipe, send, wait_until};
+
+/// Counted by reading every tree, so it trusts none of the grid's own counts.
+async fn reachable_blocks(grid: &Grid) -> u64 {
+    let gateway = grid.gateway();
+    let roots = gateway.list(ListRequest { all_versions: true, ..ListRequest::default() }).await.unwrap().roots;
+    let mut reached: BTreeSet<_> = roots.iter().map(|root| root.address).collect();
+    let mut unread = Vec::from_iter(reached.clone());
+    while !unread.is_empty() {
+        let blocks = gateway.read(unread.iter().take(64).copied().collect()).await.unwrap();
+        unread.drain(..blocks.len());
+        unread.extend(blocks.into_iter().flat_map(|block| block.children).filter(|child| reached.insert(*child)));
+    }
+    reached.len() as u64
+}
+
+#[tokio::test]
+async fn gc_leaves_exactly_the_reachable_blocks_and_at_last_none() {
+    let grid = Grid::up("");
+    grid.run("bench night --seed 1 --clients 4 --size 128MiB --nights 60 --keep 3").succeeds();
+    let before = grid.status();
+    grid.run("gc --audit").succeeds();
+    let after = grid.status();
+    assert_eq!(after.blocks, reachable_blocks(&grid).await);
+    assert!(after.blocks < before.blocks / 2 && after.stored_bytes < before.stored_bytes / 2);
+    grid.run("bench check --seed 1 --expect 12").succeeds();
+
+    for root in grid.run("ls --json").json_lines() {
+        grid.run(&format!("rm {}", root["key"].as_str().unwrap())).succeeds();
+    }
+    grid.run("gc --audit").succeeds();
+    let end = grid.status();
+    assert_eq!((end.blocks, end.packed_bytes, end.logical_bytes), (0, 0, 0));
+    assert!(end.stored_bytes < after.stored_bytes / 10, "{} bytes are left", end.stored_bytes);
+}
+
+#[test]
+fn blocks_that_are_reused_while_they_are_collected_survive() {
+    let grid = Grid::up("--epoch-every 1s");
+    grid.under_load(|_| {
+        // The same data is retired and backed up again, each time at a later stage of its collection.
+        for epochs_dead in 0..5 {
+            grid.assert_restores(&[grid.back_up("again", Recipe { night: epochs_dead, ..recipe(0, 16 * MIB) })]);
+            grid.run("rm again").succeeds();
+            let epoch = grid.status().epoch.0 + u64::from(epochs_dead);
+            wait_until("epochs have passed", || grid.status().epoch.0 >= epoch);
+        }
+    });
+    grid.run("gc --audit").succeeds();
+    grid.run("verify").succeeds();
+}
+
+#[test]
+fn a_backup_whose_input_is_idle_for_many_epochs_succeeds() {
+    let grid = Grid::up("");
+    let bytes = data(recipe(0, 96 * MIB));
+    let mut client = grid.command("put slow").spawn();
+    client.stdin.as_mut().unwrap().write_all(&bytes[..80 << 20]).unwrap();
+    wait_until("some blocks are stored", || grid.status().blocks > 0);
+    grid.run("gc").succeeds();
+    grid.run("gc").succeeds();
+    client.stdin.take().unwrap().write_all(&bytes[80 << 20..]).unwrap();
+    assert!(client.wait().unwrap().success());
+    assert!(grid.run("get slow").succeeds().stdout == bytes);
+}
+
+#[test]
+fn a_backup_that_is_frozen_past_its_receipts_gets_an_error_and_no_root() {
+    let grid = Grid::up("");
+    let mut client = grid.command("put frozen").spawn();
+    client.stdin.as_mut().unwrap().write_all(&data(recipe(0, 200 * MIB))).unwrap();
+    send(client.id(), Signal::SIGSTOP);
+    let gc = grid.run("gc");
+    send(client.id(), Signal::SIGCONT);
+    let output = client.wait_with_output().unwrap();
+
+    gc.succeeds();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("expired"));
+    grid.run("get frozen").exits(3);
+}
+
+#[test]
+fn a_full_grid_loses_nothing_and_takes_writes_again_after_rm_and_gc() {
+    let grid = Grid::up("--node-capacity 32MiB");
+    let mut backups = grid.back_up_several("kept", 0);
+    grid.back_up("old", recipe(10, 256 * MIB));
+    let refused = grid.command("put too-much --timeout 10s").feed(recipe(11, 2048 * MIB).stream()).exits(75);
+    assert!(refused.stderr.contains("full"), "{}", refused.stderr);
+    grid.run("get too-much").exits(3);
+    grid.assert_restores(&backups);
+
+    grid.run("rm old").succeeds();
+    grid.run("gc").succeeds();
+    backups.push(grid.back_up("new", recipe(12, 256 * MIB)));
+    grid.assert_restores(&backups);
+    assert!(grid.status().nodes.iter().all(|node| node.used_bytes <= node.capacity_bytes));
+}

@@ -1,0 +1,148 @@
+//! Machines fail, and the night goes on.
+
+use gridvault_api::Health;
+
+use crate::harness::{Grid, MIB, Signal, data, recipe, wait_until, wipe};
+
+fn active_coordinator(grid: &Grid, other_than: &[String]) -> [String; 1] {
+    let mut active = None;
+    wait_until("a coordinator is active", || {
+        active = grid.status().coordinator.filter(|name| !other_than.contains(name));
+        active.is_some()
+    });
+    [active.unwrap()]
+}
+
+#[test]
+fn killing_nodes_and_the_active_coordinator_fails_no_backup() {
+    let grid = Grid::up("--etcd");
+    grid.under_load(|load| {
+        let (peers, coordinator) = (grid.peers(0), active_coordinator(&grid, &[]));
+        grid.kill(&peers[..1]);
+        load.goes_on();
+        // Together, so that the failover falls to a coordinator that has yet to take over.
+        grid.kill(&[coordinator[0].clone(), peers[1].clone()]);
+        load.goes_on();
+        grid.kill(&peers[2..3]);
+        load.goes_on();
+        grid.start(&peers[..3]);
+        grid.start(&coordinator);
+    });
+    grid.settle();
+}
+
+#[test]
+fn freezing_nodes_and_the_active_coordinator_fails_no_backup() {
+    let grid = Grid::up("--etcd");
+    grid.under_load(|load| {
+        let (peers, coordinator) = (grid.peers(0), active_coordinator(&grid, &[]));
+        grid.signal(&peers[..1], Signal::SIGSTOP);
+        load.goes_on();
+        grid.signal(&[coordinator[0].clone(), peers[5].clone()], Signal::SIGSTOP);
+        load.goes_on();
+        // They wake up as a leader and a coordinator that have been deposed, and do not know it.
+        grid.signal(&[coordinator[0].clone(), peers[0].clone(), peers[5].clone()], Signal::SIGCONT);
+    });
+    grid.settle();
+}
+
+#[test]
+fn a_crash_of_the_whole_grid_under_load_fails_no_backup() {
+    let grid = Grid::up("");
+    grid.under_load(|_| {
+        grid.kill_all();
+        grid.up_again();
+    });
+    grid.settle();
+}
+
+#[test]
+fn reads_and_writes_go_on_without_coordinators_or_a_quorum_of_etcd() {
+    let grid = Grid::up("--etcd");
+    grid.settle();
+    for (absent, first_client) in [(grid.names("coordinator"), 0), (grid.names("etcd")[..2].to_vec(), 10)] {
+        grid.kill(&absent);
+        grid.assert_restores(&grid.back_up_several("night", first_client));
+        grid.start(&absent);
+    }
+    // Failover works again.
+    grid.kill(&grid.peers(0)[..1]);
+    grid.assert_restores(&grid.back_up_several("night", 20));
+}
+
+#[test]
+fn a_block_acknowledged_with_one_node_down_survives_three_more() {
+    let grid = Grid::up("");
+    let peers = grid.peers(0);
+    grid.kill(&peers[3..4]);
+    let backups = grid.back_up_several("night", 0);
+    grid.kill(&peers[..3]);
+    grid.assert_restores(&backups);
+}
+
+#[test]
+fn a_dead_node_is_rebuilt_elsewhere_so_that_three_more_may_die() {
+    let grid = Grid::up("--rebuild-after 1s");
+    let backups = grid.back_up_several("night", 0);
+    let peers = grid.peers(0);
+    grid.kill(&peers[..1]);
+    grid.settle();
+    assert!(grid.status().supernodes.iter().all(|supernode| !supernode.peers.contains(&peers[0])));
+    grid.kill(&peers[1..4]);
+    grid.assert_restores(&backups);
+}
+
+#[test]
+fn failures_during_a_repair_lose_nothing() {
+    let grid = Grid::up("--rebuild-after 1s");
+    let backups = grid.under_load(|load| {
+        for peer in grid.peers(0)[..3].chunks(1) {
+            grid.kill(peer);
+            wait_until("its slots have a new owner", || {
+                grid.status().supernodes.iter().any(|it| it.moving_slots > 0) || !grid.peers(0).contains(&peer[0])
+            });
+            load.goes_on();
+        }
+    });
+    grid.settle();
+    grid.kill(&grid.peers(0)[..1]);
+    grid.assert_restores(&backups[..4]);
+}
+
+#[test]
+fn beyond_three_losses_reads_fail_and_new_backups_heal_what_they_upload() {
+    let grid = Grid::up("");
+    let monday = grid.back_up("ledger", recipe(0, 32 * MIB));
+    let lost = &grid.peers(0)[..4];
+    grid.kill(lost);
+
+    let outcome = grid.run("get ledger --timeout 5s");
+    assert!(matches!(outcome.code, Some(1 | 75)) && data(monday.recipe).starts_with(&outcome.stdout));
+    assert_eq!(grid.status().health, Health::Unavailable);
+
+    lost.iter().for_each(|node| drop(grid.run(&format!("node forget {node}")).succeeds()));
+    assert!(grid.run("verify").exits(1).text().contains("ledger"));
+    grid.run("get ledger out").exits(1);
+    assert!(!grid.path("out").exists());
+
+    let tuesday = grid.back_up("ledger", monday.recipe);
+    grid.assert_restores(&[tuesday, monday]);
+    grid.settle();
+    grid.run("verify").succeeds();
+}
+
+#[test]
+fn a_lost_registry_is_rebuilt_from_the_nodes() {
+    let grid = Grid::up("");
+    let mut backups = grid.back_up_several("monday", 0);
+    let coordinator = grid.names("coordinator");
+    grid.kill(&coordinator);
+    wipe(&grid.folder_of(&coordinator[0]));
+
+    grid.local("rebuild").succeeds();
+    grid.start(&coordinator);
+    // Only a coordinator with a map can replace a leader.
+    grid.kill(&grid.peers(0)[..1]);
+    backups.extend(grid.back_up_several("tuesday", 10));
+    grid.assert_restores(&backups);
+}

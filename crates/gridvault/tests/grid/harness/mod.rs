@@ -1,0 +1,233 @@
+//! A grid of real processes for one test.
+
+mod command;
+mod folder;
+mod load;
+
+use std::{
+    fs::{self, File},
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{self, Child, Stdio},
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+pub use command::{Command, Outcome};
+pub use folder::{copy_folder, rot, wipe};
+use gridvault_api::Status;
+use gridvault_bench::Recipe;
+use gridvault_grpc::Remote;
+pub use nix::sys::signal::Signal;
+use serde::Deserialize;
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const MIB: u64 = 1 << 20;
+const BINARY: &str = env!("CARGO_BIN_EXE_gridvault");
+/// Only there to turn a hang into a failure. No test is about speed.
+const PATIENCE: Duration = Duration::from_secs(300);
+const CORES_FOR_A_GRID: usize = 8;
+
+/// Streams with different numbers have nothing in common.
+pub fn recipe(client: u64, bytes: u64) -> Recipe {
+    Recipe { seed: 1, client, night: 0, bytes, image: false }
+}
+
+pub fn data(recipe: Recipe) -> Vec<u8> {
+    let mut bytes = vec![0; recipe.length() as usize];
+    recipe.stream().fill(&mut bytes);
+    bytes
+}
+
+#[track_caller]
+pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !condition() {
+        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn send(pid: u32, signal: Signal) {
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(pid as i32), signal).unwrap();
+}
+
+/// A line of `local ls`.
+#[derive(Debug, Deserialize)]
+pub struct Process {
+    pub name: String,
+    pub role: String,
+    pub pid: Option<u32>,
+    pub dir: PathBuf,
+}
+
+/// A backup that the grid has acknowledged.
+#[derive(Clone, Debug)]
+pub struct Backup {
+    pub key: String,
+    pub version: u64,
+    pub recipe: Recipe,
+    pub summary: Value,
+}
+
+pub struct Grid {
+    folder: TempDir,
+    flags: String,
+    /// Stops the grid once its stdin is closed, which happens even if the test's process is killed.
+    janitor: Child,
+    _turn: File,
+}
+
+impl Grid {
+    /// `flags` are for `local up`.
+    pub fn up(flags: &str) -> Self {
+        let turn = wait_for_a_turn();
+        let folder = TempDir::with_prefix_in("grid-", env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let mut janitor = process::Command::new("sh");
+        janitor.args(["-c", r#"read _; "$0" local down --dir "$1/grid"; rm -rf "$1""#, BINARY]).arg(folder.path());
+        janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
+        let grid = Self { janitor: janitor.spawn().unwrap(), folder, flags: flags.into(), _turn: turn };
+        grid.up_again();
+        grid
+    }
+
+    pub fn up_again(&self) {
+        self.local(&format!("up {}", self.flags)).succeeds();
+    }
+
+    /// A place for the test's own files.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// The words of `line` are the arguments.
+    pub fn command(&self, line: &str) -> Command {
+        Command::new(line, &self.path("grid/client.toml"), self.folder.path())
+    }
+
+    pub fn run(&self, line: &str) -> Outcome {
+        self.command(line).run()
+    }
+
+    pub fn local(&self, line: &str) -> Outcome {
+        self.run(&format!("local {line} --dir grid"))
+    }
+
+    pub fn status(&self) -> Status {
+        serde_json::from_value(self.run("status --json").json()).unwrap()
+    }
+
+    #[track_caller]
+    pub fn settle(&self) {
+        self.run("status --wait 4m").succeeds();
+    }
+
+    pub fn processes(&self) -> Vec<Process> {
+        serde_json::from_value(self.local("ls --json").json()).unwrap()
+    }
+
+    pub fn names(&self, role: &str) -> Vec<String> {
+        self.processes().into_iter().filter(|process| process.role == role).map(|process| process.name).collect()
+    }
+
+    pub fn folder_of(&self, name: &str) -> PathBuf {
+        self.folder.path().join(self.processes().into_iter().find(|process| process.name == name).unwrap().dir)
+    }
+
+    /// The peers of one supernode, its leader first. To lose several of these is the worst case.
+    pub fn peers(&self, supernode: usize) -> Vec<String> {
+        let supernodes = self.status().supernodes;
+        let supernode = &supernodes[supernode % supernodes.len()];
+        let mut peers = supernode.peers.clone();
+        peers.sort_by_key(|peer| *peer != supernode.leader);
+        peers
+    }
+
+    pub fn signal(&self, names: &[String], signal: Signal) {
+        let processes = self.processes();
+        for name in names {
+            let pid = processes.iter().find(|process| process.name == *name).and_then(|process| process.pid);
+            let pid = pid.unwrap_or_else(|| panic!("{name} is not running"));
+            send(pid, signal);
+        }
+    }
+
+    pub fn kill(&self, names: &[String]) {
+        self.signal(names, Signal::SIGKILL);
+        wait_until("they are dead", || self.processes().iter().all(|it| it.pid.is_none() || !names.contains(&it.name)));
+    }
+
+    pub fn kill_all(&self) {
+        let running = self.processes().into_iter().filter(|process| process.pid.is_some());
+        self.kill(&running.map(|process| process.name).collect::<Vec<_>>());
+    }
+
+    pub fn start(&self, names: &[String]) {
+        self.local(&format!("start {}", names.join(" "))).succeeds();
+    }
+
+    #[track_caller]
+    pub fn back_up(&self, key: &str, recipe: Recipe) -> Backup {
+        let summary = self.command(&format!("put {key} --json")).feed(recipe.stream()).json();
+        assert_eq!(summary["bytes"], recipe.length());
+        Backup { key: key.into(), version: summary["version"].as_u64().unwrap(), recipe, summary }
+    }
+
+    /// Enough to touch every supernode, with a root and with blocks.
+    pub fn back_up_several(&self, name: &str, first_client: u64) -> Vec<Backup> {
+        (0..8).map(|n| self.back_up(&format!("{name}/{n}"), recipe(first_client + n, 4 * MIB))).collect()
+    }
+
+    #[track_caller]
+    pub fn assert_restores(&self, backups: &[Backup]) {
+        for Backup { key, version, recipe, .. } in backups {
+            let restored = self.run(&format!("get {key} --version {version}")).succeeds().stdout;
+            assert!(restored == data(*recipe), "version {version} of {key} came back wrong");
+        }
+    }
+
+    /// Where the first gateway listens.
+    pub fn endpoint(&self) -> String {
+        let config: toml::Table = fs::read_to_string(self.path("grid/client.toml")).unwrap().parse().unwrap();
+        config["gateways"][0].as_str().unwrap().into()
+    }
+
+    /// The block API itself, with none of the client's checks and retries.
+    pub fn gateway(&self) -> Remote {
+        Remote::new(&self.endpoint(), Arc::default()).unwrap()
+    }
+}
+
+impl Drop for Grid {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            print_ends_of_logs(self.folder.path());
+        }
+        let _ = self.janitor.wait();
+    }
+}
+
+fn print_ends_of_logs(folder: &Path) {
+    for log in folder::files(folder).iter().filter(|path| path.extension().is_some_and(|it| it == "log")) {
+        let text = fs::read_to_string(log).unwrap_or_default();
+        let lines: Vec<_> = text.lines().collect();
+        eprintln!("--- {}\n{}", log.display(), lines[lines.len().saturating_sub(8)..].join("\n"));
+    }
+}
+
+/// The turns are locks on files, so they hold whether tests are threads or processes.
+fn wait_for_a_turn() -> File {
+    let turns = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(CORES_FOR_A_GRID));
+    let lock = |turn| {
+        let file = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("turn-{turn}"))).unwrap();
+        file.try_lock().is_ok().then_some(file)
+    };
+    loop {
+        match (0..turns).find_map(lock) {
+            Some(file) => return file,
+            None => thread::sleep(Duration::from_millis(100)),
+        }
+    }
+}

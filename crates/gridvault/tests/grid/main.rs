@@ -1,0 +1,11 @@
+//! The promises, tested on real processes through the real command line.
+
+mod bad_input;
+mod benchmarks;
+mod collection;
+mod failures;
+mod growth;
+mod harness;
+mod interface;
+mod nights;
+mod returning;
