@@ -66,3 +66,38 @@ impl Search {
         self.found.get(address)?.clone().filter(|found| found.shape.domain == domain)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        prefix::Prefix,
+        state::tests::{Chain, address, at, container, leaf},
+    };
+
+    #[test]
+    fn the_copy_in_use_is_among_those_found_wherever_the_checkpoint_was_taken() {
+        let (first, second, into) = (container(1, 0), container(2, 0), container(2, 1));
+        let mut chain = Chain::new();
+        chain.append([leaf(0, at(first, 0)), leaf(1, at(first, 1))]);
+        chain.append([leaf(2, at(first, 2))]);
+        chain.open(Prefix::ALL, false);
+        chain.append([leaf(2, at(second, 0)), leaf(0, at(second, 1))]);
+        chain.append([Record::Healed { address: address(2), location: at(second, 0) }]);
+        chain.append([Record::Rewrite { into, copies: vec![(address(1), at(first, 1))] }]);
+
+        let mut checkpoint = crate::state::State::default();
+        for (trimmed, manifest) in chain.log.iter().enumerate() {
+            let mut search = Search::new((0..4).map(address).map(|it| (it, checkpoint.index.get(&it).cloned())));
+            chain.log[trimmed..].iter().for_each(|manifest| search.scan(manifest));
+            for (address, entry) in chain.state.index.range(..) {
+                let found = search.result(Domain::SHARED, address).unwrap();
+                assert!(found.shape == entry.shape && found.copies.contains(&entry.location));
+                assert_eq!(search.result(Domain(1), address), None);
+            }
+            assert_eq!(search.result(Domain::SHARED, &address(1)).unwrap().copies.last(), Some(&at(into, 0)));
+            assert_eq!(search.result(Domain::SHARED, &address(3)), None);
+            checkpoint.apply(manifest);
+        }
+    }
+}

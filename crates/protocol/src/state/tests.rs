@@ -1,1 +1,305 @@
+//! The state, driven by manifests alone. [`Chain`] also serves the tests of checkpoints and of locating.
 
+use bytes::Bytes;
+use gridvault_api::{Key, ListRequest, RequestId, Retention, Retire, RootRequest, Version};
+use gridvault_block::{Codec, ReceiptKey, Subtree};
+
+use super::*;
+use crate::{
+    SLOTS,
+    coding::Payload,
+    manifest::{ContainerId, Link, Tally},
+    map::{DiskId, Holder, NodeId},
+};
+
+/// Of each fragment of each block in these tests.
+pub const FRAGMENT: u32 = 14;
+const SUBTREE: Subtree = Subtree { height: 0, bytes: 90 };
+
+/// A leader with no peers: it keeps each manifest, and applies it at once.
+#[derive(Clone)]
+pub struct Chain {
+    pub state: State,
+    pub log: Vec<Manifest>,
+}
+
+impl Chain {
+    pub fn new() -> Self {
+        let mut chain = Self { state: State::default(), log: Vec::new() };
+        chain.open(Prefix::ALL, true);
+        chain
+    }
+
+    pub fn open(&mut self, prefix: Prefix, previous_acknowledged: bool) {
+        let peers = Box::new([Holder { node: NodeId(0), disk: DiskId(0) }; SLOTS]);
+        self.append_in(self.state.position.term.next(), vec![Record::Open { prefix, peers, previous_acknowledged }]);
+    }
+
+    pub fn append(&mut self, records: impl IntoIterator<Item = Record>) -> Vec<Outcome> {
+        self.append_in(self.state.position.term, records.into_iter().collect())
+    }
+
+    fn append_in(&mut self, term: Term, records: Vec<Record>) -> Vec<Outcome> {
+        let previous = self.state.position;
+        let link = Link { position: Position { term, number: previous.number + 1 }, previous };
+        let manifest = Manifest { link, records };
+        let outcomes = self.state.apply(&manifest);
+        self.log.push(manifest);
+        outcomes
+    }
+
+    pub fn advance(&mut self, tallies: Vec<(Address, Tally)>) {
+        let epoch = self.state.epoch();
+        self.append([
+            Record::Verdict { epoch, tallies, last: true },
+            Record::Advance { epoch: epoch.next(), kill: true },
+        ]);
+    }
+
+    /// A request, in the present epoch, to retain the tree under `address(id)`.
+    pub fn retention(&self, key: &str, id: u32) -> RootRequest {
+        let epoch = self.state.epoch();
+        let receipt = ReceiptKey([0; 32]).sign(address(id), Domain::SHARED, SUBTREE, epoch);
+        let retain = Some(Retention { receipt, metadata: Bytes::new() });
+        RootRequest { id: RequestId(u128::from(id).to_le_bytes()), epoch, key: self::key(key), retain, retire: None }
+    }
+
+    pub fn request(&mut self, request: &RootRequest) -> Outcome {
+        self.append([root(request.clone())]).remove(0)
+    }
+
+    pub fn retain(&mut self, key: &str, id: u32) -> u64 {
+        match self.request(&self.retention(key, id)) {
+            Outcome::Rooted(Some(root)) => root.version.0,
+            outcome => panic!("{key} was not retained: {outcome:?}"),
+        }
+    }
+
+    fn retire(&mut self, key: &str, id: u32, retire: Retire) {
+        let request = RootRequest { retain: None, retire: Some(retire), ..self.retention(key, id) };
+        assert_eq!(self.request(&request), Outcome::Rooted(None));
+    }
+
+    fn newest(&self, name: &str) -> Option<u64> {
+        self.state.roots.look_up(&key(name), None).map(|root| root.version.0)
+    }
+
+    fn offers(&self, block: u32) -> bool {
+        matches!(self.state.offer(Domain::SHARED, &address(block)), Offer::Hit(_))
+    }
+
+    fn location(&self, block: u32) -> Option<Location> {
+        self.state.index.get(&address(block)).map(|entry| entry.location)
+    }
+
+    fn damage(&self, block: u32) -> Option<Damage> {
+        self.state.index.damage(&address(block))
+    }
+
+    fn container(&self, id: ContainerId) -> Option<(u32, u32)> {
+        self.state.index.containers().get(&id).map(|container| (container.length / FRAGMENT, container.blocks))
+    }
+}
+
+/// Even numbers fall under the prefix 0, and odd ones under 1.
+pub fn address(number: u32) -> Address {
+    let mut bytes = [0; 32];
+    bytes[..4].copy_from_slice(&number.reverse_bits().to_be_bytes());
+    Address(bytes)
+}
+
+pub fn container(term: u64, number: u32) -> ContainerId {
+    ContainerId { term: Term(term), number }
+}
+
+/// The place of a container's `index`th block.
+pub fn at(container: ContainerId, index: u32) -> Location {
+    let payload = Payload { codec: Codec::Raw, data_bytes: 90, packed_bytes: 90, digest: 0 };
+    Location { container, offset: index * FRAGMENT, payload }
+}
+
+pub fn leaf(number: u32, location: Location) -> Record {
+    let shape = Shape { domain: Domain::SHARED, subtree: SUBTREE, children: None };
+    Record::Block { address: address(number), shape, location, oldest_receipt: None }
+}
+
+pub fn pointer(number: u32, child: u32, location: Location, receipt: u64) -> Record {
+    let subtree = Subtree { height: 1, ..SUBTREE };
+    let shape = Shape { domain: Domain::SHARED, subtree, children: Some([address(child)].into()) };
+    Record::Block { address: address(number), shape, location, oldest_receipt: Some(Epoch(receipt)) }
+}
+
+pub fn root(request: RootRequest) -> Record {
+    Record::Root { request: Box::new(request), time_ms: 0 }
+}
+
+pub fn condemned(block: u32, epoch: u64) -> (Address, Tally) {
+    (address(block), Tally { condemned: Some(Epoch(epoch)), ..Tally::default() })
+}
+
+fn key(name: &str) -> Key {
+    name.parse().unwrap()
+}
+
+const FIRST: ContainerId = ContainerId { term: Term(1), number: 0 };
+
+#[test]
+fn a_lookup_finds_the_newest_version_that_is_not_retired() {
+    let mut chain = Chain::new();
+    assert_eq!([1, 2, 3].map(|id| chain.retain("ledger", id)), [1, 2, 3]);
+    chain.retire("ledger", 4, Retire::Only(Version(3)));
+    assert_eq!((chain.newest("ledger"), chain.state.roots.logical_bytes()), (Some(2), 180));
+    chain.retire("ledger", 5, Retire::Through(Version(3)));
+    assert_eq!((chain.newest("ledger"), chain.state.roots.logical_bytes()), (None, 0));
+
+    assert_eq!(chain.retain("ledger", 6), 4);
+    chain.retire("ledger", 7, Retire::Through(Version(3)));
+    assert_eq!(chain.newest("ledger"), Some(4), "a late deletion retires no newer backup");
+}
+
+#[test]
+fn a_retried_root_never_makes_a_second_version() {
+    let mut chain = Chain::new();
+    let request = chain.retention("ledger", 1);
+    let first = chain.request(&request);
+    chain.retire("ledger", 2, Retire::Only(Version(1)));
+    chain.open(Prefix::ALL, false);
+    chain.advance(Vec::new());
+    assert_eq!(chain.request(&request), first);
+    chain.advance(Vec::new());
+    assert_eq!(chain.request(&request), Outcome::Expired);
+    assert_eq!(chain.newest("ledger"), None);
+}
+
+#[test]
+fn a_root_needs_a_receipt_and_an_epoch_that_are_honoured() {
+    let mut chain = Chain::new();
+    let old = chain.retention("ledger", 1);
+    (0..2).for_each(|_| chain.advance(Vec::new()));
+    let fresh = chain.retention("ledger", 2);
+    assert_eq!(chain.request(&RootRequest { retain: old.retain, ..fresh.clone() }), Outcome::Expired);
+    assert_eq!(chain.request(&RootRequest { epoch: Epoch(u64::MAX), ..fresh }), Outcome::Expired);
+    assert_eq!(chain.newest("ledger"), None);
+}
+
+#[test]
+fn versions_are_not_reused_after_their_keys_are_forgotten() {
+    let mut chain = Chain::new();
+    (0..3).for_each(|id| _ = chain.retain("0", 10_000 + id));
+    for id in 0..5000 {
+        chain.retain(&id.to_string(), id);
+        chain.retire(&id.to_string(), 20_000, Retire::Through(Version(4)));
+    }
+    chain.advance(Vec::new());
+    assert_eq!(chain.retain("0", 30_000), 5);
+    assert_eq!(chain.retain("never used", 30_001), 5, "which shows that the keys were forgotten");
+}
+
+#[test]
+fn pages_of_a_listing_name_each_root_once() {
+    let mut chain = Chain::new();
+    for (name, id) in ["a", "b/1", "b/1", "b/2", "b/3", "b/3", "b/4", "c"].into_iter().zip(0..) {
+        chain.retain(name, id);
+    }
+    chain.retire("b/2", 100, Retire::Only(Version(1)));
+    for (all_versions, expected) in [(true, "b/1@1 b/1@2 b/3@1 b/3@2 b/4@1"), (false, "b/1@2 b/3@2 b/4@1")] {
+        for limit in 0..6 {
+            let mut request = ListRequest { prefix: "b/".into(), all_versions, after: None, limit };
+            let mut listed = Vec::new();
+            loop {
+                let page = chain.state.roots.list(&request);
+                listed.extend(page.roots.iter().map(|root| format!("{}@{}", root.key, root.version)));
+                request.after = page.roots.last().map(|root| (root.key.clone(), root.version));
+                if !page.more {
+                    break;
+                }
+            }
+            assert_eq!(listed.join(" "), expected);
+        }
+    }
+}
+
+#[test]
+fn a_block_is_stored_once_and_only_on_receipts_that_are_honoured() {
+    let mut chain = Chain::new();
+    (0..2).for_each(|_| chain.advance(Vec::new()));
+    let records = [leaf(1, at(FIRST, 0)), leaf(1, at(FIRST, 1)), pointer(2, 1, at(FIRST, 2), 1)];
+    let touched = Outcome::Touched(Epoch(3));
+    assert_eq!(chain.append(records), [touched.clone(), touched, Outcome::Expired]);
+    assert_eq!((chain.location(1), chain.location(2)), (Some(at(FIRST, 0)), None));
+    assert_eq!(chain.container(FIRST), Some((3, 1)), "unused copies still take their places");
+    assert_eq!(chain.state.offer(Domain(1), &address(1)), Offer::Missing);
+}
+
+#[test]
+fn only_a_last_batch_that_was_not_seen_acknowledged_is_damaged() {
+    let mut chain = Chain::new();
+    chain.append([leaf(1, at(FIRST, 0))]);
+    chain.append([leaf(2, at(FIRST, 1))]);
+    let (mut seen, mut followed) = (chain.clone(), chain.clone());
+    seen.open(Prefix::ALL, true);
+    followed.append([]);
+    followed.open(Prefix::ALL, false);
+    assert!(seen.offers(2) && followed.offers(2));
+
+    (0..2).for_each(|_| chain.open(Prefix::ALL, false));
+    assert!(chain.offers(1) && !chain.offers(2));
+    assert_eq!((chain.damage(2), chain.container(FIRST)), (Some(Damage::Unconfirmed), Some((1, 2))));
+    chain.append([Record::Whole(vec![(address(2), at(FIRST, 1))])]);
+    assert!(chain.offers(2));
+    assert_eq!(chain.container(FIRST), Some((2, 2)));
+}
+
+#[test]
+fn a_new_copy_replaces_a_damaged_one_only_by_a_second_record() {
+    let mut chain = Chain::new();
+    let (old, new) = (at(FIRST, 0), at(container(2, 0), 0));
+    chain.append([leaf(1, old)]);
+    chain.open(Prefix::ALL, false);
+    chain.append([leaf(1, new)]);
+    assert!(!chain.offers(1) && chain.location(1) == Some(old));
+
+    let healed = Record::Healed { address: address(1), location: new };
+    assert_eq!(chain.clone().append([Record::Close, healed.clone()])[1], Outcome::Missing, "its container is gone");
+    chain.append([healed, Record::Lost(vec![(address(1), old)])]);
+    assert!(chain.offers(1) && chain.location(1) == Some(new), "late news of the old copy changes nothing");
+    assert_eq!(chain.container(FIRST), None);
+}
+
+#[test]
+fn a_rewrite_moves_only_what_still_lies_in_its_sources() {
+    let mut chain = Chain::new();
+    let (into, elsewhere) = (container(1, 1), at(container(1, 2), 0));
+    chain.append((0..3).map(|block| leaf(block, at(FIRST, block))));
+    chain.advance(vec![condemned(0, 1)]);
+    (0..2).for_each(|_| chain.advance(Vec::new()));
+    chain.append([leaf(1, elsewhere)]);
+    chain.append([Record::Healed { address: address(1), location: elsewhere }]);
+
+    chain.append([Record::Rewrite { into, copies: (0..3).map(|block| (address(block), at(FIRST, block))).collect() }]);
+    assert_eq!([0, 1, 2].map(|block| chain.location(block)), [None, Some(elsewhere), Some(at(into, 2))]);
+    assert_eq!((chain.container(FIRST), chain.container(into)), (None, Some((3, 1))));
+    assert_eq!((chain.state.index.packed_bytes(), chain.state.index.condemned_bytes()), (180, 0));
+}
+
+#[test]
+fn the_children_of_a_split_share_out_blocks_damage_roots_and_requests() {
+    let mut parent = Chain::new();
+    let requests: Vec<_> = (0..20).map(|id| parent.retention(&id.to_string(), id)).collect();
+    let made: Vec<_> = requests.iter().map(|request| parent.request(request)).collect();
+    parent.append((0..4).map(|block| leaf(block, at(FIRST, block))));
+    parent.append((4..6).map(|block| leaf(block, at(FIRST, block))));
+
+    for (prefix, bit) in Prefix::ALL.children().unwrap().into_iter().zip(0..) {
+        let mut child = parent.clone();
+        child.open(prefix, false);
+        assert_eq!((0..6).filter(|block| child.offers(*block)).collect::<Vec<_>>(), [bit, bit + 2]);
+        assert_eq!((child.damage(bit + 4), child.container(FIRST)), (Some(Damage::Unconfirmed), Some((4, 3))));
+        assert_eq!(child.state.contents().inherited_bytes, u64::from(2 * 9 * FRAGMENT));
+        for (request, made) in requests.iter().zip(&made) {
+            let ours = prefix.contains(&request.key.address());
+            assert_eq!(child.newest(request.key.as_str()).is_some(), ours);
+            assert!(!ours || child.request(request) == *made);
+        }
+    }
+}
