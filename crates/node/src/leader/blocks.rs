@@ -1,13 +1,13 @@
 //! Queries, writes, renewals and locating. A hit on a live block reads one snapshot, and writes nothing.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use gridvault_api::Error;
 use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
 use gridvault_protocol::{
     SLOTS,
     coding::Coded,
-    manifest::{Record, Shape},
+    manifest::{Location, Record, Shape},
     map::Map,
     state::{Entry, Offer, Outcome, State},
 };
@@ -66,15 +66,20 @@ impl Leader {
 
         // R6: a new copy of a damaged block takes the old one's place only now that it is known to be whole.
         let state = self.state().await?;
-        let mut healings = Vec::new();
+        let mut unsound = BTreeMap::<Address, Option<Location>>::new();
         for (index, (outcome, copy)) in new.into_iter().zip(applied) {
             let Receipt { address, domain, subtree, .. } = receipts[index];
             receipts[index] = map.receipt_key.sign(address, domain, subtree, touched_in(outcome)?);
             if !self.is_sound(&state, &address) {
-                healings.push(Item::Record(Record::Healed { address, location: copy.ok_or_else(raced)? }));
+                // A batch stores one copy of a block, however many uploads name it.
+                unsound.entry(address).and_modify(|stored| *stored = stored.or(copy)).or_insert(copy);
             }
         }
-        let healed = self.propose(healings).await?.iter().all(|(outcome, _)| *outcome == Outcome::Done);
+        let heal = |(address, copy): (&Address, &Option<Location>)| {
+            Some(Item::Record(Record::Healed { address: *address, location: (*copy)? }))
+        };
+        let outcomes = self.propose(unsound.iter().filter_map(heal).collect()).await?;
+        let healed = outcomes.iter().filter(|(outcome, _)| *outcome == Outcome::Done).count() == unsound.len();
         if healed { Ok(receipts) } else { Err(raced()) }
     }
 

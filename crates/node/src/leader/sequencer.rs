@@ -148,7 +148,9 @@ impl Leader {
                     batch.weight += room.num_permits();
                     waiting.push((reply, placed, room));
                 }
-                next = if batch.weight < MAX_BATCH_BYTES { proposals.try_recv().ok() } else { None };
+                // A block that followed a `Close` in its batch would open the same container again.
+                let more = batch.weight < MAX_BATCH_BYTES && !matches!(batch.records.last(), Some(Record::Close));
+                next = if more { proposals.try_recv().ok() } else { None };
             }
 
             let mut outcomes = self.commit(&mut state, batch).await?.into_iter();
