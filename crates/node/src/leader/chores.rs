@@ -99,9 +99,15 @@ impl Leader {
             Chore::Reexamine(container) => return self.reexamine(state, *container, &blocks).await,
             Chore::Rewrite(_) => self.rewrite(state, blocks).await?,
             Chore::Close => drop(self.record(Record::Close).await?),
+            // A peer drops a log that it cannot read. No more are put at risk until a new term has replaced that one.
+            Chore::CheckLog(_) if self.peers.is_broken() => return Err(Fault::Fenced),
             Chore::CheckLog(slot) => {
                 let seat = self.peers.seats[usize::from(*slot)];
-                self.context.ask(seat.holder.node, &CheckLog(seat), PATIENCE).await?;
+                let checked = self.context.ask(seat.holder.node, &CheckLog(seat), PATIENCE).await;
+                if let Err(fault @ Fault::Disk(_)) = &checked {
+                    self.peers.give_up(fault);
+                }
+                checked?;
             }
             Chore::Checkpoint => self.checkpoint().await?,
         }

@@ -137,7 +137,12 @@ impl Peers {
             let mut answers: FuturesUnordered<_> = self.seats.map(ask).into_iter().collect();
             let mut confirmations = 0;
             while confirmations < QUORUM {
-                confirmations += usize::from(answers.next().await?.is_ok());
+                match answers.next().await? {
+                    Ok(()) => confirmations += 1,
+                    // A read-only term writes nothing, and so has no other way to learn that it was left half ended.
+                    Err(fault @ Fault::Fenced) => self.give_up(&fault),
+                    Err(_) => {}
+                }
             }
             *confirmed = number;
             Some(())

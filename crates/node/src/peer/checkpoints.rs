@@ -93,7 +93,8 @@ impl Peer {
     /// For the leader on this disk, once the disk has joined its term: the state at the term's start.
     pub async fn load_state(&self, seat: Seat, start: Position, known: Option<State>) -> Result<State, Fault> {
         let replica = self.known_replica(seat.prefix)?;
-        let log = replica.log().through(start).ok_or(Fault::Misdirected)?;
+        // A rebuilt map can name again a term that this node has led. Its start would not know that term's containers.
+        let log = Some(replica.log()).filter(|log| log.exists() && log.last() == start).ok_or(Fault::Misdirected)?;
         self.read_or_drop(&replica, seat, log, move |log, volume| log.replay(volume, seat.prefix, known)).await
     }
 

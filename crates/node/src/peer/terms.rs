@@ -29,9 +29,10 @@ impl Peer {
         let replica = self.replica(seat.prefix);
         let join = async {
             let mut saved = self.saved_map.subscribe();
-            let reached = saved.wait_for(|map| map.as_ref().is_some_and(|map| has_reached(map, &seat))).await;
-            let map = reached.ok().and_then(|map| map.clone()).ok_or(Fault::Misdirected)?;
+            drop(saved.wait_for(|map| map.as_ref().is_some_and(|map| has_reached(map, &seat))).await);
             let (pen, peer, replica) = (replica.pen.clone().lock_owned().await, self.clone(), replica.clone());
+            // Read under the pen, since a sweep deletes the promise on the strength of the saved map.
+            let map = saved.borrow().clone().ok_or(Fault::Misdirected)?;
             // Copying a long log outlasts this request. The leader asks again, and meanwhile sees it make progress.
             let enter = async move {
                 let _pen = pen;

@@ -74,6 +74,8 @@ pub fn replay(volume: &Volume) -> io::Result<()> {
     let segments: Vec<_> = volume.names().into_iter().filter(|name| matches!(name, FileName::Journal(_))).collect();
     let mut touched = BTreeSet::new();
     for &segment in &segments {
+        // A process that was killed may have left frames unsynced. Were the power to fail now, half of one could stay.
+        volume.sync(segment)?;
         let bytes = volume.read_all(segment)?;
         let mut rest = &bytes[..];
         // A bad frame is the torn end of the segment. If it is rot instead, this is a disk that has been rolled back.
