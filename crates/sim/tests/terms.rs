@@ -228,3 +228,27 @@ fn a_scrub_mends_rot_wherever_it_is() {
     grid.scrap(&peers[..3]);
     assert_eq!(grid.restore("monday"), Ok(ledger));
 }
+
+#[test]
+fn a_term_ends_though_its_longest_log_is_on_a_leader_that_no_peer_can_reach() {
+    let grid = grid();
+    let (peers, data) = (grid.peers(), grid.data(500));
+    let others: Vec<_> = grid.nodes().into_iter().filter(|node| *node != peers[0]).collect();
+    grid.cut(&peers[..1], &others);
+    // The batch reaches the leader's own disk, and no other.
+    drop(write(&grid, &peers[0], &leaf(&data, Packed::raw(data.clone()))));
+    grid.wait(Duration::from_secs(3));
+    assert_ne!(grid.peers()[0], peers[0]);
+    grid.back_up("monday", &data);
+}
+
+#[test]
+fn a_write_that_names_a_damaged_block_twice_heals_it() {
+    let grid = grid();
+    let data = grid.data(500);
+    let block = leaf(&data, Packed::raw(data.clone()));
+    let peers = interrupt_write(&grid, &block, 6);
+    grid.back_up("something else", &grid.data(10));
+    assert_eq!(grid.call(&peers[11], async |gateway| gateway.write(vec![block.clone(); 2]).await.map(drop)), Ok(()));
+    assert_eq!(read(&grid, &peers[11], block.address), Ok(data));
+}

@@ -43,8 +43,19 @@ impl Ending {
         let intact = answers.iter().any(|answer| answer.same_mount || answer.last >= self.start);
         let enough = answers.len() >= self.quorum || (self.is_possible_with(answers.len()) && intact);
         // A log that ends in an earlier term is short of the start, or has a tail that is already void.
-        let longest = answers.iter().map(|answer| answer.last).filter(|last| last.term == self.term).max();
+        let lasts = || answers.iter().map(|answer| answer.last).filter(|last| last.term == self.term);
+        let left_out = lasts().max().filter(|last| self.may_leave_out(*last, answers));
+        let longest = lasts().filter(|last| Some(*last) != left_out).max();
         enough.then(|| longest.unwrap_or(self.start))
+    }
+
+    /// Whether to act as if the few disks that have the batch at `last` had not answered, which a quorum of the others
+    /// allows. They may be a leader that no peer can reach, or have rotted, and then the batch could never be adopted.
+    fn may_leave_out(&self, last: Position, answers: &[Fenced]) -> bool {
+        let without = || answers.iter().filter(|answer| answer.last < last);
+        // Not needed for the promises, but it keeps the batch even if a whole quorum has been rolled back.
+        let never_acknowledged = without().any(|answer| answer.same_mount && answer.last.number + 1 == last.number);
+        without().count() >= self.quorum && never_acknowledged
     }
 
     /// Whether the end may be recorded, once `adopted` disks hold it durably and `awaited` others still might.

@@ -184,6 +184,17 @@ fn forgotten_disks_count_as_fenced_only_if_an_intact_peer_answers() {
 }
 
 #[test]
+fn a_batch_is_left_out_only_if_a_quorum_lacks_it_and_it_was_never_acknowledged() {
+    let ending = Ending { term: Term(4), start: Position { term: Term(3), number: 40 }, quorum: 9, forgotten: 0 };
+    let end = |having: usize, lacking: usize, same_mount: bool| {
+        let answer = |number| Fenced { last: Position { term: Term(4), number }, same_mount };
+        ending.end(&[vec![answer(43); having], vec![answer(42); lacking]].concat()).map(|end| end.number)
+    };
+    assert_eq!([end(1, 11, true), end(3, 9, true)], [Some(42); 2]);
+    assert_eq!([end(1, 8, true), end(4, 8, true), end(1, 11, false)], [Some(43); 3]);
+}
+
+#[test]
 fn strangers_and_doubles_are_refused_and_a_live_node_is_not_forgotten() {
     let mut grid = Grid::new(alike(0..12));
     let mut double = node(3, 0, TB);
