@@ -7,7 +7,10 @@ use futures::Stream;
 use gridvault_api::{self as api, BlockApi, Gateway, Health, Key, Order, Root, Status};
 use gridvault_block::Address;
 use gridvault_client::{Chunking, Client, Error, Options, PutOptions};
-use gridvault_protocol::{map::{Holder, Slot, Supernode}, steering::GENERATION};
+use gridvault_protocol::{
+    map::{Holder, Slot, Supernode},
+    steering::GENERATION,
+};
 use gridvault_wire::{ask, control::Probe};
 use tokio::time::{Instant, sleep};
 
@@ -135,7 +138,8 @@ impl User {
         let rebuilds = || self.grid.map().map(|map| map.version / GENERATION);
         loop {
             let before = rebuilds();
-            let ticket = self.client.order(order.clone()).await.map_err(|error| format!("{order:?} failed: {error}"))?;
+            let ticket =
+                self.client.order(order.clone()).await.map_err(|error| format!("{order:?} failed: {error}"))?;
             // An order that no node had heard of is lost with the registry, and has to be given again.
             let is_over = |status: &Status| rebuilds() != before || ticket.is_done(status);
             let status = self.wait_until(&format!("done with {order:?}"), is_over).await?;

@@ -23,7 +23,12 @@ use gridvault_wire::{Fault, peer::Seat};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, watch};
 
-use self::{containers::Checks, fill::Fills, replica::Replica, sweep::Sweeper};
+use self::{
+    containers::Checks,
+    fill::Fills,
+    replica::{Promise, Replica},
+    sweep::Sweeper,
+};
 use crate::{
     context::{Context, within},
     store::{Counters, Edit, FileName, Store, Volume},
@@ -76,6 +81,7 @@ impl Peer {
         let peer = Arc::new(Self { store, context, tasks, replicas, saved_map, claims, checks, fills, sweeper });
         peer.tasks.spawn(peer.clone().keep_map_saved());
         peer.tasks.spawn(peer.clone().keep_swept());
+        peer.tasks.spawn(peer.clone().keep_own_files_fresh());
         Ok(peer)
     }
 
@@ -93,6 +99,25 @@ impl Peer {
                 return;
             }
             self.saved_map.send_replace(Some(map));
+        }
+    }
+
+    /// Each scrub writes again, from memory, the files that no other disk could mend. Otherwise rot would gather in
+    /// them unseen, and one power cut could rob many disks of their names at once.
+    async fn keep_own_files_fresh(self: Arc<Self>) {
+        let mut pass = None;
+        loop {
+            pass = Some(self.context.map_where(|map| Some(map.scrub.pass) != pass).await.scrub.pass);
+            let replicas: Vec<_> = self.replicas.lock().values().cloned().collect();
+            for replica in replicas {
+                let _pen = replica.pen.lock().await;
+                let promise = replica.promise();
+                if promise != Promise::default() && promise != Promise::UNKNOWN {
+                    // A failure is remembered by the volume.
+                    drop(self.store.commit(replica.edits_to_promise(promise)).await);
+                }
+            }
+            drop(self.store.refresh().await);
         }
     }
 

@@ -23,6 +23,9 @@ pub struct Promise {
 }
 
 impl Promise {
+    /// Stands for one that cannot be read, and refuses every term.
+    pub const UNKNOWN: Self = Self { term: Term(u64::MAX), fenced: true };
+
     pub fn joined(term: Term) -> Self {
         Self { term, fenced: false }
     }
@@ -64,7 +67,7 @@ impl Replica {
         let promise = match bytes.as_deref() {
             Ok([]) => Promise::default(),
             // Only on a disk that has failed. Not knowing what it has promised, it takes part in no term.
-            bytes => bytes.ok().and_then(|bytes| frame::decode_either(bytes).ok()).unwrap_or(Promise::fenced(Term(!0))),
+            bytes => bytes.ok().and_then(|bytes| frame::decode_either(bytes).ok()).unwrap_or(Promise::UNKNOWN),
         };
         let notes = Notes { promise, log: Log::load(volume, chain), ..Notes::default() };
         Self { notes: Mutex::new(notes), ..Self::new(chain) }

@@ -100,6 +100,13 @@ impl Store {
         self.ask_journal(|reply| Request::Commit(edits, reply)).await?
     }
 
+    /// Writes the identity again, and empties the journal of all that has had time to rot in it.
+    pub async fn refresh(&self) -> Result<(), Fault> {
+        let identity = frame::encode_twice(&Identity { format: FORMAT, disk: self.id });
+        self.commit(Edit::replace(FileName::Identity, identity)).await?;
+        self.settle(FileName::Identity).await
+    }
+
     /// A name to write a large file under, until it is complete.
     pub fn draft(&self) -> FileName {
         FileName::Draft(self.host.random())
