@@ -42,6 +42,16 @@ async fn gc_leaves_exactly_the_reachable_blocks_and_at_last_none() {
 }
 
 #[test]
+fn after_gc_the_disks_hold_at_most_1_42_times_the_live_compressed_bytes() {
+    let grid = Grid::up("");
+    grid.run("bench night --seed 1 --clients 4 --size 512MiB --nights 12 --keep 2").succeeds();
+    grid.run("gc").succeeds();
+    let status = grid.status();
+    let ratio = status.stored_bytes as f64 / status.packed_bytes as f64;
+    assert!((1.33..=1.42).contains(&ratio), "{ratio}");
+}
+
+#[test]
 fn blocks_that_are_reused_while_they_are_collected_survive() {
     let grid = Grid::up("--epoch-every 1s");
     grid.under_load(|_| {

@@ -40,7 +40,11 @@ impl Peer {
                 replica.notes.lock().sealed = Some(checkpoint);
                 Ok(())
             }
-            CheckpointStep::Trim(checkpoint) => self.trim(&replica, seat, checkpoint).await,
+            CheckpointStep::Trim(checkpoint) => {
+                self.trim(&replica, seat, checkpoint).await?;
+                // The space is not free while the journal has a copy of what was trimmed.
+                self.store.settle(log_file(chain)).await
+            }
         }
     }
 

@@ -122,8 +122,8 @@ impl Store {
         self.run(move |volume| volume.remove(name)).await
     }
 
-    /// Otherwise a replay could bring back pieces of a file that has been replaced or deleted.
-    async fn settle(&self, name: FileName) -> Result<(), Fault> {
+    /// Empties the journal of this file. Otherwise a replay could bring back pieces of one that has been replaced.
+    pub async fn settle(&self, name: FileName) -> Result<(), Fault> {
         match self.ask_journal(|reply| Request::Settle(name, reply)).await? {
             Some(flush) => flush.await,
             None => Ok(()),
