@@ -20,6 +20,7 @@ use super::{
     supernode_of,
 };
 use crate::{
+    context::within,
     gather::seats,
     store::{ChainFile, Edit, FileName},
 };
@@ -28,11 +29,10 @@ impl Peer {
     pub async fn join(self: Arc<Self>, Join(seat): Join) -> Result<Joined, Fault> {
         let replica = self.replica(seat.prefix);
         let join = async {
-            let mut saved = self.saved_map.subscribe();
-            drop(saved.wait_for(|map| map.as_ref().is_some_and(|map| has_reached(map, &seat))).await);
+            self.await_saved_map(&seat).await;
             let (pen, peer, replica) = (replica.pen.clone().lock_owned().await, self.clone(), replica.clone());
             // Read under the pen, since a sweep deletes the promise on the strength of the saved map.
-            let map = saved.borrow().clone().ok_or(Fault::Misdirected)?;
+            let map = self.saved_map.borrow().clone().ok_or(Fault::Misdirected)?;
             // Copying a long log outlasts this request. The leader asks again, and meanwhile sees it make progress.
             let enter = async move {
                 let _pen = pen;
@@ -44,6 +44,11 @@ impl Peer {
             Ok(entered) => entered.map(|()| Joined::Done),
             Err(_) => Ok(Joined::Copying { copied_bytes: replica.notes.lock().copied_bytes }),
         }
+    }
+
+    /// Waits until this disk has saved a map with the seat's term, or a later one.
+    async fn await_saved_map(&self, seat: &Seat) {
+        drop(self.saved_map.subscribe().wait_for(|map| map.as_ref().is_some_and(|map| has_reached(map, seat))).await);
     }
 
     async fn enter_term(&self, replica: &Replica, map: &Map, seat: Seat) -> Result<(), Fault> {
@@ -111,7 +116,9 @@ impl Peer {
         }
     }
 
-    pub async fn fence(self: Arc<Self>, Fence { prefix, term, .. }: Fence) -> Result<Position, Fault> {
+    pub async fn fence(self: Arc<Self>, Fence { holder, prefix, term }: Fence) -> Result<Position, Fault> {
+        // A promise must not outrun the saved map, or a registry rebuilt from that would have a term that nobody can end.
+        within(2 * MAP_PATIENCE, "the map", self.await_saved_map(&Seat { holder, prefix, term, slot: 0 })).await?;
         let replica = self.replica(prefix);
         let _pen = replica.pen.lock().await;
         let promise = Promise::fenced(term);
