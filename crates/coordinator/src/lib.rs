@@ -21,6 +21,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::join_all;
 use gridvault_api::{Order, Ticket};
 use gridvault_block::ReceiptKey;
 use gridvault_platform::{Platform, Registry, Service};
@@ -31,8 +32,8 @@ use gridvault_protocol::{
     steering,
 };
 use gridvault_wire::{
-    Fault, Incoming, Request,
-    control::{Register, Submit},
+    Fault, Incoming, Request, ask,
+    control::{Probe, Register, Submit},
 };
 use parking_lot::Mutex;
 pub use rebuild::{RebuildError, rebuild};
@@ -129,6 +130,12 @@ impl Coordinator {
         }
         let nodes = recent(registrations);
         if nodes.len() < self.config.form_at.max(SLOTS) {
+            return Ok(None);
+        }
+        // They may have been given a map since they registered, by a registry that has lost it already.
+        let (network, probe) = (&*self.platform.network, Probe::default());
+        let probes = nodes.iter().map(|node| ask(network, &node.card.peer_endpoint, &probe, REGISTRATION_LASTS));
+        if !join_all(probes).await.iter().all(|report| report.as_ref().is_ok_and(|report| report.map.is_none())) {
             return Ok(None);
         }
         let host = &self.platform.host;
