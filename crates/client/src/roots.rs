@@ -1,7 +1,7 @@
 //! Looking up, listing, writing and retiring roots.
 
-use futures::{Stream, TryStreamExt, stream};
-use gridvault_api::{Key, ListRequest, RequestId, Retention, Retire, Root, RootRequest, Version};
+use futures::{Stream, TryFutureExt, TryStreamExt, stream};
+use gridvault_api::{self as api, Key, ListRequest, RequestId, Retention, Retire, Root, RootRequest, Version};
 use tokio::time::sleep;
 
 use crate::{
@@ -46,14 +46,23 @@ impl Client {
     /// Writes a deletion root for versions that the caller has seen.
     pub async fn retire(&self, key: &Key, retire: Retire) -> Result<()> {
         let session = Session::new(self);
+        let (mut failure, mut in_doubt) = (Error::EXPIRED, false);
         for _ in 0..=MOST_RECOVERIES {
-            session.hello().await?;
-            match write(&session, key, || None, Some(retire)).await {
-                Err(error) if error.is_expired() => {}
-                outcome => return outcome.map(drop),
+            match session.hello().and_then(|_| write(&session, key, || None, Some(retire))).await {
+                Ok(_) => return Ok(()),
+                Err(Error::Refused(api::Error::Expired)) => {}
+                // It names its versions, so it does no harm to retire them twice.
+                Err(Error::InDoubt(api::Error::Expired)) => in_doubt = true,
+                Err(error) => {
+                    failure = error;
+                    break;
+                }
             }
         }
-        Err(Error::EXPIRED)
+        Err(match failure {
+            Error::Refused(cause) | Error::TimedOut(cause) if in_doubt => Error::InDoubt(cause),
+            failure => failure,
+        })
     }
 }
 
