@@ -166,9 +166,24 @@ impl Draft<'_> {
             let stranger = Some(holder) != heir && !slot.formers.contains(&holder);
             Some((full, doubtful, disk.draining, stranger, disk.fullness_with(bytes) > 1.0))
         };
-        if let Some(to) = self.layout.choose(&self.layout.vacancy(&self.next, index), self.next.prefix, rank) {
+        let choose = |others: &Supernode| self.layout.choose(&self.layout.vacancy(others, index), others.prefix, rank);
+        if let Some(to) = choose(&self.next).or_else(|| choose(&self.without_lingering_formers()?)) {
             self.stand_in(index, to, !gone);
         }
+    }
+
+    /// A former stays, though its owner has caught up, until the damaged blocks have been looked at. That takes 12
+    /// peers, so if it is the only spare node it must be allowed to be the twelfth.
+    fn without_lingering_formers(&self) -> Option<Supernode> {
+        let ended = self.map.supernodes.get(&self.next.prefix)?;
+        let survey = self.outlook.survey(ended).filter(|survey| survey.mending || survey.lost_blocks > 0)?;
+        let mut next = self.next.clone();
+        for ((slot, before), caught_up) in next.slots.iter_mut().zip(&ended.slots).zip(survey.caught_up) {
+            if caught_up && slot.owner == before.owner && self.outlook.serves(before) {
+                slot.formers.clear();
+            }
+        }
+        Some(next)
     }
 
     fn replace_if_slow_or_full(&mut self, index: usize) {
