@@ -275,8 +275,9 @@ impl Nemesis {
                 && grid.nodes().iter().all(|node| grid.gateway(node).is_some() && grid.process(node).is_running());
             match rebuild(process.platform(), grid.registry.connect(process), grid.nodes(), force).await {
                 Ok(_) | Err(RebuildError::NotNeeded) => return,
-                Err(_) => sleep(Duration::from_secs(1)).await,
+                Err(error) => tracing::info!("no rebuild: {error}"),
             }
+            sleep(Duration::from_secs(1)).await;
         }
     }
 
@@ -307,7 +308,8 @@ impl Nemesis {
         self.dismiss(&node);
         let order = Order::Drain { node: node.clone() };
         // The grid refuses until it has heard of the node that makes up the number.
-        while self.operator.client.order(order.clone()).await.is_err() {
+        while let Err(error) = self.operator.client.order(order.clone()).await {
+            tracing::info!("no drain: {error}");
             sleep(Duration::from_secs(1)).await;
         }
         self.operator.carry_out(order).await?;
