@@ -176,8 +176,8 @@ impl Leader {
             self.record_losses(state, &copies, &filling).await
         };
         copy.await.inspect_err(|_| self.sequencer.unpin(into))?;
-        // If this fails, the record may be in the chain all the same, and so the container stays pinned.
-        self.record(Record::Rewrite { into, copies }).await?;
+        // If this fails, the record may come to be in the chain all the same.
+        self.record(Record::Rewrite { into, copies }).await.inspect_err(|_| self.sequencer.abandon(into))?;
         self.sequencer.unpin(into);
         gridvault_protocol::mark("a rewritten container");
         Ok(())

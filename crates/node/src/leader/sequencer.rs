@@ -76,6 +76,8 @@ struct NewContainers {
     next: u32,
     /// Peers may have files of these, and the state may yet come to name them, so they must not be released.
     pinned: BTreeSet<ContainerId>,
+    /// Those of them whose record is in the batch in flight, or else will never be written.
+    abandoned: BTreeSet<ContainerId>,
 }
 
 impl Sequencer {
@@ -97,6 +99,19 @@ impl Sequencer {
     /// Only once the record that names it has been applied, or is certain never to be written.
     pub fn unpin(&self, id: ContainerId) {
         self.containers.lock().pinned.remove(&id);
+    }
+
+    /// For a container whose record was proposed in vain. It stays pinned until the next batch shows what came of that.
+    pub fn abandon(&self, id: ContainerId) {
+        self.containers.lock().abandoned.insert(id);
+    }
+
+    /// Once a batch, with new blocks in `container` if it has any, is in the published state.
+    fn unpin_after_batch(&self, container: Option<ContainerId>) {
+        let NewContainers { pinned, abandoned, .. } = &mut *self.containers.lock();
+        for id in std::mem::take(abandoned).into_iter().chain(container) {
+            pinned.remove(&id);
+        }
     }
 
     pub fn pinned(&self) -> BTreeSet<ContainerId> {
@@ -210,7 +225,7 @@ impl Leader {
         let outcomes;
         (outcomes, *state) = if is_slow { self.context.host.compute(apply).await } else { apply() };
         self.chain.send_replace(Some(Chain { state: state.clone(), open: true }));
-        container.into_iter().for_each(|id| self.sequencer.unpin(id));
+        self.sequencer.unpin_after_batch(container);
         Ok(outcomes)
     }
 }
@@ -230,5 +245,20 @@ impl Batch {
             let fragments: Vec<_> = self.blocks.iter().map(|(_, coded)| coded.fragment(slot)).collect();
             Fragments { container, offset, bytes: fragments.concat().into() }
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_abandoned_container_is_pinned_until_the_next_batch_and_no_longer() {
+        let (sequencer, _proposals) = Sequencer::new();
+        let [abandoned, still_copying] = [(); 2].map(|()| sequencer.new_container(Term(1)));
+        sequencer.abandon(abandoned);
+        assert_eq!(sequencer.pinned(), [abandoned, still_copying].into());
+        sequencer.unpin_after_batch(None);
+        assert_eq!(sequencer.pinned(), [still_copying].into());
     }
 }
