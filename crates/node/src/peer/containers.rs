@@ -6,6 +6,7 @@ use bytes::Bytes;
 use gridvault_platform::MAX_MESSAGE_BYTES;
 use gridvault_protocol::{
     manifest::{ContainerId, Location},
+    map::Term,
     prefix::Prefix,
 };
 use gridvault_wire::{
@@ -24,16 +25,27 @@ const MAX_GAP_BYTES: u32 = 64 << 10;
 ///
 /// Deliberately not durable: after a restart, nothing on the disk has been checked (R8).
 #[derive(Default)]
-pub(super) struct Checks(Mutex<BTreeMap<(ContainerId, u8, Prefix), u64>>);
+pub(super) struct Checks(Mutex<BTreeMap<(ContainerId, u8, Prefix), Check>>);
+
+struct Check {
+    pass: u64,
+    /// Set if the file lacks damaged blocks. A later term may have found those whole while another disk had the slot.
+    only_in: Option<Term>,
+}
 
 impl Checks {
     pub fn note(&self, seat: &Seat, container: ContainerId, pass: u64) {
-        self.0.lock().insert((container, seat.slot, seat.prefix), pass);
+        self.0.lock().insert((container, seat.slot, seat.prefix), Check { pass, only_in: None });
+    }
+
+    pub fn note_with_holes(&self, seat: &Seat, container: ContainerId, pass: u64) {
+        self.0.lock().insert((container, seat.slot, seat.prefix), Check { pass, only_in: Some(seat.term) });
     }
 
     fn get(&self, seat: &Seat, container: ContainerId) -> Option<u64> {
         let checks = self.0.lock();
-        seat.prefix.lineage().filter_map(|prefix| checks.get(&(container, seat.slot, prefix)).copied()).max()
+        let checks = seat.prefix.lineage().filter_map(|prefix| checks.get(&(container, seat.slot, prefix)));
+        checks.filter(|check| check.only_in.is_none_or(|term| term == seat.term)).map(|check| check.pass).max()
     }
 
     /// Forgets all that was known of a file that is kept under `chain`.
@@ -115,5 +127,24 @@ impl Peer {
             inventory.checkpoint_bytes = notes.log.base.map_or(0, |base| base.bytes);
         }
         Ok(inventory)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridvault_protocol::map::{DiskId, Holder, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn a_file_with_holes_is_checked_again_in_a_later_term() {
+        let holder = Holder { node: NodeId(0), disk: DiskId(0) };
+        let [seat, later] = [1, 3].map(|term| Seat { holder, prefix: Prefix::ALL, term: Term(term), slot: 0 });
+        let [whole, holed] = [0, 1].map(|number| ContainerId { term: Term(1), number });
+        let checks = Checks::default();
+        checks.note(&seat, whole, 7);
+        checks.note_with_holes(&seat, holed, 7);
+        assert_eq!([whole, holed].map(|id| checks.get(&seat, id)), [Some(7), Some(7)]);
+        assert_eq!([whole, holed].map(|id| checks.get(&later, id)), [Some(7), None]);
     }
 }

@@ -151,7 +151,10 @@ impl Peer {
             if draft.changed {
                 self.install(&seat, container, draft.bytes).await?;
             }
-            self.checks.note(&seat, container, pass);
+            match unreadable[..] {
+                [] => self.checks.note(&seat, container, pass),
+                _ => self.checks.note_with_holes(&seat, container, pass),
+            }
         }
         Ok(Filled { unreadable: unreadable.into_iter().map(|index| index as u32).collect(), was_rotten })
     }
