@@ -8,7 +8,7 @@ use gridvault_protocol::{
     manifest::Record,
     map::Supernode,
     prefix::Prefix,
-    round::{Changes, Round},
+    round::{Changes, Phase, Round},
     state::State,
 };
 use gridvault_wire::{
@@ -92,7 +92,9 @@ impl Leader {
         }
 
         let state = self.frozen(epoch).await?;
-        let disputed = self.compute_with(&mut round, move |round| round.disputed(&state)).await;
+        // An earlier coordinator may have begun an audit that this one does not finish, and half a recount is no count.
+        let audited = levels.last().is_some_and(|level| level.phase == Phase::Audit);
+        let disputed = self.compute_with(&mut round, move |round| audited.then(|| round.disputed(&state))?).await;
         if let Some(block) = disputed {
             tracing::error!(%block, %epoch, "the audit disagrees with a block's count, so killing stops");
         }
