@@ -34,7 +34,6 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
     let settled = health == Health::Healthy
         && !map.loss_suspected
         && supernodes.iter().all(|supernode| supernode.moving_slots == 0 && !supernode.splitting)
-        && surveys().flatten().all(|survey| !survey.mending)
         && nodes.iter().all(|node| node.drained || !node.draining)
         && reports.values().all(|report| is_swept(map, report))
         && plan.is_empty();
@@ -133,7 +132,8 @@ fn supernode_status(map: &Map, outlook: &Outlook, supernode: &Supernode) -> Supe
     let up = slots.iter().filter(|slot| outlook.disk(slot.owner).is_some()).count();
     let serving = slots.iter().all(|slot| outlook.serves(slot));
     let survey = outlook.survey(supernode);
-    let caught_up = |survey: &Survey| survey.caught_up.iter().all(|caught_up| *caught_up);
+    // Spreads leave out damaged blocks, and one of those may have been acknowledged just before its leader died.
+    let caught_up = |survey: &Survey| !survey.mending && survey.caught_up.iter().all(|caught_up| *caught_up);
     let health = match survey {
         _ if up < QUORUM => Health::Unavailable,
         Some(survey) if survey.lost_blocks > 0 || fragments < QUORUM => Health::Unavailable,

@@ -208,3 +208,12 @@ fn strangers_and_doubles_are_refused_and_a_live_node_is_not_forgotten() {
     let outlook = grid.outlook();
     assert!(matches!(forget(&mut grid.map, &outlook, "n1"), Err(Refusal::StillUp(_))));
 }
+
+#[test]
+fn a_grid_is_not_healthy_until_adopted_blocks_have_been_looked_at() {
+    let mut grid = Grid::new(alike(0..12));
+    assert_eq!(grid.status().health, Health::Healthy);
+    let chain = grid.up.values_mut().flat_map(|report| &mut report.leading).next().unwrap();
+    chain.survey.as_mut().unwrap().mending = true;
+    assert_eq!((grid.status().health, grid.status().settled), (Health::Degraded, false));
+}
