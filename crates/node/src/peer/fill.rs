@@ -123,10 +123,11 @@ impl Draft {
 impl Peer {
     pub async fn fill(self: Arc<Self>, request: Fill) -> Result<Filled, Fault> {
         let Fill { seat, container, length, urgency, .. } = request;
-        let lock = self.fills.lock_of(container);
-        let queue = async { (self.fills.turns[urgency as usize].acquire().await, lock.lock().await) };
-        let _turn = within(QUEUE_PATIENCE, "other repairs", queue).await?;
+        let _turn = within(QUEUE_PATIENCE, "other repairs", self.fills.turns[urgency as usize].acquire()).await?;
+        // Before the lock: a scrub may wait for its budget as long as any repair runs, and must not hold one up (R13).
         self.context.budget.spend(length as usize, urgency).await;
+        let lock = self.fills.lock_of(container);
+        let _lock = within(QUEUE_PATIENCE, "another repair of the container", lock.lock()).await?;
         let (supernode, pass) = (self.claim(&seat).await?, self.scrub_pass());
 
         let old = container_file(&self.store.volume, seat.prefix, container, seat.slot);
