@@ -145,21 +145,16 @@ impl<'a> Grid<'a> {
     fn take(&mut self, step: Step) -> Option<()> {
         match step {
             Step::Query(block) => match self.state_of(block).offer(Domain::SHARED, &self.world.addresses[block]) {
-                Offer::Hit(_) => self.hit(block),
+                Offer::Hit(_) => self.blocks[block].receipt = Some(self.state_of(block).epoch()),
                 Offer::AfterTouch(_) => self.touch(block, None),
                 Offer::Missing => {}
             },
+            // A leader may answer these two as it would a query. In a race it makes a record all the same.
             Step::Write(block) => {
                 let receipts = self.world.children[block].iter().map(|&child| self.blocks[child].receipt);
                 self.write(block, receipts.collect::<Option<Vec<_>>>()?.into_iter().min());
             }
-            Step::Renew(block) => {
-                let (receipt, state) = (self.blocks[block].receipt?, self.state_of(block));
-                match state.offer(Domain::SHARED, &self.world.addresses[block]) {
-                    Offer::Hit(_) if state.honours(Some(receipt)) => self.hit(block),
-                    _ => self.touch(block, Some(receipt)),
-                }
-            }
+            Step::Renew(block) => self.touch(block, Some(self.blocks[block].receipt?)),
             Step::Retain { key, top, replace } => {
                 let newest = self.keys[key].live.last().filter(|_| replace);
                 let retire = newest.map(|(version, _)| Retire::Through(*version));
@@ -172,31 +167,22 @@ impl<'a> Grid<'a> {
         Some(())
     }
 
-    fn hit(&mut self, block: usize) {
-        self.blocks[block].receipt = Some(self.state_of(block).epoch());
-    }
-
     fn touch(&mut self, block: usize, oldest_receipt: Option<Epoch>) {
         self.propose(block, Record::Touch { address: self.world.addresses[block], oldest_receipt });
     }
 
     fn write(&mut self, block: usize, oldest_receipt: Option<Epoch>) {
-        let (address, state) = (self.world.addresses[block], self.state_of(block));
-        match state.offer(Domain::SHARED, &address) {
-            _ if !state.honours(oldest_receipt) => {}
-            Offer::Hit(_) => self.hit(block),
-            _ if self.is_stored(block) => self.touch(block, oldest_receipt),
-            _ => {
-                let open = state.index.open().map(|(id, container)| (id, container.length));
-                let (container, offset) = open.unwrap_or_else(|| (self.new_container(self.home(&address)), 0));
-                let children = &self.world.children[block];
-                let addresses = children.iter().map(|&child| self.world.addresses[child]);
-                let children = (!children.is_empty()).then(|| addresses.collect());
-                let shape = Shape { domain: Domain::SHARED, subtree: SUBTREE, children };
-                let location = Location { container, offset, payload: PAYLOAD };
-                self.propose(block, Record::Block { address, shape, location, oldest_receipt });
-            }
+        if self.is_stored(block) {
+            return self.touch(block, oldest_receipt);
         }
+        let (address, children) = (self.world.addresses[block], &self.world.children[block]);
+        let open = self.state_of(block).index.open().map(|(id, container)| (id, container.length));
+        let (container, offset) = open.unwrap_or_else(|| (self.new_container(self.home(&address)), 0));
+        let addresses = children.iter().map(|&child| self.world.addresses[child]);
+        let children = (!children.is_empty()).then(|| addresses.collect());
+        let shape = Shape { domain: Domain::SHARED, subtree: SUBTREE, children };
+        let location = Location { container, offset, payload: PAYLOAD };
+        self.propose(block, Record::Block { address, shape, location, oldest_receipt });
     }
 
     fn new_container(&mut self, index: usize) -> ContainerId {
