@@ -7,6 +7,7 @@ mod list;
 pub mod orders;
 mod put;
 mod remove;
+mod roll;
 mod status;
 mod verify;
 

@@ -73,6 +73,8 @@ pub enum NodeOrder {
     },
     /// Give up a dead node, and rebuild what it held elsewhere
     Forget { name: String },
+    /// Restart nodes one at a time, each only once the grid is whole again
+    Roll(super::roll::Args),
     /// Show what adding or draining nodes would move, and change nothing
     Preview {
         /// How many nodes would join, like the present ones and spread over the same racks
@@ -99,6 +101,7 @@ impl NodeOrder {
                 drop(spinner);
                 note(format_args!("{name} is drained. Stop it, then run `gridvault node forget {name}`."));
             }
+            Self::Roll(args) => super::roll::run(client, args).await?,
             Self::Preview { add, drain } => {
                 let Ticket::Previewed(preview) = order_node(client, Order::Preview { add, drain }).await? else {
                     anyhow::bail!("the grid did not answer with a preview");

@@ -63,6 +63,11 @@ enum Command {
         #[arg(value_name = "NAME", required = true)]
         names: Vec<String>,
     },
+    /// Stop processes and start them again, at once; `gridvault node roll` can pace this
+    Restart {
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
+    },
     /// Add nodes
     Add {
         #[arg(value_name = "N", value_parser = clap::value_parser!(u16).range(1..=2000))]
@@ -88,6 +93,7 @@ impl Args {
             Command::Up { nodes, etcd, options } => up(Grid::lock_or_create(dir()?, etcd)?, nodes, &options),
             Command::Ls { json } => list(&Grid::read(dir()?)?, json),
             Command::Start { names } => start(Grid::lock(dir()?)?, &names),
+            Command::Restart { names } => restart(Grid::lock(dir()?)?, &names),
             Command::Add { count } => add(Grid::lock(dir()?)?, count.into()),
             Command::Rebuild { force } => rebuild(Grid::lock(dir()?)?, force),
             Command::Down => down(dir()?),
@@ -128,6 +134,12 @@ fn start(mut grid: Grid, names: &[String]) -> anyhow::Result<()> {
     }
     let stopped = grid.names(|member| names.contains(&member.name) && member.pid().is_none());
     start_all(&mut grid, &stopped)
+}
+
+fn restart(grid: Grid, names: &[String]) -> anyhow::Result<()> {
+    let members = names.iter().map(|name| grid.member(name)).collect::<anyhow::Result<Vec<_>>>()?;
+    process::stop(&members.iter().filter_map(|member| member.process.as_ref()).collect::<Vec<_>>())?;
+    start(grid, names)
 }
 
 fn start_all(grid: &mut Grid, names: &[String]) -> anyhow::Result<()> {

@@ -46,3 +46,37 @@ fn supernodes_split_as_they_grow_even_while_nodes_die() {
     grid.run("gc --audit").succeeds();
     grid.assert_restores(&[large]);
 }
+
+#[test]
+fn a_rolling_restart_fails_no_backup_and_ends_with_the_grid_whole() {
+    let grid = Grid::up("");
+    let (backups, names) = (grid.back_up_several("night", 0), grid.peers(0)[..5].join(" "));
+    let (program, dir) = (env!("CARGO_BIN_EXE_gridvault"), grid.path("grid"));
+    let before: Vec<_> = grid.processes().into_iter().map(|process| process.pid).collect();
+    grid.under_load(|_| {
+        let roll = format!("node roll {names} -- {program} local restart {{}} --dir {}", dir.display());
+        grid.run(&roll).succeeds();
+    });
+    let after = grid.processes().into_iter().map(|process| process.pid);
+    assert_eq!(after.zip(before).filter(|(after, before)| after != before).count(), 5);
+    grid.kill(&grid.peers(0)[..3]);
+    grid.assert_restores(&backups);
+}
+
+#[test]
+fn after_growth_the_disks_hold_twelve_fragments_of_every_block_and_nothing_else() {
+    let grid = Grid::up("--split-at 2MiB --rebuild-after 1s");
+    grid.back_up("large", recipe(0, 64 * MIB));
+    let dead = grid.peers(0)[..2].to_vec();
+    grid.under_load(|_| {
+        grid.local("add 6").succeeds();
+        grid.kill(&dead);
+    });
+    grid.settle();
+    grid.local("down").succeeds();
+    let live = grid.names("node").into_iter().filter(|name| !dead.contains(name));
+    let disks: Vec<_> = live.map(|name| grid.folder_of(&name).join("disk-1").display().to_string()).collect();
+    let census = grid.run(&format!("inspect {}", disks.join(" "))).succeeds().json();
+    assert!(census["blocks"].as_u64() > Some(1000) && census["supernodes"].as_u64() > Some(16), "{census}");
+    grid.run(&format!("inspect {}", disks[1..].join(" "))).exits(1);
+}
