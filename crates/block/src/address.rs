@@ -1,10 +1,27 @@
-use std::fmt;
+use std::{cmp::Ordering, fmt};
 
 use serde::{Deserialize, Serialize};
 
 /// The BLAKE3 hash that names a block. See [`crate::Block::address`].
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Address(pub [u8; 32]);
+
+/// The order of the bytes. The first eight nearly always decide it, and comparing them takes no call to `memcmp`,
+/// which was a third of a collection round.
+impl Ord for Address {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let leading = |address: &Self| address.0.first_chunk().copied().map(u64::from_be_bytes);
+        leading(self).cmp(&leading(other)).then_with(|| self.0.cmp(&other.0))
+    }
+}
+
+impl PartialOrd for Address {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
