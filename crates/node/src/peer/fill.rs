@@ -4,13 +4,17 @@
 //! names for it (R9). The file is replaced whole, so a crash leaves either the old one or the new.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use bytes::Bytes;
-use gridvault_protocol::{coding::Coded, manifest::ContainerId, map::Supernode};
+use gridvault_protocol::{
+    coding::Coded,
+    manifest::ContainerId,
+    map::{Holder, Supernode},
+};
 use gridvault_wire::{
     Fault,
     peer::{Fill, Filled, Seat, Urgency, Wanted},
@@ -64,6 +68,8 @@ struct Draft {
     /// Indexes into `wanted`.
     missing: Vec<usize>,
     changed: bool,
+    /// Formers that a decoding has waited for in vain. Waiting at every step would outlast the leader's patience.
+    silent: BTreeSet<Holder>,
 }
 
 impl Draft {
@@ -82,7 +88,7 @@ impl Draft {
             fragment.is_some_and(|fragment| from.payload.verifies(slot, fragment))
         };
         let missing = (0..wanted.len()).filter(|&index| !present(&wanted[index])).collect();
-        let mut draft = Self { slot, wanted, bytes, missing, changed };
+        let mut draft = Self { slot, wanted, bytes, missing, changed, silent: BTreeSet::new() };
 
         if draft.wanted.iter().any(|wanted| wanted.from.container != container) {
             let missing = std::mem::take(&mut draft.missing);
@@ -195,10 +201,12 @@ impl Peer {
         let locations: Vec<_> = missing.iter().map(|&index| draft.wanted[index].from).collect();
         let bytes = locations.iter().map(|location| location.payload.packed_bytes as usize).sum();
         self.context.budget.spend(bytes, urgency).await;
-        let supernode: Supernode = self.claim(seat).await?;
+        let mut supernode: Supernode = self.claim(seat).await?;
+        supernode.slots.iter_mut().for_each(|slot| slot.formers.retain(|former| !draft.silent.contains(former)));
         let blocks = gather(&self.context, &supernode, &locations, Purpose::Background(urgency)).await;
 
         let mut shortfalls = blocks.iter().filter_map(|block| block.as_ref().err());
+        draft.silent.extend(shortfalls.clone().flat_map(|shortfall| &shortfall.silent).map(|seat| seat.holder));
         if shortfalls.any(|shortfall| shortfall.might_be_met(|seat| is_owner(&supernode, seat))) {
             return Err(Fault::NotNow("too few of the other owners answered".into()));
         }
