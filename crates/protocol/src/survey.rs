@@ -157,7 +157,10 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         lacking as u64 * u64::from(finding.container.live_bytes)
     };
     let out_of_reach = findings.iter().filter(|finding| finding.is_out_of_reach());
-    let lost = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost).count() as u64;
+    // An unconfirmed block that cannot be read was never acknowledged, unless this many of its holders are away.
+    let away = supernode.slots.iter().zip(holdings).filter(|(slot, heard)| heard.formers.len() < slot.formers.len());
+    let in_doubt = away.count() > SLOTS - QUORUM;
+    let lost = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost || in_doubt).count() as u64;
     Survey {
         spreads: spreads.into_iter().collect(),
         caught_up,

@@ -252,3 +252,23 @@ fn a_write_that_names_a_damaged_block_twice_heals_it() {
     assert_eq!(grid.call(&peers[11], async |gateway| gateway.write(vec![block.clone(); 2]).await.map(drop)), Ok(()));
     assert_eq!(read(&grid, &peers[11], block.address), Ok(data));
 }
+
+#[test]
+fn r6_an_adopted_block_is_not_given_up_while_four_of_its_holders_are_away() {
+    let mut shape = Shape { nodes: 16, ..Shape::default() };
+    shape.settings.rebuild_after = Duration::from_secs(2);
+    let grid = SimGrid::new(7, shape);
+    let (peers, data, term) = (grid.peers(), grid.data(500), grid.supernode().term);
+    let block = leaf(&data, Packed::raw(data.clone()));
+    write(&grid, &peers[11], &block).unwrap();
+    // No later batch says that this one was acknowledged, and the next leader has no time to look.
+    grid.strike(&peers[..3], Blow::PowerOff);
+    grid.wait_for_map(|map| map.supernodes.values().all(|supernode| supernode.term > term));
+    grid.strike(&peers[3..4], Blow::PowerOff);
+    grid.wait(Duration::from_secs(60));
+    let status = grid.call(&peers[11], async |gateway| gateway.status().await).unwrap();
+    grid.calm();
+    grid.settle();
+    assert_eq!(read(&grid, &peers[11], block.address), Ok(data));
+    assert_eq!(status.health, Health::Unavailable, "while they were away");
+}

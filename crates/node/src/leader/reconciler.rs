@@ -9,7 +9,7 @@ use gridvault_protocol::{
     QUORUM, SLOTS,
     chores::{Chore, Situation},
     manifest::ContainerId,
-    map::{Map, Supernode},
+    map::{Holder, Map, Supernode},
     report::Survey,
     state::State,
     survey::{Finding, Holdings, Inventory, Standing, compare, summarize},
@@ -76,6 +76,19 @@ struct Memory {
     holdings: [Holdings; SLOTS],
     /// When every damaged block had last been looked at.
     reexamined: Option<Instant>,
+    /// Those that answered the survey before.
+    formers: BTreeSet<Holder>,
+}
+
+impl Memory {
+    /// A former that has come back may hold what a damaged block lacks, and must not be dropped before that is known.
+    fn note_formers(&mut self) {
+        let formers = self.holdings.iter().flat_map(|slot| &slot.formers).map(|(holder, _)| *holder).collect();
+        if !self.formers.is_superset(&formers) {
+            self.reexamined = None;
+        }
+        self.formers = formers;
+    }
 }
 
 /// What to do after a survey.
@@ -125,6 +138,7 @@ impl Leader {
         let Some(findings) = self.look(&mut memory.holdings, &state, open, supernode).await else {
             return Next::Rest(SHORT_REST / 3);
         };
+        memory.note_formers();
         let holdings = &memory.holdings;
         let suspects = {
             let mut suspects = self.reconciler.suspects.lock();
