@@ -137,7 +137,11 @@ impl BenchCommand {
         match self {
             Self::FirstNight(run) => run.perform(grid, Workload::FirstNight),
             Self::Night(run) => run.perform(grid, Workload::Night),
-            Self::OneStream(run) => run.perform(grid, Workload::OneStream),
+            Self::OneStream(run) => {
+                // As in `put`. Many clients in one process would contend for its single arena.
+                crate::allocator::tune_for_streaming();
+                run.perform(grid, Workload::OneStream)
+            }
             Self::Small(run) => run.perform(grid, Workload::Small),
             Self::Restore(run) => run.perform(grid, Workload::Restore),
             Self::Check { expect, run } => {
