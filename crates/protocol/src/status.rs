@@ -9,7 +9,7 @@ use gridvault_api::{CollectionStatus, Health, Margin, NodeStatus, Planned, Statu
 use crate::{
     QUORUM, SLOTS,
     map::{Card, Holder, Map, NodeId, Standing, Supernode},
-    report::{Condition, Contents, NodeReport, Survey},
+    report::{Condition, Contents, NodeReport, Spread, Survey},
     steering::{Outlook, Plan, plan},
 };
 
@@ -134,9 +134,12 @@ fn supernode_status(map: &Map, outlook: &Outlook, supernode: &Supernode) -> Supe
     let survey = outlook.survey(supernode);
     // Spreads leave out damaged blocks, and one of those may have been acknowledged just before its leader died.
     let caught_up = |survey: &Survey| !survey.mending && survey.caught_up.iter().all(|caught_up| *caught_up);
+    // A spread that was short when surveyed is either counted as lost blocks, or is of a log that peers are joining.
+    let has_shrunk =
+        |spread: &Spread| spread.iter().flatten().count() >= QUORUM && outlook.holding(spread).count() < QUORUM;
     let health = match survey {
         _ if up < QUORUM => Health::Unavailable,
-        Some(survey) if survey.lost_blocks > 0 || fragments < QUORUM => Health::Unavailable,
+        Some(survey) if survey.lost_blocks > 0 || survey.spreads.iter().any(has_shrunk) => Health::Unavailable,
         Some(survey) if fragments == SLOTS && serving && caught_up(survey) => Health::Healthy,
         _ => Health::Degraded,
     };

@@ -30,7 +30,7 @@ const MAX_DOUBLINGS: u32 = 6;
 const PROVEN_AFTER: Duration = Duration::from_secs(3);
 /// A leader that has not taken up its term, or has peers that it cannot reach or replace, is changed after this.
 const LEADER_PATIENCE: Duration = Duration::from_secs(3);
-/// When more than 3 leaders are isolated at once, the whole grid is probably overloaded, and new terms would add to it.
+/// When many nodes seem slow at once, the whole grid is probably overloaded, and new terms would add to it.
 const GENERAL_STALL_PATIENCE: Duration = Duration::from_secs(10);
 /// Nodes tend to arrive together, and slots should move only once.
 const BALANCE_AFTER_JOIN: Duration = Duration::from_secs(2);
@@ -115,9 +115,17 @@ impl Terms {
             wishes = steering::plan(map, outlook).wishes(map, outlook);
         }
         self.cases.retain(|prefix, _| map.supernodes.contains_key(prefix));
-        let isolated = map.supernodes.values().filter(|one| outlook.chain(one).is_some_and(|chain| chain.isolated));
-        let isolated: BTreeSet<_> = isolated.map(|supernode| supernode.leading_slot().owner.node).collect();
-        let patience = if isolated.len() > SLOTS - QUORUM { GENERAL_STALL_PATIENCE } else { Duration::ZERO };
+        let patience = if is_general_stall(map, outlook) { GENERAL_STALL_PATIENCE } else { Duration::ZERO };
+        let changing = map.supernodes.values().filter(|supernode| {
+            let open = outlook.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open);
+            self.cases.get(&supernode.prefix).is_none_or(|case| {
+                case.stage == Stage::Ending
+                    || (!open && (case.term != supernode.term || case.began.elapsed() < PROVEN_AFTER))
+            })
+        });
+        // A new term costs 12 nodes some syncs, and writes wait behind them.
+        let wanted = (map.nodes.len() / 2).saturating_sub(changing.count());
+        let mut wishes: BTreeMap<_, _> = wishes.into_iter().take(wanted).collect();
         let mut due = Vec::new();
         for supernode in map.supernodes.values() {
             let case = self.cases.entry(supernode.prefix).or_insert_with(|| Case::new(supernode.term, 0));
@@ -165,6 +173,16 @@ impl Terms {
         case.stage =
             end.map_or(Stage::RetryAt(Instant::now() + backoff(RETRY_BACKOFF, case.failed_attempts)), Stage::Ended);
     }
+}
+
+fn is_general_stall(map: &Map, outlook: &Outlook) -> bool {
+    let mut blamed = BTreeSet::new();
+    for (supernode, chain) in map.supernodes.values().filter_map(|one| Some((one, outlook.chain(one)?))) {
+        let indices = chain.laggards.iter().chain(chain.isolated.then_some(&supernode.leader));
+        let slots = indices.filter_map(|index| supernode.slots.get(usize::from(*index)));
+        blamed.extend(slots.filter(|slot| outlook.serves(slot)).map(|slot| slot.owner.node));
+    }
+    blamed.len() > (SLOTS - QUORUM).max(map.nodes.len() / 10)
 }
 
 fn backoff(unit: Duration, times: u32) -> Duration {
