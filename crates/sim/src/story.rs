@@ -8,12 +8,14 @@ use bytes::Bytes;
 use gridvault_api::{self as api, Gateway, Health, Order, Root, Status};
 use gridvault_block::Epoch;
 use gridvault_protocol::map::{Map, Supernode};
+use gridvault_wire::{ask, control::Probe};
 use tokio::{task::JoinHandle, time::sleep};
 use tracing::level_filters::LevelFilter;
 
 use crate::{
     Check,
     grid::{Grid, Shape, within},
+    inspector,
     rig::Rig,
     run::collect_exactly,
     user::{HEALING_TIME, User, key},
@@ -86,6 +88,35 @@ impl SimGrid {
     pub fn call<T>(&self, node: &str, call: impl AsyncFnOnce(&dyn Gateway) -> api::Result<T>) -> api::Result<T> {
         let (process, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
         self.run(async { process.run(call(&*gateway)).await.ok_or_else(|| format!("{node} died")) })
+    }
+
+    /// Hands a map to a node as a coordinator would, and returns the version that it then has.
+    pub fn offer_map(&self, node: &str, map: Arc<Map>) -> Option<u64> {
+        let probe = Probe { coordinator: None, map: Some(map) };
+        self.with(async |user| {
+            let report = ask(&*user.process.platform().network, node, &probe, PATIENCE).await;
+            Ok(report.map_err(|fault| fault.to_string())?.map.map(|(_, version)| version))
+        })
+    }
+
+    /// Lets `time` pass, and checks all along that the disks hold 12 fragments of each block of each live backup.
+    #[track_caller]
+    pub fn watch_fragments(&self, time: Duration) {
+        const EVERY: Duration = Duration::from_millis(20);
+        let (grid, ledger) = (self.grid(), &self.grid().ledger);
+        self.run(async {
+            for _ in 0..time.div_duration_f64(EVERY) as u32 {
+                inspector::check_fragments(grid, &ledger.reachable_from(&ledger.certainly_live()), 0)?;
+                sleep(EVERY).await;
+            }
+            Ok(())
+        });
+    }
+
+    /// Does not wait for it to be carried out.
+    #[track_caller]
+    pub fn order(&self, order: Order) {
+        self.with(async |user| user.client.order(order).await.map_err(|error| error.to_string()));
     }
 
     #[track_caller]

@@ -199,19 +199,60 @@ fn r8_a_node_with_an_old_or_empty_disk_counts_only_once_it_has_caught_up() {
 }
 
 #[test]
-fn r9_fragments_of_one_block_packed_two_ways_are_never_mixed() {
+fn r8_a_node_refuses_an_older_map() {
+    let grid = grid();
+    let (old, peers) = (grid.map(), grid.peers());
+    grid.scrap(&peers[..1]);
+    grid.back_up("monday", &grid.data(100));
+    assert!(grid.offer_map(&peers[1], old.clone()) > Some(old.version));
+}
+
+#[test]
+fn r9_a_block_that_was_packed_two_ways_is_repaired_as_it_was_acknowledged() {
     let grid = grid();
     let data = Bytes::from(grid.data(100).repeat(20));
     let (raw, compressed) = (leaf(&data, Packed::raw(data.clone())), leaf(&data, Packed::new(&data)));
-    let peers = interrupt_write(&grid, &raw, 6);
+    let peers = interrupt_write(&grid, &compressed, 6);
     grid.back_up("something else", &grid.data(10));
-    assert_eq!(write(&grid, &peers[11], &compressed), Ok(()));
+    assert_eq!(write(&grid, &peers[11], &raw), Ok(()));
     grid.wipe(&peers[..3]);
     grid.calm();
     grid.settle();
     grid.scrap(&peers[3..6]);
     grid.wait(Duration::from_secs(5));
     assert_eq!(read(&grid, &peers[11], raw.address), Ok(data));
+}
+
+#[test]
+fn r11_a_slot_keeps_its_fragments_all_through_a_move() {
+    let grid = grid();
+    grid.back_up("monday", &grid.data(20_000));
+    let peers = grid.peers();
+    let spares: Vec<_> = grid.nodes().into_iter().filter(|node| !peers.contains(node)).collect();
+    grid.carry_out(Order::SetBudget { bytes_per_second: 20_000 });
+    grid.order(Order::Drain { node: peers[5].clone() });
+    grid.wait_for_map(|_| !grid.peers().contains(&peers[5]));
+    grid.watch_fragments(Duration::from_millis(300));
+    grid.strike(&spares, Blow::PowerOff);
+    grid.revive(&spares);
+    grid.watch_fragments(Duration::from_secs(4));
+}
+
+#[test]
+fn r11_a_rewrite_that_one_peer_has_missed_replaces_nothing() {
+    let grid = grid();
+    let (peers, ledger) = (grid.peers(), grid.data(6_000));
+    grid.back_up("monday", &[ledger.clone(), grid.data(1_000)].concat().into());
+    grid.back_up("tuesday", &ledger);
+    grid.retire("monday");
+    // This peer takes every batch, but cannot copy its own fragments, nor fetch the others'.
+    grid.ail(&peers[5..6], Ailment::Unreadable(1.0));
+    grid.cut(&peers[5..6], &peers[6..]);
+    grid.order(Order::Collect { audit: false });
+    grid.watch_fragments(Duration::from_secs(8));
+    grid.calm();
+    grid.collect();
+    grid.assert_reached("a rewritten container");
 }
 
 #[test]
