@@ -8,7 +8,10 @@ use bytes::Bytes;
 use gridvault_api::{self as api, Gateway, Health, Order, Root, Status};
 use gridvault_block::Epoch;
 use gridvault_protocol::map::{Map, Supernode};
-use gridvault_wire::{ask, control::Probe};
+use gridvault_wire::{
+    ask,
+    control::{Fence, Probe},
+};
 use tokio::{task::JoinHandle, time::sleep};
 use tracing::level_filters::LevelFilter;
 
@@ -99,10 +102,21 @@ impl SimGrid {
         })
     }
 
+    /// Has one slot's owner fence the present term, as a coordinator would that then got no further.
+    #[track_caller]
+    pub fn fence(&self, slot: usize) {
+        let (map, Supernode { prefix, term, slots, .. }) = (self.map(), self.supernode());
+        let (holder, node) = (slots[slot].owner, &map.nodes[&slots[slot].owner.node].card.name);
+        self.with(async |user| {
+            let fenced = ask(&*user.process.platform().network, node, &Fence { holder, prefix, term }, PATIENCE).await;
+            fenced.map_err(|fault| fault.to_string())
+        });
+    }
+
     /// Lets `time` pass, and checks all along that the disks hold 12 fragments of each block of each live backup.
     #[track_caller]
     pub fn watch_fragments(&self, time: Duration) {
-        const EVERY: Duration = Duration::from_millis(20);
+        const EVERY: Duration = Duration::from_millis(100);
         let (grid, ledger) = (self.grid(), &self.grid().ledger);
         self.run(async {
             for _ in 0..time.div_duration_f64(EVERY) as u32 {

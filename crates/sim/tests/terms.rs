@@ -139,6 +139,15 @@ fn r5_a_term_is_not_ended_by_fewer_than_nine_of_its_disks() {
 }
 
 #[test]
+fn r5_one_fence_stops_a_leader() {
+    let grid = grid();
+    let data = grid.data(500);
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.fence(5);
+    assert!(write(&grid, &grid.peers()[0], &leaf(&data, Packed::raw(data.clone()))).is_err());
+}
+
+#[test]
 fn r5_nothing_is_acknowledged_past_the_end_of_a_term() {
     // Without a 13th node the next term cannot open, so only the fence tells the peers that this one is over.
     let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
@@ -154,11 +163,13 @@ fn r6_an_adopted_block_is_no_hit_until_it_is_whole() {
         let data = grid.data(500);
         let block = leaf(&data, Packed::raw(data.clone()));
         let peers = interrupt_write(&grid, &block, missing);
+        // Those that lack it can get the log from the leader, but not nine fragments.
+        grid.cut(&peers[12 - missing..], &peers[1..12 - missing]);
         grid.back_up("something else", &grid.data(10));
-        if !is_offered(&grid, &peers[11], block.address) {
-            assert_eq!(write(&grid, &peers[11], &block), Ok(()));
-        }
+        assert!(!is_offered(&grid, &peers[0], block.address));
+        assert_eq!(write(&grid, &peers[0], &block), Ok(()));
         grid.scrap(&peers[..3]);
+        grid.calm();
         grid.wait(Duration::from_secs(5));
         assert_eq!(read(&grid, &peers[11], block.address), Ok(data), "with {missing} fragments missing at first");
     }
@@ -184,9 +195,11 @@ fn r7_blocks_are_read_without_a_leader_or_a_coordinator() {
 fn r8_a_node_with_an_old_or_empty_disk_counts_only_once_it_has_caught_up() {
     for empty in [false, true] {
         let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
-        let (peers, ledger) = (grid.peers(), grid.data(20_000));
+        let (peers, pages) = (grid.peers(), [(); 12].map(|()| grid.data(4_000)));
         let past = grid.snapshot(&peers[1..4]);
-        grid.back_up("monday", &ledger);
+        // A container each, so that catching up takes many steps.
+        let roots = pages.map(|page| grid.back_up("ledger", &page));
+        grid.carry_out(Order::SetBudget { bytes_per_second: 5_000 });
         grid.roll_back(past);
         if empty {
             grid.wipe(&peers[1..4]);
@@ -194,7 +207,7 @@ fn r8_a_node_with_an_old_or_empty_disk_counts_only_once_it_has_caught_up() {
         grid.calm();
         grid.wait_until_healthy();
         grid.scrap(&peers[4..7]);
-        assert_eq!(grid.restore("monday"), Ok(ledger));
+        roots.iter().for_each(|root| assert_eq!(grid.read(root), Ok(())));
     }
 }
 
@@ -229,13 +242,14 @@ fn r11_a_slot_keeps_its_fragments_all_through_a_move() {
     grid.back_up("monday", &grid.data(20_000));
     let peers = grid.peers();
     let spares: Vec<_> = grid.nodes().into_iter().filter(|node| !peers.contains(node)).collect();
-    grid.carry_out(Order::SetBudget { bytes_per_second: 20_000 });
+    // The new owner can get the log from the leader, but no fragments.
+    grid.cut(&spares, &peers[1..]);
     grid.order(Order::Drain { node: peers[5].clone() });
     grid.wait_for_map(|_| !grid.peers().contains(&peers[5]));
-    grid.watch_fragments(Duration::from_millis(300));
-    grid.strike(&spares, Blow::PowerOff);
-    grid.revive(&spares);
-    grid.watch_fragments(Duration::from_secs(4));
+    grid.watch_fragments(Duration::from_secs(3));
+    grid.calm();
+    grid.watch_fragments(Duration::from_secs(3));
+    grid.settle();
 }
 
 #[test]
@@ -249,7 +263,7 @@ fn r11_a_rewrite_that_one_peer_has_missed_replaces_nothing() {
     grid.ail(&peers[5..6], Ailment::Unreadable(1.0));
     grid.cut(&peers[5..6], &peers[6..]);
     grid.order(Order::Collect { audit: false });
-    grid.watch_fragments(Duration::from_secs(8));
+    grid.watch_fragments(Duration::from_secs(30));
     grid.calm();
     grid.collect();
     grid.assert_reached("a rewritten container");
