@@ -8,6 +8,7 @@ use crate::{
     QUORUM, SLOTS,
     map::{Holder, Map, Position, Slot, Supernode, Term},
     prefix::Prefix,
+    report::DiskReport,
 };
 
 /// A rebuilt map's version is the next multiple of this, and its new terms begin there too: the lost registry may
@@ -130,7 +131,14 @@ struct Draft<'a> {
 
 impl Draft<'_> {
     fn is_sound(&self, holder: Holder) -> bool {
-        self.outlook.disk(holder).is_some_and(|disk| !disk.full) && !self.outlook.on_probation.contains(&holder)
+        self.usable(holder).is_some_and(|disk| !disk.full) && !self.outlook.on_probation.contains(&holder)
+    }
+
+    /// A draining node that holds nothing is given nothing: its operator may have been told that it can go.
+    fn usable(&self, holder: Holder) -> Option<&DiskReport> {
+        let draining = self.layout.is_draining(holder);
+        let mut holders = self.map.supernodes.values().flat_map(|supernode| &supernode.slots).flat_map(Slot::holders);
+        self.outlook.disk(holder).filter(|_| !draining || holders.any(|other| other.node == holder.node))
     }
 
     fn is_slow(&self, index: usize) -> bool {
@@ -161,7 +169,7 @@ impl Draft<'_> {
         let bytes = self.outlook.slot_bytes(self.next.prefix);
         // Any live disk is better than none: even a full one lets the supernode delete and collect.
         let rank = |holder: Holder, disk: &Disk| {
-            let full = self.outlook.disk(holder)?.full;
+            let full = self.usable(holder)?.full;
             let doubtful = self.outlook.on_probation.contains(&holder) && Some(holder) != heir;
             let stranger = Some(holder) != heir && !slot.formers.contains(&holder);
             Some((full, doubtful, disk.draining, stranger, disk.fullness_with(bytes) > 1.0))

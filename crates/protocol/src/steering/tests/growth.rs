@@ -124,3 +124,14 @@ fn a_preview_says_what_will_move() {
     assert!((0.9..1.1).contains(&(preview.planned.bytes as f64 / (grid.moved * TB as f64))));
     assert!((30..=33).contains(&preview.fullest_percent));
 }
+
+#[test]
+fn a_node_that_has_been_drained_is_not_even_the_last_resort() {
+    let mut grid = Grid::new(alike(0..13));
+    drain(&mut grid.map, "n3").unwrap();
+    grid.settle();
+    assert!(grid.status().nodes[3].drained);
+    grid.kill(NodeId(0));
+    grid.fail_over();
+    assert_eq!(grid.status().nodes[3].slots, 0);
+}
