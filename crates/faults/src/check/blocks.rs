@@ -1,0 +1,142 @@
+//! P1 to P3: a block is there for as long as a root or a receipt says so, and its bytes are right.
+
+use std::collections::{HashMap, HashSet};
+
+use gridvault_api::Error;
+
+use super::{Report, Rule, epochs::Epochs, roots::Life};
+use crate::record::{Entry, Event, Held, Id, Time};
+
+/// The graph of all blocks that were ever sent, and the claims on each.
+#[derive(Default)]
+struct Graph<'a> {
+    children: HashMap<Id, Vec<Id>>,
+    parents: HashMap<Id, Vec<Id>>,
+    /// When each receipt arrived, and its epoch.
+    receipts: HashMap<Id, Vec<(Time, u64)>>,
+    roots: HashMap<Id, Vec<&'a Life<'a>>>,
+}
+
+pub fn receipts_in(event: &Event) -> Vec<Held> {
+    match event {
+        Event::Query { answer: Ok(hits), .. } => hits.iter().flatten().copied().collect(),
+        Event::Write { answer: Ok(receipts), .. } | Event::Renew { answer: Ok(receipts), .. } => receipts.clone(),
+        _ => Vec::new(),
+    }
+}
+
+pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, report: &mut Report) {
+    let graph = Graph::new(entries, lives);
+    for (index, entry) in entries.iter().enumerate() {
+        for receipt in receipts_in(&entry.event) {
+            if epochs.first_sent(receipt.id).is_none_or(|sent| sent > entry.end) {
+                report.add(Rule::Answers, index, format!("{receipt:?} is for a block that nobody had sent"));
+            }
+        }
+        match &entry.event {
+            Event::Read { ids, answer: Ok(hashes), .. } => {
+                if let Some((asked, got)) = ids.iter().zip(hashes).find(|(asked, got)| asked != got) {
+                    report.add(Rule::Bytes, index, format!("block {asked:?} came back as {got:?}"));
+                }
+            }
+            // The error does not say which block it means, so it is wrong only if all of them had to be there.
+            Event::Read { ids, answer: Err(error @ (Error::NotFound(_) | Error::Lost(_))), .. } => {
+                let claims: Option<Vec<_>> = ids.iter().map(|&id| graph.claim_on(id, entry, epochs)).collect();
+                if let Some([claim, ..]) = claims.as_deref() {
+                    report.add(Rule::Kept, index, format!("{error:?}, reading {} blocks under {claim}", ids.len()));
+                }
+            }
+            // Only its own client retires a stream, so it was live throughout.
+            Event::Restore { root, stored, answer } => match answer {
+                Ok(restored) if restored == stored => {}
+                Ok(_) => report.add(Rule::Bytes, index, format!("{root:?} was restored with other bytes")),
+                Err(error) => report.add(Rule::Whole, index, format!("{root:?} could not be restored: {error}")),
+            },
+            _ => {}
+        }
+    }
+    check_final_read(entries, &graph, report);
+}
+
+fn check_final_read(entries: &[Entry], graph: &Graph, report: &mut Report) {
+    let Some(begin) = entries.iter().position(|entry| matches!(entry.event, Event::FinalRead)) else { return };
+    let (mut listing, mut read) = (None, HashSet::<Id>::new());
+    for (index, entry) in entries.iter().enumerate().skip(begin) {
+        match &entry.event {
+            Event::List { answer: Ok(roots), .. } => listing = Some((index, roots)),
+            Event::Read { answer: Ok(hashes), .. } => read.extend(hashes),
+            _ => {}
+        }
+    }
+    let Some((index, roots)) = listing else {
+        return report.add(Rule::Whole, begin, "the roots could not be listed at the end".into());
+    };
+    let mut reached = HashSet::new();
+    for root in roots {
+        let blocks = reach(root.top, &graph.children, &mut reached);
+        if let Some(unread) = blocks.iter().find(|id| !read.contains(id)) {
+            report.add(Rule::Whole, index, format!("block {unread:?} of {root:?} could not be read at the end"));
+        }
+    }
+    report.count("roots read at the end", roots.len());
+    report.count("blocks read at the end", reached.len());
+
+    // If the grid began empty, and has collected all it can, it holds just what the roots reach.
+    let mut statuses = entries[..begin].iter().enumerate().filter_map(|(index, entry)| match &entry.event {
+        Event::Status { answer: Ok(status) } => Some((index, status)),
+        _ => None,
+    });
+    let is_collected = !entries.iter().any(|entry| matches!(entry.event, Event::Goal { reached: false, .. }));
+    let began_empty = statuses.clone().rfind(|&(index, _)| entries[index].client == "first");
+    if let (Some((_, first)), Some((index, last))) = (began_empty, statuses.next_back())
+        && (first.blocks == 0 && is_collected && last.blocks != reached.len() as u64)
+    {
+        let detail =
+            format!("the grid holds {} blocks after collection, and roots reach {}", last.blocks, reached.len());
+        report.add(Rule::Collected, index, detail);
+    }
+}
+
+/// All that `edges` lead to from `start`, itself included, and that is not yet in `seen`.
+fn reach(start: Id, edges: &HashMap<Id, Vec<Id>>, seen: &mut HashSet<Id>) -> Vec<Id> {
+    let (mut found, mut stack) = (Vec::new(), vec![start]);
+    while let Some(id) = stack.pop() {
+        if seen.insert(id) {
+            found.push(id);
+            stack.extend(edges.get(&id).into_iter().flatten());
+        }
+    }
+    found
+}
+
+impl<'a> Graph<'a> {
+    fn new(entries: &[Entry], lives: &'a [Life<'a>]) -> Self {
+        let mut graph = Self::default();
+        for entry in entries {
+            for receipt in receipts_in(&entry.event) {
+                graph.receipts.entry(receipt.id).or_default().push((entry.end, receipt.epoch));
+            }
+            let Event::Write { blocks, .. } = &entry.event else { continue };
+            for block in blocks {
+                if graph.children.insert(block.id, block.children.iter().map(|child| child.id).collect()).is_none() {
+                    block.children.iter().for_each(|child| graph.parents.entry(child.id).or_default().push(block.id));
+                }
+            }
+        }
+        lives.iter().for_each(|life| graph.roots.entry(life.root.top).or_default().push(life));
+        graph
+    }
+
+    /// Why the block had to be there for the whole of a call, if it had to.
+    fn claim_on(&self, id: Id, call: &Entry, epochs: &Epochs) -> Option<String> {
+        reach(id, &self.parents, &mut HashSet::new()).into_iter().find_map(|above| {
+            let mut lives = self.roots.get(&above).into_iter().flatten();
+            if let Some(life) = lives.find(|life| life.from <= call.start && call.end < life.until) {
+                return Some(format!("the live root {:?}", life.root));
+            }
+            let receipts = self.receipts.get(&above)?.iter().filter(|(arrived, _)| *arrived <= call.start);
+            let epoch = receipts.map(|&(_, epoch)| epoch).max()?;
+            epochs.is_honoured_somewhere(epoch, call.end).then(|| format!("a receipt of epoch {epoch} for {above:?}"))
+        })
+    }
+}

@@ -1,0 +1,182 @@
+//! P2: each key behaves like one copy, and each root request is applied at most once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridvault_api::{Error, Version};
+
+use super::{
+    Report, Rule,
+    linear::{self, Action, Step},
+};
+use crate::record::{Entry, Event, Id, NEVER, SeenRoot, SentRoot, Time};
+
+/// The time in which a root was certainly live: from when it was first seen until a deletion of it was first sent.
+pub struct Life<'a> {
+    pub root: &'a SeenRoot,
+    pub from: Time,
+    pub until: Time,
+}
+
+/// All attempts that bore one id.
+struct Request<'a> {
+    sent: &'a SentRoot,
+    entry: usize,
+    start: Time,
+    acknowledged: Time,
+    /// Every attempt had a final refusal, so it must have had no effect.
+    is_refused: bool,
+}
+
+#[derive(Default)]
+struct History<'a> {
+    requests: BTreeMap<Id, Request<'a>>,
+    /// Each version as it was first seen, with the entry in which it was.
+    versions: BTreeMap<Version, (&'a SeenRoot, usize)>,
+    reads: Vec<Step>,
+}
+
+pub fn check<'a>(entries: &'a [Entry], report: &mut Report) -> Vec<Life<'a>> {
+    let mut keys: BTreeMap<&str, History> = BTreeMap::new();
+    let mut by_end: Vec<_> = entries.iter().enumerate().collect();
+    by_end.sort_by_key(|(_, entry)| entry.end);
+    for &(index, entry) in &by_end {
+        for root in roots_in(&entry.event) {
+            let (first, _) = *keys.entry(&root.key).or_default().versions.entry(root.version).or_insert((root, index));
+            if first != root {
+                report.add(Rule::Roots, index, format!("one version is both {first:?} and {root:?}"));
+            }
+        }
+        match &entry.event {
+            Event::WriteRoot { request, answer } => {
+                keys.entry(&request.key).or_default().add_attempt(request, answer, index, entry, report);
+            }
+            Event::LookUp { key, version, answer } => {
+                let found = match answer {
+                    Ok(root) if root.key == *key && version.is_none_or(|asked| asked == root.version) => {
+                        Some(root.version)
+                    }
+                    Ok(root) => {
+                        report.add(Rule::Roots, index, format!("asked for {key} {version:?}, and got {root:?}"));
+                        continue;
+                    }
+                    Err(Error::NotFound(_)) => None,
+                    Err(_) => continue,
+                };
+                let action = version.map_or(Action::Newest(found), |asked| Action::Has(asked, found.is_some()));
+                let step = Step { start: entry.start, end: entry.end, action, entry: index };
+                keys.entry(key).or_default().reads.push(step);
+            }
+            _ => {}
+        }
+    }
+    // A listing also speaks of the keys that it leaves out, so it waits until all keys are known.
+    for (index, entry) in by_end {
+        if let Event::List { prefix, answer: Ok(roots) } = &entry.event {
+            add_listing(&mut keys, prefix, roots, index, entry, report);
+        }
+    }
+
+    let mut lives = Vec::new();
+    for (key, history) in keys {
+        lives.extend(history.lives(entries));
+        if let Err(stuck) = linear::search(history.steps(entries, report)) {
+            let (action, live) = (&stuck.step.action, &stuck.live);
+            let verdict = if stuck.gave_up { "the search gave up before it explained" } else { "no order explains" };
+            report.add(Rule::Roots, stuck.step.entry, format!("{key}: {verdict} {action:?}; live were {live:?}"));
+        }
+    }
+    lives
+}
+
+fn roots_in(event: &Event) -> &[SeenRoot] {
+    match event {
+        Event::WriteRoot { answer: Ok(Some(root)), .. } | Event::LookUp { answer: Ok(root), .. } => {
+            std::slice::from_ref(root)
+        }
+        Event::List { answer: Ok(roots), .. } => roots,
+        _ => &[],
+    }
+}
+
+fn add_listing<'a>(
+    keys: &mut BTreeMap<&'a str, History<'a>>,
+    prefix: &'a str,
+    roots: &[SeenRoot],
+    index: usize,
+    entry: &Entry,
+    report: &mut Report,
+) {
+    let is_ordered = roots.is_sorted_by(|a, b| (&a.key, a.version) < (&b.key, b.version));
+    if !is_ordered || roots.iter().any(|root| !root.key.starts_with(prefix)) {
+        return report.add(Rule::Answers, index, format!("the listing of {prefix} is out of order or out of range"));
+    }
+    for (key, history) in keys.range_mut(prefix..).take_while(|(key, _)| key.starts_with(prefix)) {
+        let listed = roots[roots.partition_point(|root| root.key.as_str() < *key)..].iter();
+        let action = Action::All(listed.take_while(|root| root.key == *key).map(|root| root.version).collect());
+        history.reads.push(Step { start: entry.start, end: entry.end, action, entry: index });
+    }
+}
+
+impl SentRoot {
+    fn makes(&self, root: &SeenRoot) -> bool {
+        let is_same = |(top, tag): &(crate::record::Held, String)| top.id == root.top && *tag == root.tag;
+        self.key == root.key && self.retain.as_ref().is_some_and(is_same)
+    }
+}
+
+impl<'a> History<'a> {
+    fn add_attempt(
+        &mut self,
+        sent: &'a SentRoot,
+        answer: &Result<Option<SeenRoot>, Error>,
+        index: usize,
+        entry: &Entry,
+        report: &mut Report,
+    ) {
+        let new = Request { sent, entry: index, start: entry.start, acknowledged: NEVER, is_refused: true };
+        let request = self.requests.entry(sent.id).or_insert(new);
+        request.start = request.start.min(entry.start);
+        request.is_refused &= answer.as_ref().is_err_and(|error| !error.is_retryable());
+        if let Ok(root) = answer {
+            request.acknowledged = request.acknowledged.min(entry.end);
+            if !root.as_ref().map_or(sent.retain.is_none(), |root| sent.makes(root)) {
+                report.add(Rule::Roots, index, format!("{sent:?} was answered with {root:?}"));
+            }
+        }
+    }
+
+    fn lives(&self, entries: &[Entry]) -> Vec<Life<'a>> {
+        let life = |&(root, seen): &(&'a SeenRoot, usize)| {
+            let deletes = |request: &&Request| request.sent.retire.is_some_and(|retire| retire.names(root.version));
+            let deletions = self.requests.values().filter(|request| !request.is_refused).filter(deletes);
+            Life { root, from: entries[seen].end, until: deletions.map(|request| request.start).min().unwrap_or(NEVER) }
+        };
+        self.versions.values().map(life).collect()
+    }
+
+    fn steps(self, entries: &[Entry], report: &mut Report) -> Vec<Step> {
+        let mut by_tag: BTreeMap<&str, Vec<_>> = BTreeMap::new();
+        for &(root, seen) in self.versions.values() {
+            by_tag.entry(&root.tag).or_default().push((root, seen));
+        }
+        let (mut steps, mut explained) = (self.reads, BTreeSet::new());
+        for request in self.requests.values().filter(|request| !request.is_refused) {
+            let tagged = request.sent.retain.as_ref().and_then(|(_, tag)| by_tag.get(tag.as_str()));
+            let made = tagged.into_iter().flatten().find(|(root, _)| request.sent.makes(root));
+            // If nobody ever saw its version, then only its deletion can have shown.
+            let adds = made.map(|(root, _)| root.version).filter(|version| explained.insert(*version));
+            let seen = made.filter(|_| adds.is_some()).map_or(NEVER, |&(_, seen)| entries[seen].end);
+            let action = Action::Change { adds, retires: request.sent.retire };
+            steps.push(Step {
+                start: request.start,
+                end: request.acknowledged.min(seen),
+                action,
+                entry: request.entry,
+            });
+        }
+        for (root, seen) in self.versions.values().filter(|(root, _)| !explained.contains(&root.version)) {
+            report.add(Rule::Roots, *seen, format!("{root:?} was never asked for, was refused, or was made twice"));
+        }
+        steps
+    }
+}

@@ -1,0 +1,124 @@
+//! P4 and the API's contract: which errors a call may have, and how long a caller may be kept waiting.
+
+use std::collections::HashSet;
+
+use gridvault_api::Error;
+
+use super::{Report, Rule, blocks::receipts_in, epochs::Epochs};
+use crate::{
+    faults::{Fault, seconds},
+    record::{Entry, Event, Id, Need, SECOND, Time},
+};
+
+/// The documents give no figures, so these are ours: far more than a failover should take.
+const READ_PATIENCE: Time = 15 * SECOND;
+const WRITE_PATIENCE: Time = 30 * SECOND;
+/// A caller that has tried fewer gateways than this may have met only those that are down or retired.
+const ENOUGH_GATEWAYS: u32 = 6;
+
+pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut Report) {
+    let mut requests = HashSet::new();
+    for (index, entry) in entries.iter().enumerate() {
+        let mut add = |rule, detail| report.add(rule, index, detail);
+        let event = &entry.event;
+        if !answers_match(event) {
+            add(Rule::Answers, "the answers do not match the questions".into());
+        }
+        match (error_of(event), event, oldest_epoch(event)) {
+            (Some(error), ..) if error.is_retryable() => {}
+            // These are for the checks of blocks and of roots to judge.
+            (Some(Error::NotFound(_) | Error::Lost(_)), Event::Read { .. }, _)
+            | (Some(Error::NotFound(_)), Event::LookUp { .. }, _)
+            | (None, ..) => {}
+            (Some(Error::Expired), _, Some(oldest)) => {
+                if epochs.is_honoured_everywhere(oldest, entry.end) {
+                    add(Rule::Receipts, format!("epoch {oldest} was refused as expired while it was honoured"));
+                }
+            }
+            (Some(error), ..) => add(Rule::Errors, format!("a correct request was refused for good: {error:?}")),
+        }
+
+        // A repeated request may be answered from memory, so only a first one shows what a chain accepts.
+        let is_first = match event {
+            Event::WriteRoot { request, .. } => requests.insert(request.id),
+            Event::Write { blocks, .. } => blocks.iter().all(|block| epochs.first_sent(block.id) == Some(entry.start)),
+            _ => false,
+        };
+        let accepted = oldest_epoch(event).filter(|_| is_first && error_of(event).is_none());
+        if let Some(oldest) = accepted.filter(|&oldest| epochs.is_expired_everywhere(oldest, entry.start)) {
+            add(Rule::Receipts, format!("epoch {oldest} was accepted in epoch {}", epochs.opened_by(entry.start)));
+        }
+
+        match event {
+            Event::Forgery { what, answer: Ok(()) } => add(Rule::Forgeries, format!("the grid accepted {what}")),
+            Event::Backup { failure: Some(failure), is_expected: false, .. } => add(Rule::Errors, failure.clone()),
+            Event::Goal { goal, reached: false } => add(Rule::Heals, format!("not reached in time: {goal}")),
+            Event::Status { answer: Ok(status) } if status.audit_failed => add(Rule::Kept, "an audit failed".into()),
+            Event::Status { answer: Ok(status) } if !status.crowded.is_empty() => {
+                add(Rule::Spread, format!("a node has two slots of {:?}", status.crowded));
+            }
+            Event::Wait { need, failures, last } if *failures >= ENOUGH_GATEWAYS => {
+                let waited = longest_unexcused(entry, *need, faults);
+                if waited > if *need == Need::Read { READ_PATIENCE } else { WRITE_PATIENCE } {
+                    add(Rule::Served, format!("{need:?} went unserved for {:.0} s: {last}", seconds(waited)));
+                }
+            }
+            _ => {}
+        }
+        if accepted.is_some_and(|oldest| epochs.opened_by(entry.start) > oldest) {
+            report.count("writes accepted in their last epoch", 1);
+        }
+    }
+}
+
+pub fn error_of(event: &Event) -> Option<&Error> {
+    match event {
+        Event::Epoch { answer } => answer.as_ref().err(),
+        Event::Query { answer, .. } => answer.as_ref().err(),
+        Event::Write { answer, .. } | Event::Renew { answer, .. } => answer.as_ref().err(),
+        Event::Read { answer, .. } => answer.as_ref().err(),
+        Event::WriteRoot { answer, .. } => answer.as_ref().err(),
+        Event::LookUp { answer, .. } => answer.as_ref().err(),
+        Event::List { answer, .. } => answer.as_ref().err(),
+        Event::Status { answer } => answer.as_ref().err(),
+        Event::Order { answer, .. } => answer.as_ref().err(),
+        _ => None,
+    }
+}
+
+/// The oldest epoch that a request relies on.
+fn oldest_epoch(event: &Event) -> Option<u64> {
+    match event {
+        Event::Write { blocks, .. } => blocks.iter().flat_map(|block| &block.children).map(|child| child.epoch).min(),
+        Event::Renew { receipts, .. } => receipts.iter().map(|receipt| receipt.epoch).min(),
+        Event::WriteRoot { request, .. } => {
+            request.retain.iter().map(|(top, _)| top.epoch).chain([request.epoch]).min()
+        }
+        _ => None,
+    }
+}
+
+fn answers_match(event: &Event) -> bool {
+    let are_for = |asked: Vec<Id>| receipts_in(event).iter().map(|receipt| receipt.id).eq(asked);
+    match event {
+        Event::Query { ids, answer: Ok(hits) } => {
+            ids.len() == hits.len() && ids.iter().zip(hits).all(|(id, hit)| hit.is_none_or(|hit| hit.id == *id))
+        }
+        Event::Write { blocks, answer: Ok(_), .. } => are_for(blocks.iter().map(|block| block.id).collect()),
+        Event::Renew { receipts, answer: Ok(_) } => are_for(receipts.iter().map(|receipt| receipt.id).collect()),
+        Event::Read { ids, answer: Ok(hashes), .. } => (1..=ids.len()).contains(&hashes.len()),
+        _ => true,
+    }
+}
+
+/// The longest stretch of a wait that lies outside every fault that excuses it.
+fn longest_unexcused(wait: &Entry, need: Need, faults: &[Fault]) -> Time {
+    let mut excuses: Vec<_> = faults.iter().filter(|fault| fault.excuses(need) && fault.start < wait.end).collect();
+    excuses.sort_by_key(|fault| fault.start);
+    let (mut from, mut longest) = (wait.start, 0);
+    for excuse in excuses {
+        longest = longest.max(excuse.start.saturating_sub(from));
+        from = from.max(excuse.end);
+    }
+    longest.max(wait.end.saturating_sub(from))
+}

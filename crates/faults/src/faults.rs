@@ -1,0 +1,51 @@
+//! The list of faults: a text file that a person or a script can write.
+//!
+//! ```text
+//! 1799059200.5 1799059212 kill node-03 node-07
+//! 1799059230   1799059236 power loss on all nodes [outage]
+//! ```
+//!
+//! It can excuse slowness and nothing else. No fault excuses a wrong answer or lost data.
+
+use anyhow::{Context, Result};
+
+use crate::record::{Need, SECOND, Time};
+
+/// Reads may stop as well as writes.
+pub const OUTAGE: &str = "[outage]";
+/// Whatever needs a leader may stop.
+pub const NO_WRITES: &str = "[no writes]";
+/// Not a fault, but something wrong that only whoever injects them can see, such as a crash.
+pub const VIOLATION: &str = "[violation]";
+
+#[derive(Clone, Debug)]
+pub struct Fault {
+    pub start: Time,
+    pub end: Time,
+    pub what: String,
+}
+
+impl Fault {
+    pub fn excuses(&self, need: Need) -> bool {
+        self.what.contains(OUTAGE) || (need != Need::Read && self.what.contains(NO_WRITES))
+    }
+
+    pub fn line(&self) -> String {
+        format!("{:.3} {:.3} {}", seconds(self.start), seconds(self.end), self.what)
+    }
+}
+
+pub fn seconds(time: Time) -> f64 {
+    time as f64 / SECOND as f64
+}
+
+pub fn parse(text: &str) -> Result<Vec<Fault>> {
+    let lines = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
+    lines.map(|line| parse_line(line).with_context(|| format!("expected `START END WHAT`, not `{line}`"))).collect()
+}
+
+fn parse_line(line: &str) -> Option<Fault> {
+    let mut words = line.split_whitespace();
+    let mut time = || Some((words.next()?.parse::<f64>().ok()? * SECOND as f64) as Time);
+    Some(Fault { start: time()?, end: time()?, what: words.collect::<Vec<_>>().join(" ") })
+}

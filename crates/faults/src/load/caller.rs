@@ -1,0 +1,204 @@
+//! One client of the raw block API.
+
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use futures::future::BoxFuture;
+use gridvault_api::{
+    BlockApi, Error, Key, ListRequest, NewBlock, RequestId, Result, Retention, Retire, Root, RootRequest, Version,
+};
+use gridvault_block::{Address, Epoch, Packed, Receipt};
+use rand::prelude::*;
+
+use super::{Load, tap::Tap, tree::Tree};
+use crate::record::{Event, Need, SECOND, Time, now};
+
+/// Longer than the checker's patience, so that giving up never hides a stall.
+const GIVE_UP_AFTER: Time = 90 * SECOND;
+
+pub struct Caller {
+    pub load: Arc<Load>,
+    pub name: String,
+    pub dice: StdRng,
+    names: u64,
+}
+
+impl Caller {
+    pub fn new(load: &Arc<Load>, name: String) -> Self {
+        let dice = StdRng::from_seed(blake3::hash(format!("{} {name}", load.options.seed).as_bytes()).into());
+        Self { load: load.clone(), name, dice, names: 0 }
+    }
+
+    pub fn note(&self, start: Time, event: Event) {
+        self.load.recorder.add(start, &self.name, "", event);
+    }
+
+    /// A name that nobody has used, in this run or another.
+    pub fn fresh_name(&mut self) -> String {
+        self.names += 1;
+        format!("{}{}/{}", self.load.prefix, self.name, self.names)
+    }
+
+    pub fn key(&self, name: &str) -> Result<Key> {
+        format!("{}{name}", self.load.prefix).parse()
+    }
+
+    pub fn fresh_tree(&mut self, height: u32) -> Tree {
+        Tree::named(self.load.domain, &self.fresh_name(), height)
+    }
+
+    /// One of a few trees that all clients use. Each goes out of fashion for some epochs, and then returns.
+    pub fn shared_tree(&mut self, height: u32) -> Tree {
+        let number = (self.load.epoch().0 + self.dice.random_range(0..3)) % 11;
+        let name = format!("{}shared/{height}/{number}/{}", self.load.prefix, self.dice.random_range(0..3));
+        Tree::named(self.load.domain, &name, height)
+    }
+
+    pub async fn pause(&mut self, milliseconds: Range<u64>) {
+        tokio::time::sleep(Duration::from_millis(self.dice.random_range(milliseconds))).await;
+    }
+
+    pub async fn wait_for_epoch(&mut self, epoch: u64) {
+        while self.load.epoch().0 < epoch {
+            self.pause(10..30).await;
+        }
+    }
+
+    pub fn any_gateway(&mut self) -> Tap {
+        self.load.tap(&self.name, self.dice.random_range(0..self.load.gateways.len()))
+    }
+
+    /// Starts at any gateway, so one that is cut off from the grid keeps being asked, and then tries each in turn.
+    async fn retry<T, F: Future<Output = Result<T>>>(&mut self, need: Need, call: impl Fn(Tap) -> F) -> Result<T> {
+        let (start, first) = (now(), self.dice.random_range(0..self.load.gateways.len()));
+        let (mut failures, mut last) = (0, String::new());
+        loop {
+            let answer = call(self.load.tap(&self.name, first + failures as usize)).await;
+            match &answer {
+                Err(error) if error.is_retryable() && now() - start < GIVE_UP_AFTER => last = error.to_string(),
+                _ if failures == 0 => return answer,
+                _ => {
+                    self.note(start, Event::Wait { need, failures, last });
+                    return answer;
+                }
+            }
+            failures += 1;
+            self.pause(0..u64::from(failures.min(10)) * 50).await;
+        }
+    }
+
+    pub async fn query(&mut self, trees: &[Tree]) -> Result<Vec<Option<Receipt>>> {
+        let addresses: &Vec<_> = &trees.iter().map(|tree| tree.address).collect();
+        self.retry(Need::Write, |tap| async move { tap.query(addresses.clone()).await }).await
+    }
+
+    /// Packs it either way, so that copies of one block differ (R9).
+    pub fn pack(&mut self, tree: &Tree, children: Vec<Receipt>) -> NewBlock {
+        let packed = if self.dice.random() { Packed::new(&tree.data) } else { Packed::raw(tree.data.clone()) };
+        NewBlock { address: tree.address, children, packed }
+    }
+
+    pub async fn write(&mut self, blocks: &[NewBlock]) -> Result<Vec<Receipt>> {
+        let receipts = self.retry(Need::Write, |tap| async move { tap.write(blocks.to_vec()).await }).await?;
+        self.load.epoch.fetch_max(receipts.iter().map(|r| r.epoch.0).max().unwrap_or(0), Ordering::Relaxed);
+        Ok(receipts)
+    }
+
+    pub async fn renew(&mut self, receipts: &[Receipt]) -> Result<Vec<Receipt>> {
+        self.retry(Need::Write, |tap| async move { tap.renew(receipts.to_vec()).await }).await
+    }
+
+    /// Asks from the top down, and writes what is missing from the bottom up. Sometimes it writes without asking.
+    pub fn store_all<'a>(&'a mut self, trees: &'a [Tree]) -> BoxFuture<'a, Result<Vec<Receipt>>> {
+        Box::pin(async move {
+            let asks = !trees.is_empty() && self.dice.random_ratio(7, 8);
+            let hits = if asks { self.query(trees).await? } else { vec![None; trees.len()] };
+            let mut missing = Vec::new();
+            for (tree, _) in trees.iter().zip(&hits).filter(|(_, hit)| hit.is_none()) {
+                let children = self.store_all(&tree.children).await?;
+                missing.push(self.pack(tree, children));
+            }
+            let mut written = if missing.is_empty() { Vec::new() } else { self.write(&missing).await? }.into_iter();
+            Ok(hits.into_iter().filter_map(|hit| hit.or_else(|| written.next())).collect())
+        })
+    }
+
+    pub async fn store(&mut self, tree: &Tree) -> Result<Receipt> {
+        self.store_all(std::slice::from_ref(tree)).await?.pop().ok_or_else(too_few_answers)
+    }
+
+    /// Reads every block of some trees, but for those in `seen`.
+    pub async fn walk(&mut self, mut wanted: Vec<Address>, seen: &mut BTreeSet<Address>) -> Result<()> {
+        wanted.retain(|address| seen.insert(*address));
+        while !wanted.is_empty() {
+            let asked = &wanted[..wanted.len().min(64)];
+            let blocks = self.retry(Need::Read, |tap| async move { tap.read(asked.to_vec()).await }).await?;
+            if blocks.is_empty() || blocks.len() > asked.len() {
+                return Err(too_few_answers());
+            }
+            wanted.drain(..blocks.len());
+            wanted.extend(blocks.into_iter().flat_map(|block| block.children).filter(|child| seen.insert(*child)));
+        }
+        Ok(())
+    }
+
+    pub async fn read_tree(&mut self, top: Address) -> Result<()> {
+        self.walk(vec![top], &mut BTreeSet::new()).await
+    }
+
+    pub fn request(&mut self, key: &Key, retain: Option<Receipt>, retire: Option<Retire>) -> RootRequest {
+        let tag = self.fresh_name();
+        let id = RequestId(std::array::from_fn(|index| blake3::hash(tag.as_bytes()).as_bytes()[index]));
+        let retain = retain.map(|receipt| Retention { receipt, metadata: tag.into() });
+        RootRequest { id, epoch: self.load.epoch().max(Epoch::FIRST), key: key.clone(), retain, retire }
+    }
+
+    pub async fn send(&mut self, request: &RootRequest) -> Result<Option<Root>> {
+        self.retry(Need::Write, |tap| async move { tap.write_root(request.clone()).await }).await
+    }
+
+    pub async fn retain(&mut self, key: &Key, receipt: Receipt) -> Result<Root> {
+        let request = self.request(key, Some(receipt), None);
+        self.send(&request).await?.ok_or_else(too_few_answers)
+    }
+
+    pub async fn retire(&mut self, key: &Key, retire: Retire) -> Result<()> {
+        let request = self.request(key, None, Some(retire));
+        self.send(&request).await.map(drop)
+    }
+
+    pub async fn look_up(&mut self, key: &Key, version: Option<Version>) -> Result<Root> {
+        self.retry(Need::Leader, |tap| async move { tap.look_up(key.clone(), version).await }).await
+    }
+
+    pub async fn list(&mut self, prefix: &str) -> Result<Vec<Root>> {
+        self.retry(Need::Leader, |tap| async move {
+            let (start, answer) = (now(), all_pages(&tap, prefix).await);
+            let seen = answer.as_ref().map(|roots| roots.iter().map(Into::into).collect()).map_err(Error::clone);
+            tap.recorder.add(start, &tap.client, &tap.endpoint, Event::List { prefix: prefix.into(), answer: seen });
+            answer
+        })
+        .await
+    }
+}
+
+async fn all_pages(tap: &Tap, prefix: &str) -> Result<Vec<Root>> {
+    let mut roots: Vec<Root> = Vec::new();
+    loop {
+        let after = roots.last().map(|root| (root.key.clone(), root.version));
+        let page = tap.list(ListRequest { prefix: prefix.into(), all_versions: true, after, limit: 0 }).await?;
+        roots.extend(page.roots);
+        if !page.more {
+            return Ok(roots);
+        }
+    }
+}
+
+/// The checker finds the cause in the record. This only ends the story that met it.
+fn too_few_answers() -> Error {
+    Error::Invalid("the answers do not match the questions".into())
+}

@@ -1,0 +1,70 @@
+//! After the clients have stopped: let the grid heal, make it collect all that it dares, and read what must be left.
+
+use std::collections::BTreeSet;
+
+use gridvault_api::{AdminApi, Health, Order, Status};
+
+use super::caller::Caller;
+use crate::record::{Event, SECOND, Time, now};
+
+impl Caller {
+    pub async fn finale(&mut self) {
+        let is_well = |status: &Status| status.health == Health::Healthy && status.settled;
+        // After one goal is missed the rest would only repeat the wait. The final read is worth having anyway.
+        let _ = self.reach("healthy and settled", now(), is_well).await
+            && self.carry_out(Order::Collect { audit: false }).await
+            // The first covers what was retired, and this one the uploads that were abandoned at the end.
+            && self.carry_out(Order::Collect { audit: true }).await
+            && self.carry_out(Order::Scrub).await
+            && self.reach("healthy and settled after collection", now(), is_well).await;
+
+        self.note(now(), Event::FinalRead);
+        let roots = self.list(&self.load.prefix.clone()).await.unwrap_or_default();
+        let share = roots.len().div_ceil(8).max(1);
+        let readers = roots.chunks(share).enumerate().map(|(number, roots)| {
+            let mut reader = Caller::new(&self.load, format!("final-{number}"));
+            let give_up = now() + self.load.options.settle_seconds * SECOND;
+            async move {
+                let mut seen = BTreeSet::new();
+                for root in roots.iter().take_while(|_| now() < give_up) {
+                    // Failures are in the record.
+                    let _ = reader.look_up(&root.key, None).await;
+                    let _ = reader.walk(vec![root.address], &mut seen).await;
+                    reader.restore(root).await;
+                }
+            }
+        });
+        futures::future::join_all(readers).await;
+        self.note(now(), Event::End);
+    }
+
+    async fn carry_out(&mut self, order: Order) -> bool {
+        let (start, goal) = (now(), format!("{order:?}"));
+        while self.has_time(start) {
+            if let Ok(ticket) = self.any_gateway().order(order.clone()).await {
+                return self.reach(&goal, start, |status| ticket.is_done(status)).await;
+            }
+            self.pause(200..300).await;
+        }
+        self.note(start, Event::Goal { goal, reached: false });
+        false
+    }
+
+    async fn reach(&mut self, goal: &str, start: Time, is_reached: impl Fn(&Status) -> bool) -> bool {
+        let (mut reached, mut last) = (false, None);
+        while !reached && self.has_time(start) {
+            self.pause(200..300).await;
+            last = self.any_gateway().status().await.ok().or(last);
+            reached = last.as_ref().is_some_and(&is_reached);
+        }
+        if !reached {
+            eprintln!("not reached: {goal}; the last status was {}", serde_json::json!(last));
+        }
+        self.note(start, Event::Goal { goal: goal.into(), reached });
+        reached
+    }
+
+    fn has_time(&self, start: Time) -> bool {
+        now() - start < self.load.options.settle_seconds * SECOND
+    }
+}

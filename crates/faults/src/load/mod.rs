@@ -1,0 +1,177 @@
+//! Many clients that use a grid in the ways most likely to catch it out. They know nothing of faults.
+
+mod backups;
+mod caller;
+mod finale;
+mod stories;
+mod tap;
+mod tree;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use gridvault_api::{AdminApi, BlockApi, Root};
+use gridvault_block::{Domain, Epoch};
+use gridvault_grpc::Remote;
+use gridvault_os::OsHost;
+use parking_lot::Mutex;
+use tokio::{runtime::Runtime, task::JoinSet};
+
+use crate::record::{Recorder, SECOND, now};
+use caller::Caller;
+use tap::Tap;
+pub(crate) use tap::limited;
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+#[group(id = "load")]
+pub struct Options {
+    /// How long the clients run
+    #[arg(long, default_value_t = 180)]
+    pub seconds: u64,
+    /// Decides what the clients and the faults do, though not how they interleave
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// How many teams of about 50 clients there are
+    #[arg(long, default_value_t = 1)]
+    pub teams: u32,
+    /// How long the grid may take to start, to heal, or to carry out an order
+    #[arg(long, default_value_t = 180)]
+    pub settle_seconds: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Story {
+    Loose,
+    Writer,
+    Reader,
+    Revenant,
+    Tardy,
+    Archivist,
+    Restorer,
+    Nightly,
+    Long,
+    Forger,
+    Operator,
+    Watcher,
+}
+
+/// Revenants and the tardy are many because they mostly sleep.
+const TEAM: [(Story, u32); 12] = [
+    (Story::Loose, 2),
+    (Story::Writer, 6),
+    (Story::Reader, 4),
+    (Story::Revenant, 10),
+    (Story::Tardy, 16),
+    (Story::Archivist, 2),
+    (Story::Restorer, 2),
+    (Story::Nightly, 2),
+    (Story::Long, 2),
+    (Story::Forger, 1),
+    (Story::Operator, 1),
+    (Story::Watcher, 2),
+];
+
+/// What the clients have in common.
+struct Load {
+    options: Options,
+    gateways: Vec<(String, Arc<Remote>)>,
+    recorder: Arc<Recorder>,
+    host: Arc<OsHost>,
+    domain: Domain,
+    /// Goes into every key and all data, so that runs on one grid do not meet.
+    prefix: String,
+    /// The highest that anybody has seen.
+    epoch: AtomicU64,
+    archive: Mutex<Vec<Root>>,
+}
+
+impl Load {
+    fn epoch(&self) -> Epoch {
+        Epoch(self.epoch.load(Ordering::Relaxed))
+    }
+
+    fn tap(&self, client: &str, index: usize) -> Tap {
+        let (endpoint, remote) = self.gateways[index % self.gateways.len()].clone();
+        Tap { remote, endpoint, recorder: self.recorder.clone(), client: client.into(), domain: self.domain }
+    }
+}
+
+pub fn runtime() -> Result<Runtime> {
+    Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?)
+}
+
+/// Runs the clients from when the grid first takes writes until `until`, and then the final read.
+pub async fn run(
+    endpoints: Vec<String>,
+    recorder: Arc<Recorder>,
+    options: Options,
+    until: impl Future<Output = ()>,
+) -> Result<()> {
+    let mut gateways = Vec::new();
+    for endpoint in endpoints {
+        let remote = Arc::new(Remote::new(&endpoint, Arc::default())?);
+        gateways.push((endpoint, remote));
+    }
+    let load = Arc::new(greet(gateways, recorder, options).await?);
+
+    let mut clients = JoinSet::new();
+    for (story, count) in TEAM {
+        for number in 0..count * options.teams {
+            clients.spawn(repeat(Caller::new(&load, format!("{story:?}-{number}").to_lowercase()), story));
+        }
+    }
+    tokio::select! {
+        () = until => clients.shutdown().await,
+        Some(Err(panic)) = clients.join_next() => bail!("a client failed: {panic}"),
+    }
+    eprintln!("the clients have stopped; waiting for the grid to settle, and then reading everything");
+    Caller::new(&load, "final".into()).finale().await;
+    load.recorder.ensure_complete()
+}
+
+async fn greet(gateways: Vec<(String, Arc<Remote>)>, recorder: Arc<Recorder>, options: Options) -> Result<Load> {
+    let (start, host, prefix) = (now(), OsHost::current(), format!("faults/{:x}/", now()));
+    let (domain, epoch, archive) = (Domain::SHARED, AtomicU64::new(0), Mutex::default());
+    let load = Load { options, gateways, recorder, host, domain, prefix, epoch, archive };
+    let mut index = 0;
+    while now() - start < options.settle_seconds * SECOND {
+        let gateway = load.tap("first", index);
+        if let (Ok(welcome), Ok(status)) = (gateway.hello().await, gateway.status().await)
+            && status.writable
+        {
+            return Ok(Load { domain: welcome.domain, epoch: welcome.epoch.0.into(), ..load });
+        }
+        index += 1;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    bail!("the grid did not take writes within {} s", options.settle_seconds)
+}
+
+async fn repeat(mut caller: Caller, story: Story) {
+    loop {
+        // Whatever went wrong is in the record.
+        let _ = match story {
+            Story::Loose => caller.loose_blocks().await,
+            Story::Writer => caller.busy_writer().await,
+            Story::Reader => caller.busy_reader().await,
+            Story::Revenant => caller.revenant(false).await,
+            Story::Tardy => caller.revenant(true).await,
+            Story::Archivist => caller.archivist().await,
+            Story::Restorer => caller.archive_reader().await,
+            Story::Nightly => caller.backup(false).await,
+            Story::Long => caller.backup(true).await,
+            Story::Forger => caller.forger().await,
+            Story::Operator => caller.operator().await,
+            Story::Watcher => caller.any_gateway().hello().await.map(|welcome| {
+                caller.load.epoch.fetch_max(welcome.epoch.0, Ordering::Relaxed);
+            }),
+        };
+        caller.pause(10..100).await;
+    }
+}

@@ -1,0 +1,161 @@
+//! A gateway that records all that passes through it, so the client library's calls are judged like our own.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use gridvault_api::{
+    AdminApi, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Order, Result, Root, RootRequest, Status,
+    StoredBlock, Ticket, Version, Welcome,
+};
+use gridvault_block::{Address, Domain, Epoch, Receipt};
+use gridvault_grpc::Remote;
+
+use crate::record::{Event, Held, Id, Recorder, Sent, SentRoot, Time, now};
+
+/// A gateway is meant to give up "after a few seconds".
+const CALL_LIMIT: Duration = Duration::from_secs(10);
+
+pub struct Tap {
+    pub remote: Arc<Remote>,
+    pub recorder: Arc<Recorder>,
+    pub client: String,
+    pub endpoint: String,
+    pub domain: Domain,
+}
+
+/// Records a call even if its caller walks away, since it may still take effect.
+struct Call<'a, T, F: FnOnce(Result<&T>) -> Event> {
+    tap: &'a Tap,
+    start: Time,
+    describe: Option<F>,
+    answer: std::marker::PhantomData<fn(&T)>,
+}
+
+impl<T, F: FnOnce(Result<&T>) -> Event> Call<'_, T, F> {
+    fn finish(&mut self, answer: Result<&T>) {
+        if let Some(describe) = self.describe.take() {
+            self.tap.recorder.add(self.start, &self.tap.client, &self.tap.endpoint, describe(answer));
+        }
+    }
+}
+
+impl<T, F: FnOnce(Result<&T>) -> Event> Drop for Call<'_, T, F> {
+    fn drop(&mut self) {
+        self.finish(Err(Error::Unavailable("abandoned by the caller".into())));
+    }
+}
+
+pub async fn limited<T>(call: impl Future<Output = Result<T>>) -> Result<T> {
+    let answer = tokio::time::timeout(CALL_LIMIT, call).await;
+    answer.unwrap_or_else(|_| Err(Error::Unavailable(format!("no answer in {CALL_LIMIT:?}"))))
+}
+
+impl Tap {
+    async fn record<T>(
+        &self,
+        call: impl Future<Output = Result<T>>,
+        describe: impl FnOnce(Result<&T>) -> Event,
+    ) -> Result<T> {
+        let mut open = Call { tap: self, start: now(), describe: Some(describe), answer: std::marker::PhantomData };
+        let answer = limited(call).await;
+        open.finish(answer.as_ref().map_err(Error::clone));
+        answer
+    }
+
+    fn hash(&self, block: &StoredBlock) -> Id {
+        block.packed.unpack().map_or(Id(0), |data| Address::of(self.domain, &block.children, &data).into())
+    }
+}
+
+fn ids(addresses: &[Address]) -> Vec<Id> {
+    addresses.iter().map(|&address| address.into()).collect()
+}
+
+fn held(receipts: &[Receipt]) -> Vec<Held> {
+    receipts.iter().map(Held::from).collect()
+}
+
+#[async_trait]
+impl BlockApi for Tap {
+    async fn hello(&self) -> Result<Welcome> {
+        self.record(self.remote.hello(), |answer| Event::Epoch { answer: answer.map(|welcome| welcome.epoch.0) }).await
+    }
+
+    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
+        let ids = ids(&addresses);
+        self.record(self.remote.query(addresses), |answer| Event::Query {
+            ids,
+            answer: answer.map(|hits| hits.iter().map(|hit| hit.as_ref().map(Held::from)).collect()),
+        })
+        .await
+    }
+
+    async fn write(&self, new: Vec<NewBlock>) -> Result<Vec<Receipt>> {
+        let blocks = new.iter().map(|block| Sent { id: block.address.into(), children: held(&block.children) });
+        let blocks = blocks.collect();
+        let bytes = new.iter().map(|block| u64::from(block.packed.data_bytes)).sum();
+        self.record(self.remote.write(new), |answer| Event::Write { blocks, bytes, answer: answer.map(|r| held(r)) })
+            .await
+    }
+
+    async fn renew(&self, old: Vec<Receipt>) -> Result<Vec<Receipt>> {
+        let receipts = held(&old);
+        self.record(self.remote.renew(old), |answer| Event::Renew { receipts, answer: answer.map(|r| held(r)) }).await
+    }
+
+    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
+        self.record(self.remote.hold(oldest), |answer| Event::Epoch { answer: answer.map(|epoch| epoch.0) }).await
+    }
+
+    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+        let ids = ids(&addresses);
+        self.record(self.remote.read(addresses), |answer| Event::Read {
+            ids,
+            bytes: answer.iter().flat_map(|blocks| *blocks).map(|block| u64::from(block.packed.data_bytes)).sum(),
+            answer: answer.map(|blocks| blocks.iter().map(|block| self.hash(block)).collect()),
+        })
+        .await
+    }
+
+    async fn write_root(&self, sent: RootRequest) -> Result<Option<Root>> {
+        let retain = sent.retain.as_ref();
+        let request = SentRoot {
+            id: Id::of(&sent.id.0),
+            epoch: sent.epoch.0,
+            key: sent.key.to_string(),
+            retain: retain.map(|retain| ((&retain.receipt).into(), String::from_utf8_lossy(&retain.metadata).into())),
+            retire: sent.retire,
+        };
+        self.record(self.remote.write_root(sent), |answer| Event::WriteRoot {
+            request,
+            answer: answer.map(|root| root.as_ref().map(Into::into)),
+        })
+        .await
+    }
+
+    async fn look_up(&self, asked: Key, version: Option<Version>) -> Result<Root> {
+        let key = asked.to_string();
+        self.record(self.remote.look_up(asked, version), |answer| Event::LookUp {
+            key,
+            version,
+            answer: answer.map(Into::into),
+        })
+        .await
+    }
+
+    /// Recorded by the caller, which has all the pages.
+    async fn list(&self, request: ListRequest) -> Result<Listing> {
+        limited(self.remote.list(request)).await
+    }
+}
+
+#[async_trait]
+impl AdminApi for Tap {
+    async fn status(&self) -> Result<Status> {
+        self.record(self.remote.status(), |answer| Event::Status { answer: answer.map(Into::into) }).await
+    }
+
+    async fn order(&self, order: Order) -> Result<Ticket> {
+        self.record(self.remote.order(order.clone()), |answer| Event::Order { order, answer: answer.map(drop) }).await
+    }
+}

@@ -1,0 +1,61 @@
+use std::{path::PathBuf, process::ExitCode, time::Duration};
+
+use anyhow::Result;
+use clap::Parser;
+use gridvault_faults::{check, load, record::Recorder, run};
+
+/// Checks a grid's promises from outside. Exits 1 if one was broken, and 2 if the test itself could not be run.
+#[derive(Parser)]
+enum Command {
+    /// Use a grid for a while, then read all that must be there, and record every request and answer
+    Load {
+        /// Where gateways listen. Give all of them
+        #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+        gateways: Vec<String>,
+        /// The file to write
+        #[arg(long)]
+        record: PathBuf,
+        #[command(flatten)]
+        options: load::Options,
+    },
+    /// Judge a record, and draw its timeline
+    Check {
+        record: PathBuf,
+        /// A line for each fault: its start and end in seconds since 1970, and what it was
+        ///
+        /// Add `[no writes]` to one during which writes and lookups may stop, and `[outage]` if reads may stop too.
+        #[arg(long)]
+        faults: Option<PathBuf>,
+        /// The SVG file to draw [default: beside the record]
+        #[arg(long)]
+        timeline: Option<PathBuf>,
+    },
+    /// Start a grid on this machine, load it while injecting faults, and judge the record
+    Run(run::Options),
+}
+
+fn main() -> ExitCode {
+    match execute(Command::parse()) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+fn execute(command: Command) -> Result<bool> {
+    match command {
+        Command::Load { gateways, record, options } => {
+            let recorder = Recorder::create(&record)?;
+            let until = async { tokio::time::sleep(Duration::from_secs(options.seconds)).await };
+            load::runtime()?.block_on(load::run(gateways, recorder, options, until))?;
+            Ok(true)
+        }
+        Command::Check { record, faults, timeline } => {
+            check::files(&record, faults.as_deref(), &timeline.unwrap_or_else(|| record.with_extension("svg")))
+        }
+        Command::Run(options) => run::run(&options),
+    }
+}

@@ -1,0 +1,187 @@
+//! A real grid on this machine, started as an operator would: etcd, coordinators and nodes, each its own process.
+
+use std::{
+    fs::{self, File},
+    net::Ipv4Addr,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+};
+
+use anyhow::{Context, Result};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+
+use super::{disks, network, sandbox::Abilities};
+
+pub const FIRST_NODES: usize = 16;
+/// Where coordinators and nodes listen for one another.
+pub const INNER_PORTS: &str = "{ 7410, 7411 }";
+
+/// Everything that takes hours in service takes seconds here.
+const SETTINGS: &str = "--epoch-every 3s --hold-at-most 3s --rebuild-after 8s --split-at 2MiB --slots-per-node 4 \
+                        --container-size 256KiB --checkpoint-after 32KiB";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Etcd,
+    Coordinator,
+    Node,
+}
+
+pub struct Process {
+    pub name: String,
+    pub role: Role,
+    pub address: Ipv4Addr,
+    pub folder: PathBuf,
+    /// Its folder is a file system of its own. The others are on a real disk, where a sync takes time.
+    pub can_fill: bool,
+    /// It has been told to drain, and takes no further part in faults.
+    pub is_leaving: bool,
+    child: Option<Child>,
+}
+
+impl Process {
+    pub fn disk(&self) -> PathBuf {
+        self.folder.join("disk")
+    }
+
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        self.child.as_ref().map_or(Ok(()), |child| Ok(kill(Pid::from_raw(child.id() as i32), signal)?))
+    }
+
+    /// How it ended, if it has done so by itself.
+    pub fn crash(&mut self) -> Option<String> {
+        let status = self.child.as_mut()?.try_wait().ok()??;
+        self.child = None;
+        Some(format!("{} ended by itself ({status})", self.name))
+    }
+
+    pub fn kill(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            // These fail only if it has already gone.
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+pub struct Grid {
+    pub processes: Vec<Process>,
+    pub abilities: Abilities,
+    pub folder: PathBuf,
+    program: PathBuf,
+}
+
+impl Grid {
+    pub fn start(program: &Path, folder: &Path, abilities: Abilities) -> Result<Self> {
+        fs::create_dir_all(folder.join("logs"))?;
+        let mut grid = Self { processes: Vec::new(), abilities, folder: folder.into(), program: program.into() };
+        for (role, count) in [(Role::Etcd, 3), (Role::Coordinator, 3), (Role::Node, FIRST_NODES)] {
+            for _ in 0..count {
+                grid.add(role)?;
+            }
+        }
+        (0..grid.processes.len()).try_for_each(|index| grid.launch(index))?;
+        Ok(grid)
+    }
+
+    /// Those that have this role and are not leaving.
+    pub fn all(&self, role: Role) -> Vec<usize> {
+        let is_wanted = |&index: &usize| self.processes[index].role == role && !self.processes[index].is_leaving;
+        (0..self.processes.len()).filter(is_wanted).collect()
+    }
+
+    pub fn gateways(&self) -> Vec<String> {
+        self.all(Role::Node).into_iter().map(|index| format!("{}:7412", self.processes[index].address)).collect()
+    }
+
+    pub fn add(&mut self, role: Role) -> Result<usize> {
+        let index = self.processes.len();
+        let number = self.processes.iter().filter(|process| process.role == role).count() + 1;
+        let name = format!("{role:?}-{number:02}").to_lowercase();
+        let last_byte = u8::try_from(index + 1)?;
+        // Without namespaces, our process id keeps this run's loopback addresses apart from another's.
+        let [.., high, low] = std::process::id().to_be_bytes();
+        let address = match self.abilities.network {
+            true => network::connect(&name, last_byte)?,
+            false => Ipv4Addr::new(127, high | 0x80, low, last_byte),
+        };
+        let folder = self.folder.join("data").join(&name);
+        fs::create_dir_all(&folder)?;
+        let can_fill = self.abilities.mounts && role == Role::Node && number.is_multiple_of(2);
+        if can_fill {
+            disks::mount(&folder)?;
+        }
+        self.processes.push(Process { name, role, address, folder, can_fill, is_leaving: false, child: None });
+        disks::wipe(&self.processes[index].disk())?;
+        self.set_clock(index, 0)?;
+        Ok(index)
+    }
+
+    fn clock_file(&self, index: usize) -> PathBuf {
+        self.folder.join("data").join(format!("{}.clock", self.processes[index].name))
+    }
+
+    /// Sets how far a process's wall clock is from the truth.
+    pub fn set_clock(&self, index: usize, seconds: i64) -> Result<()> {
+        let draft = self.folder.join("data/clock");
+        fs::write(&draft, format!("{seconds:+}\n"))?;
+        Ok(fs::rename(draft, self.clock_file(index))?)
+    }
+
+    /// Does nothing if it is running.
+    pub fn launch(&mut self, index: usize) -> Result<()> {
+        let process = &self.processes[index];
+        if process.child.is_some() {
+            return Ok(());
+        }
+        let mut command = Command::new(if self.abilities.network { "nsenter" } else { "env" });
+        if self.abilities.network {
+            command.arg(format!("--net=/run/netns/{}", process.name)).arg("env");
+        }
+        if let Some(library) = self.abilities.faketime.as_ref().filter(|_| process.role != Role::Etcd) {
+            command.arg(format!("LD_PRELOAD={}", library.display()));
+            command.env("FAKETIME_TIMESTAMP_FILE", self.clock_file(index)).env("FAKETIME_CACHE_DURATION", "1");
+            command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1").env("NO_FAKE_STAT", "1");
+        }
+        command.arg(if process.role == Role::Etcd { Path::new("etcd") } else { &self.program });
+        command.args(self.arguments(process).split_whitespace()).current_dir(&process.folder);
+        let log = self.folder.join("logs").join(format!("{}.log", process.name));
+        let log = File::options().create(true).append(true).open(log)?;
+        command.env("RUST_BACKTRACE", "1").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        self.processes[index].child = Some(command.spawn().with_context(|| format!("cannot run {command:?}"))?);
+        Ok(())
+    }
+
+    fn arguments(&self, Process { name, role, address, .. }: &Process) -> String {
+        let each = |role, show: fn(&Process) -> String| -> Vec<_> {
+            self.all(role).into_iter().map(|index| show(&self.processes[index])).collect()
+        };
+        match role {
+            Role::Etcd => format!(
+                "--name {name} --data-dir disk --listen-client-urls http://{address}:2379 \
+                 --advertise-client-urls http://{address}:2379 --listen-peer-urls http://{address}:2380 \
+                 --initial-advertise-peer-urls http://{address}:2380 --initial-cluster {} \
+                 --auto-compaction-retention 1m --max-request-bytes 10485760 --logger zap",
+                each(Role::Etcd, |etcd| format!("{}=http://{}:2380", etcd.name, etcd.address)).join(",")
+            ),
+            Role::Coordinator => format!(
+                "coordinator run --name {name} --listen {address}:7410 --form-at {FIRST_NODES} {SETTINGS} {}",
+                each(Role::Etcd, |etcd| format!("--etcd {}:2379", etcd.address)).join(" ")
+            ),
+            Role::Node => format!(
+                "node run --name {name} --host {name} --disk disk --capacity 2GiB --threads 2 \
+                 --peer-listen {address}:7411 --gateway-listen {address}:7412 {}",
+                each(Role::Coordinator, |coordinator| format!("--coordinator {}:7410", coordinator.address)).join(" ")
+            ),
+        }
+    }
+}

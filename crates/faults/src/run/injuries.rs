@@ -1,0 +1,218 @@
+//! The kinds of fault: how each is done, and how it is undone.
+
+use anyhow::Result;
+use nix::sys::signal::Signal;
+use rand::prelude::*;
+
+use super::{
+    disks,
+    grid::{Grid, INNER_PORTS, Role},
+    network,
+    sandbox::Abilities,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Kind {
+    /// Kill nodes, and start them again later
+    Kill,
+    /// Kill nodes, and start them again at once
+    Restart,
+    /// Stop nodes in their tracks, and let them go on later
+    Freeze,
+    /// Nodes return with an empty disk
+    Empty,
+    /// Nodes return with their disk as it was some time ago
+    Old,
+    /// Containers rot under running nodes
+    Rot,
+    /// Any file rots while its node is down
+    Decay,
+    /// The file systems under nodes fill up
+    Full,
+    /// Cut nodes off from everything
+    Isolate,
+    /// Cut nodes and a coordinator off from the rest of the grid, but not from clients or one another
+    Partition,
+    /// Nodes cannot be called, or cannot call, or lose all that they send
+    OneWay,
+    /// Cut nodes off from some of the others, or only from the coordinators
+    Partial,
+    /// Nodes lose some of their packets
+    Loss,
+    /// What is sent to nodes is delayed
+    Delay,
+    /// The wall clocks of many nodes and coordinators jump, by up to a year either way
+    Clock,
+    /// Kill or freeze the active coordinator
+    Coordinator,
+    /// Kill all coordinators
+    Headless,
+    /// Kill or freeze two of the three etcd members
+    Quorum,
+    /// Add a node
+    Add,
+    /// Drain a node, and then destroy it
+    Drain,
+    /// Kill every process at once
+    Blackout,
+}
+
+impl Kind {
+    /// Its victims count among the three nodes that may be down.
+    pub fn downs_nodes(self) -> bool {
+        use Kind::*;
+        !matches!(self, Clock | Coordinator | Headless | Quorum | Add | Drain | Blackout)
+    }
+
+    /// Without a coordinator nobody takes the place of a node that fails.
+    pub fn stops_failover(self) -> bool {
+        matches!(self, Self::Headless | Self::Quorum)
+    }
+
+    pub fn name(self) -> String {
+        clap::ValueEnum::to_possible_value(&self).map(|value| value.get_name().to_owned()).unwrap_or_default()
+    }
+
+    /// What it needs and does not have.
+    pub fn lack(self, abilities: &Abilities) -> Option<&'static str> {
+        use Kind::*;
+        match self {
+            Isolate | Partition | OneWay | Partial | Loss | Delay if !abilities.network => Some("root and nftables"),
+            Full if !abilities.mounts => Some("root"),
+            Clock if abilities.faketime.is_none() => Some("root and libfaketime"),
+            _ => None,
+        }
+    }
+}
+
+pub struct Injury {
+    pub kind: Kind,
+    pub victims: Vec<usize>,
+}
+
+impl Injury {
+    /// Returns what was chosen by chance, for the list of faults.
+    pub fn inflict(&self, grid: &mut Grid, dice: &mut StdRng) -> Result<String> {
+        use Kind::*;
+        match self.kind {
+            Isolate | Partition | OneWay | Partial | Loss => return self.cut(grid, dice),
+            Coordinator | Quorum if dice.random() => {
+                return self.signal(grid, Signal::SIGSTOP).map(|()| "frozen".into());
+            }
+            Freeze => self.signal(grid, Signal::SIGSTOP)?,
+            Kill | Restart | Empty | Decay | Coordinator | Headless | Quorum | Blackout => self.kill(grid)?,
+            Old | Rot | Full | Delay | Clock | Add | Drain => {}
+        }
+        for &victim in &self.victims {
+            let process = &grid.processes[victim];
+            match self.kind {
+                Restart | Add => grid.launch(victim)?,
+                Empty => disks::wipe(&process.disk())?,
+                // If there is a copy from an earlier fault, it may be the one to come back.
+                Old if dice.random::<bool>() | !old_disk(grid, victim).exists() => copy_disk(grid, victim)?,
+                Rot => disks::rot(&process.disk(), "container", dice),
+                Decay => disks::rot(&process.disk(), "", dice),
+                Full => disks::fill(&process.folder)?,
+                Delay => network::delay(&process.name, dice.random_range(50..800))?,
+                Clock => {
+                    let seconds = [20, 3600, 365 * 86400][dice.random_range(0..3)];
+                    grid.set_clock(victim, if dice.random() { seconds } else { -seconds })?;
+                }
+                _ => {}
+            }
+        }
+        Ok(String::new())
+    }
+
+    pub fn heal(&self, grid: &mut Grid) -> Result<()> {
+        use Kind::*;
+        match self.kind {
+            Isolate | Partition | OneWay | Partial | Loss => return network::unblock(&self.table()),
+            Drain => return Ok(()),
+            Old => self.kill(grid)?,
+            _ => self.signal(grid, Signal::SIGCONT)?,
+        }
+        for &victim in &self.victims {
+            let process = &grid.processes[victim];
+            match self.kind {
+                Old => disks::copy(&old_disk(grid, victim), &process.disk())?,
+                Full => disks::unfill(&process.folder)?,
+                Delay => network::undelay(&process.name)?,
+                Clock => {
+                    grid.set_clock(victim, 0)?;
+                    continue;
+                }
+                _ => {}
+            }
+            grid.launch(victim)?;
+        }
+        Ok(())
+    }
+
+    fn signal(&self, grid: &Grid, signal: Signal) -> Result<()> {
+        self.victims.iter().try_for_each(|&victim| grid.processes[victim].signal(signal))
+    }
+
+    /// All die at the same moment, and only then are waited for.
+    fn kill(&self, grid: &mut Grid) -> Result<()> {
+        self.signal(grid, Signal::SIGKILL)?;
+        self.victims.iter().for_each(|&victim| grid.processes[victim].kill());
+        Ok(())
+    }
+
+    fn table(&self) -> String {
+        format!("cut_{:?}", self.kind)
+    }
+
+    fn cut(&self, grid: &Grid, dice: &mut StdRng) -> Result<String> {
+        let set = |members: &[usize]| network::set(members.iter().map(|&index| grid.processes[index].address));
+        let between =
+            |a: &str, b: &str| vec![format!("ip saddr {a} ip daddr {b}"), format!("ip saddr {b} ip daddr {a}")];
+        let mut side = self.victims.clone();
+        if self.kind == Kind::Partition {
+            side.extend(grid.all(Role::Coordinator).choose(dice));
+        }
+        let others: Vec<_> = (0..grid.processes.len()).filter(|index| !side.contains(index)).collect();
+        let (near, far) = (set(&side), set(&others));
+        let (how, matches) = match (self.kind, dice.random_range(0..3)) {
+            (Kind::Isolate, _) => (String::new(), between(&near, "0.0.0.0/0")),
+            (Kind::Partition, _) => {
+                (format!("with {}", names(grid, &side[self.victims.len()..])), between(&near, &far))
+            }
+            (Kind::OneWay, 0) => ("cannot be called".into(), vec![format!("ip daddr {near} tcp dport {INNER_PORTS}")]),
+            (Kind::OneWay, 1) => ("cannot call".into(), vec![format!("ip saddr {near} tcp dport {INNER_PORTS}")]),
+            (Kind::OneWay, _) => ("is not heard".into(), vec![format!("ip saddr {near} ip daddr {far}")]),
+            (Kind::Partial, 0) => ("from the coordinators".into(), between(&near, &set(&grid.all(Role::Coordinator)))),
+            (Kind::Partial, _) => {
+                let nodes: Vec<_> = grid.all(Role::Node).into_iter().filter(|node| others.contains(node)).collect();
+                let some: Vec<_> = nodes.sample(dice, 5).copied().collect();
+                (format!("from {}", names(grid, &some)), between(&near, &set(&some)))
+            }
+            (_, roll) => {
+                let percent = [2, 10, 30][roll];
+                let lossy = |packets| format!("{packets} numgen random mod 100 < {percent}");
+                (format!("{percent}%"), between(&near, "0.0.0.0/0").into_iter().map(lossy).collect())
+            }
+        };
+        network::block(&self.table(), &matches)?;
+        Ok(how)
+    }
+}
+
+pub fn names(grid: &Grid, members: &[usize]) -> String {
+    members.iter().map(|&index| grid.processes[index].name.as_str()).collect::<Vec<_>>().join(" ")
+}
+
+fn old_disk(grid: &Grid, node: usize) -> std::path::PathBuf {
+    grid.folder.join("data").join(format!("{}.old", grid.processes[node].name))
+}
+
+/// Takes the copy that the node may later be rolled back to.
+pub fn copy_disk(grid: &Grid, node: usize) -> Result<()> {
+    let process = &grid.processes[node];
+    process.signal(Signal::SIGSTOP)?;
+    // A rename that was under way may still take a file from under the first try.
+    let copy = || disks::copy(&process.disk(), &old_disk(grid, node));
+    copy().or_else(|_| copy())?;
+    process.signal(Signal::SIGCONT)
+}

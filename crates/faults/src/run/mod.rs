@@ -1,0 +1,102 @@
+//! The whole test on one machine: a grid, the load, the faults and the verdict.
+
+mod disks;
+mod grid;
+mod injuries;
+mod nemesis;
+mod network;
+mod sandbox;
+
+use std::{
+    env,
+    fs::{self, File},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use rand::prelude::*;
+
+use crate::{
+    check,
+    faults::VIOLATION,
+    load,
+    record::{Recorder, now},
+};
+use grid::Grid;
+use injuries::Kind;
+use nemesis::Nemesis;
+
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// A new folder for the record, the list of faults, the timeline and the logs
+    #[arg(long)]
+    dir: PathBuf,
+    /// The faults to inject [default: all]
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Kind>,
+    /// The program to test [default: the `gridvault` beside this one]
+    #[arg(long)]
+    gridvault: Option<PathBuf>,
+    #[command(flatten)]
+    load: load::Options,
+}
+
+/// True if every promise was kept. If not, the nodes' disks are left in `disks` for a post-mortem.
+pub fn run(options: &Options) -> Result<bool> {
+    let abilities = sandbox::enter()?;
+    sandbox::shell("etcd --version").context("etcd is needed; Debian has it in etcd-server")?;
+    let program = options.gridvault.clone().unwrap_or(env::current_exe()?.with_file_name("gridvault"));
+    let program = program.canonicalize().with_context(|| format!("{} is not built", program.display()))?;
+    fs::create_dir_all(&options.dir)?;
+    let folder = options.dir.canonicalize()?;
+    ensure!(fs::read_dir(&folder)?.next().is_none(), "{} is not empty", folder.display());
+
+    let mut kinds = if options.faults.is_empty() { Kind::value_variants() } else { &options.faults }.to_vec();
+    kinds.retain(|kind| {
+        kind.lack(&abilities)
+            .inspect(|lack| eprintln!("skipping the fault `{}`: it needs {lack}", kind.name()))
+            .is_none()
+    });
+
+    let (record, list) = (folder.join("record.jsonl"), folder.join("faults.txt"));
+    let runtime = load::runtime()?;
+    let mut grid = Grid::start(&program, &folder, abilities)?;
+    let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
+    let until = async { drop(stopped.await) };
+    let clients = runtime.spawn(load::run(grid.gateways(), Recorder::create(&record)?, options.load, until));
+    let mut nemesis = Nemesis {
+        grid: &mut grid,
+        kinds,
+        options: options.load,
+        list: File::create(&list)?,
+        runtime: runtime.handle().clone(),
+        dice: StdRng::seed_from_u64(options.load.seed),
+        start: now(),
+    };
+    nemesis.run()?;
+    drop(stop);
+    runtime.block_on(clients)??;
+    nemesis.note_crashes()?;
+    // A task that panics need not take its process with it.
+    for log in fs::read_dir(folder.join("logs"))? {
+        let path = log?.path();
+        if let Some(line) = String::from_utf8_lossy(&fs::read(&path)?).lines().find(|line| line.contains("panicked at"))
+        {
+            nemesis.note(now(), format!("{VIOLATION} {}: {line}", path.display()))?;
+        }
+    }
+    grid.processes.iter_mut().for_each(grid::Process::kill);
+
+    let is_kept = check::files(&record, Some(&list), &folder.join("timeline.svg"))?;
+    for process in &grid.processes {
+        if !is_kept && process.role == grid::Role::Node && process.disk().exists() {
+            disks::copy(&process.disk(), &folder.join("disks").join(&process.name))?;
+        }
+        if process.can_fill {
+            sandbox::command("umount", [&process.folder])?;
+        }
+    }
+    fs::remove_dir_all(folder.join("data"))?;
+    Ok(is_kept)
+}

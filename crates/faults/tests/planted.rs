@@ -1,0 +1,217 @@
+//! The checker is shown small records in which one thing is wrong, and others that only look wrong.
+
+use gridvault_api::{Error, Result, Retire, Version};
+use gridvault_faults::{
+    check::{Rule, judge},
+    faults,
+    record::{Entry, Event, Held, Id, Need, SECOND, SeenRoot, SeenStatus, Sent, SentRoot},
+};
+
+const LEAF: Id = Id(1);
+const TOP: Id = Id(2);
+const EPOCH: u64 = 5;
+
+/// Each call takes a second, and begins a second after the one before has ended.
+struct Record(Vec<Entry>);
+
+fn root(version: u64) -> SeenRoot {
+    SeenRoot { key: "ledger".into(), version: Version(version), top: TOP, tag: format!("backup {version}") }
+}
+
+fn timed_out() -> Error {
+    Error::Unavailable("no answer".into())
+}
+
+fn not_found() -> Error {
+    Error::NotFound("no such thing".into())
+}
+
+impl Record {
+    /// A tree of two blocks, retained as version 1.
+    fn new() -> Self {
+        let mut record = Self(Vec::new());
+        record.write(LEAF, &[], EPOCH).write(TOP, &[LEAF], EPOCH).retain(1, Ok(1));
+        record
+    }
+
+    fn add(&mut self, event: Event) -> &mut Self {
+        let start = self.0.last().map_or(0, |last| last.end + SECOND);
+        self.0.push(Entry { start, end: start + SECOND, client: String::new(), gateway: String::new(), event });
+        self
+    }
+
+    /// Makes the last call begin this many seconds earlier.
+    fn begun_earlier(&mut self, seconds: u64) -> &mut Self {
+        self.0.last_mut().unwrap().start -= seconds * SECOND;
+        self
+    }
+
+    fn write(&mut self, id: Id, children: &[Id], epoch: u64) -> &mut Self {
+        let children = children.iter().map(|&id| Held { id, epoch: EPOCH }).collect();
+        self.add(Event::Write { blocks: vec![Sent { id, children }], bytes: 1, answer: Ok(vec![Held { id, epoch }]) })
+    }
+
+    fn read(&mut self, id: Id, answer: Result<Id>) -> &mut Self {
+        self.add(Event::Read { ids: vec![id], bytes: 1, answer: answer.map(|id| vec![id]) })
+    }
+
+    fn change(&mut self, backup: Option<u64>, retire: Option<Retire>, answer: Result<Option<u64>>) -> &mut Self {
+        let tag = backup.map(|backup| root(backup).tag);
+        let retain = tag.clone().map(|tag| (Held { id: TOP, epoch: EPOCH }, tag));
+        let id = Id::of(format!("{backup:?} {retire:?}").as_bytes());
+        let answer = answer.map(|version| version.zip(tag).map(|(version, tag)| SeenRoot { tag, ..root(version) }));
+        let request = SentRoot { id, epoch: EPOCH, key: "ledger".into(), retain, retire };
+        self.add(Event::WriteRoot { request, answer })
+    }
+
+    fn retain(&mut self, backup: u64, version: Result<u64>) -> &mut Self {
+        self.change(Some(backup), None, version.map(Some))
+    }
+
+    fn retire(&mut self, version: u64, answer: Result<()>) -> &mut Self {
+        self.change(None, Some(Retire::Only(Version(version))), answer.map(|()| None))
+    }
+
+    fn look_up(&mut self, version: Result<u64>) -> &mut Self {
+        self.add(Event::LookUp { key: "ledger".into(), version: None, answer: version.map(root) })
+    }
+
+    fn final_read(&mut self, live: &[u64], blocks: &[Id]) -> &mut Self {
+        let answer = Ok(live.iter().copied().map(root).collect());
+        self.add(Event::FinalRead).add(Event::List { prefix: String::new(), answer });
+        for &id in blocks {
+            self.read(id, Ok(id));
+        }
+        self.add(Event::End)
+    }
+
+    fn broken_under(&self, faults: &str) -> Vec<Rule> {
+        let report = judge(&self.0, &faults::parse(faults).unwrap());
+        let mut rules: Vec<_> = report.violations.iter().map(|violation| violation.rule).collect();
+        rules.dedup();
+        rules
+    }
+
+    /// The rules that are broken so far, though the record has not ended.
+    fn broken(&self) -> Vec<Rule> {
+        self.broken_under("").into_iter().filter(|&rule| rule != Rule::Complete).collect()
+    }
+}
+
+#[test]
+fn a_sound_record_passes_and_one_cut_short_does_not() {
+    let mut record = Record::new();
+    assert_eq!(
+        record.retain(2, Ok(2)).look_up(Ok(2)).retire(2, Ok(())).look_up(Ok(1)).broken_under(""),
+        [Rule::Complete]
+    );
+    assert_eq!(record.final_read(&[1], &[TOP, LEAF]).broken_under(""), []);
+}
+
+#[test]
+fn a_stale_root_is_rejected() {
+    assert_eq!(Record::new().retain(2, Ok(2)).look_up(Ok(1)).broken(), [Rule::Roots]);
+    assert_eq!(Record::new().retain(2, Ok(2)).look_up(Ok(1)).begun_earlier(2).broken(), []);
+}
+
+#[test]
+fn a_lost_root_is_rejected() {
+    assert_eq!(Record::new().look_up(Err(not_found())).broken(), [Rule::Roots]);
+    assert_eq!(Record::new().retain(2, Ok(2)).final_read(&[2], &[TOP, LEAF]).broken(), [Rule::Roots]);
+}
+
+#[test]
+fn a_retired_root_stays_retired() {
+    assert_eq!(Record::new().retire(1, Ok(())).look_up(Ok(1)).broken(), [Rule::Roots]);
+}
+
+#[test]
+fn a_write_that_timed_out_may_land_later_but_not_be_undone() {
+    let mut record = Record::new();
+    assert_eq!(record.retain(2, Err(timed_out())).look_up(Ok(1)).look_up(Ok(2)).broken(), []);
+    assert_eq!(record.look_up(Ok(1)).broken(), [Rule::Roots]);
+
+    let mut record = Record::new();
+    assert_eq!(record.retire(1, Err(timed_out())).look_up(Ok(1)).look_up(Err(not_found())).broken(), []);
+    assert_eq!(record.look_up(Ok(1)).broken(), [Rule::Roots]);
+}
+
+#[test]
+fn a_request_makes_one_version_or_none_if_it_was_refused() {
+    assert_eq!(Record::new().retain(1, Ok(1)).broken(), []);
+    assert_eq!(Record::new().retain(1, Ok(2)).broken(), [Rule::Roots]);
+    assert_eq!(Record::new().retain(2, Err(Error::Expired)).look_up(Ok(2)).broken(), [Rule::Roots]);
+}
+
+#[test]
+fn versions_only_rise() {
+    assert_eq!(Record::new().retain(3, Ok(3)).retire(3, Ok(())).retain(2, Ok(2)).broken(), [Rule::Roots]);
+    assert_eq!(Record::new().retire(1, Ok(())).retain(2, Ok(1)).broken(), [Rule::Roots]);
+}
+
+#[test]
+fn a_replacement_is_one_step() {
+    let mut record = Record::new();
+    record.change(Some(2), Some(Retire::Through(Version(1))), Err(timed_out()));
+    assert_eq!(record.look_up(Err(not_found())).look_up(Ok(2)).broken(), [Rule::Roots]);
+}
+
+#[test]
+fn a_lost_block_is_rejected() {
+    assert_eq!(Record::new().read(LEAF, Err(not_found())).broken(), [Rule::Kept]);
+    assert_eq!(Record::new().read(LEAF, Err(Error::Lost("too few".into()))).broken(), [Rule::Kept]);
+    assert_eq!(Record::new().read(LEAF, Err(timed_out())).broken(), []);
+}
+
+#[test]
+fn a_block_without_a_root_lasts_as_long_as_its_receipt() {
+    for (epoch_afterwards, broken) in [(EPOCH + 1, vec![Rule::Kept]), (EPOCH + 2, vec![])] {
+        let mut record = Record::new();
+        record.retire(1, Ok(())).read(LEAF, Err(not_found())).write(Id(3), &[], epoch_afterwards);
+        assert_eq!(record.broken(), broken);
+    }
+}
+
+#[test]
+fn a_wrong_byte_is_rejected() {
+    assert_eq!(Record::new().read(LEAF, Ok(Id(9))).broken(), [Rule::Bytes]);
+    let restore = Event::Restore { root: root(1), stored: Id(7), answer: Ok(Id(8)) };
+    assert_eq!(Record::new().add(restore).broken(), [Rule::Bytes]);
+}
+
+#[test]
+fn a_partial_tree_is_rejected() {
+    assert_eq!(Record::new().final_read(&[1], &[TOP]).broken(), [Rule::Whole]);
+}
+
+#[test]
+fn receipts_expire_neither_early_nor_late() {
+    assert_eq!(Record::new().retain(2, Err(Error::Expired)).write(Id(3), &[], EPOCH).broken(), [Rule::Receipts]);
+    assert_eq!(Record::new().write(Id(3), &[], EPOCH + 3).retain(2, Ok(2)).broken(), [Rule::Receipts]);
+}
+
+#[test]
+fn a_correct_request_is_never_refused_for_good() {
+    assert_eq!(Record::new().retain(2, Err(Error::Invalid("splitting".into()))).broken(), [Rule::Errors]);
+}
+
+#[test]
+fn garbage_that_outlives_collection_is_rejected() {
+    for (blocks, broken) in [(2, vec![]), (3, vec![Rule::Collected])] {
+        let status = |blocks| Event::Status { answer: Ok(SeenStatus { blocks, ..SeenStatus::default() }) };
+        let mut record = Record::new();
+        record.add(status(0)).0.last_mut().unwrap().client = "first".into();
+        assert_eq!(record.add(status(blocks)).final_read(&[1], &[TOP, LEAF]).broken(), broken);
+    }
+}
+
+#[test]
+fn only_an_outage_excuses_reads_that_are_not_served() {
+    let mut record = Record::new();
+    record.final_read(&[1], &[TOP, LEAF]).add(Event::Wait { need: Need::Read, failures: 40, last: String::new() });
+    record.0.last_mut().unwrap().end = 60 * SECOND;
+    assert_eq!(record.broken_under("10 55 kill three"), [Rule::Served]);
+    assert_eq!(record.broken_under("10 55 kill five of sixteen [no writes]"), [Rule::Served]);
+    assert_eq!(record.broken_under("10 30 blackout [outage]"), [Rule::Served]);
+    assert_eq!(record.broken_under("10 55 blackout [outage]"), []);
+}

@@ -1,0 +1,17 @@
+//! The whole test, for about a minute, on real processes.
+
+use std::{path::Path, process::Command};
+
+#[test]
+fn a_real_grid_keeps_its_promises_under_load_and_faults() {
+    // Cargo builds only this package's own program for its tests.
+    let checker = Path::new(env!("CARGO_BIN_EXE_gridvault-faults"));
+    let mut build = Command::new(env!("CARGO"));
+    build.args(["build", "--quiet", "--workspace", "--bin", "gridvault"]);
+    build.args(checker.parent().is_some_and(|folder| folder.ends_with("release")).then_some("--release"));
+    assert!(build.status().unwrap().success());
+
+    let folder = tempfile::tempdir().unwrap();
+    let status = Command::new(checker).args(["run", "--seconds", "40", "--dir"]).arg(folder.path()).status().unwrap();
+    assert!(status.success(), "the record and the logs are kept in {}", folder.keep().display());
+}
