@@ -128,6 +128,10 @@ impl Peer {
         if replica.promise() < promise {
             self.store.commit(replica.edits_to_promise(promise)).await?;
             replica.notes.lock().promise = promise;
+            // A late fence may have brought back a chain that was swept.
+            if self.context.map()?.supernodes.get(&prefix).is_none_or(|supernode| supernode.term > term) {
+                self.sweeper.nudge(prefix);
+            }
         }
         // A failed disk may show batches that are not durable.
         self.store.volume.failure().map_or(Ok(replica.last()), |failure| Err(Fault::Disk(failure.to_string())))
