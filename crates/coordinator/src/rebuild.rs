@@ -3,7 +3,11 @@
 //! No peer joins a term before it has saved a map that names it. So a term that acknowledged anything is known to 12
 //! nodes, and one that confirmed a lookup to 9: hearing from all but 3 misses neither.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use gridvault_platform::{Endpoint, Platform, Registry};
@@ -20,6 +24,7 @@ use gridvault_wire::{
 use crate::store::{Store, StoreError};
 
 const PATIENCE: Duration = Duration::from_secs(5);
+const LAST_LOOK: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub enum RebuildError {
@@ -31,7 +36,7 @@ pub enum RebuildError {
     TooFewAnswers(Vec<String>),
     #[error("the registry already has the newest map")]
     NotNeeded,
-    #[error("the registry was changed during the rebuild; try again")]
+    #[error("the grid changed during the rebuild; try again")]
     Overtaken,
     #[error("{0}")]
     Registry(String),
@@ -50,9 +55,11 @@ pub async fn rebuild(
     nodes: Vec<Endpoint>,
     force: bool,
 ) -> Result<Arc<Map>, RebuildError> {
-    let network = &*platform.network;
+    let (network, store) = (&*platform.network, Store::new(registry));
+    // First, so that the swap fails if a coordinator has been at work while the nodes were being asked.
+    let present = store.read(None).await?;
     let mut to_ask: BTreeSet<Endpoint> = nodes.into_iter().collect();
-    let (mut asked, mut answered) = (BTreeSet::new(), BTreeSet::new());
+    let (mut asked, mut answered) = (BTreeSet::new(), BTreeMap::new());
     let mut newest: Option<Arc<Map>> = None;
     while !to_ask.is_empty() {
         let answers = join_all(to_ask.iter().map(|endpoint| async move {
@@ -67,7 +74,7 @@ pub async fn rebuild(
                 let Ok(Some(map)) = ask(network, endpoint, &SavedMap, PATIENCE).await else { continue };
                 newest = newest.filter(|newest| newest.version > map.version).or(Some(map));
             }
-            answered.insert(name);
+            answered.insert(name, endpoint.clone());
         }
         asked.append(&mut to_ask);
         let named = newest.iter().flat_map(|map| map.nodes.values()).map(|member| member.card.peer_endpoint.clone());
@@ -77,18 +84,23 @@ pub async fn rebuild(
     let mut map = Arc::unwrap_or_clone(newest.ok_or(RebuildError::NoMap)?);
     let members = map.nodes.values().filter(|member| member.standing != Standing::Forgotten);
     let silent: Vec<_> =
-        members.map(|member| member.card.name.clone()).filter(|name| !answered.contains(name)).collect();
+        members.map(|member| member.card.name.clone()).filter(|name| !answered.contains_key(name)).collect();
     if silent.len() > SLOTS - QUORUM && !force {
         return Err(RebuildError::TooFewAnswers(silent));
     }
-    let store = Store::new(registry);
-    let present = store.read(None).await?;
     match &present {
         Some(present) if present.map.grid != map.grid && !force => return Err(RebuildError::MixedGrids),
         Some(present) if present.map.grid == map.grid && present.map.version >= map.version => {
             return Err(RebuildError::NotNeeded);
         }
         _ => {}
+    }
+    // Waiting for the silent took long, and a map may have been on its way. Ours must not take a term back.
+    let probe = Probe::default();
+    let reports = join_all(answered.values().map(|endpoint| ask(network, endpoint, &probe, LAST_LOOK))).await;
+    let unchanged = reports.iter().flatten().map(|report| report.map.is_none_or(|(_, version)| version <= map.version));
+    if unchanged.filter(|unchanged| *unchanged).count() < answered.len() {
+        return Err(RebuildError::Overtaken);
     }
     map.version = (map.version / GENERATION + 1) * GENERATION;
     // The lost map may have known of a loss. Fresh surveys will tell.
