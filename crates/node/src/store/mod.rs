@@ -148,8 +148,10 @@ impl Store {
     pub fn is_full(&self) -> bool {
         const GIB: u64 = 1 << 30;
         let reserve = (self.capacity_bytes / 8).min((self.capacity_bytes / 32).max(8 * GIB));
-        let space = self.volume.space();
-        self.volume.used_bytes() + reserve > self.capacity_bytes || space.free_bytes < GIB.min(space.total_bytes / 8)
+        // With small blocks, this is most of the disk: a new checkpoint beside the old, and a verdict on every block.
+        let (headroom, space) = (2 * self.volume.state_bytes(), self.volume.space());
+        self.volume.used_bytes() + reserve + headroom > self.capacity_bytes
+            || space.free_bytes < GIB.min(space.total_bytes / 8) + headroom
     }
 
     /// Whether it failed only for want of space, and has some again. Any other failure lasts until a restart.

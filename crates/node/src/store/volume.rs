@@ -34,6 +34,8 @@ pub struct Volume {
 struct Ledger {
     lengths: BTreeMap<FileName, u64>,
     used_bytes: u64,
+    /// The part of that in logs and checkpoints.
+    state_bytes: u64,
     space: Space,
 }
 
@@ -41,7 +43,8 @@ impl Volume {
     pub fn open(files: Arc<dyn Files>, counters: Arc<Counters>) -> io::Result<Self> {
         let ours = |(path, length): (String, u64)| Some((FileName::parse(&path)?, length));
         let lengths: BTreeMap<_, _> = files.list()?.into_iter().filter_map(ours).collect();
-        let ledger = Ledger { used_bytes: lengths.values().sum(), lengths, space: files.space()? };
+        let state_bytes = lengths.iter().filter(|(name, _)| is_state(**name)).map(|(_, length)| length).sum();
+        let ledger = Ledger { used_bytes: lengths.values().sum(), state_bytes, lengths, space: files.space()? };
         Ok(Self { files, counters, ledger: Mutex::new(ledger), failure: OnceLock::new() })
     }
 
@@ -80,6 +83,10 @@ impl Volume {
 
     pub fn used_bytes(&self) -> u64 {
         self.ledger.lock().used_bytes
+    }
+
+    pub fn state_bytes(&self) -> u64 {
+        self.ledger.lock().state_bytes
     }
 
     /// As it was when last measured.
@@ -154,6 +161,10 @@ impl Volume {
     }
 }
 
+fn is_state(name: FileName) -> bool {
+    matches!(name, FileName::Chain(_, ChainFile::Log | ChainFile::Checkpoint(_)))
+}
+
 impl Ledger {
     /// Returns the length that the file had.
     fn resize(&mut self, name: FileName, resize: impl FnOnce(Option<u64>) -> Option<u64>) -> Option<u64> {
@@ -164,6 +175,9 @@ impl Ledger {
             None => self.lengths.remove(&name),
         };
         self.used_bytes = self.used_bytes + new.unwrap_or(0) - old.unwrap_or(0);
+        if is_state(name) {
+            self.state_bytes = self.state_bytes + new.unwrap_or(0) - old.unwrap_or(0);
+        }
         old
     }
 }
