@@ -50,10 +50,12 @@ pub enum Harm {
     RollBack,
     FailingDisk,
     Scrap,
+    /// An operator gives up a node that then comes back.
+    Forsake,
 }
 
 impl Fault {
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 23] = [
         Self::Strike(Blow::Freeze),
         Self::Strike(Blow::Kill),
         Self::Strike(Blow::PowerOff),
@@ -76,6 +78,7 @@ impl Fault {
         Self::Harm(Harm::RollBack),
         Self::Harm(Harm::FailingDisk),
         Self::Harm(Harm::Scrap),
+        Self::Harm(Harm::Forsake),
     ];
 }
 
@@ -96,9 +99,12 @@ struct Books {
     harmed: BTreeSet<String>,
     harms_begun: u64,
     harms_ended: u64,
+    harms_forgiven: u64,
     /// Only a scrub would find some of the harm.
     hidden: bool,
     leaving: BTreeSet<String>,
+    /// These stay harmed, since the order to forget them may be delivered again at any time.
+    forsaken: BTreeSet<String>,
 }
 
 impl Nemesis {
@@ -169,7 +175,9 @@ impl Nemesis {
     /// Allows 3 more nodes to be harmed, if the grid says that it has made good all harm so far.
     pub async fn forgive(&self) -> Check {
         let (harms, hidden) = match &*self.books.lock() {
-            books if books.harmed.is_empty() || books.harms_ended < books.harms_begun => return Ok(()),
+            books if books.harms_forgiven == books.harms_begun || books.harms_ended < books.harms_begun => {
+                return Ok(());
+            }
             books => (books.harms_begun, books.hidden),
         };
         if hidden {
@@ -180,8 +188,7 @@ impl Nemesis {
         if books.harms_begun == harms {
             tracing::info!("the grid says that it has made good the harm to {:?}", books.harmed);
             self.grid.world.mark("fault: harm was made good");
-            books.harmed.clear();
-            books.hidden = false;
+            (books.harmed, books.harms_forgiven, books.hidden) = (books.forsaken.clone(), harms, false);
         }
         Ok(())
     }
@@ -194,9 +201,9 @@ impl Nemesis {
     }
 
     /// Nodes that count as down, though the grid may not know yet.
-    pub fn rotten(&self) -> Vec<String> {
+    pub fn unsound(&self) -> Vec<String> {
         let books = self.books.lock();
-        books.harmed.iter().filter(|_| books.hidden).cloned().collect()
+        books.harmed.iter().filter(|node| books.hidden || books.forsaken.contains(*node)).cloned().collect()
     }
 
     fn dice(&self) -> &Dice {
@@ -302,17 +309,14 @@ impl Nemesis {
     async fn drain(&self) -> Check {
         let Some(node) = self.dice().pick(self.grid.nodes()) else { return Ok(()) };
         let is_member = self.grid.map().is_some_and(|map| map.nodes.values().any(|member| member.card.name == node));
-        if !is_member || self.books.lock().leaving.len() >= 4 || self.books.lock().leaving.contains(&node) {
+        let may_leave = |books: &Books| {
+            books.leaving.len() < 4 && !books.leaving.contains(&node) && !books.forsaken.contains(&node)
+        };
+        if !is_member || !may_leave(&self.books.lock()) {
             return Ok(());
         }
         self.dismiss(&node);
-        let order = Order::Drain { node: node.clone() };
-        // The grid refuses until it has heard of the node that makes up the number.
-        while let Err(error) = self.operator.client.order(order.clone()).await {
-            tracing::info!("no drain: {error}");
-            sleep(Duration::from_secs(1)).await;
-        }
-        self.operator.carry_out(order).await?;
+        self.operator.carry_out(Order::Drain { node: node.clone() }).await?;
         self.grid.world.mark("fault: a drained node was scrapped");
         self.grid.scrap(&node);
         Ok(())
@@ -351,6 +355,12 @@ impl Nemesis {
                 self.pause().await;
                 disks.iter().for_each(|disk| disk.set_ailment(None));
                 self.strike(&[node], Blow::PowerOff).await;
+            }
+            Harm::Forsake => {
+                self.books.lock().forsaken.insert(node.clone());
+                grid.strike(&node, self.any_blow());
+                self.calm.run_until_cancelled(self.operator.client.order(Order::Forget { node: node.clone() })).await;
+                self.strike(&[node], Blow::Freeze).await;
             }
             Harm::Scrap => {
                 self.dismiss(&node);

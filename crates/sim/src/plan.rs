@@ -39,7 +39,7 @@ impl Plan {
             checkpoint_after_bytes: dice.scale(1 << 10..=64 << 10),
         };
         let shape = Shape {
-            nodes: dice.within(12..=17),
+            nodes: if dice.chance(0.05) { dice.within(18..=26) } else { dice.within(12..=17) },
             most_disks: dice.within(1..=3),
             racks: dice.within(1..=5),
             coordinators: dice.within(1..=3),

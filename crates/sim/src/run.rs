@@ -28,7 +28,7 @@ use crate::{
     rig::Rig,
     user::{HEALING_TIME, User, key},
     workload::Workload,
-    world::{Blow, Dice, Marks},
+    world::{Blow, Dice, Marks, Snapshot},
 };
 
 /// How long a client may go without progress on a grid that has at most 3 nodes down and no other fault.
@@ -120,7 +120,7 @@ async fn storm(grid: &Arc<Grid>, plan: &Plan) -> Check {
     tracing::info!("the storm is over");
     nemesis.calm.cancel();
     if let Some(root) = last_words {
-        lose_three_after(grid, &root, nemesis.rotten()).await?;
+        lose_three_after(grid, &root, nemesis.unsound()).await?;
     }
     grid.calm();
     within(HEALING_TIME, "finishing what was under way", async { Ok(tasks.join_all().await) }).await?;
@@ -137,7 +137,7 @@ async fn last_words(grid: &Arc<Grid>) -> Option<Root> {
 }
 
 /// P1: however degraded the grid was when it acknowledged a backup, that backup can stand the loss of 3 more nodes.
-async fn lose_three_after(grid: &Arc<Grid>, root: &Root, rotten: Vec<String>) -> Check {
+async fn lose_three_after(grid: &Arc<Grid>, root: &Root, unsound: Vec<String>) -> Check {
     grid.world.mark("fault: 3 nodes lost right after an acknowledgement");
     if grid.world.dice.chance(0.5) {
         grid.machines().iter().for_each(|name| grid.strike(name, Blow::PowerOff));
@@ -145,7 +145,7 @@ async fn lose_three_after(grid: &Arc<Grid>, root: &Root, rotten: Vec<String>) ->
     // Lets the faults undo themselves first, since they revive what they have struck.
     sleep(Duration::from_millis(1)).await;
     grid.calm();
-    power_three_off(grid, rotten);
+    power_three_off(grid, unsound);
     let restored = User::new(grid, "checker", PATIENCE).restore(root).await;
     restored.map_err(|error| format!("P1: a backup did not survive 3 losses right after it was made: {error}"))
 }
@@ -159,13 +159,24 @@ async fn disaster(grid: &Arc<Grid>) -> Check {
     grid.ledger.set_beyond_the_promise(true);
     let lost = dice.several(dice.within(4..=8), grid.nodes());
     for node in &lost {
-        grid.scrap(node);
-        grid.add_node();
+        if dice.chance(0.5) {
+            grid.scrap(node);
+            grid.add_node();
+        } else {
+            grid.strike(node, Blow::PowerOff);
+            grid.disks(node).iter().for_each(|disk| disk.roll_back(Snapshot::default()));
+            grid.revive(node);
+        }
     }
+    sleep(dice.millis(1_000..=4_000)).await;
     let hasty = User::new(grid, "hasty", Duration::from_secs(2));
     join_all(roots.iter().map(|root| hasty.restore(root))).await;
     for node in lost {
-        user.carry_out(Order::Forget { node }).await?;
+        // A node that is up, and whose old disks the grid has done with, has nothing to forget.
+        match user.client.order(Order::Forget { node }).await {
+            Ok(_) | Err(gridvault_client::Error::Refused(_)) => {}
+            Err(error) => return Err(format!("a node could not be forgotten: {error}")),
+        }
     }
     user.wait_until("writable after a disaster", |status| status.writable).await?;
     for root in &roots {

@@ -135,11 +135,19 @@ impl User {
 
     pub async fn carry_out(&self, order: Order) -> Check<Status> {
         tracing::info!("{order:?}");
+        let deadline = Instant::now() + HEALING_TIME;
         let rebuilds = || self.grid.map().map(|map| map.version / GENERATION);
         loop {
             let before = rebuilds();
-            let ticket =
-                self.client.order(order.clone()).await.map_err(|error| format!("{order:?} failed: {error}"))?;
+            let ticket = match self.client.order(order.clone()).await {
+                Ok(ticket) => ticket,
+                // A drain is refused until the grid has heard of the node that makes up the number.
+                Err(Error::Refused(_)) if Instant::now() < deadline => {
+                    sleep(Duration::from_secs(1)).await;
+                    continue;
+                }
+                Err(error) => return Err(format!("{order:?} failed: {error}")),
+            };
             // An order that no node had heard of is lost with the registry, and has to be given again.
             let is_over = |status: &Status| rebuilds() != before || ticket.is_done(status);
             let status = self.wait_until(&format!("done with {order:?}"), is_over).await?;

@@ -21,7 +21,7 @@ use super::{Blow, Process, Step, process::Inside};
 /// The chances for each message. The default is a sound network.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weather {
-    /// It takes up to half a second.
+    /// It takes up to half a second, or now and then as long as any caller waits.
     pub slow: f64,
     pub lost: f64,
     /// The call fails, and is delivered all the same, up to a minute later.
@@ -170,7 +170,7 @@ impl Process {
         let (dice, wires) = (&self.world.dice, &self.world.wires);
         let weather = self.weather(if from == self.name { to } else { from });
         if dice.chance(weather.slow) {
-            sleep(dice.millis(2..=500)).await;
+            sleep(dice.millis(if dice.chance(0.1) { 500..=8_000 } else { 2..=500 })).await;
         } else if dice.chance(0.5) {
             sleep(dice.millis(1..=2)).await;
         }
