@@ -134,6 +134,8 @@ pub struct ListRequest {
     pub after: Option<(Key, Version)>,
     /// At most this many roots. Zero, or anything over [`MAX_LISTED`], means that limit.
     pub limit: u32,
+    /// Leave out the keys of supernodes that cannot answer, rather than fail. For taking stock after a disaster.
+    pub partial: bool,
 }
 
 impl ListRequest {

@@ -19,7 +19,15 @@ impl Client {
 
     /// The newest version, or all, of each key that begins with `prefix`, in the order of keys and then of versions.
     pub fn list(&self, prefix: &str, all_versions: bool) -> impl Stream<Item = Result<Root>> + Send + use<> {
-        let first = ListRequest { prefix: prefix.to_owned(), all_versions, ..ListRequest::default() };
+        self.pages(ListRequest { prefix: prefix.to_owned(), all_versions, ..ListRequest::default() })
+    }
+
+    /// Every live version, but for those kept by supernodes that cannot answer.
+    pub async fn list_what_is_in_reach(&self) -> Result<Vec<Root>> {
+        self.pages(ListRequest { all_versions: true, partial: true, ..ListRequest::default() }).try_collect().await
+    }
+
+    fn pages(&self, first: ListRequest) -> impl Stream<Item = Result<Root>> + Send + use<> {
         let pages = stream::try_unfold((Session::new(self), Some(first)), |(session, request)| async move {
             let Some(request) = request else { return Ok(None) };
             let asked = &request;

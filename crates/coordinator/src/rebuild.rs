@@ -95,6 +95,10 @@ pub async fn rebuild(
         }
         _ => {}
     }
+    let revision = match present {
+        Some(present) => present.revision,
+        None => store.reserve().await?.ok_or(RebuildError::Overtaken)?,
+    };
     // Waiting for the silent took long, and a map may have been on its way. Ours must not take a term back.
     let probe = Probe::default();
     let reports = join_all(answered.values().map(|endpoint| ask(network, endpoint, &probe, LAST_LOOK))).await;
@@ -105,6 +109,6 @@ pub async fn rebuild(
     map.version = (map.version / GENERATION + 1) * GENERATION;
     // The lost map may have known of a loss. Fresh surveys will tell.
     map.loss_suspected = true;
-    let stored = store.swap(present.map(|present| present.revision), map).await?;
+    let stored = store.swap(Some(revision), map).await?;
     Ok(stored.ok_or(RebuildError::Overtaken)?.map)
 }

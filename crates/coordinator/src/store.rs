@@ -34,11 +34,23 @@ impl Store {
 
     /// `known` saves decoding a map that has not changed.
     pub async fn read(&self, known: Option<&Stored>) -> Result<Option<Stored>, StoreError> {
-        let Some((revision, bytes)) = patiently(self.registry.get(MAP_KEY)).await? else { return Ok(None) };
+        let value = patiently(self.registry.get(MAP_KEY)).await?;
+        let Some((revision, bytes)) = value.filter(|(_, bytes)| !bytes.is_empty()) else { return Ok(None) };
         if let Some(known) = known.filter(|known| known.revision == revision) {
             return Ok(Some(known.clone()));
         }
         Ok(Some(Stored { revision, map: decode_map(&bytes)? }))
+    }
+
+    /// Gives a registry that has no map a revision to swap against: unlike absence, that cannot come about twice.
+    pub async fn reserve(&self) -> Result<Option<Revision>, StoreError> {
+        match patiently(self.registry.get(MAP_KEY)).await? {
+            Some((_, bytes)) if !bytes.is_empty() => Ok(None),
+            blank => {
+                let expected = blank.map(|(revision, _)| revision);
+                Ok(patiently(self.registry.swap(MAP_KEY, expected, Default::default())).await?)
+            }
+        }
     }
 
     /// `None` if the registry has moved on. After an error the swap may still happen, but never after a later one.

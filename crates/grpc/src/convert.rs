@@ -216,15 +216,15 @@ impl Wire for ListRequest {
     type Message = proto::ListRequest;
 
     fn encode(self) -> proto::ListRequest {
-        let Self { prefix, all_versions, after, limit } = self;
+        let Self { prefix, all_versions, after, limit, partial } = self;
         let after = after.map(|(key, Version(version))| proto::list_request::After { key: key.to_string(), version });
-        proto::ListRequest { prefix, all_versions, after, limit }
+        proto::ListRequest { prefix, all_versions, after, limit, partial }
     }
 
     fn decode(request: proto::ListRequest) -> Result<Self> {
-        let proto::ListRequest { prefix, all_versions, after, limit } = request;
+        let proto::ListRequest { prefix, all_versions, after, limit, partial } = request;
         let after = after.map(|after| after.key.try_into().map(|key| (key, Version(after.version)))).transpose()?;
-        Ok(Self { prefix, all_versions, after, limit })
+        Ok(Self { prefix, all_versions, after, limit, partial })
     }
 }
 

@@ -85,6 +85,8 @@ pub struct Survey {
     pub spreads: Vec<Spread>,
     /// For each slot, whether its owner has joined the term and holds, checked, all that it should.
     pub caught_up: [bool; SLOTS],
+    /// Slots whose homes did not answer the leader. To hand one of those back would only stall the chain again.
+    pub unreached_homes: Vec<u8>,
     /// Fragments that owners lack.
     pub pending_bytes: u64,
     /// Blocks that a backup may need, with fewer than 9 fragments in reach.

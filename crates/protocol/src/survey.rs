@@ -161,7 +161,12 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
     let away = supernode.slots.iter().zip(holdings).filter(|(slot, heard)| heard.formers.len() < slot.formers.len());
     let in_doubt = away.count() > SLOTS - QUORUM;
     let lost = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost || in_doubt).count() as u64;
+    let home_unreached = |slot: &u8| {
+        let (home, answered) = (supernode.slots[usize::from(*slot)].home, &holdings[usize::from(*slot)].formers);
+        home.is_some_and(|home| answered.iter().all(|(former, _)| *former != home))
+    };
     Survey {
+        unreached_homes: (0..SLOTS as u8).filter(home_unreached).collect(),
         spreads: spreads.into_iter().collect(),
         caught_up,
         pending_bytes: findings.iter().map(pending).sum(),

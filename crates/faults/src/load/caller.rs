@@ -190,7 +190,9 @@ async fn all_pages(tap: &Tap, prefix: &str) -> Result<Vec<Root>> {
     let mut roots: Vec<Root> = Vec::new();
     loop {
         let after = roots.last().map(|root| (root.key.clone(), root.version));
-        let page = tap.list(ListRequest { prefix: prefix.into(), all_versions: true, after, limit: 0 }).await?;
+        let page = tap
+            .list(ListRequest { prefix: prefix.into(), all_versions: true, after, limit: 0, partial: false })
+            .await?;
         roots.extend(page.roots);
         if !page.more {
             return Ok(roots);

@@ -1,6 +1,6 @@
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, bail};
 use futures::{StreamExt, stream};
 use gridvault_api::{Health, Key, Order, Root, Status, Version};
 use gridvault_client::{Client, Error, Options, Progress};
@@ -82,9 +82,10 @@ async fn walk(client: &Client) -> anyhow::Result<()> {
     let options = client.options();
     let client =
         &client.with_options(Options { timeout: options.timeout.min(WALK_TIMEOUT), window_bytes: 8 << 20, ..options });
-    let roots = client.list_all("", true).await.map_err(|error| {
-        anyhow!("the backups cannot even be listed ({error}); `gridvault status` shows which nodes to bring back")
-    })?;
+    let (roots, unlisted) = match client.list_all("", true).await {
+        Ok(roots) => (roots, None),
+        Err(error) => (client.list_what_is_in_reach().await.unwrap_or_default(), Some(error)),
+    };
     let (bar, progress) = (console::bar(Some(roots.iter().map(|root| root.bytes).sum())), &Progress::default());
     let check = async |root| match client.verify(root, progress).await {
         Ok(()) => None,
@@ -96,11 +97,16 @@ async fn walk(client: &Client) -> anyhow::Result<()> {
     let checking = stream::iter(&roots).map(check).buffer_unordered(WALKED_AT_ONCE);
     let checking = checking.filter_map(std::future::ready).collect::<Vec<_>>();
     let mut broken = console::showing(bar, |bar| bar.set_position(progress.done_bytes()), checking).await;
+    broken.sort();
+    if !broken.is_empty() {
+        print(broken.join("\n"))?;
+    }
+    if let Some(error) = unlisted {
+        bail!("some backups cannot even be listed ({error}); `gridvault status` shows which nodes to bring back");
+    }
     if broken.is_empty() {
         return Ok(());
     }
-    broken.sort();
-    print(broken.join("\n"))?;
     bail!(
         "not whole: {} of {}. Bring back the nodes that are down, or put the same data again, which heals its blocks",
         broken.len(),

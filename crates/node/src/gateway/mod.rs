@@ -10,7 +10,7 @@ mod route;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use gridvault_api::{
     BlockApi, Error, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, NewBlock, Result,
     Root, RootRequest, StoredBlock, Version, Welcome,
@@ -78,7 +78,8 @@ impl Gateway {
         let lists: Vec<_> = map.supernodes.values().map(list).collect();
         let mut lists = stream::iter(lists).buffer_unordered(LISTINGS_AT_ONCE);
         let mut merged = Listing::default();
-        while let Some(listing) = lists.try_next().await? {
+        while let Some(listing) = lists.next().await {
+            let listing = if request.partial { listing.unwrap_or_default() } else { listing? };
             merged.roots.extend(listing.roots);
             merged.roots.sort_by(|a, b| (&a.key, a.version).cmp(&(&b.key, b.version)));
             merged.more |= listing.more || merged.roots.len() > request.page_size();

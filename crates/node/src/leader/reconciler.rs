@@ -179,8 +179,10 @@ impl Leader {
         let compacted = thorough && chores.compacted && !unswept;
         survey.compacted = if compacted { ordered } else { before.compacted.max(map.collection.compacted) };
         let amiss = unswept || survey.mending || self.peers.any_full() || holdings.iter().any(|slot| slot.silent);
-        let waiting =
-            !open || (thorough && !compacted) || state.index.containers().keys().any(|id| id.term < state.born);
+        let waiting = !survey.unreached_homes.is_empty()
+            || !open
+            || (thorough && !compacted)
+            || state.index.containers().keys().any(|id| id.term < state.born);
         *self.reconciler.survey.lock() = Some(survey);
 
         match chores.list[..] {

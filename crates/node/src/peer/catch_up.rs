@@ -152,11 +152,11 @@ impl Peer {
         let span = self.known_replica(prefix)?.notes.lock().log.span(after, end, PIECE_BYTES as u64);
         let span = span.ok_or(Fault::Misdirected)?;
         let length = (span.end - span.start) as usize;
-        self.store.run(move |volume| volume.read(log_file(prefix), span.start, length).map(Bytes::from)).await
+        self.read(move |volume| volume.read(log_file(prefix), span.start, length).map(Bytes::from)).await
     }
 
     pub async fn read_checkpoint(self: Arc<Self>, request: ReadCheckpoint) -> Result<Bytes, Fault> {
         let name = checkpoint_file(request.prefix, request.position);
-        self.store.run(move |volume| volume.read(name, request.offset, PIECE_BYTES).map(Bytes::from)).await
+        self.read(move |volume| volume.read(name, request.offset, PIECE_BYTES).map(Bytes::from)).await
     }
 }

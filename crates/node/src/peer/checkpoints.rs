@@ -112,8 +112,10 @@ impl Peer {
     ) -> Result<T, Fault> {
         replica.check_joined(seat.term)?;
         let base = log.base;
-        if let Ok(value) = self.store.run(move |volume| read(&log, volume)).await {
-            return Ok(value);
+        match self.store.run(move |volume| Ok(read(&log, volume))).await? {
+            Ok(value) => return Ok(value),
+            Err(error) if is_for_want_of_resources(&error) => return Err(Fault::NotNow(error.to_string())),
+            Err(_) => {}
         }
         let _pen = replica.pen.lock().await;
         replica.check_joined(seat.term)?;
@@ -145,6 +147,13 @@ impl Peer {
             log.scan(volume, chain, start, |manifest| search.scan(manifest))?;
             Ok(addresses.iter().map(|address| search.result(domain, address)).collect())
         };
-        self.store.run(find).await
+        self.read(find).await
     }
+}
+
+/// Such an error says nothing about the file, and may strike all twelve peers at once.
+fn is_for_want_of_resources(error: &std::io::Error) -> bool {
+    const TOO_MANY_OPEN_FILES: [i32; 2] = [23, 24];
+    error.kind() == std::io::ErrorKind::OutOfMemory
+        || error.raw_os_error().is_some_and(|code| TOO_MANY_OPEN_FILES.contains(&code))
 }

@@ -97,7 +97,7 @@ impl Peer {
         if fragment_bytes(&locations) > MAX_MESSAGE_BYTES / 2 {
             return Err(Fault::Malformed("it asks for more fragments than a reply can hold".into()));
         }
-        self.store.run(move |volume| Ok(read_fragments(volume, seat.prefix, seat.slot, &locations))).await
+        self.read(move |volume| Ok(read_fragments(volume, seat.prefix, seat.slot, &locations))).await
     }
 
     pub async fn copy_fragments(self: Arc<Self>, request: CopyFragments) -> Result<Vec<Option<Bytes>>, Fault> {

@@ -21,7 +21,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{Fault, peer::Seat};
 use parking_lot::Mutex;
-use tokio::sync::{RwLock, watch};
+use tokio::sync::{RwLock, Semaphore, watch};
 
 use self::{
     containers::Checks,
@@ -38,6 +38,10 @@ use crate::{
 /// How long a request waits for the map that its sender already has.
 const MAP_PATIENCE: Duration = Duration::from_millis(400);
 
+/// How long a request waits for its turn at the disk. Its sender can try again, or elsewhere.
+const STALL_PATIENCE: Duration = Duration::from_secs(2);
+const READS_AT_ONCE: usize = 48;
+
 pub struct Peer {
     pub store: Arc<Store>,
     context: Arc<Context>,
@@ -48,6 +52,7 @@ pub struct Peer {
     /// R11: a file is deleted under this lock, and only while the map has the term that released it. Whatever lets a
     /// later term count on this disk passes through the lock once that term is in the map, which voids the release.
     claims: RwLock<()>,
+    reads: Semaphore,
     checks: Checks,
     fills: Fills,
     sweeper: Sweeper,
@@ -78,7 +83,8 @@ impl Peer {
 
         let (claims, checks, fills, sweeper) = Default::default();
         let (replicas, saved_map) = (Mutex::new(replicas), watch::Sender::new(map));
-        let peer = Arc::new(Self { store, context, tasks, replicas, saved_map, claims, checks, fills, sweeper });
+        let reads = Semaphore::new(READS_AT_ONCE);
+        let peer = Arc::new(Self { store, context, tasks, replicas, saved_map, claims, reads, checks, fills, sweeper });
         peer.tasks.spawn(peer.clone().keep_map_saved());
         peer.tasks.spawn(peer.clone().keep_swept());
         peer.tasks.spawn(peer.clone().keep_own_files_fresh());
@@ -140,6 +146,15 @@ impl Peer {
         let map = within(MAP_PATIENCE, "the map", self.context.map_where(|map| has_reached(map, seat))).await?;
         drop(self.claims.read().await);
         supernode_of(&map, seat).cloned()
+    }
+
+    /// Reads for another node. A stalled disk holds only so many of these, and turns the rest away.
+    async fn read<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Volume) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Fault> {
+        let _turn = within(STALL_PATIENCE, "the disk", self.reads.acquire()).await?;
+        self.store.run(job).await
     }
 
     fn scrub_pass(&self) -> u64 {

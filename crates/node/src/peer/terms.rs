@@ -14,7 +14,7 @@ use gridvault_wire::{
 };
 
 use super::{
-    MAP_PATIENCE, Peer, has_reached,
+    MAP_PATIENCE, Peer, STALL_PATIENCE, has_reached,
     log::log_file,
     replica::{Promise, Replica},
     supernode_of,
@@ -81,7 +81,8 @@ impl Peer {
     pub async fn append(self: Arc<Self>, Append { seat, manifest, fragments }: Append) -> Result<Room, Fault> {
         let link: Link = frame::decode(&manifest).map_err(|corrupt| Fault::Malformed(corrupt.to_string()))?;
         let replica = self.known_replica(seat.prefix)?;
-        let _pen = replica.pen.lock().await;
+        // A batch that is sent again and again to a stalled disk must not fill the lane that its other disks need.
+        let _pen = within(STALL_PATIENCE, "the disk", replica.pen.lock()).await?;
         replica.check_joined(seat.term)?;
         let offset = {
             let log = &replica.notes.lock().log;

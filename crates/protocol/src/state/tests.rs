@@ -204,7 +204,7 @@ fn pages_of_a_listing_name_each_root_once() {
     chain.retire("b/2", 100, Retire::Only(Version(1)));
     for (all_versions, expected) in [(true, "b/1@1 b/1@2 b/3@1 b/3@2 b/4@1"), (false, "b/1@2 b/3@2 b/4@1")] {
         for limit in 0..6 {
-            let mut request = ListRequest { prefix: "b/".into(), all_versions, after: None, limit };
+            let mut request = ListRequest { prefix: "b/".into(), all_versions, after: None, limit, partial: false };
             let mut listed = Vec::new();
             loop {
                 let page = chain.state.roots.list(&request);

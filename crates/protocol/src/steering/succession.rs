@@ -149,6 +149,10 @@ impl Draft<'_> {
     fn hand_back(&mut self, index: usize) {
         let Some(home) = self.next.slots[index].home else { return };
         let gone = self.outlook.is_gone(self.map, home);
+        let unreached = self.outlook.survey(&self.next).is_some_and(|s| s.unreached_homes.contains(&(index as u8)));
+        if unreached && !gone && self.outlook.serves(&self.next.slots[index]) && !self.is_slow(index) {
+            return;
+        }
         let to = if gone { new_disk_for(home, self.outlook, self.layout) } else { Some(home) };
         let Some(to) = to.filter(|to| self.is_sound(*to)) else { return };
         if to == self.next.slots[index].owner {
