@@ -419,7 +419,7 @@ fn no_order_of_steps_collects_a_live_block_or_keeps_a_dead_one() {
 }
 
 #[test]
-#[ignore = "takes minutes and gigabytes"]
+#[ignore = "takes over 20 minutes and 12 GB"]
 fn nor_does_any_with_three_blocks() {
     let shapes: [&[&[usize]]; 3] = [&[&[], &[0], &[1]], &[&[], &[0], &[0]], &[&[], &[0], &[0, 1]]];
     std::thread::scope(|scope| {
