@@ -270,6 +270,22 @@ fn r11_a_rewrite_that_one_peer_has_missed_replaces_nothing() {
 }
 
 #[test]
+fn a_disk_whose_journal_has_rotted_counts_nothing_that_is_only_in_its_cache() {
+    for seed in 0..8 {
+        let grid = SimGrid::new(seed, Shape { nodes: 12, ..Shape::default() });
+        let peer = &grid.peers()[5..6];
+        grid.back_up("monday", &grid.data(100));
+        grid.rot(peer, 12);
+        grid.back_up("tuesday", &grid.data(20_000));
+        grid.strike(peer, Blow::Kill);
+        grid.revive(peer);
+        grid.carry_out(Order::Scrub);
+        grid.settle();
+        grid.watch_fragments(Duration::from_millis(100));
+    }
+}
+
+#[test]
 fn a_scrub_mends_rot_wherever_it_is() {
     let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
     let (peers, ledger) = (grid.peers(), grid.data(20_000));

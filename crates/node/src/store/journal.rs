@@ -83,6 +83,10 @@ pub fn replay(volume: &Volume) -> io::Result<()> {
             touched.extend(edits.iter().map(Edit::name));
             edits.iter().try_for_each(|edit| edit.apply(volume))?;
         }
+        // Edits past the rot may still be in the machine's cache, where they would pass for durable.
+        if !rest.is_empty() {
+            touched.extend(volume.names());
+        }
     }
     flush(volume, &touched, &segments)
 }
