@@ -188,10 +188,12 @@ pub struct Wanted {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Filled {
-    /// Indexes of the wanted fragments for which fewer than 9 others could be found, though every owner answered.
+    /// Indexes of the wanted fragments for which fewer than 9 others could be found.
     pub unreadable: Vec<u32>,
     /// The file was there, with bad fragments in it.
     pub was_rotten: bool,
+    /// Some damaged block is among the unreadable only because an owner did not answer.
+    pub in_doubt: bool,
 }
 
 /// Has an owner read its log and checkpoint through. If they have rotted it drops them, and leaves the term.

@@ -54,6 +54,7 @@ struct Filling {
     /// Indexes of the blocks that some owner could not get.
     unreadable: BTreeSet<usize>,
     rotten_slots: Vec<u8>,
+    in_doubt: bool,
 }
 
 impl Leader {
@@ -142,6 +143,9 @@ impl Leader {
         blocks: &[(Address, Location)],
     ) -> Result<Vec<u8>, Fault> {
         let filling = self.fill_in_place(state, container, blocks, &ALL_SLOTS, Urgency::High).await?;
+        if filling.in_doubt {
+            return Err(Fault::NotNow("too few of the owners answered each other".into()));
+        }
         let (mut whole, mut lost) = (Vec::new(), Vec::new());
         for (index, &(address, location)) in blocks.iter().enumerate() {
             match state.index.damage(&address) {
@@ -200,6 +204,7 @@ impl Leader {
         for (slot, filled) in slots.iter().zip(join_all(slots.iter().copied().map(fill)).await) {
             let filled = filled?;
             filling.unreadable.extend(filled.unreadable.iter().map(|index| *index as usize));
+            filling.in_doubt |= filled.in_doubt;
             filling.rotten_slots.extend(filled.was_rotten.then_some(*slot));
         }
         Ok(filling)

@@ -68,6 +68,7 @@ struct Draft {
     /// Indexes into `wanted`.
     missing: Vec<usize>,
     changed: bool,
+    in_doubt: bool,
     /// Formers that a decoding has waited for in vain. Waiting at every step would outlast the leader's patience.
     silent: BTreeSet<Holder>,
 }
@@ -88,7 +89,7 @@ impl Draft {
             fragment.is_some_and(|fragment| from.payload.verifies(slot, fragment))
         };
         let missing = (0..wanted.len()).filter(|&index| !present(&wanted[index])).collect();
-        let mut draft = Self { slot, wanted, bytes, missing, changed, silent: BTreeSet::new() };
+        let mut draft = Self { slot, wanted, bytes, missing, changed, in_doubt: false, silent: BTreeSet::new() };
 
         if draft.wanted.iter().any(|wanted| wanted.from.container != container) {
             let missing = std::mem::take(&mut draft.missing);
@@ -163,7 +164,11 @@ impl Peer {
                 _ => self.checks.note_with_holes(&seat, container, pass),
             }
         }
-        Ok(Filled { unreadable: unreadable.into_iter().map(|index| index as u32).collect(), was_rotten })
+        Ok(Filled {
+            unreadable: unreadable.into_iter().map(|index| index as u32).collect(),
+            was_rotten,
+            in_doubt: draft.in_doubt,
+        })
     }
 
     /// Returns what is still missing. A former that fails to answer is not asked again.
@@ -187,7 +192,7 @@ impl Peer {
         missing
     }
 
-    /// Returns what cannot be decoded. Fails if that might only be because an owner did not answer.
+    /// Returns what cannot be decoded. Fails if, for a sound block, that might only be because of a silent owner.
     async fn decode(
         &self,
         draft: &mut Draft,
@@ -205,10 +210,15 @@ impl Peer {
         supernode.slots.iter_mut().for_each(|slot| slot.formers.retain(|former| !draft.silent.contains(former)));
         let blocks = gather(&self.context, &supernode, &locations, Purpose::Background(urgency)).await;
 
-        let mut shortfalls = blocks.iter().filter_map(|block| block.as_ref().err());
-        draft.silent.extend(shortfalls.clone().flat_map(|shortfall| &shortfall.silent).map(|seat| seat.holder));
-        if shortfalls.any(|shortfall| shortfall.might_be_met(|seat| is_owner(&supernode, seat))) {
-            return Err(Fault::NotNow("too few of the other owners answered".into()));
+        for (block, &index) in blocks.iter().zip(missing) {
+            let Err(shortfall) = block else { continue };
+            draft.silent.extend(shortfall.silent.iter().map(|seat| seat.holder));
+            let in_doubt = shortfall.might_be_met(|seat| is_owner(&supernode, seat));
+            // A damaged block must not hold the sound ones up: a dead owner's stand-in may be waiting for them.
+            if in_doubt && !draft.wanted[index].damaged {
+                return Err(Fault::NotNow("too few of the other owners answered".into()));
+            }
+            draft.in_doubt |= in_doubt;
         }
         let slot = draft.slot;
         let recode = move |packed| Bytes::copy_from_slice(Coded::new(&packed).fragment(slot));
