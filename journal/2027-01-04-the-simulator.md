@@ -1,0 +1,61 @@
+# The simulator, and what it found
+
+## The problem
+
+The design review found ten ways to lose data, all of them between the parts and none inside the modelled core. Tests on
+real processes take minutes each and never repeat. We needed the real node, coordinator and client under faults, many
+thousands of times, with each failure replayable. `docs/testing.md` says how to use the result.
+
+## Choices
+
+Only the first column was built; the others were weighed on paper.
+
+| Chosen | Instead of | Why |
+|---|---|---|
+| Our own traits on tokio's paused clock | turmoil, madsim | The code already reaches the world through four traits. Their disks do not lose single sectors or lie after a failed sync in the way that we wanted, and they bring sockets that we would only have to put gRPC on. |
+| The async code as it is | Only the pure state machines | Every bug below is in a driver or between two parts. |
+| Each seed takes some of the faults | All faults in every seed | A grid that is always cut in two never gets as far as a split. |
+| Ambushes at a step drawn from the *kinds* seen | Crashes at random times | The moment after a rename or a swap is a microsecond wide. A rare kind of message is drawn as often as a heartbeat. |
+| Harm is forgiven when `status` says healthy | A fixed 3 nodes for each run | It makes the status part of what is tested, and a run can harm many more than 3. |
+| Calls are recorded at the gateway | At the client | The intervals are shorter, so the check is stricter, and it sees replies that were lost. |
+| Platters are inspected during the storm | Reading only at the end | With 12 fragments, one that is wrongly dropped harms no read, and repair soon hides it. Bug 9 shows in no other way. |
+
+tokio wakes the receivers of a `watch` in a random order, which can be seeded only under `--cfg tokio_unstable`.
+
+## Cost
+
+A seed covers about 53 virtual seconds in 1.4 s of CPU (40 seeds, release build of e862ef5, on a machine with a load of
+about 70 on 32 cores). We had aimed for well under 1 s. The profile is flat: about a fifth is the allocator, and an
+eighth the coordinator's loop. Nothing has been tuned.
+
+## Bugs found
+
+Of the first 48 seeds, 10 failed. Seeds mean nothing on another commit, so the causes are given instead.
+
+| | What happened | Fix |
+|---|---|---|
+| 1 | With a dead node, each status waited a second, and then judged the reports by a map that had come meanwhile. On a grid with short epochs it never said `settled`. | 33bc835 |
+| 2 | The registry was lost seconds after the grid was formed. Registrations from before were still fresh, so a **second grid** was formed over the first. | e692a5e |
+| 3 | A disk was fenced for a term that was in no saved map yet. A registry rebuilt from the maps named the term before, which nobody could end. (Inferred from the logs of runs that also had bug 6.) | 92e0cba |
+| 4 | With 13 nodes, one dead, the only spare was still a former of another slot. It could be let go only after a re-examination, which needs 12 peers. **No writes, for ever.** | 49fe45f |
+| 5 | `rm` gave up when its request expired in doubt, though repeating it is harmless. | e4d02e3 |
+| 6 | A rebuild that waited for a silent node stored a map that had been overtaken, if the registry was lost again meanwhile. Terms went backwards. | b72f272, 8e44b31 |
+| 7 | A node that had been drained was made a stand-in just as it was taken away. | 8e6035d |
+| 8 | A late fence left a promise that no sweep removed. | ee44ee4 |
+| 9 | A bit rotted in the journal, and the process was killed. Replay stopped at the rot and deleted the journal. Later fragments were only in the machine's cache, **were verified there and counted**, and would have gone with the next power cut. | 1fdfd67 |
+| 10 | An unconfirmed block with 8 fragments and a dead owner failed every repair of its container, so no former was freed to stand in. No writes, for ever. | b203f26 |
+| 11 | Scrubs did not mend a disk's identity or promises, so rot gathered there (a story). | 0e9ebfe |
+| 12 | A grid that was full of small blocks had no room for a checkpoint, and could never collect (a story). | 9ffbb25 |
+
+No seed has returned wrong bytes or a history that is not linearizable.
+
+## Wrong guesses
+
+- Two failures were the simulator's own. An order that no node has heard of is lost with the registry, and a drain is
+  rightly refused while a forgotten node leaves fewer than 12. The operator in a storm now gives the order again; what
+  must then happen is unchanged.
+- The first stories for R5 to R11 all passed, and five of them **still passed with their rule broken**. Repair was so
+  quick that it mended the damage before the story looked, or a later term hid a missing fence. They now cut repair off,
+  or starve it. A story proves nothing until its mutation has failed it: see `scripts/mutations`.
+- Storms alone caught two broken parts of R11 within 21 seeds: a release by one heir, and the release of a rewrite that
+  was under way. In 45 s of seeds they did not catch a holder that acts on a release which a later term has voided.
