@@ -15,6 +15,8 @@ use crate::record::{Need, SECOND, Time};
 pub const OUTAGE: &str = "[outage]";
 /// Whatever needs a leader may stop.
 pub const NO_WRITES: &str = "[no writes]";
+/// From its start to its end, fewer than 12 nodes were running, so nothing new may be acknowledged (R4).
+pub const UNDER_TWELVE: &str = "[under twelve]";
 /// Not a fault, but something wrong that only whoever injects them can see, such as a crash.
 pub const VIOLATION: &str = "[violation]";
 

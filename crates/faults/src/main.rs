@@ -24,6 +24,7 @@ enum Command {
         /// A line for each fault: its start and end in seconds since 1970, and what it was
         ///
         /// Add `[no writes]` to one during which writes and lookups may stop, and `[outage]` if reads may stop too.
+        /// Add `[under twelve]` if fewer than 12 nodes were running all that time: nothing may then be acknowledged.
         #[arg(long)]
         faults: Option<PathBuf>,
         /// The SVG file to draw [default: beside the record]

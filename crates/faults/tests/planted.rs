@@ -215,3 +215,11 @@ fn only_an_outage_excuses_reads_that_are_not_served() {
     assert_eq!(record.broken_under("10 30 blackout [outage]"), [Rule::Served]);
     assert_eq!(record.broken_under("10 55 blackout [outage]"), []);
 }
+
+#[test]
+fn a_write_that_eleven_nodes_acknowledged_is_rejected() {
+    let mut record = Record::new();
+    record.final_read(&[1], &[TOP, LEAF]);
+    assert_eq!(record.broken_under("1.5 3.5 eleven are left [under twelve]"), [Rule::Twelve]);
+    assert_eq!(record.broken_under("2.5 3.5 eleven are left [under twelve]"), []);
+}

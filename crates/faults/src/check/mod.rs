@@ -30,6 +30,8 @@ pub enum Rule {
     Roots,
     /// A receipt is honoured for as long as R14 says, and no longer.
     Receipts,
+    /// Nothing is acknowledged by fewer than 12 nodes.
+    Twelve,
     /// What is forged is refused.
     Forgeries,
     /// Answers match their questions.

@@ -1,12 +1,12 @@
 //! P4 and the API's contract: which errors a call may have, and how long a caller may be kept waiting.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use gridvault_api::Error;
 
 use super::{Report, Rule, blocks::receipts_in, epochs::Epochs};
 use crate::{
-    faults::{Fault, seconds},
+    faults::{Fault, UNDER_TWELVE, seconds},
     record::{Entry, Event, Id, Need, SECOND, Time},
 };
 
@@ -17,7 +17,13 @@ const WRITE_PATIENCE: Time = 30 * SECOND;
 const ENOUGH_GATEWAYS: u32 = 6;
 
 pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut Report) {
-    let mut requests = HashSet::new();
+    let mut first_sent: HashMap<Id, Time> = HashMap::new();
+    for entry in entries {
+        if let Event::WriteRoot { request, .. } = &entry.event {
+            let first = first_sent.entry(request.id).or_insert(entry.start);
+            *first = entry.start.min(*first);
+        }
+    }
     for (index, entry) in entries.iter().enumerate() {
         let mut add = |rule, detail| report.add(rule, index, detail);
         let event = &entry.event;
@@ -40,10 +46,20 @@ pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut 
 
         // A repeated request may be answered from memory, so only a first one shows what a chain accepts.
         let is_first = match event {
-            Event::WriteRoot { request, .. } => requests.insert(request.id),
+            Event::WriteRoot { request, .. } => first_sent[&request.id] == entry.start,
             Event::Write { blocks, .. } => blocks.iter().all(|block| epochs.first_sent(block.id) == Some(entry.start)),
             _ => false,
         };
+        // A write is new if any one of its blocks is, and so had to reach 12 nodes.
+        let is_new = match event {
+            Event::Write { blocks, .. } => blocks.iter().any(|block| epochs.first_sent(block.id) == Some(entry.start)),
+            _ => is_first,
+        };
+        let covers =
+            |fault: &Fault| fault.what.contains(UNDER_TWELVE) && fault.start < entry.start && entry.end < fault.end;
+        if is_new && error_of(event).is_none() && faults.iter().any(covers) {
+            add(Rule::Twelve, "a write was acknowledged while fewer than 12 nodes were running".into());
+        }
         let accepted = oldest_epoch(event).filter(|_| is_first && error_of(event).is_none());
         if let Some(oldest) = accepted.filter(|&oldest| epochs.is_expired_everywhere(oldest, entry.start)) {
             add(Rule::Receipts, format!("epoch {oldest} was accepted in epoch {}", epochs.opened_by(entry.start)));

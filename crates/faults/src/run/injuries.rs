@@ -53,6 +53,8 @@ pub enum Kind {
     Add,
     /// Drain a node, and then destroy it
     Drain,
+    /// Kill all nodes but 11 peers of one supernode, which must then acknowledge nothing
+    Eleven,
     /// Kill every process at once
     Blackout,
 }
@@ -61,7 +63,7 @@ impl Kind {
     /// Its victims count among the three nodes that may be down.
     pub fn downs_nodes(self) -> bool {
         use Kind::*;
-        !matches!(self, Clock | Coordinator | Headless | Quorum | Add | Drain | Blackout)
+        !matches!(self, Clock | Coordinator | Headless | Quorum | Add | Drain | Eleven | Blackout)
     }
 
     /// Without a coordinator nobody takes the place of a node that fails.
@@ -100,7 +102,7 @@ impl Injury {
                 return self.signal(grid, Signal::SIGSTOP).map(|()| "frozen".into());
             }
             Freeze => self.signal(grid, Signal::SIGSTOP)?,
-            Kill | Restart | Empty | Decay | Coordinator | Headless | Quorum | Blackout => self.kill(grid)?,
+            Kill | Restart | Empty | Decay | Coordinator | Headless | Quorum | Eleven | Blackout => self.kill(grid)?,
             Old | Rot | Full | Delay | Clock | Add | Drain => {}
         }
         for &victim in &self.victims {

@@ -17,7 +17,7 @@ use super::{
     injuries::{Injury, Kind, copy_disk, names},
 };
 use crate::{
-    faults::{Fault, NO_WRITES, OUTAGE, VIOLATION, seconds},
+    faults::{Fault, NO_WRITES, OUTAGE, UNDER_TWELVE, VIOLATION, seconds},
     load::{self, limited},
     record::{SECOND, Time, now},
 };
@@ -52,9 +52,33 @@ impl Nemesis<'_> {
                 }
                 kinds.extend(deck.pop_if(|kind| !kinds.contains(kind)));
             }
-            is_well = self.bout(kinds, end)?;
+            if kinds.contains(&Kind::Eleven) {
+                kinds.retain(|&kind| kind != Kind::Eleven);
+                is_well = self.leave_eleven()?;
+            }
+            is_well = is_well && self.bout(kinds, end)?;
         }
         Ok(())
+    }
+
+    /// This is past what P1 covers, so it harms no disk and is mixed with nothing else.
+    fn leave_eleven(&mut self) -> Result<bool> {
+        let (choice, status): (u16, _) = (self.dice.random(), self.status().unwrap_or_default());
+        let supernode = status.supernodes.get(usize::from(choice) % status.supernodes.len().max(1));
+        let Some(supernode) = supernode else { return Ok(true) };
+        let others = supernode.peers.iter().filter(|peer| **peer != supernode.leader);
+        let spared: Vec<_> = others.take(10).chain([&supernode.leader]).collect();
+        let mut victims = self.grid.all(Role::Node);
+        victims.retain(|&node| !spared.contains(&&self.grid.processes[node].name));
+        let (injury, start) = (Injury { kind: Kind::Eleven, victims }, now());
+        eprintln!("{:6.1} s  eleven are left", seconds(start - self.start));
+        injury.inflict(self.grid, &mut self.dice)?;
+        let dead = now();
+        self.pause(2000..6000);
+        self.note(dead, format!("eleven are left {UNDER_TWELVE}"))?;
+        injury.heal(self.grid)?;
+        self.note(start, format!("kill {} {OUTAGE}", names(self.grid, &injury.victims)))?;
+        self.wait_until_healthy()
     }
 
     fn bout(&mut self, mut kinds: Vec<Kind>, end: Time) -> Result<bool> {
