@@ -46,6 +46,7 @@ Of the first 48 seeds, 10 failed. Seeds mean nothing on another commit, so the c
 | 10 | An unconfirmed block with 8 fragments and a dead owner failed every repair of its container, so no former was freed to stand in. No writes, for ever. | b203f26 |
 | 11 | Scrubs did not mend a disk's identity or promises, so rot gathered there (a story). | 0e9ebfe |
 | 12 | A grid that was full of small blocks had no room for a checkpoint, and could never collect (a story). | 9ffbb25 |
+| 13 | The fix of 1 went too far. While a status waited for a dead node, that node was handed a slot back, and the status said healthy by the map before. Three more losses then left a term that could not be ended. | `gateway/admin.rs` |
 
 No seed has returned wrong bytes or a history that is not linearizable.
 

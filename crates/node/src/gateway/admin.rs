@@ -50,8 +50,10 @@ impl Gateway {
         // Reports are judged by the map that they were made under, or a newer one.
         let newest = reports.values().filter_map(|report| report.map).map(|(_, version)| version).max().unwrap_or(0);
         let newer = tokio::time::timeout(PROBE_PATIENCE, self.context.map_where(|map| map.version >= newest));
-        // Not by one that came while a silent node was being waited for, or all the others would seem to lag.
-        let map = if asked.version >= newest { Some(asked.clone()) } else { newer.await.ok() };
+        // One that came while a silent node was awaited would make all the others seem to lag. It counts only if it has
+        // changed a supernode, since that may have given a slot to the silent one.
+        let stands = asked.version >= newest && self.context.map()?.supernodes == asked.supernodes;
+        let map = if stands { Some(asked.clone()) } else { newer.await.ok() };
         let map = map.filter(|map| map.nodes.keys().eq(asked.nodes.keys()));
         let map = map.ok_or_else(|| Error::Unavailable("this node's map is out of date".into()))?;
         Ok(self.context.host.compute(move || gridvault_protocol::status::status(&map, &reports)).await)
