@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use gridvault_api::{MAX_WRITE_BYTES, NewBlock};
+use gridvault_api::{self as api, MAX_WRITE_BYTES, NewBlock};
 use gridvault_block::{Address, Packed, Receipt};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -187,7 +187,15 @@ impl Upload<'_> {
         let receipts = self.session.call(|gateway| {
             let blocks = blocks();
             self.progress.sent.add(blocks.iter().map(NewBlock::weight).sum::<usize>() as u64);
-            async move { one_each(blocks.len(), gateway.write(blocks).await?) }
+            let addresses: Vec<_> = blocks.iter().map(|block| block.address).collect();
+            async move {
+                let receipts = gateway.write(blocks).await?;
+                // Others wait for the receipts of these very blocks, and would for ever.
+                match receipts.iter().map(|receipt| receipt.address).eq(addresses) {
+                    true => Ok(receipts),
+                    false => Err(api::Error::Unavailable("the gateway's receipts are for other blocks".into())),
+                }
+            }
         });
         self.ledger.record(receipts.await?);
         Ok(())

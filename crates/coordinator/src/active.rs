@@ -200,7 +200,7 @@ impl Active {
 
         let (mut draft, tickets) = self.draft();
         if draft != *self.stored.map {
-            draft.version += 1;
+            draft.version = draft.version.saturating_add(1);
             match shared.coordinator.store.swap(Some(self.stored.revision), draft).await {
                 Ok(Some(stored)) => self.adopt(stored),
                 outcome => {

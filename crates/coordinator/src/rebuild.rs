@@ -106,7 +106,7 @@ pub async fn rebuild(
     if unchanged.filter(|unchanged| *unchanged).count() < answered.len() {
         return Err(RebuildError::Overtaken);
     }
-    map.version = (map.version / GENERATION + 1) * GENERATION;
+    map.version = (map.version / GENERATION + 1).saturating_mul(GENERATION);
     // The lost map may have known of a loss. Fresh surveys will tell.
     map.loss_suspected = true;
     let stored = store.swap(Some(revision), map).await?;

@@ -49,7 +49,7 @@ impl Schedule {
 
     pub fn order_collection(map: &mut Map, audit: bool) -> Ticket {
         let collection = &mut map.collection;
-        collection.ordered = Epoch(collection.epoch.0 + EPOCHS_TO_KILL);
+        collection.ordered = Epoch(collection.epoch.0.saturating_add(EPOCHS_TO_KILL));
         if audit {
             // The first round that sees all that has been retired.
             collection.audit_due = collection.epoch.next();
@@ -58,7 +58,7 @@ impl Schedule {
     }
 
     pub fn order_scrub(map: &mut Map, now_ms: u64) -> Ticket {
-        map.scrub = Scrub { pass: map.scrub.pass + 1, started_ms: now_ms, ordered: true };
+        map.scrub = Scrub { pass: map.scrub.pass.saturating_add(1), started_ms: now_ms, ordered: true };
         Ticket::Scrubbed { pass: map.scrub.pass }
     }
 
@@ -77,7 +77,7 @@ impl Schedule {
         }));
         round.started = map.supernodes.keys().all(|prefix| prefix.lineage().any(|own| round.entered.contains(&own)));
         let ordered = collection.audited < collection.audit_due && collection.audit_due <= round.epoch;
-        let scheduled = round.epoch.0 >= collection.audited.0 + AUDIT_EVERY;
+        let scheduled = round.epoch.0 >= collection.audited.0.saturating_add(AUDIT_EVERY);
         round.started.then_some(ordered || scheduled || collection.audit_failed)
     }
 
@@ -127,7 +127,7 @@ impl Schedule {
         if map.supernodes.values().all(|supernode| outlook.survey(supernode).is_some_and(|s| s.scrubbed >= pass)) {
             map.scrub.ordered = false;
             if has_passed(map.settings.scrub_every, map.scrub.started_ms, now_ms, self.scrub.1) {
-                map.scrub = Scrub { pass: pass + 1, started_ms: now_ms, ordered: false };
+                map.scrub = Scrub { pass: pass.saturating_add(1), started_ms: now_ms, ordered: false };
             }
         }
     }

@@ -1,8 +1,8 @@
 //! The map in the registry: one key, holding a format number and then the map, in postcard under zstd.
 
-use std::{sync::Arc, time::Duration};
+use std::{io::Read, sync::Arc, time::Duration};
 
-use gridvault_platform::{Registry, RegistryError, Revision};
+use gridvault_platform::{MAX_MESSAGE_BYTES, Registry, RegistryError, Revision};
 use gridvault_protocol::map::Map;
 
 pub const MAP_KEY: &str = "map";
@@ -66,7 +66,13 @@ impl Store {
 /// What the registry holds under [`MAP_KEY`].
 pub fn decode_map(bytes: &[u8]) -> Result<Arc<Map>, StoreError> {
     let [FORMAT, packed @ ..] = bytes else { return Err(format_error("it is of another format")) };
-    postcard::from_bytes(&zstd::decode_all(packed).map_err(format_error)?).map_err(format_error)
+    // A longer map could not be sent to a node.
+    let mut unpacker = zstd::Decoder::with_buffer(packed).map_err(format_error)?.take(MAX_MESSAGE_BYTES as u64);
+    let mut unpacked = Vec::new();
+    if unpacker.read_to_end(&mut unpacked).map_err(format_error)? == MAX_MESSAGE_BYTES {
+        return Err(format_error("it is too long"));
+    }
+    postcard::from_bytes(&unpacked).map_err(format_error)
 }
 
 pub async fn patiently<T>(call: impl Future<Output = Result<T, RegistryError>>) -> Result<T, RegistryError> {

@@ -148,3 +148,12 @@ impl Drop for Etcd {
         }
     }
 }
+
+#[tokio::test]
+async fn a_file_at_the_last_revision_can_still_be_swapped() {
+    let (folder, revision) = (tempdir().unwrap(), u64::MAX.to_le_bytes());
+    let file = [*b"gvreg v1", xxhash_rust::xxh3::xxh3_64(&revision).to_le_bytes(), revision].concat();
+    std::fs::write(folder.path().join("map.register"), file).unwrap();
+    let registry = FileRegistry::open(folder.path()).unwrap();
+    assert_eq!(registry.swap("map", Some(Revision(u64::MAX)), Bytes::new()).await.unwrap(), Some(Revision(0)));
+}

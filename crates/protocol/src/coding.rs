@@ -6,9 +6,9 @@
 use std::{ops::Range, sync::LazyLock};
 
 use bytes::Bytes;
-use gridvault_block::{Codec, Packed};
+use gridvault_block::{Codec, MAX_DATA_BYTES, Packed};
 use rusty_erasure::{Coder, Matrix};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{QUORUM, SLOTS};
@@ -24,9 +24,16 @@ static CODER: LazyLock<Coder> = LazyLock::new(|| {
 pub struct Payload {
     pub codec: Codec,
     pub data_bytes: u32,
+    #[serde(deserialize_with = "read_packed_bytes")]
     pub packed_bytes: u32,
     #[serde(with = "postcard::fixint::le")]
     pub digest: u64,
+}
+
+/// Buffers are sized by it before any checksum can be checked.
+fn read_packed_bytes<'de, D: Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
+    let bytes = u32::deserialize(from)?;
+    if bytes as usize <= MAX_DATA_BYTES { Ok(bytes) } else { Err(de::Error::custom("no block is that large")) }
 }
 
 impl Payload {

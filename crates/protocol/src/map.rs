@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use gridvault_block::{Address, Epoch, ReceiptKey};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{SLOTS, prefix::Prefix};
 
@@ -39,7 +39,7 @@ pub struct Term(pub u64);
 
 impl Term {
     pub fn next(self) -> Self {
-        Self(self.0 + 1)
+        Self(self.0.saturating_add(1))
     }
 }
 
@@ -67,11 +67,25 @@ pub struct Map {
     pub settings: Settings,
     pub nodes: BTreeMap<NodeId, Member>,
     /// Their prefixes cover every address once.
+    #[serde(deserialize_with = "read_supernodes")]
     pub supernodes: BTreeMap<Prefix, Supernode>,
     pub collection: Collection,
     pub scrub: Scrub,
     /// R10: some block may be lost, so no pointer block is offered to writers.
     pub loss_suspected: bool,
+}
+
+/// All that routes or plans relies on this, so a map of which it is not true cannot be read.
+fn read_supernodes<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<Prefix, Supernode>, D::Error> {
+    let supernodes = BTreeMap::<Prefix, Supernode>::deserialize(from)?;
+    let prefixes = || supernodes.keys().copied();
+    let apart = prefixes().zip(prefixes().skip(1)).all(|(one, next)| !one.covers(next));
+    let named = supernodes.iter().all(|(prefix, own)| own.prefix == *prefix && usize::from(own.leader) < SLOTS);
+    // Shares are powers of two, so their sum is exact.
+    match named && apart && prefixes().map(Prefix::share).sum::<f64>() == 1.0 {
+        true => Ok(supernodes),
+        false => Err(de::Error::custom("the supernodes do not cover every address once")),
+    }
 }
 
 impl Map {
@@ -220,6 +234,16 @@ pub struct Settings {
     pub container_bytes: u64,
     /// A log shorter than this is not worth a checkpoint.
     pub checkpoint_after_bytes: u64,
+}
+
+impl Settings {
+    /// Far more than balance needs. A slip of the finger must not make millions of supernodes, which never merge.
+    pub const MOST_SLOTS_PER_NODE: u32 = 256;
+
+    /// The fewest supernodes that give so many nodes their slots.
+    pub fn supernodes_for(&self, nodes: usize) -> usize {
+        (nodes * self.slots_per_node.min(Self::MOST_SLOTS_PER_NODE) as usize).div_ceil(SLOTS)
+    }
 }
 
 impl Default for Settings {

@@ -27,6 +27,11 @@ pub enum Phase {
 /// By how much the counts of blocks change: up or down, as the phase says.
 pub type Changes = BTreeMap<Address, u64>;
 
+pub fn add(changes: &mut Changes, address: Address, change: u64) {
+    let sum = changes.entry(address).or_default();
+    *sum = sum.saturating_add(change);
+}
+
 /// The counts are wrong. The round cannot finish, so the epoch stays open and nothing more is killed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Abort {
@@ -82,7 +87,7 @@ impl Round {
                 send_to_children(entry, sent);
             }
         } else {
-            tally.count += change;
+            tally.count = tally.count.saturating_add(change);
             if !tally.counted {
                 if tally.condemned.is_some() && !entry.shape.is_leaf() {
                     crate::mark("a revived subtree");
@@ -117,13 +122,16 @@ fn from_roots(state: &State, phase: Phase) -> Changes {
     let mut sent = Changes::new();
     if phase == Phase::Audit {
         let mut roots = BTreeMap::<Address, i64>::new();
-        state.roots.frozen().for_each(|(top, change)| *roots.entry(top).or_default() += change);
+        for (top, change) in state.roots.frozen() {
+            let count = roots.entry(top).or_default();
+            *count = count.saturating_add(change);
+        }
         sent.extend(roots.into_iter().filter(|(_, count)| *count > 0).map(|(top, count)| (top, count as u64)));
     } else {
         // Changes under different keys do not cancel: a split may put those keys in different supernodes.
         let sign = if phase == Phase::Up { 1 } else { -1 };
         for (top, change) in state.roots.frozen_changes().filter(|(_, change)| change.signum() == sign) {
-            *sent.entry(top).or_default() += change.unsigned_abs();
+            add(&mut sent, top, change.unsigned_abs());
         }
     }
     sent
@@ -131,6 +139,6 @@ fn from_roots(state: &State, phase: Phase) -> Changes {
 
 fn send_to_children(parent: &Entry, sent: &mut Changes) {
     for child in parent.shape.children().iter().collect::<BTreeSet<_>>() {
-        *sent.entry(*child).or_default() += 1;
+        add(sent, *child, 1);
     }
 }

@@ -25,7 +25,10 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
     let outlook = Outlook::new(map, reports.clone());
     let all = || map.supernodes.values();
     let surveys = || all().map(|supernode| outlook.survey(supernode));
-    let sum = |field: fn(Contents) -> u64| all().map(|supernode| field(contents(supernode, &outlook))).sum::<u64>();
+    // A client can describe 2^64 bytes in a few dozen blocks, so no sum here may be trusted to fit.
+    let sum = |field: fn(Contents) -> u64| {
+        all().map(|supernode| field(contents(supernode, &outlook))).fold(0, u64::saturating_add)
+    };
 
     let supernodes: Vec<_> = all().map(|supernode| supernode_status(map, &outlook, supernode)).collect();
     let nodes = node_statuses(map, &outlook, &reports);
@@ -45,15 +48,15 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
         margin: margin(map, &outlook),
         epoch: map.collection.epoch,
         blocks: sum(|contents| contents.blocks),
-        lost_blocks: surveys().flatten().map(|survey| survey.lost_blocks).sum(),
+        lost_blocks: surveys().flatten().map(|survey| survey.lost_blocks).fold(0, u64::saturating_add),
         logical_bytes: sum(|contents| contents.logical_bytes),
         packed_bytes: sum(|contents| contents.packed_bytes),
-        stored_bytes: nodes.iter().map(|node| node.used_bytes).sum(),
-        pending_bytes: surveys().flatten().map(|survey| survey.pending_bytes).sum(),
+        stored_bytes: nodes.iter().map(|node| node.used_bytes).fold(0, u64::saturating_add),
+        pending_bytes: surveys().flatten().map(|survey| survey.pending_bytes).fold(0, u64::saturating_add),
         planned: Planned {
             splits: plan.splits.len() as u32,
             moves: plan.moves.len() as u32,
-            bytes: plan.moves.iter().map(|step| outlook.slot_bytes(step.prefix)).sum(),
+            bytes: plan.moves.iter().map(|step| outlook.slot_bytes(step.prefix)).fold(0, u64::saturating_add),
         },
         seconds_left: seconds_left(map, &outlook, &plan),
         collection: CollectionStatus {
@@ -79,8 +82,10 @@ fn contents(supernode: &Supernode, outlook: &Outlook) -> Contents {
 /// Counts only what each node has to write, so it is a lower bound.
 fn seconds_left(map: &Map, outlook: &Outlook, plan: &Plan) -> u64 {
     let mut to_write = BTreeMap::<NodeId, u64>::new();
+    let mut add =
+        |node, bytes: u64| _ = to_write.entry(node).and_modify(|sum| *sum = sum.saturating_add(bytes)).or_insert(bytes);
     for step in &plan.moves {
-        *to_write.entry(step.to.node).or_default() += outlook.slot_bytes(step.prefix);
+        add(step.to.node, outlook.slot_bytes(step.prefix));
     }
     for supernode in map.supernodes.values() {
         let Some(survey) = outlook.survey(supernode) else { continue };
@@ -88,7 +93,7 @@ fn seconds_left(map: &Map, outlook: &Outlook, plan: &Plan) -> u64 {
         for (slot, caught_up) in supernode.slots.iter().zip(survey.caught_up) {
             let to_fill = if caught_up { 0 } else { survey.pending_bytes / lacking };
             let to_filter = contents(supernode, outlook).inherited_bytes / QUORUM as u64;
-            *to_write.entry(slot.owner.node).or_default() += to_fill + to_filter;
+            add(slot.owner.node, to_fill.saturating_add(to_filter));
         }
     }
     to_write.into_values().max().unwrap_or(0).div_ceil(map.settings.budget_bytes_per_second.max(1))
@@ -200,10 +205,10 @@ fn node_statuses(map: &Map, outlook: &Outlook, reports: &BTreeMap<&NodeId, &Node
         NodeStatus {
             name: member.card.name.clone(),
             up: report.is_some(),
-            used_bytes: disks.iter().map(|disk| disk.used_bytes).sum(),
+            used_bytes: disks.iter().map(|disk| disk.used_bytes).fold(0, u64::saturating_add),
             capacity_bytes: match report {
-                Some(_) => disks.iter().map(|disk| disk.capacity_bytes).sum(),
-                None => member.disks.values().sum(),
+                Some(_) => disks.iter().map(|disk| disk.capacity_bytes).fold(0, u64::saturating_add),
+                None => member.disks.values().copied().fold(0, u64::saturating_add),
             },
             host: member.card.host.clone(),
             rack: member.card.rack.clone(),

@@ -112,7 +112,7 @@ pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS
     let mut findings = Vec::new();
     let mut newer_bytes = 0;
     for (&id, &container) in state.index.containers().iter().rev() {
-        let sound_blocks = container.blocks - damaged.get(&id).unwrap_or(&0);
+        let sound_blocks = container.blocks.saturating_sub(damaged.get(&id).copied().unwrap_or(0));
         if sound_blocks == 0 {
             continue;
         }

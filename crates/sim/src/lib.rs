@@ -15,7 +15,7 @@ mod run;
 mod story;
 mod user;
 mod workload;
-mod world;
+pub mod world;
 
 pub use grid::Shape;
 pub use run::{Outcome, run_seed, run_seeds};

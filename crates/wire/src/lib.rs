@@ -8,4 +8,4 @@ pub mod peer;
 pub mod round;
 mod rpc;
 
-pub use rpc::{Fault, Incoming, Request, ask, reject};
+pub use rpc::{Fault, Incoming, Request, VERSION, ask, reject};

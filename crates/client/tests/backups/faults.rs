@@ -49,6 +49,17 @@ async fn a_backup_moves_on_from_gateways_that_die_or_hang() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_backup_does_not_wait_for_ever_on_a_receipt_for_another_block() {
+    let (grid, data) = (Grid::default(), noise("misnamed", 2000));
+    grid.fail(|state, _, _| {
+        state.misnames = state.written.is_empty();
+        Fault::None
+    });
+    let stored = tokio::time::timeout(Duration::from_secs(3600), put(&grid.client(), &data)).await;
+    assert_stored_once(&grid, stored.unwrap(), &data).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_root_whose_reply_is_lost_is_applied_once() {
     let grid = Grid::default();
     grid.fail(

@@ -40,6 +40,8 @@ pub struct State {
     pub written: Vec<Address>,
     /// The oldest epoch in the last `hold`.
     pub held: Epoch,
+    /// Writes are answered with receipts for other blocks.
+    pub misnames: bool,
     versions: u64,
     answered: BTreeMap<RequestId, Option<Root>>,
     faults: Option<Faults>,
@@ -162,7 +164,11 @@ impl BlockApi for Door {
 
     async fn write(&self, blocks: Vec<NewBlock>) -> Result<Vec<Receipt>> {
         assert!(blocks.iter().map(NewBlock::weight).sum::<usize>() <= MAX_WRITE_BYTES);
-        self.serve("write", |state| blocks.iter().map(|block| state.store(block)).collect()).await
+        let store = |state: &mut State, block| {
+            let receipt = state.store(block)?;
+            Ok(if state.misnames { Receipt { address: Address([0; 32]), ..receipt } } else { receipt })
+        };
+        self.serve("write", |state| blocks.iter().map(|block| store(state, block)).collect()).await
     }
 
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {

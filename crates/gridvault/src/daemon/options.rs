@@ -42,7 +42,7 @@ pub struct SettingsOptions {
     /// The size at which a supernode splits, before erasure coding [default: 1TiB]
     #[arg(long, value_name = "SIZE")]
     split_at: Option<Size>,
-    /// Supernodes also split until each node can have this many slots [default: 12]
+    /// Supernodes also split until each node can have this many slots, up to 256 [default: 12]
     #[arg(long, value_name = "N")]
     slots_per_node: Option<u32>,
     /// How long a node may be away before its data is rebuilt elsewhere [default: 10m]

@@ -96,6 +96,9 @@ impl Gateway {
             let mut worst = None;
             for ((_, indexes), reply) in groups.iter().zip(join_all(asks).await) {
                 match reply {
+                    Ok(reply) if reply.len() != indexes.len() => {
+                        return Err(Fault::Malformed("it does not answer each question".into()).into());
+                    }
                     Ok(reply) => indexes.iter().zip(reply).for_each(|(&index, answer)| answers[index] = Some(answer)),
                     Err(error) if error.is_retryable() => {
                         worst = worst.filter(|worst| *worst == Error::Full).or(Some(error))

@@ -8,7 +8,7 @@ use gridvault_protocol::{
     manifest::Record,
     map::Supernode,
     prefix::Prefix,
-    round::{Changes, Phase, Round},
+    round::{Changes, Phase, Round, add},
     state::State,
 };
 use gridvault_wire::{
@@ -149,7 +149,7 @@ impl Leader {
         let mut pulls = stream::iter(pulls).buffer_unordered(PULLS_AT_ONCE);
         let mut received = Changes::new();
         while let Some(changes) = pulls.try_next().await? {
-            changes.into_iter().for_each(|(address, change)| *received.entry(address).or_default() += change);
+            changes.into_iter().for_each(|(address, change)| add(&mut received, address, change));
         }
         Ok(received)
     }
@@ -160,6 +160,9 @@ impl Leader {
         loop {
             let pull = Pull { leader, epoch, level, prefix: self.supernode.prefix, skip: changes.len() as u64 };
             let pulled = self.context.ask(node, &pull, PATIENCE).await?;
+            if pulled.more && pulled.changes.is_empty() {
+                return Err(Fault::Malformed("it promises more changes, and has none".into()));
+            }
             changes.extend(pulled.changes);
             if !pulled.more {
                 return Ok(changes);

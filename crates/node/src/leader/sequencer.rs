@@ -210,7 +210,7 @@ impl Leader {
 
     async fn commit(&self, state: &mut Arc<State>, batch: Batch) -> Result<Vec<Outcome>, Fault> {
         let previous = state.position;
-        let link = Link { position: Position { number: previous.number + 1, ..previous }, previous };
+        let link = Link { position: Position { number: previous.number.saturating_add(1), ..previous }, previous };
         let fragments = batch.fragments();
         let container = fragments.as_ref().map(|[first, ..]| first.container);
         let manifest = Manifest { link, records: batch.records };

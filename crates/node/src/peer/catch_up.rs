@@ -111,6 +111,9 @@ impl Peer {
                 let Source { holder, prefix, endpoint } = *source;
                 let piece =
                     self.ask(endpoint, &ReadCheckpoint { holder, prefix, position: base.position, offset }).await?;
+                if piece.is_empty() {
+                    return Err(Fault::NotNow(Corrupt.to_string()));
+                }
                 replica.notes.lock().copied_bytes += piece.len() as u64;
                 self.store.run(move |volume| volume.write(draft, offset, &piece)).await?;
             }

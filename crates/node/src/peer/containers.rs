@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use gridvault_platform::MAX_MESSAGE_BYTES;
 use gridvault_protocol::{
+    SLOTS,
     manifest::{ContainerId, Location},
     map::Term,
     prefix::Prefix,
@@ -20,6 +21,16 @@ use crate::store::{ChainFile, FileName, Volume};
 
 /// Fragments this close together are read at once: a hard disk passes over far more in the time of one seek.
 const MAX_GAP_BYTES: u32 = 64 << 10;
+
+/// Four times the length at which a container is closed, at the most. A whole file has to fit in memory.
+const MAX_FILE_BYTES: u32 = 256 << 20;
+
+pub(super) fn check_place(seat: &Seat, offset: u32) -> Result<(), Fault> {
+    match usize::from(seat.slot) < SLOTS && offset <= MAX_FILE_BYTES {
+        true => Ok(()),
+        false => Err(Fault::Malformed(format!("no container has an offset {offset} in a slot {}", seat.slot))),
+    }
+}
 
 /// The scrub pass in which each file was last known to be good, for the blocks under some prefix.
 ///

@@ -24,7 +24,7 @@ use tokio::sync::Semaphore;
 
 use super::{
     Peer,
-    containers::{container_file, read_fragments},
+    containers::{check_place, container_file, read_fragments},
 };
 use crate::{
     context::within,
@@ -130,6 +130,7 @@ impl Draft {
 impl Peer {
     pub async fn fill(self: Arc<Self>, request: Fill) -> Result<Filled, Fault> {
         let Fill { seat, container, length, urgency, .. } = request;
+        check_place(&seat, request.wanted.iter().map(|wanted| wanted.offset).fold(length, u32::max))?;
         let _turn = within(QUEUE_PATIENCE, "other repairs", self.fills.turns[urgency as usize].acquire()).await?;
         // Before the lock: a scrub may wait for its budget as long as any repair runs, and must not hold one up (R13).
         self.context.budget.spend(length as usize, urgency).await;

@@ -2,8 +2,9 @@
 
 use std::{io, ops::Range};
 
+use gridvault_platform::MAX_MESSAGE_BYTES;
 use gridvault_protocol::{
-    checkpoint::Checkpoint,
+    checkpoint::{Checkpoint, PIECE_BYTES},
     frame::{self, Corrupt},
     manifest::{Link, Manifest},
     map::Position,
@@ -12,6 +13,8 @@ use gridvault_protocol::{
 };
 
 use crate::store::{ChainFile, FileName, Volume};
+
+const MAX_HEADER_BYTES: usize = 256;
 
 /// Where each batch lies in the file. The default is a log whose file is yet to be written.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -39,14 +42,26 @@ impl Log {
 
     /// Reads as much of the file as is whole. A log that has rotted is taken for one that is behind.
     pub fn load(volume: &Volume, chain: Prefix) -> Self {
-        let bytes = volume.read_all(log_file(chain)).unwrap_or_default();
-        let mut frames = &bytes[..];
-        let Ok(base) = frame::take::<Option<Checkpoint>>(&mut frames) else { return Self::default() };
+        let Some(length) = volume.length(log_file(chain)) else { return Self::default() };
+        let read = |offset: u64, most: usize| {
+            volume
+                .read(log_file(chain), offset, length.saturating_sub(offset).min(most as u64) as usize)
+                .unwrap_or_default()
+        };
+        let Ok(base) = frame::decode::<Option<Checkpoint>>(&read(0, MAX_HEADER_BYTES)) else { return Self::default() };
         if base.is_some_and(|base| volume.length(checkpoint_file(chain, base.position)) != Some(base.bytes)) {
             return Self::default();
         }
         let (mut log, _) = Self::after(base);
-        let _ = log.extend(frames);
+        let mut piece_bytes = PIECE_BYTES;
+        while log.bytes() < length && piece_bytes <= MAX_MESSAGE_BYTES {
+            let before = log.bytes();
+            let _ = log.extend(&read(before, piece_bytes));
+            // The next frame is bad, or else longer than a piece.
+            if log.bytes() == before {
+                piece_bytes *= 8;
+            }
+        }
         log
     }
 
@@ -55,7 +70,7 @@ impl Log {
         let end = self.bytes() + frames.len() as u64;
         while !frames.is_empty() {
             let link: Link = frame::take(&mut frames)?;
-            if !self.exists() || link.previous != self.last() {
+            if !self.exists() || link.previous != self.last() || link.position <= link.previous {
                 return Err(Corrupt);
             }
             self.push(link.position, end - frames.len() as u64);

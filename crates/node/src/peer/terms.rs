@@ -15,6 +15,7 @@ use gridvault_wire::{
 
 use super::{
     MAP_PATIENCE, Peer, STALL_PATIENCE, has_reached,
+    containers::check_place,
     log::log_file,
     replica::{Promise, Replica},
     supernode_of,
@@ -79,6 +80,7 @@ impl Peer {
     }
 
     pub async fn append(self: Arc<Self>, Append { seat, manifest, fragments }: Append) -> Result<Room, Fault> {
+        check_place(&seat, fragments.as_ref().map_or(0, |fragments| fragments.offset))?;
         let link: Link = frame::decode(&manifest).map_err(|corrupt| Fault::Malformed(corrupt.to_string()))?;
         let replica = self.known_replica(seat.prefix)?;
         // A batch that is sent again and again to a stalled disk must not fill the lane that its other disks need.

@@ -15,6 +15,9 @@ use parking_lot::Mutex;
 
 use super::{ChainFile, FileName};
 
+/// Only logs and checkpoints can be longer, and they are read in pieces. A damaged file can have any length.
+const MAX_WHOLE_BYTES: u64 = 384 << 20;
+
 /// Since the process started, over all its disks.
 #[derive(Default)]
 pub struct Counters {
@@ -112,7 +115,13 @@ impl Volume {
 
     /// Nothing, if there is no such file.
     pub fn read_all(&self, name: FileName) -> io::Result<Vec<u8>> {
-        self.length(name).map_or(Ok(Vec::new()), |length| self.read(name, 0, length as usize))
+        match self.length(name) {
+            None => Ok(Vec::new()),
+            Some(length @ ..=MAX_WHOLE_BYTES) => self.read(name, 0, length as usize),
+            Some(length) => {
+                Err(io::Error::new(io::ErrorKind::InvalidData, format!("{name} cannot be {length} bytes long")))
+            }
+        }
     }
 
     pub fn write(&self, name: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -57,7 +57,7 @@ impl Registry for FileRegistry {
             if durable.get(files, name)?.map(|(revision, _)| revision) != expected {
                 return Ok(None);
             }
-            let revision = Revision(expected.map_or(1, |Revision(last)| last + 1));
+            let revision = Revision(expected.map_or(1, |Revision(last)| last.wrapping_add(1)));
             durable.set(files, name, revision, value)?;
             Ok(Some(revision))
         })

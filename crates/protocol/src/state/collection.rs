@@ -20,7 +20,9 @@ pub struct Collection {
     /// In this epoch, in the one before, and in the one before that.
     touched: [OrdSet<Address>; 3],
     /// Repeats the tallies, so that an advance need not look at every block.
+    #[serde(deserialize_with = "super::read_map")]
     condemned: OrdMap<Address, Epoch>,
+    #[serde(deserialize_with = "super::read_map")]
     verdict: OrdMap<Address, Tally>,
     verdict_complete: bool,
 }
@@ -90,7 +92,7 @@ impl Collection {
 
     fn kill(&mut self, index: &mut Index) {
         for (address, since) in self.condemned.clone() {
-            if since.0 + EPOCHS_CONDEMNED > self.epoch.0 {
+            if since.0.saturating_add(EPOCHS_CONDEMNED) > self.epoch.0 {
                 continue;
             }
             // R17: the round did not see this touch, and the next will.

@@ -49,8 +49,10 @@ pub struct Index {
     #[serde(skip)]
     pub(crate) entries: OrdMap<Address, Entry>,
     /// One leaves this table with its last block, unless it is open, and never comes back.
+    #[serde(deserialize_with = "super::read_map")]
     containers: OrdMap<ContainerId, Container>,
     open: Option<ContainerId>,
+    #[serde(deserialize_with = "super::read_map")]
     damaged: OrdMap<Address, Damage>,
     tail: Option<Tail>,
     packed_bytes: u64,
@@ -228,10 +230,11 @@ impl Index {
     fn put(&mut self, address: Address, entry: Entry) {
         let payload = entry.location.payload;
         let container = self.containers.entry(entry.location.container).or_default();
-        container.blocks += 1;
-        container.live_bytes += payload.fragment_bytes();
-        self.packed_bytes += u64::from(payload.packed_bytes);
-        self.condemned_bytes += entry.tally.condemned.map_or(0, |_| u64::from(payload.packed_bytes));
+        container.blocks = container.blocks.saturating_add(1);
+        container.live_bytes = container.live_bytes.saturating_add(payload.fragment_bytes());
+        self.packed_bytes = self.packed_bytes.saturating_add(u64::from(payload.packed_bytes));
+        self.condemned_bytes =
+            self.condemned_bytes.saturating_add(entry.tally.condemned.map_or(0, |_| u64::from(payload.packed_bytes)));
         if let Some(replaced) = self.entries.insert(address, entry) {
             self.subtract(&replaced);
         }
@@ -240,10 +243,11 @@ impl Index {
     fn subtract(&mut self, entry: &Entry) {
         let payload = entry.location.payload;
         let container = self.containers.entry(entry.location.container).or_default();
-        container.blocks -= 1;
-        container.live_bytes -= payload.fragment_bytes();
-        self.packed_bytes -= u64::from(payload.packed_bytes);
-        self.condemned_bytes -= entry.tally.condemned.map_or(0, |_| u64::from(payload.packed_bytes));
+        container.blocks = container.blocks.saturating_sub(1);
+        container.live_bytes = container.live_bytes.saturating_sub(payload.fragment_bytes());
+        self.packed_bytes = self.packed_bytes.saturating_sub(u64::from(payload.packed_bytes));
+        self.condemned_bytes =
+            self.condemned_bytes.saturating_sub(entry.tally.condemned.map_or(0, |_| u64::from(payload.packed_bytes)));
         self.drop_if_empty(entry.location.container);
     }
 

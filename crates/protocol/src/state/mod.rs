@@ -9,10 +9,12 @@ mod roots;
 #[cfg(test)]
 pub(crate) mod tests;
 
+use std::collections::BTreeMap;
+
 use gridvault_api::Root;
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::{
     collection::Collection,
@@ -169,10 +171,22 @@ impl State {
             logical_bytes: self.roots.logical_bytes(),
             condemned_bytes: self.index.condemned_bytes(),
             garbage_bytes: own.map(|(_, container)| before_coding(container.garbage_bytes())).sum(),
-            inherited_bytes: inherited.map(|(_, container)| before_coding(container.live_bytes)).sum::<u64>()
-                - left_behind,
+            inherited_bytes: inherited
+                .map(|(_, container)| before_coding(container.live_bytes))
+                .sum::<u64>()
+                .saturating_sub(left_behind),
         }
     }
+}
+
+/// imbl would allocate for as many entries as the bytes claim to have, before reading one.
+fn read_map<'de, D, K, V>(from: D) -> Result<OrdMap<K, V>, D::Error>
+where
+    D: Deserializer<'de>,
+    K: Deserialize<'de> + Ord + Clone,
+    V: Deserialize<'de> + Clone,
+{
+    BTreeMap::<K, V>::deserialize(from).map(OrdMap::from_iter)
 }
 
 /// The entries of `map` that pass `keep`.

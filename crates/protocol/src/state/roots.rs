@@ -5,7 +5,7 @@ use std::ops::Bound;
 use gridvault_api::{Key, ListRequest, Listing, RequestId, Retention, Root, RootRequest, Version};
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Outcome, filtered};
 use crate::prefix::Prefix;
@@ -15,13 +15,16 @@ const MAX_EMPTY_KEYS: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roots {
+    #[serde(deserialize_with = "super::read_map")]
     keys: OrdMap<Key, History>,
     /// No key that has been forgotten had a higher version than this.
     floor: Version,
     /// What each request came to, for as long as its epoch is honoured, so that a retry makes no second version.
+    #[serde(deserialize_with = "super::read_map")]
     requests: OrdMap<(Key, RequestId), (Epoch, Option<Root>)>,
     /// The roots that each tree has gained or lost under each key: in this epoch, and in the one before.
-    changes: [OrdMap<(Key, Address), i64>; 2],
+    #[serde(deserialize_with = "read_changes")]
+    changes: [Changes; 2],
     /// Wider than any one tree's size, since a client may point at the same data as often as it likes.
     logical_bytes: u128,
 }
@@ -29,7 +32,16 @@ pub struct Roots {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct History {
     last: Version,
+    #[serde(deserialize_with = "super::read_map")]
     live: OrdMap<Version, (Domain, Root)>,
+}
+
+type Changes = OrdMap<(Key, Address), i64>;
+
+fn read_changes<'de, D: Deserializer<'de>>(from: D) -> Result<[Changes; 2], D::Error> {
+    #[derive(Deserialize)]
+    struct One(#[serde(deserialize_with = "super::read_map")] Changes);
+    <[One; 2]>::deserialize(from).map(|both| both.map(|One(changes)| changes))
 }
 
 impl Roots {
@@ -75,7 +87,7 @@ impl Roots {
 
     /// Adds up, for each tree, to the number of its roots when this epoch began.
     pub fn frozen(&self) -> impl Iterator<Item = (Address, i64)> {
-        let since = self.changes[0].iter().map(|((_, top), change)| (*top, -change));
+        let since = self.changes[0].iter().map(|((_, top), change)| (*top, change.saturating_neg()));
         self.live().map(|root| (root.address, 1)).chain(since)
     }
 
@@ -96,16 +108,16 @@ impl Roots {
         if let Some(retire) = request.retire {
             let named: Vec<_> = history.live.keys().copied().filter(|version| retire.names(*version)).collect();
             for (_, root) in named.iter().filter_map(|version| history.live.remove(version)) {
-                self.logical_bytes -= u128::from(root.bytes);
+                self.logical_bytes = self.logical_bytes.saturating_sub(u128::from(root.bytes));
                 self.note_change(&root, -1);
             }
         }
         let made = request.retain.clone().map(|Retention { receipt, metadata }| {
-            history.last.0 += 1;
+            history.last.0 = history.last.0.saturating_add(1);
             let (address, bytes) = (receipt.address, receipt.subtree.bytes);
             let root = Root { key: key.clone(), version: history.last, address, bytes, time_ms, metadata };
             history.live.insert(root.version, (receipt.domain, root.clone()));
-            self.logical_bytes += u128::from(bytes);
+            self.logical_bytes = self.logical_bytes.saturating_add(u128::from(bytes));
             self.note_change(&root, 1);
             root
         });
@@ -117,7 +129,8 @@ impl Roots {
     }
 
     fn note_change(&mut self, root: &Root, change: i64) {
-        *self.changes[0].entry((root.key.clone(), root.address)).or_default() += change;
+        let sum = self.changes[0].entry((root.key.clone(), root.address)).or_default();
+        *sum = sum.saturating_add(change);
     }
 
     pub(super) fn advance(&mut self, epoch: Epoch) {

@@ -303,3 +303,27 @@ fn the_children_of_a_split_share_out_blocks_damage_roots_and_requests() {
         }
     }
 }
+
+#[test]
+fn a_state_is_not_believed_about_the_length_of_any_of_its_parts() {
+    let mut chain = Chain::new();
+    chain.append([leaf(1, at(container(1, 0), 0))]);
+    chain.request(&chain.retention("ledger", 1));
+    let sound = postcard::to_stdvec(&chain.state).unwrap();
+    for place in 0..sound.len() {
+        let lying = [&sound[..place], &postcard::to_stdvec(&u64::MAX).unwrap(), &sound[place + 1..]].concat();
+        if let Ok(state) = postcard::from_bytes::<State>(&lying) {
+            // Nor need its sums agree with its entries, of which it now has none.
+            let mut chain = Chain { state, log: Vec::new() };
+            chain.state.position = Position::default();
+            chain.append([leaf(2, at(container(1, 0), 1)), root(chain.retention("ledger", 2))]);
+            chain.state.contents();
+        }
+    }
+}
+
+#[test]
+fn a_payload_larger_than_any_block_cannot_be_read() {
+    let payload = Payload { packed_bytes: u32::MAX, ..at(container(1, 0), 0).payload };
+    assert!(postcard::from_bytes::<Payload>(&postcard::to_stdvec(&payload).unwrap()).is_err());
+}

@@ -248,7 +248,7 @@ impl Planner<'_> {
         }
 
         let counted = || self.layout.disks.iter().filter(|(_, disk)| disk.counts);
-        let enough_for = |places: usize| (places * map.settings.slots_per_node as usize).div_ceil(SLOTS);
+        let enough_for = |places: usize| map.settings.supernodes_for(places);
         let nodes = counted().map(|(holder, _)| holder.node).collect::<BTreeSet<_>>().len();
         let mut widest: Vec<_> = map.supernodes.keys().copied().collect();
         widest.sort_by_key(|prefix| prefix.length());

@@ -54,7 +54,8 @@ impl Ending {
     fn may_leave_out(&self, last: Position, answers: &[Fenced]) -> bool {
         let without = || answers.iter().filter(|answer| answer.last < last);
         // Not needed for the promises, but it keeps the batch even if a whole quorum has been rolled back.
-        let never_acknowledged = without().any(|answer| answer.same_mount && answer.last.number + 1 == last.number);
+        let never_acknowledged =
+            without().any(|answer| answer.same_mount && answer.last.number.checked_add(1) == Some(last.number));
         without().count() >= self.quorum && never_acknowledged
     }
 

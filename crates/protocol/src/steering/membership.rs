@@ -61,7 +61,7 @@ pub fn form(
 
     let mut layout = Layout::new(&map, &outlook);
     let mut prefixes = vec![Prefix::ALL];
-    while prefixes.len() * SLOTS < map.nodes.len() * map.settings.slots_per_node as usize {
+    while prefixes.len() < map.settings.supernodes_for(map.nodes.len()) {
         prefixes = prefixes.into_iter().filter_map(Prefix::children).flatten().collect();
     }
     for prefix in prefixes {
@@ -92,7 +92,8 @@ pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool)
     if let Some(owner) = others.find(|member| report.disks.iter().any(|disk| member.disks.contains_key(&disk.id))) {
         return Err(Refusal::DiskInUse { name: name.clone(), owner: owner.card.name.clone() });
     }
-    let node = named(map, name).unwrap_or(NodeId(map.nodes.last_key_value().map_or(0, |(last, _)| last.0 + 1)));
+    let node =
+        named(map, name).unwrap_or(NodeId(map.nodes.last_key_value().map_or(0, |(last, _)| last.0.saturating_add(1))));
     let card = report.card.clone();
     let member = map.nodes.entry(node).or_insert(Member { card, disks: BTreeMap::new(), standing: Standing::Active });
     if member.standing == Standing::Forgotten {

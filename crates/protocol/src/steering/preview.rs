@@ -55,7 +55,7 @@ pub fn preview(
                 *used.entry(new.owner).or_default() += bytes;
                 if old.owner != new.owner {
                     planned.moves += 1;
-                    planned.bytes += bytes as u64;
+                    planned.bytes = planned.bytes.saturating_add(bytes as u64);
                 }
             }
         }

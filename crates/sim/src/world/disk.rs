@@ -202,7 +202,7 @@ impl Files for Mounted {
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.change("write", name, |state, fails| {
             let written = if fails { self.disk.world.dice.within(0..=bytes.len()) } else { bytes.len() };
-            self.grow(state, name, offset + bytes.len() as u64)?.write(offset, &bytes[..written]);
+            self.grow(state, name, offset.saturating_add(bytes.len() as u64))?.write(offset, &bytes[..written]);
             Ok(())
         })
     }

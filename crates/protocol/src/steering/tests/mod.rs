@@ -1,5 +1,6 @@
 //! The decisions are tried on a grid whose nodes do at once whatever the map asks.
 
+mod extremes;
 mod failures;
 mod growth;
 

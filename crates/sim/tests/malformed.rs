@@ -1,0 +1,105 @@
+//! Messages and files that no sound process makes. Most of these began as findings of `scripts/fuzz`.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use gridvault_api::{NewBlock, RequestId, Retention, RootRequest};
+use gridvault_block::{Address, Domain, Packed, Receipt};
+use gridvault_node::{Node, NodeConfig, inspect::Inspector};
+use gridvault_platform::Files;
+use gridvault_protocol::{
+    checkpoint::Checkpoint,
+    frame,
+    manifest::{ContainerId, Link},
+    map::{Card, Holder, NodeId, Position, Settings, Term},
+    prefix::Prefix,
+};
+use gridvault_sim::{
+    Shape, SimGrid,
+    world::{Process, SimDisk, World},
+};
+use gridvault_wire::{
+    Fault, ask,
+    peer::{Append, Fill, Fragments, Seat, Urgency},
+};
+
+const LOG: &str = "chains/p/log";
+
+fn empty_disk() -> Arc<dyn Files> {
+    SimDisk::new(&World::new(0), "disk".into(), u64::MAX).platter()
+}
+
+/// A log of batches with these numbers, each padded with so many bytes.
+fn log(batches: &[(u64, usize)]) -> Vec<u8> {
+    let (mut log, mut previous) = (frame::encode(&None::<Checkpoint>), Position::default());
+    for &(number, padding) in batches {
+        let position = Position { term: Term(1), number };
+        frame::append(&mut log, &(Link { position, previous }, Bytes::from(vec![7; padding])));
+        previous = position;
+    }
+    log
+}
+
+#[tokio::test]
+async fn files_of_absurd_lengths_are_read_as_far_as_they_are_whole() {
+    let files = empty_disk();
+    files.write(LOG, 0, &log(&[(1, 700_000), (2, 700_000), (3, 9 << 20), (4, 0)])).unwrap();
+    for name in [LOG, "map", "identity", "journal/0"] {
+        files.set_length(name, 1 << 60).unwrap();
+    }
+    let inspector = Inspector::open(files.clone()).unwrap();
+    assert_eq!((inspector.last(Prefix::ALL).number, inspector.saved_map(), inspector.id()), (4, None, None));
+    assert!(Inspector::recover(files).is_err());
+}
+
+#[tokio::test]
+async fn a_log_ends_where_its_positions_stop_rising() {
+    let files = empty_disk();
+    files.write(LOG, 0, &log(&[(1, 0), (2, 0), (1, 0), (3, 0)])).unwrap();
+    assert_eq!(Inspector::open(files).unwrap().last(Prefix::ALL).number, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_refuses_places_that_no_container_has() {
+    let world = World::new(0);
+    let process = Process::new(&world, "node");
+    let disk = SimDisk::new(&world, "disk".into(), 1 << 30).mount(&process);
+    let [name, peer_endpoint, gateway_endpoint, host, rack] = ["node"; 5].map(String::from);
+    let card = Card { name, peer_endpoint, gateway_endpoint, host, rack };
+    let config = NodeConfig { card, coordinators: Vec::new(), disk_capacity_bytes: None };
+    world.wires.listen(&process, Node::start(config, process.platform(), vec![disk.clone()]).await.unwrap());
+
+    let holder = Holder { node: NodeId(0), disk: Inspector::open(disk.files()).unwrap().id().unwrap() };
+    let (network, container, patience) = (process.platform().network, ContainerId::default(), Duration::from_secs(60));
+    for (slot, offset) in [(0, u32::MAX), (12, 0)] {
+        let seat = Seat { holder, prefix: Prefix::ALL, term: Term(1), slot };
+        let fill = Fill { seat, container, length: offset, wanted: Vec::new(), urgency: Urgency::Normal };
+        assert!(matches!(ask(&*network, "node", &fill, patience).await, Err(Fault::Malformed(_))));
+        let manifest = frame::encode(&Link { position: Position::default(), previous: Position::default() }).into();
+        let append = Append { seat, manifest, fragments: Some(Fragments { container, offset, bytes: Bytes::new() }) };
+        assert!(matches!(ask(&*network, "node", &append, patience).await, Err(Fault::Malformed(_))));
+    }
+}
+
+#[test]
+fn a_client_that_describes_more_bytes_than_can_be_counted_harms_no_status() {
+    let shape = Shape::default();
+    let grid = SimGrid::new(7, Shape { settings: Settings { slots_per_node: 3, ..shape.settings }, ..shape });
+    let status = grid.call(&grid.nodes()[0], async |gateway| {
+        let mut children = Vec::<Receipt>::new();
+        for _ in 0..8 {
+            let addresses: Vec<_> = children.iter().map(|child| child.address).collect();
+            let (address, packed) = (Address::of(Domain::SHARED, &addresses, b"x"), Packed::raw("x".into()));
+            children = gateway.write(vec![NewBlock { address, children, packed }]).await?.repeat(512);
+        }
+        let receipt = children[0];
+        assert_eq!(receipt.subtree.bytes, 1 << 63);
+        for key in 0..16 {
+            let (key, retain) = (key.to_string().try_into()?, Some(Retention { receipt, metadata: Bytes::new() }));
+            let request = RootRequest { id: RequestId([0; 16]), epoch: receipt.epoch, key, retain, retire: None };
+            gateway.write_root(request).await?;
+        }
+        gateway.status().await
+    });
+    assert_eq!(status.unwrap().logical_bytes, u64::MAX);
+}
