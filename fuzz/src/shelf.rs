@@ -1,0 +1,64 @@
+//! A gateway that hands out the blocks that it was given, whatever they are, and refuses all else.
+
+use std::collections::BTreeMap;
+
+use async_trait::async_trait;
+use gridvault_api::*;
+use gridvault_block::{Address, Domain, Epoch, Receipt};
+
+#[derive(Default)]
+pub struct Shelf(pub BTreeMap<Address, StoredBlock>);
+
+fn refuse<T>() -> Result<T> {
+    Err(Error::NotFound("it is not on the shelf".into()))
+}
+
+#[async_trait]
+impl BlockApi for Shelf {
+    async fn hello(&self) -> Result<Welcome> {
+        Ok(Welcome { domain: Domain::SHARED, epoch: Epoch::FIRST, gateways: Vec::new() })
+    }
+
+    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+        addresses.iter().map(|address| self.0.get(address).cloned().map_or_else(refuse, Ok)).collect()
+    }
+
+    async fn query(&self, _: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
+        refuse()
+    }
+
+    async fn write(&self, _: Vec<NewBlock>) -> Result<Vec<Receipt>> {
+        refuse()
+    }
+
+    async fn renew(&self, _: Vec<Receipt>) -> Result<Vec<Receipt>> {
+        refuse()
+    }
+
+    async fn hold(&self, _: Epoch) -> Result<Epoch> {
+        refuse()
+    }
+
+    async fn write_root(&self, _: RootRequest) -> Result<Option<Root>> {
+        refuse()
+    }
+
+    async fn look_up(&self, _: Key, _: Option<Version>) -> Result<Root> {
+        refuse()
+    }
+
+    async fn list(&self, _: ListRequest) -> Result<Listing> {
+        refuse()
+    }
+}
+
+#[async_trait]
+impl AdminApi for Shelf {
+    async fn status(&self) -> Result<Status> {
+        refuse()
+    }
+
+    async fn order(&self, _: Order) -> Result<Ticket> {
+        refuse()
+    }
+}

@@ -1,0 +1,242 @@
+//! A hostile client with genuine receipts, at a real grid. Whatever it asks, an honest one must not notice.
+
+use std::{sync::Arc, time::Duration};
+
+use arbitrary::{Arbitrary, Unstructured};
+use bytes::Bytes;
+use gridvault_api::{
+    Gateway, Health, Key, ListRequest, NewBlock, Order, RequestId, Result, Retention, Retire, RootRequest, Version,
+};
+use gridvault_block::{Address, Codec, Domain, Epoch, Packed, Receipt};
+use gridvault_protocol::map::Settings;
+use tokio::time::sleep;
+
+use crate::{
+    grid::{Grid, node_name, settings, simulate},
+    input::extreme,
+};
+
+/// Half of them are small, and half extreme.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+struct Number(u8);
+
+impl Number {
+    fn get(self) -> u64 {
+        if self.0 < 128 { u64::from(self.0 % 8) } else { extreme(self.0) }
+    }
+
+    /// For lengths and counts: around their limits.
+    fn count(self) -> usize {
+        if self.0 < 240 {
+            usize::from(self.0 % 8)
+        } else {
+            [1000, 1024, 1025, 2048, 4096, 4097, 8192, 8193][usize::from(self.0 % 8)]
+        }
+    }
+}
+
+/// One of the receipts that it has been given, the latest first.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+struct Held(u8);
+
+#[derive(Arbitrary, Debug)]
+enum Call {
+    Write {
+        children: Vec<(Held, Number)>,
+        data: (u8, Number),
+        copies: Number,
+    },
+    Mispack {
+        zstd: bool,
+        data_bytes: Number,
+        bytes: Vec<u8>,
+    },
+    /// Points at one block again and again, level upon level, until the grid refuses.
+    Tower {
+        base: Held,
+        fan_out: u8,
+        levels: u8,
+    },
+    Forge {
+        of: Held,
+        epoch: Number,
+        height: u8,
+        bytes: Number,
+    },
+    Query(Held, Number),
+    Read(Held, Number),
+    Renew(Held, Number),
+    Hold(Number),
+    Root {
+        id: u8,
+        epoch: Number,
+        key: u8,
+        retain: Option<(Held, Number)>,
+        retire: Option<(bool, Number)>,
+    },
+    /// The same tree under several keys.
+    Roots(Held, u8),
+    LookUp(u8, Option<Number>),
+    List {
+        prefix: String,
+        all_versions: bool,
+        after: Option<(u8, Number)>,
+        limit: Number,
+    },
+    Collect(bool),
+    Scrub,
+    Budget(Number),
+    Preview(Number, Vec<u8>),
+    Remove {
+        node: u8,
+        forget: bool,
+    },
+    Wait(u8),
+}
+
+fn key(number: u8) -> Key {
+    let key = if number < 250 { format!("k{}", number % 16) } else { "\u{10ffff}".repeat(512) };
+    key.parse().unwrap()
+}
+
+struct Enemy {
+    gateway: Arc<dyn Gateway>,
+    receipts: Vec<Receipt>,
+}
+
+impl Enemy {
+    fn held(&self, Held(back): Held) -> Receipt {
+        self.receipts[self.receipts.len() - 1 - usize::from(back) % self.receipts.len()]
+    }
+
+    async fn write(&mut self, children: Vec<Receipt>, packed: Packed, copies: usize) -> Result<()> {
+        let addresses: Vec<_> = children.iter().map(|child| child.address).collect();
+        let address = Address::of(Domain::SHARED, &addresses, &packed.unpack().unwrap_or_default());
+        let block = NewBlock { address, children, packed };
+        let copies = copies.min(1 + (5 << 20) / block.weight());
+        self.receipts.extend(self.gateway.write(vec![block; copies]).await?.pop());
+        Ok(())
+    }
+
+    async fn call(&mut self, call: Call) -> Result<()> {
+        let gateway = self.gateway.clone();
+        match call {
+            Call::Write { children, data: (byte, length), copies } => {
+                let children = children.iter().take(3).flat_map(|(held, times)| vec![self.held(*held); times.count()]);
+                let packed = Packed::new(&vec![byte; length.count() * length.count() / 16].into());
+                self.write(children.collect(), packed, copies.count().min(8)).await?;
+            }
+            Call::Mispack { zstd, data_bytes, bytes } => {
+                let codec = if zstd { Codec::Zstd } else { Codec::Raw };
+                self.write(Vec::new(), Packed { codec, data_bytes: data_bytes.get() as u32, bytes: bytes.into() }, 1)
+                    .await?;
+            }
+            Call::Tower { mut base, fan_out, levels } => {
+                for _ in 0..levels % 40 {
+                    self.write(vec![self.held(base); 1 << (fan_out % 5)], Packed::raw(Bytes::new()), 1).await?;
+                    base = Held(0);
+                }
+            }
+            Call::Forge { of, epoch, height, bytes } => {
+                let mut forged = self.held(of);
+                (forged.epoch.0, forged.subtree.height, forged.subtree.bytes) = (epoch.get(), height, bytes.get());
+                assert!(gateway.renew(vec![forged]).await.is_err() || self.is_genuine(&forged));
+                self.write(vec![forged; 2], Packed::raw(Bytes::new()), 1).await?;
+            }
+            Call::Query(held, times) => drop(gateway.query(vec![self.held(held).address; times.count()]).await?),
+            Call::Read(held, times) => {
+                let address = self.held(held).address;
+                if let Some(block) = gateway.read(vec![address; times.count()]).await?.pop() {
+                    block.verify(Domain::SHARED, address).expect("P1: a read gives the right bytes");
+                }
+            }
+            Call::Renew(held, times) => {
+                self.receipts.extend(gateway.renew(vec![self.held(held); times.count()]).await?.pop())
+            }
+            Call::Hold(epoch) => drop(gateway.hold(Epoch(epoch.get())).await?),
+            Call::Root { id, epoch, key: name, retain, retire } => {
+                let retain = retain.map(|(held, length)| Retention {
+                    receipt: self.held(held),
+                    metadata: vec![0; length.count()].into(),
+                });
+                let retire = retire
+                    .map(|(only, version)| (if only { Retire::Only } else { Retire::Through })(Version(version.get())));
+                let request =
+                    RootRequest { id: RequestId([id; 16]), epoch: Epoch(epoch.get()), key: key(name), retain, retire };
+                gateway.write_root(request).await?;
+            }
+            Call::Roots(held, keys) => {
+                let (receipt, id) = (self.held(held), RequestId([keys; 16]));
+                for key in (0..keys % 8).map(key) {
+                    let retain = Some(Retention { receipt, metadata: Bytes::new() });
+                    gateway.write_root(RootRequest { id, epoch: receipt.epoch, key, retain, retire: None }).await?;
+                }
+            }
+            Call::LookUp(name, version) => {
+                drop(gateway.look_up(key(name), version.map(|version| Version(version.get()))).await?)
+            }
+            Call::List { prefix, all_versions, after, limit } => {
+                let after = after.map(|(name, version)| (key(name), Version(version.get())));
+                gateway.list(ListRequest { prefix, all_versions, after, limit: limit.get() as u32 }).await?;
+            }
+            Call::Collect(audit) => drop(gateway.order(Order::Collect { audit }).await?),
+            Call::Scrub => drop(gateway.order(Order::Scrub).await?),
+            Call::Budget(budget) => drop(gateway.order(Order::SetBudget { bytes_per_second: budget.get() }).await?),
+            Call::Preview(add, drain) => {
+                let drain = drain.into_iter().map(|node| node_name(usize::from(node % 16))).collect();
+                gateway.order(Order::Preview { add: add.get() as u32, drain }).await?;
+            }
+            Call::Remove { node, forget } => {
+                let node = node_name(usize::from(node % 16));
+                gateway.order(if forget { Order::Forget { node } } else { Order::Drain { node } }).await?;
+            }
+            Call::Wait(time) => sleep(Duration::from_millis(time.into())).await,
+        }
+        Ok(())
+    }
+
+    /// The grid signs the same words in the same way, so a forgery may by chance be no forgery.
+    fn is_genuine(&self, receipt: &Receipt) -> bool {
+        self.receipts.contains(receipt)
+    }
+}
+
+pub fn run(input: &[u8]) {
+    let mut input = Unstructured::new(input);
+    let calls = std::iter::from_fn(|| if input.is_empty() { None } else { Call::arbitrary(&mut input).ok() });
+    let calls: Vec<_> = calls.take(24).collect();
+    simulate(async |world| {
+        let grid = Grid::start(world, 12, Settings { slots_per_node: 2, ..settings() }, Arc::new(|_| {})).await;
+        let honest = grid.back_up("honest", 100).await.unwrap();
+        let mut enemy = Enemy { gateway: grid.machines[0].node.gateway(), receipts: Vec::new() };
+        enemy.write(Vec::new(), Packed::raw(honest.clone().into()), 1).await.unwrap();
+        for call in calls {
+            _ = enemy.call(call).await;
+        }
+
+        let client = grid
+            .client
+            .with_options(gridvault_client::Options { timeout: Duration::from_secs(60), ..grid.client.options() });
+        let bytes_per_second = settings().budget_bytes_per_second;
+        client.order(Order::SetBudget { bytes_per_second }).await.unwrap();
+        let ticket = client.order(Order::Collect { audit: true }).await.unwrap();
+        let is_done = |status: &gridvault_api::Status| ticket.is_done(status) && status.health == Health::Healthy;
+        let mut status = client.status().await.unwrap();
+        for _ in 0..600 {
+            if is_done(&status) {
+                break;
+            }
+            sleep(Duration::from_millis(200)).await;
+            status = client.status().await.unwrap();
+        }
+        assert!(
+            is_done(&status) && !status.collection.audit_failed,
+            "P3, P4: collection is stuck or wrong: {status:?}"
+        );
+        let roots = client.list_all("", true).await.unwrap();
+        assert_eq!(status.logical_bytes, roots.iter().fold(0, |sum: u64, root| sum.saturating_add(root.bytes)));
+        assert_eq!(grid.restore("honest").await.unwrap(), honest, "P2");
+    });
+}
+
+pub use crate::input::noise as seeds;

@@ -1,0 +1,23 @@
+//! The bytes on a connection between two processes of a grid, in either direction.
+
+use futures::FutureExt;
+use gridvault_platform::Lane;
+
+use crate::tcp::frame::{Frame, greeting, read_greeting};
+
+pub fn run(mut input: &[u8]) {
+    let read = async {
+        read_greeting(&mut input).await.ok()?;
+        loop {
+            let before = input;
+            let Ok(frame) = Frame::read(&mut input).await else { return Some(()) };
+            assert_eq!([&frame.header()[..], &frame.body].concat(), before[..before.len() - input.len()]);
+        }
+    };
+    read.now_or_never().expect("all the bytes are there");
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let frame = Frame { call: 7, body: "a request".into() };
+    vec![[&greeting(Lane::Ask)[..], &frame.header(), &frame.body, &frame.header()].concat()]
+}

@@ -1,0 +1,103 @@
+//! Any map in the registry and any reports from its nodes, for `status` and then for a real coordinator.
+//!
+//! The first part of the input is the map, and each of the others is a report.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use gridvault_api::Order;
+use gridvault_coordinator::MAP_KEY;
+use gridvault_platform::Service;
+use gridvault_protocol::{
+    map::{Map, Position, Settings, Supernode},
+    report::NodeReport,
+    status::status,
+};
+use gridvault_sim::world::{Process, SimRegistry};
+use gridvault_wire::{
+    Fault, Request, ask,
+    control::{Fence, Probe, Register, Submit},
+};
+use tokio::time::sleep;
+
+use crate::{
+    grid::{COORDINATOR, RECORDING, settings, simulate, start_coordinator},
+    input::{decode, encode, join, split},
+};
+
+/// Stands where a node would. It gives one report, and agrees to all else.
+struct Echo(NodeReport);
+
+#[async_trait]
+impl Service for Echo {
+    async fn handle(self: Arc<Self>, request: Bytes) -> Bytes {
+        match request[1] {
+            Probe::KIND => encode(&Ok::<_, Fault>(&self.0)).into(),
+            Fence::KIND => encode(&Ok::<_, Fault>(Position::default())).into(),
+            _ => vec![0, 0].into(),
+        }
+    }
+}
+
+pub fn run(input: &[u8]) {
+    let [stored, reports @ ..] = &split(input)[..] else { return };
+    let Some(map) = decode::<Map>(stored) else { return };
+    let reports: Vec<NodeReport> = reports.iter().filter_map(|report| decode(report)).collect();
+    let of = |name: &str| reports.iter().find(|report| report.card.name == name).cloned();
+    status(&map, &map.nodes.iter().filter_map(|(node, member)| Some((*node, of(&member.card.name)?))).collect());
+    coordinate(Some(stored), reports, settings());
+}
+
+/// The value under the map's key in the registry.
+pub fn pack(map: &[u8]) -> Vec<u8> {
+    [vec![1], zstd::bulk::compress(map, 1).unwrap()].concat()
+}
+
+pub fn coordinate(map: Option<&[u8]>, reports: Vec<NodeReport>, settings: Settings) {
+    simulate(async |world| {
+        let (process, registry) = (Process::new(world, COORDINATOR), SimRegistry::new(world));
+        if let Some(map) = map {
+            registry.connect(&process).swap(MAP_KEY, None, pack(map).into()).await.unwrap();
+        }
+        for report in &reports {
+            world.wires.listen(&Process::new(world, &report.card.peer_endpoint), Arc::new(Echo(report.clone())));
+        }
+        start_coordinator(&process, &registry, settings, Arc::new(|_| {}));
+        let (network, patience) = (process.platform().network, Duration::from_millis(100));
+        for report in reports {
+            _ = ask(&*network, COORDINATOR, &Register(report), patience).await;
+        }
+        sleep(Duration::from_millis(500)).await;
+        let (preview, drain) = (Order::Preview { add: 1, drain: Vec::new() }, Order::Drain { node: "n2".into() });
+        for order in [preview, Order::Collect { audit: true }, Order::Scrub, drain, Order::Forget { node: "n1".into() }]
+        {
+            _ = ask(&*network, COORDINATOR, &Submit(order), patience).await;
+        }
+        sleep(Duration::from_millis(500)).await;
+    });
+}
+
+pub fn any_supernode() -> Supernode {
+    decode(&[[1].as_slice(), &[0; 128]].concat()).unwrap()
+}
+
+/// Each map of the recording, with what the nodes last said before the next.
+pub fn moments() -> Vec<(Arc<Map>, Vec<NodeReport>)> {
+    let (mut moments, mut reports) = (BTreeMap::new(), BTreeMap::new());
+    for message in RECORDING.messages.iter().filter(|message| message.kind == Probe::KIND) {
+        if message.is_reply {
+            reports.extend(decode::<NodeReport>(&message.bytes[1..]).map(|report| (message.callee.clone(), report)));
+        } else if let Some(Probe { map: Some(map), .. }) = decode(&message.bytes[2..]) {
+            moments.insert(map.version, (map, reports.values().cloned().collect()));
+        }
+    }
+    moments.into_values().collect()
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    moments()
+        .into_iter()
+        .map(|(map, reports)| join([encode(&map)].into_iter().chain(reports.iter().map(encode))))
+        .collect()
+}

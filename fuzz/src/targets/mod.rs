@@ -1,0 +1,33 @@
+mod block;
+mod chain;
+mod clients;
+mod config;
+mod disk;
+mod framing;
+mod grpc;
+mod map;
+mod node;
+mod registry;
+mod tree;
+mod wires;
+
+pub struct Target {
+    pub name: &'static str,
+    pub run: fn(&[u8]),
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+impl Target {
+    pub fn has_varints(&self) -> bool {
+        !["clients", "tree", "wires", "config"].contains(&self.name)
+    }
+}
+
+macro_rules! targets {
+    ($($name:ident),*) => {
+        [$(Target { name: stringify!($name), run: $name::run, seeds: $name::seeds }),*]
+    };
+}
+
+pub static TARGETS: &[Target] =
+    &targets![grpc, clients, block, tree, framing, node, wires, disk, chain, map, registry, config];

@@ -1,0 +1,88 @@
+//! A client reads a tree that an enemy wrote. Every block hashes to its address, and any may lie about its children.
+
+use std::{sync::Arc, time::Duration};
+
+use arbitrary::{Arbitrary, Unstructured};
+use gridvault_api::{Root, StoredBlock, Version};
+use gridvault_block::{Block, Domain, Packed};
+use gridvault_client::{Policy, Progress};
+
+use crate::{
+    grid::{client, simulate},
+    input::extreme,
+    shelf::Shelf,
+};
+
+/// A few blocks can honestly describe exabytes, so only the start of a range is read.
+const MOST_PIECES: usize = 64;
+
+#[derive(Arbitrary, Debug)]
+enum Part {
+    Leaf(u8, u8),
+    /// Of the blocks before it, the latest first, each so many times.
+    Pointer(Vec<(u8, u8)>),
+    /// The same over the last block, with other words about it.
+    Liar {
+        height: u8,
+        bytes: u8,
+        cut: u8,
+    },
+    Raw(Vec<u8>, Vec<u8>),
+}
+
+pub fn run(input: &[u8]) {
+    let Ok((lie, start, time_ms, parts)) =
+        <(Option<u8>, u64, u64, Vec<Part>)>::arbitrary_take_rest(Unstructured::new(input))
+    else {
+        return;
+    };
+    let mut shelf = Shelf::default();
+    let mut built = vec![(Block::leaf("missing").address(Domain::SHARED), 0u8, 7u64)];
+    for part in parts.into_iter().take(48) {
+        let earlier = |back: u8| built[built.len() - 1 - usize::from(back) % built.len()];
+        let pointer = |children: Vec<(_, u8, u64)>, cut: u8| {
+            let entries =
+                children.iter().flat_map(|(_, height, bytes)| [*height].into_iter().chain(bytes.to_le_bytes()));
+            let mut data: Vec<_> = b"gvs\x01".iter().copied().chain(entries).collect();
+            data.truncate(data.len().saturating_sub(cut.into()));
+            let height = children.iter().map(|child| child.1.saturating_add(1)).max().unwrap_or(0);
+            let bytes = children.iter().fold(0u64, |sum, child| sum.wrapping_add(child.2));
+            (Block { children: children.iter().map(|child| child.0).collect(), data: data.into() }, height, bytes)
+        };
+        let (block, height, bytes) = match part {
+            Part::Leaf(byte, length) => (Block::leaf(vec![byte; length.into()]), 0, length.into()),
+            Part::Pointer(runs) => {
+                pointer(runs.iter().take(4).flat_map(|&(back, times)| vec![earlier(back); times.into()]).collect(), 0)
+            }
+            Part::Liar { height, bytes, cut } => pointer(vec![(earlier(0).0, height, extreme(bytes))], cut / 200),
+            Part::Raw(children, data) => {
+                (Block { children: children.iter().map(|back| earlier(*back).0).collect(), data: data.into() }, 1, 1)
+            }
+        };
+        built.push((block.address(Domain::SHARED), height, bytes));
+        let stored = StoredBlock { packed: Packed::raw(block.data), children: block.children };
+        shelf.0.insert(built[built.len() - 1].0, stored);
+    }
+
+    let (address, _, bytes) = built[built.len() - 1];
+    let (key, bytes) = ("tree".parse().unwrap(), lie.map_or(bytes, extreme));
+    let root = Root { key, version: Version(1), address, bytes, time_ms, metadata: Default::default() };
+    Policy { last: 1, daily: 1, weekly: 1, monthly: 1 }.reasons(std::slice::from_ref(&root));
+    simulate(async |world| {
+        let (client, start) = (client(world, Arc::new(shelf)), start % bytes.max(1));
+        let (mut download, mut read) = (client.get(&root, start..u64::MAX), 0);
+        for _ in 0..MOST_PIECES {
+            match tokio::time::timeout(Duration::from_secs(60), download.next()).await.expect("a download hangs") {
+                Ok(Some(piece)) => read += piece.len() as u64,
+                Ok(None) => assert_eq!(read, bytes - start, "a download ended short"),
+                Err(_) => break,
+            }
+        }
+        assert!(read <= bytes - start);
+        if bytes < 1000 {
+            _ = client.verify(&root, &Progress::default()).await;
+        }
+    });
+}
+
+pub use crate::input::noise as seeds;
