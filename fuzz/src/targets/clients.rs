@@ -80,6 +80,7 @@ enum Call {
     List {
         prefix: String,
         all_versions: bool,
+        partial: bool,
         after: Option<(u8, Number)>,
         limit: Number,
     },
@@ -175,9 +176,9 @@ impl Enemy {
             Call::LookUp(name, version) => {
                 drop(gateway.look_up(key(name), version.map(|version| Version(version.get()))).await?)
             }
-            Call::List { prefix, all_versions, after, limit } => {
+            Call::List { prefix, all_versions, partial, after, limit } => {
                 let after = after.map(|(name, version)| (key(name), Version(version.get())));
-                gateway.list(ListRequest { prefix, all_versions, after, limit: limit.get() as u32 }).await?;
+                gateway.list(ListRequest { prefix, all_versions, partial, after, limit: limit.get() as u32 }).await?;
             }
             Call::Collect(audit) => drop(gateway.order(Order::Collect { audit }).await?),
             Call::Scrub => drop(gateway.order(Order::Scrub).await?),

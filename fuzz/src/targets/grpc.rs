@@ -149,7 +149,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         (5, ReadReply { blocks: vec![StoredBlock { children: addresses, packed }] }.encode_to_vec()),
         (6, WriteRootRequest { id: short, epoch: 1, key: key.clone(), retain, retire }.encode_to_vec()),
         (7, root.encode_to_vec()),
-        (8, ListRequest { prefix: key, all_versions: true, after, limit: 1 }.encode_to_vec()),
+        (8, ListRequest { prefix: key, all_versions: true, after, limit: 1, ..Default::default() }.encode_to_vec()),
         (8, ListReply { roots: vec![root], more: true }.encode_to_vec()),
         (9, document(&serde_json::to_string(&status).unwrap())),
         (10, document(r#"{"preview": {"add": 1, "drain": ["n"]}}"#)),
