@@ -87,6 +87,8 @@ pub struct Survey {
     pub caught_up: [bool; SLOTS],
     /// Slots whose homes did not answer the leader. To hand one of those back would only stall the chain again.
     pub unreached_homes: Vec<u8>,
+    /// It still used inherited containers. Once this is false, their holders have been told to sweep.
+    pub inherits: bool,
     /// Fragments that owners lack.
     pub pending_bytes: u64,
     /// Blocks that a backup may need, with fewer than 9 fragments in reach.

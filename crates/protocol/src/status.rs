@@ -163,7 +163,7 @@ fn supernode_status(map: &Map, outlook: &Outlook, supernode: &Supernode) -> Supe
         fragments: fragments as u32,
         blocks: contents.blocks,
         packed_bytes: contents.packed_bytes,
-        splitting: contents.inherited_bytes > 0,
+        splitting: contents.inherited_bytes > 0 || survey.is_some_and(|survey| survey.inherits),
         moving_slots: (0..SLOTS).filter(moving).count() as u32,
     }
 }

@@ -122,12 +122,13 @@ pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS
             Finding { id, container, sound_blocks, owners: [Standing::Lacks; SLOTS], spread: [None; SLOTS] };
         for (slot, holdings) in holdings.iter().enumerate() {
             let former = holdings.formers.iter().find(|(_, inventory)| inventory.whole(id, &container).is_some());
+            let former_may_have_it = former.is_some() || holdings.formers.len() < supernode.slots[slot].formers.len();
             finding.owners[slot] = match holdings.owner.as_ref().map(|owner| owner.whole(id, &container)) {
                 // It has acknowledged all of this term's containers, whatever it last said.
                 Some(None) if holdings.silent && id.term == supernode.term => Standing::Holds(None),
                 None | Some(None) => Standing::Lacks,
                 // R11: a former is released only for a copy that has been verified.
-                Some(Some(Held { checked: None, .. })) if sampled || holdings.distrusted || former.is_some() => {
+                Some(Some(Held { checked: None, .. })) if sampled || holdings.distrusted || former_may_have_it => {
                     Standing::Unproven
                 }
                 Some(Some(held)) => Standing::Holds(held.checked),
@@ -167,6 +168,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
     };
     Survey {
         unreached_homes: (0..SLOTS as u8).filter(home_unreached).collect(),
+        inherits: state.contents().inherited_bytes > 0,
         spreads: spreads.into_iter().collect(),
         caught_up,
         pending_bytes: findings.iter().map(pending).sum(),
