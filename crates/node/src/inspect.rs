@@ -6,13 +6,13 @@ use gridvault_platform::Files;
 use gridvault_protocol::{
     frame,
     manifest::{ContainerId, Location},
-    map::{DiskId, Map, Position},
+    map::{DiskId, Map, Position, Term},
     prefix::Prefix,
     state::State,
 };
 
 use crate::{
-    peer::{containers::read_fragments, log::Log},
+    peer::{containers::read_fragments, log::Log, replica::Replica},
     store::{ChainFile, FileName, Volume, read_identity, replay},
 };
 
@@ -44,6 +44,11 @@ impl Inspector {
     /// The chains that the disk has any file of.
     pub fn chains(&self) -> Vec<Prefix> {
         self.0.chains()
+    }
+
+    /// The latest term of `chain` that the disk has joined or been fenced for.
+    pub fn promised(&self, chain: Prefix) -> Term {
+        Replica::load(&self.0, chain).promise().term
     }
 
     /// Where the disk's log of `chain` ends.

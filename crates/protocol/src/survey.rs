@@ -176,3 +176,44 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         ..Survey::default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        map::{DiskId, NodeId, Slot},
+        state::tests::{Chain, FRAGMENT, at, container, leaf},
+    };
+
+    /// How slot 0's owner stands with a new container that fills the sample, and with an old one. It has checked neither.
+    fn standings(change: impl FnOnce(&mut Holdings)) -> Vec<Standing> {
+        let mut chain = Chain::new();
+        chain.append([leaf(0, at(container(1, 0), 0))]);
+        chain.append([leaf(1, at(container(1, 1), SAMPLE_BYTES as u32 / FRAGMENT))]);
+        let state = chain.state;
+        let held = |(id, it): (&_, &Container)| (*id, Held { length: it.length, checked: None, shared: false });
+        let containers = state.index.containers().iter().map(held).collect();
+        let mut holdings: [Holdings; SLOTS] = Default::default();
+        holdings[0].owner = Some(Inventory { containers, ..Inventory::empty(Mount(0)) });
+        change(&mut holdings[0]);
+
+        let slots = std::array::from_fn(|_| Slot { owner: HOLDER, mount: None, formers: Vec::new(), home: None });
+        let (prefix, start) = (state.prefix, state.position);
+        let supernode = Supernode { prefix, term: start.term.next(), start, leader: 0, slots };
+        compare(&state, &supernode, &holdings).iter().map(|finding| finding.owners[0]).collect()
+    }
+
+    const HOLDER: Holder = Holder { node: NodeId(0), disk: DiskId(0) };
+
+    #[test]
+    fn only_the_newest_files_of_a_new_mount_are_verified_unless_rot_is_found() {
+        assert_eq!(standings(|_| {}), [Standing::Unproven, Standing::Holds(None)]);
+        assert_eq!(standings(|slot| slot.distrusted = true), [Standing::Unproven; 2]);
+    }
+
+    #[test]
+    fn every_file_that_a_former_has_too_is_verified() {
+        let with_former = |slot: &mut Holdings| slot.formers.extend(slot.owner.clone().map(|same| (HOLDER, same)));
+        assert_eq!(standings(with_former), [Standing::Unproven; 2]);
+    }
+}

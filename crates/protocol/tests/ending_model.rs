@@ -161,8 +161,10 @@ impl Model for TermEnd {
             }
             Action::Decide { candidate } => {
                 let lengths = next.peers.iter_mut().filter_map(|peer| peer.answered[candidate].take());
-                let answers = lengths.map(|length| Fenced { last: position(length), same_mount: false });
-                next.chosen[candidate] = Some(self.decide(&answers.collect::<Vec<_>>())?);
+                // The worst case: a candidate may not have heard that a disk was mounted again, and leaves out all it may.
+                let answers: Vec<_> =
+                    lengths.map(|length| Fenced { last: position(length), same_mount: true }).collect();
+                next.chosen[candidate] = Some(self.decide(&answers)?);
             }
             Action::Adopt { candidate, peer } => {
                 let (length, peer) = (kept(state.chosen[candidate]?), &mut next.peers[peer]);
@@ -225,6 +227,14 @@ fn a_term_ends_in_one_place_and_keeps_all_that_was_acknowledged() {
     let checker = TermEnd(None).checker().spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
+}
+
+#[test]
+fn the_model_reaches_a_last_batch_that_is_left_out() {
+    let answering = |length| Peer { length, fenced: true, answered: [Some(length), None], ..Peer::default() };
+    let fenced = State { peers: [1, 1, 1, 2].map(answering), acknowledged: 1, ..State::default() };
+    let decided = TermEnd(None).next_state(&fenced, Action::Decide { candidate: 0 }).unwrap();
+    assert_eq!(decided.chosen[0].map(kept), Some(1));
 }
 
 #[test]

@@ -82,6 +82,15 @@ pub fn check_nothing_else(grid: &Grid, blocks: &BTreeSet<Address>) -> Check {
     Ok(())
 }
 
+/// The nodes that have a good fragment of a block where its index says, whether or not the map names them.
+pub fn holders_of(grid: &Grid, address: &Address) -> Option<Vec<String>> {
+    let map = grid.map()?;
+    let (platters, supernode) = (Platters::of(grid, &map), map.supernode_of(address)?);
+    let location = [platters.state(supernode)?.index.get(address)?.location];
+    let has = |disk: &Inspector| (0..SLOTS as u8).any(|slot| disk.has_fragments(supernode.prefix, slot, &location)[0]);
+    Some(platters.disks.iter().filter(|(_, disks)| disks.iter().any(has)).map(|(node, _)| node.clone()).collect())
+}
+
 impl<'a> Platters<'a> {
     fn of(grid: &Grid, map: &'a Map) -> Self {
         let open =

@@ -20,7 +20,7 @@ pub mod world;
 pub use grid::Shape;
 pub use run::{Outcome, run_seed, run_seeds};
 pub use story::{Past, SimGrid};
-pub use world::{Ailment, Blow, Marks};
+pub use world::{Ailment, Blow, Leg, Marks};
 
 /// Says why, if a promise was broken.
 pub type Check<T = ()> = Result<T, String>;

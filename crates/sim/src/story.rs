@@ -6,10 +6,11 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::{self as api, Gateway, Health, Order, Root, Status};
-use gridvault_block::Epoch;
+use gridvault_block::{Address, Epoch};
+use gridvault_node::inspect::Inspector;
 use gridvault_protocol::map::{Map, Supernode};
 use gridvault_wire::{
-    ask,
+    Fault, Request, ask,
     control::{Fence, Probe},
 };
 use tokio::{task::JoinHandle, time::sleep};
@@ -22,7 +23,7 @@ use crate::{
     rig::Rig,
     run::collect_exactly,
     user::{HEALING_TIME, User, key},
-    world::{Ailment, Blow, Snapshot},
+    world::{Ailment, Blow, Leg, Snapshot},
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -93,13 +94,37 @@ impl SimGrid {
         self.run(async { process.run(call(&*gateway)).await.ok_or_else(|| format!("{node} died")) })
     }
 
+    /// One request to a node's peer port.
+    pub fn ask<R: Request>(&self, node: &str, request: &R) -> Result<R::Reply, Fault> {
+        self.with(async |user| Ok(ask(&*user.process.platform().network, node, request, PATIENCE).await))
+    }
+
+    /// Keeps back the requests that `picks` picks, given their receiver, or their replies, until [`Self::let_go`].
+    pub fn hold<R: Request>(&self, leg: Leg, picks: impl Fn(&str, R) -> bool + Send + 'static) {
+        self.grid().world.wires.hold(leg, move |to, bytes| match bytes {
+            [_version, kind, body @ ..] if *kind == R::KIND => postcard::from_bytes(body).is_ok_and(|it| picks(to, it)),
+            _ => false,
+        });
+    }
+
+    pub fn let_go(&self) {
+        self.grid().world.wires.let_go();
+    }
+
+    /// What a power cut would leave for certain on a node's first disk.
+    pub fn platter(&self, node: &str) -> Inspector {
+        self.act(|grid| Inspector::recover(grid.disks(node)[0].platter())).expect("a copy can be recovered")
+    }
+
+    /// The nodes on whose platters a block has a good fragment.
+    pub fn holders_of(&self, address: Address) -> Vec<String> {
+        self.act(|grid| inspector::holders_of(grid, &address)).unwrap_or_default()
+    }
+
     /// Hands a map to a node as a coordinator would, and returns the version that it then has.
     pub fn offer_map(&self, node: &str, map: Arc<Map>) -> Option<u64> {
         let probe = Probe { coordinator: None, map: Some(map) };
-        self.with(async |user| {
-            let report = ask(&*user.process.platform().network, node, &probe, PATIENCE).await;
-            Ok(report.map_err(|fault| fault.to_string())?.map.map(|(_, version)| version))
-        })
+        self.ask(node, &probe).expect("the node answers").map.map(|(_, version)| version)
     }
 
     /// Has one slot's owner fence the present term, as a coordinator would that then got no further.
@@ -107,10 +132,7 @@ impl SimGrid {
     pub fn fence(&self, slot: usize) {
         let (map, Supernode { prefix, term, slots, .. }) = (self.map(), self.supernode());
         let (holder, node) = (slots[slot].owner, &map.nodes[&slots[slot].owner.node].card.name);
-        self.with(async |user| {
-            let fenced = ask(&*user.process.platform().network, node, &Fence { holder, prefix, term }, PATIENCE).await;
-            fenced.map_err(|fault| fault.to_string())
-        });
+        self.ask(node, &Fence { holder, prefix, term }).expect("the owner can be fenced");
     }
 
     /// Lets `time` pass, and checks all along that the disks hold 12 fragments of each block of each live backup.
@@ -244,6 +266,12 @@ impl SimGrid {
         self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.rot(bits)));
     }
 
+    /// Flips a bit in each container of these nodes, once their journals are empty and cannot undo that.
+    pub fn rot_containers(&self, nodes: &[String]) {
+        self.wait(Duration::from_secs(3));
+        self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.rot_each("container")));
+    }
+
     pub fn snapshot(&self, nodes: &[String]) -> Past {
         let of = |node: &String| (node.clone(), self.grid().disks(node).iter().map(|disk| disk.snapshot()).collect());
         Past(nodes.iter().map(of).collect())
@@ -268,6 +296,10 @@ impl SimGrid {
     /// Ends every fault that is not damage.
     pub fn calm(&self) {
         self.act(Grid::calm);
+    }
+
+    pub fn has_reached(&self, mark: &str) -> bool {
+        self.grid().world.marks().contains_key(mark)
     }
 
     #[track_caller]

@@ -1,11 +1,20 @@
 //! Stories in which one of the rules for chains and terms is all that keeps a promise.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use gridvault_api::{Error, Health, Key, NewBlock, Order};
-use gridvault_block::{Address, Block, Domain, Packed};
-use gridvault_sim::{Ailment, Blow, Shape, SimGrid};
+use gridvault_api::{Error, Health, Key, NewBlock, Order, RequestId, Retention, RootRequest};
+use gridvault_block::{Address, Block, Domain, Packed, Receipt};
+use gridvault_protocol::{
+    frame,
+    manifest::{Manifest, Record},
+    map::Map,
+};
+use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_wire::{
+    control::Fence,
+    peer::{Append, CheckLog, CheckpointStep, Checkpointing, Fill, Join, Joined, Seat},
+};
 
 fn grid() -> SimGrid {
     SimGrid::new(7, Shape::default())
@@ -21,6 +30,15 @@ fn leaf(data: &Bytes, packed: Packed) -> NewBlock {
 
 fn write(grid: &SimGrid, gateway: &str, block: &NewBlock) -> Result<(), Error> {
     grid.call(gateway, async |gateway| gateway.write(vec![block.clone()]).await.map(drop))
+}
+
+fn parent_of(child: Receipt) -> NewBlock {
+    let address = Address::of(Domain::SHARED, &[child.address], &[]);
+    NewBlock { address, children: vec![child], packed: Packed::raw(Bytes::new()) }
+}
+
+fn receipt(grid: &SimGrid, gateway: &str, address: Address) -> Receipt {
+    grid.call(gateway, async |gateway| gateway.query(vec![address]).await).unwrap()[0].expect("the block is offered")
 }
 
 fn is_offered(grid: &SimGrid, gateway: &str, address: Address) -> bool {
@@ -41,6 +59,18 @@ fn interrupt_write(grid: &SimGrid, block: &NewBlock, missing: usize) -> Vec<Stri
     peers
 }
 
+/// Takes the coordinator's part in ending the term, as far as one follower is concerned. Tells nobody of the new map.
+fn draft_next_term(grid: &SimGrid) -> (String, Seat, Arc<Map>) {
+    let (mut map, mut next, node) = (Map::clone(&grid.map()), grid.supernode(), grid.peers().remove(1));
+    let slot = (next.leader + 1) % 12;
+    let (holder, prefix, term) = (next.slots[usize::from(slot)].owner, next.prefix, next.term);
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    (next.term, next.start) = (term.next(), grid.ask(&node, &Fence { holder, prefix, term }).unwrap());
+    map.supernodes.insert(prefix, next);
+    map.version += 2;
+    (node, Seat { holder, prefix, term: term.next(), slot }, Arc::new(map))
+}
+
 /// Freezes the leader until there is another, and wakes it where no news can reach it.
 fn depose_leader(grid: &SimGrid, meanwhile: impl FnOnce()) -> String {
     let leader = grid.peers().remove(0);
@@ -50,6 +80,19 @@ fn depose_leader(grid: &SimGrid, meanwhile: impl FnOnce()) -> String {
     meanwhile();
     grid.revive(alone);
     leader
+}
+
+#[test]
+fn r1_nothing_is_taken_on_a_forged_receipt() {
+    let grid = grid();
+    let (gateway, root) = (&grid.peers()[1], grid.back_up("monday", &grid.data(100)));
+    let forged = Receipt { address: Address([7; 32]), ..receipt(&grid, gateway, root.address) };
+    assert!(matches!(write(&grid, gateway, &parent_of(forged)), Err(Error::Invalid(_))));
+
+    let retain = Some(Retention { receipt: forged, metadata: Bytes::new() });
+    let request = RootRequest { id: RequestId([1; 16]), epoch: forged.epoch, key: key("a"), retain, retire: None };
+    assert!(matches!(grid.call(gateway, async |gateway| gateway.write_root(request).await), Err(Error::Invalid(_))));
+    assert!(matches!(grid.call(gateway, async |gateway| gateway.renew(vec![forged]).await), Err(Error::Invalid(_))));
 }
 
 #[test]
@@ -81,6 +124,51 @@ fn r2_a_root_is_not_seen_while_its_batch_is_pending() {
     grid.ail(&peers[11..], Ailment::Stalled);
     assert!(grid.try_back_up("tuesday", &ledger).is_err());
     assert!(grid.call(&peers[0], async |gateway| gateway.look_up(key("tuesday"), None).await).is_err());
+}
+
+#[test]
+fn r2_a_receipt_bears_the_epoch_of_the_chain_though_the_map_is_ahead() {
+    let grid = grid();
+    let (leader, root) = (&grid.peers()[0], grid.back_up("monday", &grid.data(100)));
+    grid.settle();
+    let epoch = grid.epoch();
+    let advances = |append: Append| {
+        let manifest: Manifest = frame::decode(&append.manifest).unwrap();
+        manifest.records.iter().any(|record| matches!(record, Record::Advance { .. }))
+    };
+    grid.hold(Leg::Request, move |_, append| advances(append));
+    grid.order(Order::Collect { audit: false });
+    grid.wait_for_map(|map| map.collection.epoch > epoch);
+    grid.wait(Duration::from_millis(500));
+    grid.assert_reached("a held request");
+    // With the map's epoch it would outlive a block that the pending verdict condemns.
+    assert_eq!(receipt(&grid, leader, root.address).epoch, epoch);
+}
+
+#[test]
+fn r3_no_log_is_trimmed_before_all_twelve_have_sealed_the_checkpoint() {
+    let grid = grid();
+    let slow = grid.peers().remove(5);
+    grid.hold(Leg::Request, move |to, Checkpointing(_, step)| to == slow && matches!(step, CheckpointStep::Seal(_)));
+    grid.hold(Leg::Reply, |_, Checkpointing(_, step)| matches!(step, CheckpointStep::Trim(_)));
+    grid.back_up("monday", &grid.data(40_000));
+    grid.wait(Duration::from_secs(10));
+    grid.assert_reached("a held request");
+    assert!(!grid.has_reached("a held reply"));
+    grid.let_go();
+    grid.wait(Duration::from_secs(1));
+    grid.assert_reached("a checkpoint");
+}
+
+#[test]
+fn r4_eleven_peers_acknowledge_nothing() {
+    let grid = grid();
+    let (peers, data) = (grid.peers(), grid.data(500));
+    grid.strike(&[grid.coordinators(), peers[11..].to_vec()].concat(), Blow::Kill);
+    let block = leaf(&data, Packed::raw(data.clone()));
+    let written = write(&grid, &peers[0], &block);
+    assert_eq!(grid.holders_of(block.address).len(), 11);
+    assert!(written.is_err());
 }
 
 #[test]
@@ -157,6 +245,36 @@ fn r5_nothing_is_acknowledged_past_the_end_of_a_term() {
 }
 
 #[test]
+fn r5_a_fence_outlasts_a_power_cut() {
+    let grid = grid();
+    let (peers, leader) = (grid.peers(), usize::from(grid.supernode().leader));
+    grid.back_up("monday", &grid.data(100));
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    (1..5).for_each(|peer| grid.fence((leader + peer) % 12));
+    grid.strike(&peers[1..5], Blow::PowerOff);
+    grid.revive(&peers[1..5]);
+    grid.wait(Duration::from_secs(1));
+    assert!(grid.call(&peers[0], async |gateway| gateway.look_up(key("monday"), None).await).is_err());
+}
+
+#[test]
+fn r5_a_batch_past_the_end_of_a_term_is_void() {
+    let grid = grid();
+    let (peers, data, term) = (grid.peers(), grid.data(500), grid.supernode().term);
+    let (block, lucky) = (leaf(&data, Packed::raw(data.clone())), peers[5].clone());
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.hold(Leg::Request, move |to, append: Append| append.seat.term == term && to != lucky);
+    assert!(write(&grid, &peers[0], &block).is_err());
+    assert_eq!(grid.holders_of(block.address), peers[5..6]);
+
+    grid.revive(&grid.coordinators());
+    grid.back_up("monday", &grid.data(100));
+    assert!(grid.peers().contains(&peers[5]));
+    assert_eq!(grid.supernode().term, term.next(), "the peer that had the batch did not break the next term");
+    assert!(matches!(read(&grid, &peers[5], block.address), Err(Error::NotFound(_))));
+}
+
+#[test]
 fn r6_an_adopted_block_is_no_hit_until_it_is_whole() {
     for missing in [1, 3, 4, 8] {
         let grid = grid();
@@ -176,11 +294,44 @@ fn r6_an_adopted_block_is_no_hit_until_it_is_whole() {
 }
 
 #[test]
+fn r6_an_adopted_block_that_too_few_hold_is_never_found_whole() {
+    let grid = grid();
+    let data = grid.data(500);
+    let block = leaf(&data, Packed::raw(data.clone()));
+    let peers = interrupt_write(&grid, &block, 4);
+    grid.settle();
+    grid.assert_reached("an unconfirmed batch");
+    assert!(!is_offered(&grid, &peers[0], block.address));
+}
+
+#[test]
 fn r7_a_deposed_leader_does_not_answer_with_an_old_root() {
     let grid = grid();
     let old = grid.back_up("ledger", &grid.data(100));
     let old_leader = depose_leader(&grid, || drop(grid.back_up("ledger", &grid.data(100))));
     assert_ne!(grid.call(&old_leader, async |gateway| gateway.look_up(key("ledger"), None).await), Ok(old));
+}
+
+#[test]
+fn r7_a_deposed_leader_does_not_deny_a_new_block() {
+    let grid = grid();
+    let mut new = None;
+    let old_leader = depose_leader(&grid, || new = Some(grid.back_up("monday", &grid.data(100))));
+    let read = read(&grid, &old_leader, new.unwrap().address);
+    assert!(matches!(read, Ok(_) | Err(Error::Unavailable(_))), "{read:?}");
+}
+
+#[test]
+fn r7_nine_peers_confirm_a_term_and_eight_do_not() {
+    let grid = grid();
+    let (leader, root) = (&grid.peers()[0], grid.back_up("monday", &grid.data(100)));
+    let look_up = || grid.call(leader, async |gateway| gateway.look_up(key("monday"), None).await);
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    (0..3).for_each(|slot| grid.fence(slot));
+    assert_eq!(look_up(), Ok(root));
+    grid.fence(3);
+    assert!(look_up().is_err());
+    assert!(grid.call(leader, async |gateway| gateway.list(Default::default()).await).is_err());
 }
 
 #[test]
@@ -212,6 +363,72 @@ fn r8_a_node_with_an_old_or_empty_disk_counts_only_once_it_has_caught_up() {
 }
 
 #[test]
+fn r8_a_disk_that_returns_rotten_counts_only_once_it_is_mended() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let (peers, root) = (grid.peers(), grid.back_up("monday", &grid.data(100)));
+    grid.rot_containers(&peers[1..4]);
+    assert_eq!(grid.holders_of(root.address).len(), 9);
+    grid.blackout();
+    // A scrub would find the rot too, but the status must not be ahead of it.
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.wait(Duration::from_secs(10));
+    grid.assert_reached("a held request");
+    assert_ne!(grid.call(&peers[0], async |gateway| gateway.status().await).unwrap().health, Health::Healthy);
+    grid.let_go();
+    grid.wait_until_healthy();
+    assert_eq!(grid.holders_of(root.address).len(), 12);
+    grid.assert_reached("a rotten fragment");
+}
+
+#[test]
+fn r8_a_disk_that_returns_is_behind_until_its_log_is_verified() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let peers = grid.peers();
+    grid.back_up("monday", &grid.data(100));
+    grid.hold(Leg::Request, |_, _: CheckLog| true);
+    grid.strike(&peers[5..6], Blow::Kill);
+    grid.revive(&peers[5..6]);
+    grid.wait(Duration::from_secs(10));
+    grid.assert_reached("a held request");
+    assert_ne!(grid.call(&peers[0], async |gateway| gateway.status().await).unwrap().health, Health::Healthy);
+    grid.let_go();
+    grid.settle();
+}
+
+#[test]
+fn r8_a_disk_that_was_mounted_again_does_not_join_a_term_that_names_its_old_mount() {
+    for restarted in [false, true] {
+        let grid = grid();
+        let (node, seat, map) = draft_next_term(&grid);
+        if restarted {
+            grid.strike(std::slice::from_ref(&node), Blow::Kill);
+            grid.revive(std::slice::from_ref(&node));
+            grid.wait(Duration::from_secs(1));
+        }
+        grid.offer_map(&node, map);
+        assert_eq!(grid.ask(&node, &Join(seat)) == Ok(Joined::Done), !restarted);
+    }
+}
+
+#[test]
+fn r8_no_disk_joins_a_term_before_it_has_saved_a_map_that_names_it() {
+    let grid = grid();
+    let (node, seat, map) = draft_next_term(&grid);
+    // The disk is still saving one map when the next comes, and the request to join with it.
+    grid.ail(std::slice::from_ref(&node), Ailment::Stalled);
+    grid.offer_map(&node, Arc::new(Map { version: map.version - 1, ..Map::clone(&grid.map()) }));
+    grid.offer_map(&node, map);
+    assert!(matches!(grid.ask(&node, &Join(seat)), Ok(Joined::Copying { .. })));
+    grid.ail(std::slice::from_ref(&node), Ailment::Slow);
+    for _ in 0..100 {
+        grid.wait(Duration::from_millis(30));
+        let disk = grid.platter(&node);
+        assert!(disk.promised(seat.prefix) <= disk.saved_map().unwrap().supernodes[&seat.prefix].term);
+    }
+    assert!((0..20).any(|_| grid.ask(&node, &Join(seat)) == Ok(Joined::Done)));
+}
+
+#[test]
 fn r8_a_node_refuses_an_older_map() {
     let grid = grid();
     let (old, peers) = (grid.map(), grid.peers());
@@ -234,6 +451,41 @@ fn r9_a_block_that_was_packed_two_ways_is_repaired_as_it_was_acknowledged() {
     grid.scrap(&peers[3..6]);
     grid.wait(Duration::from_secs(5));
     assert_eq!(read(&grid, &peers[11], raw.address), Ok(data));
+}
+
+#[test]
+fn r10_a_pointer_block_is_no_hit_while_its_child_may_be_lost() {
+    for rotted in [false, true] {
+        let mut shape = Shape { nodes: 12, ..Shape::default() };
+        shape.settings.slots_per_node = 2;
+        let grid = SimGrid::new(7, shape);
+        // The parent's leader must not be the one that sees the loss.
+        let (map, peers) = (grid.map(), grid.peers());
+        let apart = |child| map.supernode_of(&child) != map.supernode_of(&Address::of(Domain::SHARED, &[child], &[]));
+        let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| (leaf(&data, Packed::raw(data.clone())), data));
+        let (child, data) = leaves.find(|(child, _)| apart(child.address)).unwrap();
+        let past = grid.snapshot(&peers[1..5]);
+        write(&grid, &peers[0], &child).unwrap();
+        let parent = parent_of(receipt(&grid, &peers[0], child.address));
+        grid.wait(Duration::from_secs(1));
+        if rotted {
+            grid.rot_containers(&peers[1..5]);
+            grid.order(Order::Scrub);
+        } else {
+            grid.roll_back(past);
+            grid.calm();
+        }
+        grid.wait(Duration::from_secs(10));
+        write(&grid, &peers[0], &parent).unwrap();
+        assert_eq!([&child, &parent].map(|block| grid.holders_of(block.address).len()), [8, 12]);
+        assert!(!is_offered(&grid, &peers[0], child.address), "R6: a lost block is reported missing");
+        assert!(!is_offered(&grid, &peers[0], parent.address), "R10: and so is what may point at it");
+
+        write(&grid, &peers[0], &child).unwrap();
+        grid.settle();
+        assert!(is_offered(&grid, &peers[0], parent.address));
+        assert_eq!(read(&grid, &peers[0], child.address), Ok(data));
+    }
 }
 
 #[test]
@@ -270,6 +522,7 @@ fn r11_a_rewrite_that_one_peer_has_missed_replaces_nothing() {
 }
 
 #[test]
+
 fn a_disk_whose_journal_has_rotted_counts_nothing_that_is_only_in_its_cache() {
     for seed in 0..8 {
         let grid = SimGrid::new(seed, Shape { nodes: 12, ..Shape::default() });
@@ -283,6 +536,24 @@ fn a_disk_whose_journal_has_rotted_counts_nothing_that_is_only_in_its_cache() {
         grid.settle();
         grid.watch_fragments(Duration::from_millis(100));
     }
+}
+
+#[test]
+fn r11_a_damaged_block_stays_behind_with_the_fragments_that_it_has() {
+    let mut shape = Shape::default();
+    (shape.settings.container_bytes, shape.settings.split_at_bytes) = (1 << 20, 16 << 10);
+    let grid = SimGrid::new(7, shape);
+    let data = grid.data(500);
+    let block = leaf(&data, Packed::raw(data.clone()));
+    // Into one container with it, which the split has rewritten.
+    grid.back_up("monday", &grid.data(4_000));
+    interrupt_write(&grid, &block, 6);
+    grid.back_up("tuesday", &grid.data(17_000));
+    grid.wait_for_map(|map| map.supernodes.len() > 1);
+    grid.watch_fragments(Duration::from_secs(3));
+    grid.settle();
+    grid.assert_reached("a rewritten container");
+    assert_eq!(grid.holders_of(block.address).len(), 6);
 }
 
 #[test]

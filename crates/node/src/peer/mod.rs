@@ -7,7 +7,7 @@ mod checkpoints;
 pub mod containers;
 mod fill;
 pub mod log;
-mod replica;
+pub mod replica;
 mod sweep;
 mod terms;
 

@@ -133,7 +133,11 @@ impl Peer {
     /// A release is void once a later term may count on this disk again.
     fn check_unclaimed(&self, released_under: &Map, chain: Prefix) -> Result<(), Fault> {
         let terms = |map: &Map| map.heirs(chain).map(|heir| (heir.prefix, heir.term)).collect::<Vec<_>>();
-        if terms(&*self.context.map()?) == terms(released_under) { Ok(()) } else { Err(Fault::Fenced) }
+        if terms(&*self.context.map()?) != terms(released_under) {
+            gridvault_protocol::mark("a void release");
+            return Err(Fault::Fenced);
+        }
+        Ok(())
     }
 
     /// The promise goes too: the saved map, which has a later term, keeps the disk from joining an old one.

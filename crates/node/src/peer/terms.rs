@@ -14,8 +14,9 @@ use gridvault_wire::{
 };
 
 use super::{
-    MAP_PATIENCE, Peer, STALL_PATIENCE, has_reached,
+    MAP_PATIENCE, Peer, STALL_PATIENCE,
     containers::check_place,
+    has_reached,
     log::log_file,
     replica::{Promise, Replica},
     supernode_of,

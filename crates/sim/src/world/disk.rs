@@ -91,6 +91,14 @@ impl SimDisk {
         }
     }
 
+    /// Flips one bit in each file that has `part` in its name.
+    pub fn rot_each(&self, part: &str) {
+        for (name, file) in self.state.lock().files.iter_mut().filter(|(name, _)| name.contains(part)) {
+            let offset = file.rot(&self.world.dice);
+            tracing::info!("Rot {}/{name} at {offset:?} of {}", self.label, file.length());
+        }
+    }
+
     pub fn snapshot(&self) -> Snapshot {
         tracing::debug!("Snapshot {}", self.label);
         Snapshot(self.state.lock().files.clone())

@@ -37,6 +37,15 @@ pub enum Miss {
     Silence,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Leg {
+    Request,
+    Reply,
+}
+
+/// Picks calls by their receiver and their request.
+type Picker = Box<dyn Fn(&str, &[u8]) -> bool + Send>;
+
 type Listener = (Arc<Process>, Arc<dyn Service>);
 
 /// The network. A process's name is also its endpoint.
@@ -46,6 +55,7 @@ pub struct Wires {
     weather: Mutex<Weather>,
     /// Each cut loses what goes from one of its first set to one of its second.
     cuts: Mutex<BTreeMap<u64, [BTreeSet<String>; 2]>>,
+    holds: Mutex<Vec<(Leg, Picker)>>,
     mended: Notify,
     flushed: Notify,
 }
@@ -86,11 +96,25 @@ impl Wires {
         self.mended.notify_waiters();
     }
 
-    /// Ends all cuts and bad weather, and delivers at once whatever is still on its way.
+    /// Keeps one leg of some calls back, until [`Self::let_go`].
+    pub fn hold(&self, leg: Leg, picks: impl Fn(&str, &[u8]) -> bool + Send + 'static) {
+        self.holds.lock().push((leg, Box::new(picks)));
+    }
+
+    pub fn let_go(&self) {
+        self.holds.lock().clear();
+        self.mended.notify_waiters();
+    }
+
+    fn is_held(&self, leg: Leg, to: &str, request: &[u8]) -> bool {
+        self.holds.lock().iter().any(|(held, picks)| *held == leg && picks(to, request))
+    }
+
+    /// Ends all cuts, holds and bad weather, and delivers at once whatever is still on its way.
     pub fn calm(&self) {
         self.set_weather(Weather::default());
         self.cuts.lock().clear();
-        self.mended.notify_waiters();
+        self.let_go();
         self.flushed.notify_waiters();
     }
 
@@ -202,10 +226,18 @@ impl Network for Inside {
         let call = self.0.exchange(to, move || {
             let (process, service) = world.wires.listeners.lock().get(&endpoint)?.clone();
             Some((process.clone(), async move {
+                let pass = async |leg| {
+                    while world.wires.is_held(leg, &endpoint, &request) {
+                        world.mark(if leg == Leg::Request { "a held request" } else { "a held reply" });
+                        world.wires.mended.notified().await;
+                    }
+                };
+                pass(Leg::Request).await;
                 world.trace((&endpoint, &request));
-                let reply = service.handle(request).await;
+                let reply = service.handle(request.clone()).await;
                 world.trace(&reply);
                 world.step(&process, Step::Handled(kind));
+                pass(Leg::Reply).await;
                 reply
             }))
         });

@@ -1,0 +1,154 @@
+//! R11: stories in which one message is kept back, and a file could be deleted or counted on too early.
+
+use std::time::Duration;
+
+use gridvault_api::Root;
+use gridvault_protocol::prefix::Prefix;
+use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_wire::{
+    leader::AskRelease,
+    peer::{Append, Fill, Seat, Sweep, TakeInventory},
+};
+
+const A_WHILE: Duration = Duration::from_secs(2);
+
+/// With one spare node, and one backup of one block.
+fn thirteen() -> (SimGrid, Root) {
+    let mut shape = Shape { nodes: 13, ..Shape::default() };
+    (shape.settings.rebuild_after, shape.settings.split_at_bytes) = (Duration::from_secs(1), 16 << 10);
+    let grid = SimGrid::new(7, shape);
+    let root = grid.back_up("monday", &grid.data(100));
+    (grid, root)
+}
+
+/// A peer of the first supernode that is not its leader.
+fn follower(grid: &SimGrid, number: u8) -> (String, Seat) {
+    let supernode = grid.supernode();
+    let slot = (supernode.leader + number) % 12;
+    let holder = supernode.slots[usize::from(slot)].owner;
+    (grid.peers().remove(number.into()), Seat { holder, prefix: supernode.prefix, term: supernode.term, slot })
+}
+
+/// Kills a peer, and waits until the map has no more use for its disk. Returns it and its successor.
+fn replace_a_peer(grid: &SimGrid) -> [[String; 1]; 2] {
+    let (old, term) = ([grid.peers().remove(5)], grid.supernode().term);
+    grid.strike(&old, Blow::Kill);
+    grid.wait_for_map(|_| grid.supernode().term > term);
+    grid.wait_for_map(|_| grid.supernode().slots.iter().all(|slot| slot.formers.is_empty()));
+    [old, [grid.peers().remove(5)]]
+}
+
+fn split(grid: &SimGrid) {
+    grid.back_up("tuesday", &grid.data(21_000));
+    grid.wait_for_map(|map| map.supernodes.len() > 1);
+}
+
+#[test]
+fn an_inherited_container_stays_until_both_children_have_rewritten_it() {
+    for slow_child in Prefix::ALL.children().unwrap() {
+        let (grid, _) = thirteen();
+        grid.hold(Leg::Request, move |_, fill: Fill| fill.seat.prefix == slow_child);
+        split(&grid);
+        grid.watch_fragments(A_WHILE);
+        grid.assert_reached("a held request");
+        grid.assert_reached("a rewritten container");
+        grid.let_go();
+        grid.watch_fragments(A_WHILE);
+        grid.assert_reached("a released container");
+    }
+}
+
+#[test]
+fn a_rewrite_copies_no_rotten_fragment() {
+    let (grid, root) = thirteen();
+    grid.rot_containers(&grid.peers()[..3]);
+    assert_eq!(grid.holders_of(root.address).len(), 9);
+    split(&grid);
+    grid.settle();
+    grid.assert_reached("a rewritten container");
+    assert_eq!(grid.holders_of(root.address).len(), 12);
+}
+
+#[test]
+fn a_container_is_not_released_while_its_first_batch_is_pending() {
+    let grid = SimGrid::new(7, Shape::default());
+    let ((slow, _), (sweeping, seat)) = (follower(&grid, 1), follower(&grid, 2));
+    grid.hold(Leg::Request, move |to, append: Append| to == slow && append.fragments.is_some());
+    let backup = grid.begin_back_up("monday", &grid.data(100), Duration::ZERO);
+    grid.wait(Duration::from_millis(300));
+    grid.assert_reached("a held request");
+    grid.ask(&sweeping, &Sweep(seat)).unwrap();
+    grid.wait(Duration::from_millis(300));
+    grid.let_go();
+    let root = grid.finish(backup).unwrap();
+    assert_eq!(grid.holders_of(root.address).len(), 12);
+}
+
+#[test]
+fn a_container_is_not_released_while_it_is_being_rewritten_into() {
+    let (grid, _) = thirteen();
+    let (slow, _) = follower(&grid, 1);
+    grid.hold(Leg::Request, move |to, _: Fill| to == slow);
+    split(&grid);
+    grid.wait(A_WHILE);
+    grid.assert_reached("a held request");
+    let (sweeping, seat) = follower(&grid, 2);
+    grid.ask(&sweeping, &Sweep(seat)).unwrap();
+    grid.wait(Duration::from_millis(300));
+    grid.let_go();
+    // No repair may hide a file that is gone.
+    grid.hold(Leg::Request, |_, fill: Fill| fill.wanted.iter().all(|wanted| wanted.from.container == fill.container));
+    grid.watch_fragments(A_WHILE);
+    grid.assert_reached("a rewritten container");
+}
+
+#[test]
+fn a_disk_that_the_map_has_dropped_keeps_its_files_while_the_owner_lacks_them() {
+    let (grid, root) = thirteen();
+    let before = grid.snapshot(&grid.nodes().into_iter().filter(|it| !grid.peers().contains(it)).collect::<Vec<_>>());
+    let [old, new] = replace_a_peer(&grid);
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    // With no spare node up, the new owner keeps the slot though it has lost all of it.
+    grid.roll_back(before);
+    grid.revive(&new);
+    grid.wait(5 * A_WHILE);
+    grid.assert_reached("a held request");
+    grid.revive(&old);
+    grid.wait(A_WHILE);
+    let holders = grid.holders_of(root.address);
+    assert!(holders.contains(&old[0]) && !holders.contains(&new[0]), "{holders:?}");
+
+    grid.let_go();
+    grid.settle();
+    let holders = grid.holders_of(root.address);
+    assert!(!holders.contains(&old[0]) && holders.contains(&new[0]), "{holders:?}");
+}
+
+#[test]
+fn a_release_that_is_overtaken_by_a_new_term_deletes_nothing() {
+    let (grid, _) = thirteen();
+    let [old, new] = replace_a_peer(&grid);
+    let term = grid.supernode().term;
+    grid.hold(Leg::Reply, move |_, asked: AskRelease| asked.term == term);
+    grid.revive(&old);
+    grid.wait(A_WHILE);
+    grid.assert_reached("a held reply");
+
+    // The old owner is the only spare, and the leader comes to count on the very files that it has released.
+    grid.strike(&new, Blow::Kill);
+    grid.wait(Duration::from_millis(1500));
+    assert!(grid.peers().contains(&old[0]));
+    grid.scrap(&new);
+    grid.let_go();
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.watch_fragments(A_WHILE);
+    grid.assert_reached("a void release");
+}
+
+#[test]
+fn a_holder_shows_nothing_to_a_term_that_it_has_not_seen() {
+    let (grid, _) = thirteen();
+    let (node, seat) = follower(&grid, 1);
+    assert_eq!(grid.ask(&node, &TakeInventory(seat)).unwrap().containers.len(), 1);
+    assert!(grid.ask(&node, &TakeInventory(Seat { term: seat.term.next(), ..seat })).is_err());
+}
