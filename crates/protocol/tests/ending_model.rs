@@ -27,6 +27,8 @@ enum Mistake {
     LastEndStands,
     FenceStopsNothing,
     LeaderTrustsOnePeer,
+    /// Either alone is harmless: the margin of the quorum is as wide as the disks that may be rolled back.
+    RemountedDiskRejoinsAndOneTooFewConfirm,
 }
 
 struct TermEnd(Option<Mistake>);
@@ -104,7 +106,8 @@ impl TermEnd {
 
     /// A term names mounts, so a disk that was rolled back is out of it even though it has forgotten its fence.
     fn follows_leader(&self, peer: Peer) -> bool {
-        (!peer.fenced || self.makes(Mistake::FenceStopsNothing)) && !peer.rolled_back
+        (!peer.fenced || self.makes(Mistake::FenceStopsNothing))
+            && (!peer.rolled_back || self.makes(Mistake::RemountedDiskRejoinsAndOneTooFewConfirm))
     }
 }
 
@@ -144,7 +147,11 @@ impl Model for TermEnd {
                 }
             }
             Action::Confirm => {
-                let needed = if self.makes(Mistake::LeaderTrustsOnePeer) { 1 } else { self.ending().quorum };
+                let needed = match self.0 {
+                    Some(Mistake::LeaderTrustsOnePeer) => 1,
+                    Some(Mistake::RemountedDiskRejoinsAndOneTooFewConfirm) => self.ending().quorum - 1,
+                    _ => self.ending().quorum,
+                };
                 let confirming = state.peers.iter().filter(|peer| self.follows_leader(**peer)).count();
                 next.stale_lookup |= confirming >= needed && state.recorded.is_some();
             }
@@ -247,6 +254,7 @@ fn each_shortcut_breaks_a_promise() {
         (Mistake::LastEndStands, NEVER_CHANGES),
         (Mistake::FenceStopsNothing, KEEPS_ACKNOWLEDGED),
         (Mistake::LeaderTrustsOnePeer, NO_STALE_LOOKUP),
+        (Mistake::RemountedDiskRejoinsAndOneTooFewConfirm, NO_STALE_LOOKUP),
     ] {
         let until = stateright::HasDiscoveries::AnyOf([promise].into());
         let checker = TermEnd(Some(mistake)).checker().finish_when(until).spawn_bfs().join();
