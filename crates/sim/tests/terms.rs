@@ -384,7 +384,7 @@ fn r8_a_disk_that_returns_rotten_counts_only_once_it_is_mended() {
 fn r8_a_disk_that_returns_is_behind_until_its_log_is_verified() {
     let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
     let peers = grid.peers();
-    grid.back_up("monday", &grid.data(100));
+    // It has no containers, which would keep it behind by themselves.
     grid.hold(Leg::Request, |_, _: CheckLog| true);
     grid.strike(&peers[5..6], Blow::Kill);
     grid.revive(&peers[5..6]);
