@@ -185,8 +185,11 @@ mod tests {
         state::tests::{Chain, FRAGMENT, at, container, leaf},
     };
 
-    /// How slot 0's owner stands with a new container that fills the sample, and with an old one. It has checked neither.
-    fn standings(change: impl FnOnce(&mut Holdings)) -> Vec<Standing> {
+    const HOLDER: Holder = Holder { node: NodeId(0), disk: DiskId(0) };
+
+    /// How slot 0's owner stands with a new container that fills the sample and with an old one, and whether it has
+    /// caught up. Before `change`, it has joined and has checked nothing.
+    fn survey(change: impl FnOnce(&mut Holdings, &mut Slot)) -> (Vec<Standing>, bool) {
         let mut chain = Chain::new();
         chain.append([leaf(0, at(container(1, 0), 0))]);
         chain.append([leaf(1, at(container(1, 1), SAMPLE_BYTES as u32 / FRAGMENT))]);
@@ -194,26 +197,42 @@ mod tests {
         let held = |(id, it): (&_, &Container)| (*id, Held { length: it.length, checked: None, shared: false });
         let containers = state.index.containers().iter().map(held).collect();
         let mut holdings: [Holdings; SLOTS] = Default::default();
-        holdings[0].owner = Some(Inventory { containers, ..Inventory::empty(Mount(0)) });
-        change(&mut holdings[0]);
+        holdings[0].owner = Some(Inventory { containers, joined: true, ..Inventory::empty(Mount(0)) });
+        let mut slots = std::array::from_fn(|_| Slot { owner: HOLDER, mount: None, formers: Vec::new(), home: None });
+        change(&mut holdings[0], &mut slots[0]);
 
-        let slots = std::array::from_fn(|_| Slot { owner: HOLDER, mount: None, formers: Vec::new(), home: None });
         let (prefix, start) = (state.prefix, state.position);
         let supernode = Supernode { prefix, term: start.term.next(), start, leader: 0, slots };
-        compare(&state, &supernode, &holdings).iter().map(|finding| finding.owners[0]).collect()
+        let findings = compare(&state, &supernode, &holdings);
+        let caught_up = summarize(&state, &supernode, &holdings, &findings).caught_up[0];
+        (findings.iter().map(|finding| finding.owners[0]).collect(), caught_up)
     }
-
-    const HOLDER: Holder = Holder { node: NodeId(0), disk: DiskId(0) };
 
     #[test]
     fn only_the_newest_files_of_a_new_mount_are_verified_unless_rot_is_found() {
-        assert_eq!(standings(|_| {}), [Standing::Unproven, Standing::Holds(None)]);
-        assert_eq!(standings(|slot| slot.distrusted = true), [Standing::Unproven; 2]);
+        assert_eq!(survey(|_, _| {}).0, [Standing::Unproven, Standing::Holds(None)]);
+        assert_eq!(survey(|heard, _| heard.distrusted = true).0, [Standing::Unproven; 2]);
     }
 
     #[test]
-    fn every_file_that_a_former_has_too_is_verified() {
-        let with_former = |slot: &mut Holdings| slot.formers.extend(slot.owner.clone().map(|same| (HOLDER, same)));
-        assert_eq!(standings(with_former), [Standing::Unproven; 2]);
+    fn every_file_that_a_former_may_have_too_is_verified() {
+        let answering = survey(|heard, slot| {
+            slot.formers.push(HOLDER);
+            heard.formers.extend(heard.owner.clone().map(|same| (HOLDER, same)));
+        });
+        let silent = survey(|_, slot| slot.formers.push(HOLDER));
+        assert_eq!([answering.0, silent.0], [[Standing::Unproven; 2]; 2]);
+    }
+
+    #[test]
+    fn a_new_mount_has_caught_up_once_both_its_log_and_its_newest_files_are_verified() {
+        for (log, files) in [(None, Some(0)), (Some(0), None), (Some(0), Some(0))] {
+            let (_, caught_up) = survey(|heard, _| {
+                let owner = heard.owner.as_mut().unwrap();
+                owner.log_checked = log;
+                owner.containers.values_mut().for_each(|held| held.checked = files);
+            });
+            assert_eq!(caught_up, log.and(files).is_some());
+        }
     }
 }
