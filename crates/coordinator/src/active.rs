@@ -13,8 +13,7 @@ use gridvault_api::{Error, Order, Ticket};
 use gridvault_block::Epoch;
 use gridvault_platform::Network;
 use gridvault_protocol::{
-    map::{Map, NodeId, Position, Settings, Term},
-    prefix::Prefix,
+    map::{Map, NodeId, Position, Settings, Supernode},
     steering::{self, Layout, Losses, Outlook},
 };
 use gridvault_wire::Fault;
@@ -43,7 +42,7 @@ const FORGET_WAITS: Duration = Duration::from_millis(1500);
 
 pub enum Event {
     /// An attempt to end a term is over, with the end if it succeeded.
-    Ended(Prefix, Term, Option<Position>),
+    Ended(Box<Supernode>, Option<Position>),
     Concluded(Epoch, Outcome),
     Ordered(Order, Reply),
 }
@@ -164,7 +163,7 @@ impl Active {
 
     fn note(&mut self, event: Event) {
         match event {
-            Event::Ended(prefix, term, end) => self.terms.attempted(prefix, term, end),
+            Event::Ended(supernode, end) => self.terms.attempted(&supernode, end),
             Event::Concluded(epoch, outcome) => self.schedule.concluded(epoch, outcome),
             // In a large grid this takes seconds, which failover cannot wait.
             Event::Ordered(Order::Preview { add, drain }, reply) if self.informed => {
@@ -309,10 +308,14 @@ impl Active {
             return Ok(());
         }
         for ending in due {
-            let (supernode, cause) = self.terms.begin(ending, &mut shared.watch.lock());
+            let Some((supernode, cause)) = self.terms.begin(ending, &mut shared.watch.lock()) else {
+                shared.wake.notify_one();
+                continue;
+            };
             let candidate = shared.clone();
             shared.spawn_for_event(async move {
-                Event::Ended(supernode.prefix, supernode.term, terms::end(&candidate, &supernode, &cause.slow).await)
+                let end = terms::end(&candidate, &supernode, &cause.slow).await;
+                Event::Ended(Box::new(supernode), end)
             });
         }
         Ok(())

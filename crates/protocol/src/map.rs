@@ -99,6 +99,12 @@ impl Map {
         self.supernodes.range(prefix..).map(|(_, heir)| heir).take_while(move |heir| prefix.covers(heir.prefix))
     }
 
+    /// Where this term is to end, if it is being handed over.
+    pub fn closing(&self, prefix: Prefix, term: Term) -> Option<Position> {
+        let follows = |heir: &&Supernode| heir.predecessor.as_ref().is_some_and(|before| before.term == term);
+        self.heirs(prefix).find(follows).map(|heir| heir.start)
+    }
+
     /// Where `node` listens for its peers.
     pub fn endpoint(&self, node: NodeId) -> Option<&str> {
         self.nodes.get(&node).map(|member| member.card.peer_endpoint.as_str())
@@ -146,6 +152,26 @@ pub struct Supernode {
     /// The slot whose owner leads.
     pub leader: u8,
     pub slots: [Slot; SLOTS],
+    /// The term before, while it is being handed over: `start` is then a closing batch that its leader may not have
+    /// written yet. See [`crate::steering::hand_over`].
+    pub predecessor: Option<Box<Predecessor>>,
+}
+
+/// A term that has been given a successor before it has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Predecessor {
+    pub prefix: Prefix,
+    pub term: Term,
+    pub start: Position,
+    pub leader: u8,
+    pub slots: [Slot; SLOTS],
+}
+
+impl Predecessor {
+    pub fn supernode(&self) -> Supernode {
+        let Self { prefix, term, start, leader, slots } = self.clone();
+        Supernode { prefix, term, start, leader, slots, predecessor: None }
+    }
 }
 
 impl Supernode {

@@ -162,7 +162,7 @@ impl User {
         tracing::error!("{:?}", Status { nodes: Vec::new(), supernodes: Vec::new(), ..status });
         tracing::error!(map.version, map.loss_suspected, "{:?} {:?}", map.collection, map.scrub);
         let name = |holder: Holder| map.nodes[&holder.node].card.name.as_str();
-        for Supernode { prefix, term, start, leader, slots } in map.supernodes.values() {
+        for Supernode { prefix, term, start, leader, slots, .. } in map.supernodes.values() {
             let holders = |slot: &Slot| {
                 let home = slot.home.map_or(String::new(), |home| format!("@{}", name(home)));
                 slot.holders().map(name).collect::<Vec<_>>().join("<") + &home

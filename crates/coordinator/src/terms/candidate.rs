@@ -23,7 +23,11 @@ const ADOPT_PATIENCE: Duration = Duration::from_secs(20);
 const GRACE: Duration = Duration::from_millis(100);
 
 /// Where the term ends, once that may be recorded. `slow` slots are asked too, but not waited for.
+///
+/// A term that is being handed over comes first: the answer is then where the supernode's predecessor ends.
 pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Option<Position> {
+    let (closing, predecessor) = (supernode.start, supernode.predecessor.as_ref().map(|before| before.supernode()));
+    let supernode = predecessor.as_ref().unwrap_or(supernode);
     let map = shared.map();
     let (ending, prefix, term) = (Ending::of(&map, supernode), supernode.prefix, supernode.term);
     let outlook = shared.watch.lock().outlook(&map);
@@ -45,6 +49,10 @@ pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Option<
         };
         let Some(Answer::Fenced(index, last)) = answer else { break };
         unheard.retain(|other| *other != index);
+        if predecessor.is_some() && last.is_some_and(|last| last.term > term) {
+            // The next term has written a batch, so all its peers had joined it, and hold the closing one.
+            return Some(closing);
+        }
         if let Some(last) = last {
             fenced.push(owner(index));
             answers.push(Fenced { last, same_mount: outlook.serves(&supernode.slots[index]) });

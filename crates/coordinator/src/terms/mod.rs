@@ -11,7 +11,7 @@ use std::{
 pub use candidate::end;
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    map::{Holder, Map, Position, Supernode, Term},
+    map::{Holder, Map, Position, Predecessor, Supernode, Term},
     prefix::Prefix,
     report::Condition,
     steering::{self, Cause, Ending, Layout, Outlook},
@@ -64,6 +64,10 @@ enum Stage {
     /// Some peers may be fenced, so it has to end even if the cause has passed.
     RetryAt(Instant),
     Ended(Position),
+    /// It works, and is to be given its successor without being fenced.
+    HandOver,
+    /// Its predecessor did not close by itself, and has been ended here.
+    Rescued((Prefix, Term), Position),
 }
 
 /// A term that should end now.
@@ -72,6 +76,7 @@ pub struct Due {
     cause: Cause,
     complaint: bool,
     offenders: Vec<Holder>,
+    hand_over: bool,
 }
 
 impl Terms {
@@ -85,6 +90,7 @@ impl Terms {
 
     /// Puts the successors of ended terms into the draft, and drops the formers that are done with.
     pub fn draft(&mut self, map: &mut Map, outlook: &Outlook, watch: &Watch) {
+        steering::finish_handovers(map, outlook);
         let homes = map
             .supernodes
             .values()
@@ -98,12 +104,22 @@ impl Terms {
             let away = self.away_since.get(&(prefix, home)).map_or(Duration::ZERO, Instant::elapsed);
             away.max(watch.down_for(home.node)) >= patience
         });
-        if self.cases.values().any(|case| matches!(case.stage, Stage::Ended(_))) {
+        if self.cases.values().any(|case| matches!(case.stage, Stage::Ended(_) | Stage::HandOver)) {
             layout = Layout::new(map, outlook);
         }
-        for (&prefix, case) in &self.cases {
-            if let Stage::Ended(end) = case.stage {
-                steering::end_term(map, outlook, &mut layout, (prefix, case.term), end, &case.cause);
+        for (&prefix, case) in &mut self.cases {
+            match case.stage {
+                Stage::Ended(end) => {
+                    steering::end_term(map, outlook, &mut layout, (prefix, case.term), end, &case.cause)
+                }
+                Stage::Rescued(predecessor, end) => steering::rescue_handover(map, predecessor, end),
+                Stage::HandOver => match map.supernodes.get(&prefix).filter(|now| now.term == case.term).cloned() {
+                    Some(now) if steering::may_hand_over(outlook, &now) => {
+                        steering::hand_over(map, outlook, &mut layout, &now, &case.cause);
+                    }
+                    _ => case.stage = Stage::Running,
+                },
+                Stage::Running | Stage::Ending | Stage::RetryAt(_) => {}
             }
         }
     }
@@ -119,7 +135,7 @@ impl Terms {
         let changing = map.supernodes.values().filter(|supernode| {
             let open = outlook.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open);
             self.cases.get(&supernode.prefix).is_none_or(|case| {
-                case.stage == Stage::Ending
+                matches!(case.stage, Stage::Ending | Stage::HandOver)
                     || (!open && (case.term != supernode.term || case.began.elapsed() < PROVEN_AFTER))
             })
         });
@@ -132,10 +148,15 @@ impl Terms {
             if case.term != supernode.term {
                 *case = Case::new(supernode.term, case.streak + u32::from(case.complaint));
             }
+            if matches!(case.stage, Stage::Rescued(..)) && supernode.predecessor.is_none() {
+                case.stage = Stage::Running;
+            }
             if !case.may_end(map, outlook, watch, supernode) {
                 continue;
             }
             let (mut cause, broken) = case.complaints(outlook, supernode, patience);
+            let cannot_close = |before: &Predecessor| !before.slots.iter().all(|slot| outlook.serves(slot));
+            let broken = broken || supernode.predecessor.as_deref().is_some_and(cannot_close);
             let next = steering::successor(map, outlook, layout, supernode, &cause);
             let pairs = || supernode.slots.iter().zip(&next.slots);
             // A dead owner with no stand-in is no reason: the term is as good as a new read-only one.
@@ -152,26 +173,35 @@ impl Terms {
             let mut offenders: Vec<_> = replaced.map(|((old, _), _)| old.owner).collect();
             offenders.extend(cause.depose.then_some(supernode.leading_slot().owner));
             let complaint = broken || cause.depose || !cause.slow.is_empty();
-            due.push(Due { supernode: supernode.clone(), cause, complaint, offenders });
+            let hand_over = !complaint && case.stage == Stage::Running && steering::may_hand_over(outlook, supernode);
+            due.push(Due { supernode: supernode.clone(), cause, complaint, offenders, hand_over });
         }
         due
     }
 
-    pub fn begin(&mut self, due: Due, watch: &mut Watch) -> (Supernode, Cause) {
-        let Due { supernode, cause, complaint, offenders } = due;
-        tracing::info!(prefix = ?supernode.prefix, term = supernode.term.0, complaint, ?cause, "ending a term");
+    /// Returns the term to fence, unless the next draft can simply hand it over.
+    pub fn begin(&mut self, due: Due, watch: &mut Watch) -> Option<(Supernode, Cause)> {
+        let Due { supernode, cause, complaint, offenders, hand_over } = due;
+        tracing::info!(prefix = ?supernode.prefix, term = supernode.term.0, complaint, hand_over, ?cause, "ending a term");
         offenders.into_iter().for_each(|holder| watch.offend(holder));
         if let Some(case) = self.cases.get_mut(&supernode.prefix) {
-            (case.stage, case.cause, case.complaint) = (Stage::Ending, cause.clone(), complaint);
+            let stage = if hand_over { Stage::HandOver } else { Stage::Ending };
+            (case.stage, case.cause, case.complaint) = (stage, cause.clone(), complaint);
         }
-        (supernode, cause)
+        (!hand_over).then_some((supernode, cause))
     }
 
-    pub fn attempted(&mut self, prefix: Prefix, term: Term, end: Option<Position>) {
-        let Some(case) = self.cases.get_mut(&prefix).filter(|case| case.term == term) else { return };
+    /// `end` is that of the predecessor, if the supernode had one when the attempt began.
+    pub fn attempted(&mut self, supernode: &Supernode, end: Option<Position>) {
+        let Some(case) = self.cases.get_mut(&supernode.prefix).filter(|case| case.term == supernode.term) else {
+            return;
+        };
         case.failed_attempts += u32::from(end.is_none());
-        case.stage =
-            end.map_or(Stage::RetryAt(Instant::now() + backoff(RETRY_BACKOFF, case.failed_attempts)), Stage::Ended);
+        case.stage = match (end, &supernode.predecessor) {
+            (None, _) => Stage::RetryAt(Instant::now() + backoff(RETRY_BACKOFF, case.failed_attempts)),
+            (Some(end), None) => Stage::Ended(end),
+            (Some(end), Some(before)) => Stage::Rescued((before.prefix, before.term), end),
+        };
     }
 }
 
@@ -220,7 +250,7 @@ impl Case {
         let idle = match self.stage {
             Stage::Running => true,
             Stage::RetryAt(at) => Instant::now() >= at,
-            Stage::Ending | Stage::Ended(_) => false,
+            Stage::Ending | Stage::Ended(_) | Stage::HandOver | Stage::Rescued(..) => false,
         };
         idle && !awaited && ending.is_possible_with(up().filter(|slot| watch.is_prompt(slot.owner.node)).count())
     }

@@ -92,7 +92,7 @@ impl Leader {
 
     /// Publishes the state with which the term begins, and returns it with the term's first batch.
     async fn load(&self, disk: &Peer, before: Option<Chain>) -> Result<(Arc<State>, Manifest), Fault> {
-        let Supernode { prefix, term, start, leader, ref slots } = self.supernode;
+        let Supernode { prefix, term, start, leader, ref slots, .. } = self.supernode;
         let seat = self.peers.joined(leader).await?;
         let previous_acknowledged = before.as_ref().is_some_and(|chain| chain.open && chain.state.position == start);
         let known = before.map(|chain| Arc::unwrap_or_clone(chain.state));

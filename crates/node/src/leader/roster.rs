@@ -15,16 +15,29 @@ use crate::{context::Context, peer::Peer};
 
 /// A term is started at most once: it names a mount, and its leader stays here for as long as the map has it.
 #[derive(Default)]
-pub struct Roster(Mutex<BTreeMap<Prefix, Arc<Leader>>>);
+pub struct Roster {
+    leaders: Mutex<BTreeMap<Prefix, Arc<Leader>>>,
+    /// Those whose terms are being handed over. They answer nobody, and have only their closing batch left to write.
+    closing: Mutex<Vec<Arc<Leader>>>,
+}
 
 impl Roster {
     pub fn follow(&self, context: &Arc<Context>, map: &Map, disks: &[Arc<Peer>]) {
-        let mut leaders = self.0.lock();
+        let mut leaders = self.leaders.lock();
         let has_ended = |prefix: &Prefix, leader: &mut Arc<Leader>| {
             map.supernodes.get(prefix).is_none_or(|supernode| supernode.term != leader.supernode.term)
         };
         let ended: Vec<_> = leaders.extract_if(.., has_ended).map(|(_, leader)| leader).collect();
-        ended.iter().for_each(|leader| leader.tasks.end());
+        let mut closing = self.closing.lock();
+        closing.extend(ended.iter().cloned());
+        closing.retain(|leader| {
+            let position = map.closing(leader.supernode.prefix, leader.supernode.term);
+            match position {
+                Some(position) => leader.sequencer.close_at(position),
+                None => leader.tasks.end(),
+            }
+            position.is_some()
+        });
 
         for supernode in map.supernodes.values() {
             let mount = supernode.leading_slot().mount;
@@ -44,12 +57,12 @@ impl Roster {
     }
 
     pub fn get(&self, wanted: map::Leader) -> Result<Arc<Leader>, Fault> {
-        let leader = self.0.lock().get(&wanted.prefix).cloned();
+        let leader = self.leaders.lock().get(&wanted.prefix).cloned();
         leader.filter(|leader| leader.supernode.leading_slot().mount == Some(wanted.mount)).ok_or(Fault::Misdirected)
     }
 
     pub fn reports(&self) -> Vec<ChainReport> {
-        let leaders: Vec<_> = self.0.lock().values().cloned().collect();
+        let leaders: Vec<_> = self.leaders.lock().values().cloned().collect();
         leaders.iter().map(|leader| leader.report()).collect()
     }
 }

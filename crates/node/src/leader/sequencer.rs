@@ -16,7 +16,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{Fault, peer::Fragments};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use super::{Chain, Leader};
 use crate::context::within;
@@ -69,6 +69,7 @@ pub struct Sequencer {
     proposals: mpsc::Sender<Proposal>,
     room: Arc<Semaphore>,
     containers: Mutex<NewContainers>,
+    closing: watch::Sender<Option<Position>>,
 }
 
 #[derive(Default)]
@@ -84,7 +85,12 @@ impl Sequencer {
     pub fn new() -> (Self, mpsc::Receiver<Proposal>) {
         let (proposals, receiver) = mpsc::channel(MAX_WAITING_PROPOSALS);
         let room = Arc::new(Semaphore::new(MAX_WAITING_BYTES));
-        (Self { proposals, room, containers: Mutex::default() }, receiver)
+        (Self { proposals, room, containers: Mutex::default(), closing: watch::Sender::new(None) }, receiver)
+    }
+
+    /// Has the chain end with an empty batch at `position`, as soon as the one in flight is acknowledged.
+    pub fn close_at(&self, position: Position) {
+        self.closing.send_replace(Some(position));
     }
 
     /// It starts pinned.
@@ -150,10 +156,22 @@ impl Leader {
         mut state: Arc<State>,
         mut proposals: mpsc::Receiver<Proposal>,
     ) -> Result<Infallible, Fault> {
+        let mut closing = self.sequencer.closing.subscribe();
         loop {
-            let mut next = match state.index.has_tail() {
-                true => tokio::time::timeout(IDLE, proposals.recv()).await.ok().flatten(),
-                false => Some(proposals.recv().await.ok_or(Fault::Fenced)?),
+            let closing_at = *closing.borrow_and_update();
+            if let Some(position) = closing_at {
+                // Those who are waiting go on to the next leader at once.
+                drop(proposals);
+                let link = Link { position, previous: state.position };
+                self.peers.append_to_all(&Manifest { link, records: Vec::new() }, None).await?;
+                gridvault_protocol::mark("a term that is handed over");
+                return Err(Fault::Fenced);
+            }
+            let mut next = tokio::select! {
+                biased;
+                _ = closing.changed() => continue,
+                proposal = proposals.recv() => Some(proposal.ok_or(Fault::Fenced)?),
+                () = tokio::time::sleep(IDLE), if state.index.has_tail() => None,
             };
             let mut batch = Batch::default();
             let mut waiting = Vec::new();

@@ -1,11 +1,12 @@
 //! A peer's part in terms: joining one, taking its batches in order, and refusing it once fenced (R4, R5, R7).
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use gridvault_protocol::{
     frame,
     manifest::Link,
-    map::{Map, Position},
+    map::{Map, Position, Supernode},
+    prefix::Prefix,
 };
 use gridvault_wire::{
     Fault,
@@ -27,11 +28,16 @@ use crate::{
     store::{ChainFile, Edit, FileName},
 };
 
+const CLOSING_POLL: Duration = Duration::from_millis(3);
+
 impl Peer {
     pub async fn join(self: Arc<Self>, Join(seat): Join) -> Result<Joined, Fault> {
         let replica = self.replica(seat.prefix);
         let join = async {
             self.await_saved_map(&seat).await;
+            while self.awaits_closing(&seat) {
+                tokio::time::sleep(CLOSING_POLL).await;
+            }
             let (pen, peer, replica) = (replica.pen.clone().lock_owned().await, self.clone(), replica.clone());
             // Read under the pen, since a sweep deletes the promise on the strength of the saved map.
             let map = self.saved_map.borrow().clone().ok_or(Fault::Misdirected)?;
@@ -51,6 +57,20 @@ impl Peer {
     /// Waits until this disk has saved a map with the seat's term, or a later one.
     async fn await_saved_map(&self, seat: &Seat) {
         drop(self.saved_map.subscribe().wait_for(|map| map.as_ref().is_some_and(|map| has_reached(map, seat))).await);
+    }
+
+    /// Whether the term before is being handed over, and its closing batch is still on its way to this disk.
+    fn awaits_closing(&self, seat: &Seat) -> bool {
+        let Some(map) = self.saved_map.borrow().clone() else { return false };
+        let Ok(Supernode { start, predecessor: Some(before), .. }) = supernode_of(&map, seat) else { return false };
+        before.slots.iter().any(|slot| slot.owner == seat.holder) && self.last_of_heirs(before.prefix) < *start
+    }
+
+    /// The furthest that this disk has followed a chain, into the children of a split too.
+    fn last_of_heirs(&self, chain: Prefix) -> Position {
+        let replicas = self.replicas.lock();
+        let heirs = replicas.range(chain..).take_while(|(prefix, _)| chain.covers(**prefix));
+        heirs.map(|(_, replica)| replica.last()).max().unwrap_or_default()
     }
 
     async fn enter_term(&self, replica: &Replica, map: &Map, seat: Seat) -> Result<(), Fault> {
@@ -126,7 +146,9 @@ impl Peer {
         let replica = self.replica(prefix);
         let _pen = replica.pen.lock().await;
         let promise = Promise::fenced(term);
-        if replica.promise() > promise {
+        // In a handover, a disk that has the closing batch may have joined the next term, which fences this one too.
+        let closing = self.context.map()?.closing(prefix, term);
+        if replica.promise() > promise && closing.is_none() {
             return Err(Fault::Fenced);
         }
         if replica.promise() < promise {
@@ -138,14 +160,16 @@ impl Peer {
             }
         }
         // A failed disk may show batches that are not durable.
-        self.store.volume.failure().map_or(Ok(replica.last()), |failure| Err(Fault::Disk(failure.to_string())))
+        let last = if closing.is_some() { self.last_of_heirs(prefix) } else { replica.last() };
+        self.store.volume.failure().map_or(Ok(last), |failure| Err(Fault::Disk(failure.to_string())))
     }
 
     pub async fn adopt(self: Arc<Self>, Adopt { holder, prefix, term, end, sources }: Adopt) -> Result<(), Fault> {
         let replica = self.known_replica(prefix)?;
         let _pen = replica.pen.lock().await;
         if replica.promise() != Promise::fenced(term) {
-            return Err(Fault::Fenced);
+            let has_moved_on = replica.promise() > Promise::fenced(term) && replica.notes.lock().log.contains(end);
+            return if has_moved_on { Ok(()) } else { Err(Fault::Fenced) };
         }
         self.catch_up(&replica, holder, end, &sources).await
     }

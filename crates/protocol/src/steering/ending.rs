@@ -4,6 +4,7 @@
 //! has not lost its memory knows all that was acknowledged. The quorum is there for the rest: it keeps a deposed leader
 //! from confirming its term (R7), and it outnumbers the disks that may have been rolled back.
 
+use super::closing_position;
 use crate::{
     QUORUM,
     map::{Map, Position, Supernode, Term},
@@ -56,7 +57,7 @@ impl Ending {
         // Not needed for the promises, but it keeps the batch even if a whole quorum has been rolled back.
         let never_acknowledged =
             without().any(|answer| answer.same_mount && answer.last.number.checked_add(1) == Some(last.number));
-        without().count() >= self.quorum && never_acknowledged
+        without().count() >= self.quorum && (never_acknowledged || last == closing_position(self.term, self.start))
     }
 
     /// Whether the end may be recorded, once `adopted` disks hold it durably and `awaited` others still might.

@@ -73,7 +73,8 @@ pub fn form(
         let leader = (0..SLOTS).min_by_key(|index| order(layout.leads(owners[*index].node)))? as u8;
         let slot = |owner| Slot { owner, mount: outlook.mount(owner), formers: Vec::new(), home: None };
         let slots = std::array::from_fn(|index| slot(owners[index]));
-        let supernode = Supernode { prefix, term: Term(1), start: Position::default(), leader, slots };
+        let supernode =
+            Supernode { predecessor: None, prefix, term: Term(1), start: Position::default(), leader, slots };
         layout.add(&supernode, &outlook);
         map.supernodes.insert(prefix, supernode);
     }

@@ -5,6 +5,7 @@
 
 mod balance;
 mod ending;
+mod handover;
 mod layout;
 mod loss;
 mod membership;
@@ -16,6 +17,7 @@ mod tests;
 
 pub use balance::{Move, Plan, plan};
 pub use ending::{Ending, Fenced};
+pub use handover::{closing_position, finish_handovers, hand_over, may_hand_over, rescue_handover};
 pub use layout::Layout;
 pub use loss::Losses;
 pub use membership::{Refusal, admit, drain, forget, form, refresh};

@@ -63,7 +63,8 @@ pub fn end_term(
     end: Position,
     cause: &Cause,
 ) {
-    let Some(ended) = map.supernodes.get(&prefix).filter(|supernode| supernode.term == term) else { return };
+    let is_that_term = |supernode: &&Supernode| supernode.term == term && supernode.predecessor.is_none();
+    let Some(ended) = map.supernodes.get(&prefix).filter(is_that_term) else { return };
     let term = term.next().max(Term(map.version - map.version % GENERATION));
     let next = Supernode { term, start: end, ..successor(map, outlook, layout, ended, cause) };
     layout.remove(ended, outlook);

@@ -1,0 +1,63 @@
+//! Changing a term that works, without ever depending on the registry to resume writes.
+//!
+//! R5 fences first and records afterwards, so a registry that fails in between leaves the supernode fenced. That is
+//! the price of a failover, but too much for a split or a move that nothing forced. So these are recorded first: the
+//! next term starts at a closing batch, at a number far beyond any real one, which the old leader writes once it sees
+//! the map. Until then it carries on, and afterwards the new term opens with no further word from the coordinator.
+//!
+//! The closing batch is empty, and follows an acknowledged one. If it does not come, the old term is ended by R5 after
+//! all, and that end becomes the start.
+
+use super::{Cause, Layout, Outlook, end_term};
+use crate::{
+    map::{Map, Position, Predecessor, Supernode, Term},
+    prefix::Prefix,
+    report::Condition,
+};
+
+/// More batches than a term writes in thirty years.
+const CLOSING_AFTER: u64 = 1 << 40;
+
+/// The position that a term's closing batch has, if it gets one.
+pub fn closing_position(term: Term, start: Position) -> Position {
+    Position { term, number: start.number.saturating_add(CLOSING_AFTER) }
+}
+
+/// Whether the term can be expected to close by itself.
+pub fn may_hand_over(outlook: &Outlook, supernode: &Supernode) -> bool {
+    let works = outlook
+        .chain(supernode)
+        .is_some_and(|chain| chain.condition == Condition::Open && chain.laggards.is_empty() && !chain.isolated);
+    let room = closing_position(supernode.term, supernode.start).number < u64::MAX / 2;
+    works && room && supernode.predecessor.is_none() && supernode.slots.iter().all(|slot| outlook.serves(slot))
+}
+
+/// Replaces a term that has not ended by its successor.
+pub fn hand_over(map: &mut Map, outlook: &Outlook, layout: &mut Layout, ending: &Supernode, cause: &Cause) {
+    let Supernode { prefix, term, start, leader, slots, .. } = ending.clone();
+    end_term(map, outlook, layout, (prefix, term), closing_position(term, start), cause);
+    let predecessor = Predecessor { prefix, term, start, leader, slots };
+    for heir in map.supernodes.values_mut().filter(|heir| prefix.covers(heir.prefix)) {
+        heir.predecessor = Some(Box::new(predecessor.clone()));
+    }
+}
+
+/// A term that is open has its start on all 12 disks, and no more need of its predecessor.
+pub fn finish_handovers(map: &mut Map, outlook: &Outlook) {
+    for supernode in map.supernodes.values_mut() {
+        if outlook.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open) {
+            supernode.predecessor = None;
+        }
+    }
+}
+
+/// Records the `end` that R5 has found for a term that was being handed over, for both children of a split at once.
+///
+/// If some disk has the closing batch all the same, `end` is the batch before it, and the state is no different.
+pub fn rescue_handover(map: &mut Map, (prefix, term): (Prefix, Term), end: Position) {
+    for heir in map.supernodes.values_mut() {
+        if heir.predecessor.take_if(|before| (before.prefix, before.term) == (prefix, term)).is_some() {
+            heir.start = end;
+        }
+    }
+}
