@@ -53,6 +53,14 @@ async fn files_of_absurd_lengths_are_read_as_far_as_they_are_whole() {
 }
 
 #[tokio::test]
+async fn a_journal_cannot_make_files_of_absurd_lengths() {
+    let files = empty_disk();
+    // As postcard has it: set the length of the map.
+    files.write("journal/0", 0, &frame::encode(&vec![(1u8, 1u8, 1u64 << 63)])).unwrap();
+    assert!(Inspector::recover(files).is_err_and(|error| error.to_string().starts_with("map cannot be")));
+}
+
+#[tokio::test]
 async fn a_log_ends_where_its_positions_stop_rising() {
     let files = empty_disk();
     files.write(LOG, 0, &log(&[(1, 0), (2, 0), (1, 0), (3, 0)])).unwrap();

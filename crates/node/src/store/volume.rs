@@ -17,6 +17,8 @@ use super::{ChainFile, FileName};
 
 /// Only logs and checkpoints can be longer, and they are read in pieces. A damaged file can have any length.
 const MAX_WHOLE_BYTES: u64 = 384 << 20;
+/// Nor is any of those this long, since a leader holds the state in memory.
+const MAX_FILE_BYTES: u64 = 1 << 40;
 
 /// Since the process started, over all its disks.
 #[derive(Default)]
@@ -118,13 +120,12 @@ impl Volume {
         match self.length(name) {
             None => Ok(Vec::new()),
             Some(length @ ..=MAX_WHOLE_BYTES) => self.read(name, 0, length as usize),
-            Some(length) => {
-                Err(io::Error::new(io::ErrorKind::InvalidData, format!("{name} cannot be {length} bytes long")))
-            }
+            Some(length) => Err(too_long(name, length)),
         }
     }
 
     pub fn write(&self, name: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        check_length(name, offset)?;
         self.change(|files| files.write(&name.to_string(), offset, bytes))?;
         self.counters.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.ledger.lock().resize(name, |length| Some(length.unwrap_or(0).max(offset + bytes.len() as u64)));
@@ -132,6 +133,7 @@ impl Volume {
     }
 
     pub fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {
+        check_length(name, length)?;
         self.change(|files| files.set_length(&name.to_string(), length))?;
         self.ledger.lock().resize(name, |_| Some(length));
         Ok(())
@@ -172,6 +174,14 @@ impl Volume {
 
 fn is_state(name: FileName) -> bool {
     matches!(name, FileName::Chain(_, ChainFile::Log | ChainFile::Checkpoint(_)))
+}
+
+fn check_length(name: FileName, length: u64) -> io::Result<()> {
+    if length <= MAX_FILE_BYTES { Ok(()) } else { Err(too_long(name, length)) }
+}
+
+fn too_long(name: FileName, length: u64) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("{name} cannot be {length} bytes long"))
 }
 
 impl Ledger {
