@@ -202,7 +202,7 @@ mod tests {
         change(&mut holdings[0], &mut slots[0]);
 
         let (prefix, start) = (state.prefix, state.position);
-        let supernode = Supernode { prefix, term: start.term.next(), start, leader: 0, slots };
+        let supernode = Supernode { predecessor: None, prefix, term: start.term.next(), start, leader: 0, slots };
         let findings = compare(&state, &supernode, &holdings);
         let caught_up = summarize(&state, &supernode, &holdings, &findings).caught_up[0];
         (findings.iter().map(|finding| finding.owners[0]).collect(), caught_up)

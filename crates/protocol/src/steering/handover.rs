@@ -57,6 +57,7 @@ pub fn finish_handovers(map: &mut Map, outlook: &Outlook) {
 pub fn rescue_handover(map: &mut Map, (prefix, term): (Prefix, Term), end: Position) {
     for heir in map.supernodes.values_mut() {
         if heir.predecessor.take_if(|before| (before.prefix, before.term) == (prefix, term)).is_some() {
+            crate::mark("a rescued handover");
             heir.start = end;
         }
     }
