@@ -35,5 +35,5 @@ simulator missed it because it demands progress only once faults have stopped.
 waits for a coordinator. Nodes could pass maps to each other, but then a node that was not heard during a rebuild of the
 registry could spread a map that the rebuilt one lacks.
 
-**Tested by** `writes_go_on_whenever_the_registry_fails_during_a_move`, which freezes the registry at every 2 ms around a
+**Tested by** `writes_go_on_whenever_the_registry_fails_during_a_move`, which cuts the registry off at every 2 ms around a
 move, and fails with `scripts/mutations/r5-fence-a-term-that-works.patch`.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use gridvault_api::Order;
-use gridvault_sim::{Blow, Shape, SimGrid};
+use gridvault_sim::{Shape, SimGrid};
 
 #[test]
 fn writes_go_on_whenever_the_registry_fails_during_a_move() {
@@ -25,7 +25,7 @@ fn writes_go_on_whenever_the_registry_fails_during_a_move() {
     for steps in steps_to_move.saturating_sub(25)..steps_to_move + 10 {
         let (grid, term) = begin();
         (0..steps).for_each(|_| grid.wait(step));
-        grid.strike(&["registry".into()], Blow::Freeze);
+        grid.cut(&["registry".into()], &grid.coordinators());
         grid.wait(Duration::from_secs(1));
         let content = grid.data(3000);
         grid.back_up("during the outage", &content);
