@@ -9,6 +9,7 @@ use gridvault_protocol::{
     frame,
     manifest::{Manifest, Record},
     map::Map,
+    steering::closing_position,
 };
 use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
 use gridvault_wire::{
@@ -275,6 +276,27 @@ fn r5_a_batch_past_the_end_of_a_term_is_void() {
 }
 
 #[test]
+fn r5_a_handover_whose_closing_batch_reaches_no_peer_starts_at_the_batch_before() {
+    let grid = grid();
+    let (peers, ledger, old) = (grid.peers(), grid.data(3000), grid.supernode());
+    grid.back_up("monday", &ledger);
+    let (closing, leader) = (closing_position(old.term, old.start), peers[0].clone());
+    grid.hold(Leg::Request, move |to, append: Append| {
+        to != leader && frame::decode::<Manifest>(&append.manifest).unwrap().link.position == closing
+    });
+    grid.order(Order::Drain { node: peers[5].clone() });
+    grid.wait_for_map(|_| grid.has_reached("a held request"));
+    let others: Vec<_> = grid.nodes().into_iter().filter(|node| *node != peers[0]).collect();
+    grid.cut(&peers[..1], &others);
+
+    grid.wait_for_map(|_| grid.supernode().predecessor.is_none());
+    grid.assert_reached("a rescued handover");
+    assert!(grid.supernode().start < closing);
+    grid.back_up("tuesday", &grid.data(100));
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
 fn r6_an_adopted_block_is_no_hit_until_it_is_whole() {
     for missing in [1, 3, 4, 8] {
         let grid = grid();
@@ -372,8 +394,8 @@ fn r8_a_disk_that_returns_rotten_counts_only_once_it_is_mended() {
     // A scrub would find the rot too, but the status must not be ahead of it.
     grid.hold(Leg::Request, |_, _: Fill| true);
     grid.wait(Duration::from_secs(10));
-    grid.assert_reached("a held request");
     assert_ne!(grid.call(&peers[0], async |gateway| gateway.status().await).unwrap().health, Health::Healthy);
+    grid.assert_reached("a held request");
     grid.let_go();
     grid.wait_until_healthy();
     assert_eq!(grid.holders_of(root.address).len(), 12);
@@ -389,8 +411,8 @@ fn r8_a_disk_that_returns_is_behind_until_its_log_is_verified() {
     grid.strike(&peers[5..6], Blow::Kill);
     grid.revive(&peers[5..6]);
     grid.wait(Duration::from_secs(10));
-    grid.assert_reached("a held request");
     assert_ne!(grid.call(&peers[0], async |gateway| gateway.status().await).unwrap().health, Health::Healthy);
+    grid.assert_reached("a held request");
     grid.let_go();
     grid.settle();
 }
