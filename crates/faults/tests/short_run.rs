@@ -12,6 +12,9 @@ fn a_real_grid_keeps_its_promises_under_load_and_faults() {
     assert!(build.status().unwrap().success());
 
     let folder = tempfile::tempdir().unwrap();
-    let status = Command::new(checker).args(["run", "--seconds", "40", "--dir"]).arg(folder.path()).status().unwrap();
+    // There is time for only a few bouts, so they go to the faults that can lose data.
+    let mut run = Command::new(checker);
+    run.args(["run", "--seconds", "40", "--faults", "kill,empty,old,freeze,partition,eleven,coordinator"]);
+    let status = run.arg("--dir").arg(folder.path()).status().unwrap();
     assert!(status.success(), "the record and the logs are kept in {}", folder.keep().display());
 }
