@@ -1,0 +1,68 @@
+# The fault test
+
+The simulator was written by those who wrote the system, and stops short of real sockets, threads and files. So the
+promises are also [checked from outside](../docs/promises.md), by code written from the documents and the API alone.
+
+## Choices
+
+- **Record first, judge later.** A record can be judged again by a better checker, and comes from many machines as
+  easily as from one. The client library runs over a recording gateway, so its calls are judged too.
+- **An exact search for roots,** not a few rules about stale reads. Versions make it cheap: which are live depends only
+  on which steps have been taken.
+- **Epochs are inferred from receipts.** A gateway's epoch may be stale. The receipt for a block that nobody had sent
+  before shows that some supernode was still in that epoch afterwards, and so which older receipts still had to hold.
+- **A network namespace for each process,** rather than a proxy for each link, so that packets are lost as they really
+  are and the daemons run unchanged. The price is root. This kernel has no netem, so in every run below `delay` was a
+  2 Mbit/s link with a queue, and the netem path is untried.
+- **`eleven` came later.** Killing and wiping three nodes would show an acknowledgement at 11 peers only by luck.
+  Leaving 11 nodes makes every acknowledgement a violation. Runs 1 and 2 are from before it, when seeds meant other faults.
+
+## Every run
+
+On one machine of 32 cores, with a load average of 50 to 200 from other work, which held the clients to a few hundred
+calls a second. Entries are lines of the record, nearly all of them calls. Faults are lines of `faults.txt`.
+
+| Run | Commit | Seed | Seconds | Kinds | Entries | Faults | Epochs | Splits | Found |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | b633291 | 1 | 100 | all | 32,716 | 14 | 31 | 5 | Nothing |
+| 2 | b633291 | 2 | 240 | all | 64,225 | 38 | 51 | 9 | Nothing |
+| 3 | 2470fc0 | 3 | 240 | all | 71,081 | 20 | 40 | 24 | **Writes stalled for 39 s** |
+| 4 | 2470fc0 | 4 | 240 | all | 83,654 | 20 | 54 | 16 | Nothing |
+| 5 | fba4b8b | 1 | 40 | eleven, kill, empty, freeze | 20,377 | 8 | 18 | 4 | Nothing |
+| 6 | fba4b8b | 6 | 240 | all on disks, restart, blackout, partition, add, drain | 105,576 | 34 | 53 | 26 | Nothing |
+| 7 | fba4b8b | 1 | 25 | `load` and `check` on `local up`; 3 killed by hand | 33,190 | 1 | 16 | 4 | Nothing |
+| 8 | fba4b8b | 8 | 200 | all | 83,563 | 26 | 41 | 25 | Nothing |
+| 9 | fba4b8b | 1 | 40 | those of `cargo test`, without root | 15,835 | 9 | 17 | 1 | Nothing |
+| 10 | fba4b8b | 1 | 40 | all, in a debug build | 13,826 | 4 | 13 | 2 | Nothing |
+| 11 | 1784e41 | 3 | 240 | all | 83,630 | 23 | 38 | 33 | Nothing |
+| 12 | 1784e41 | 11 | 220 | quorum, headless, add, drain, eleven | 92,849 | 28 | 24 | 36 | Nothing |
+| 13 | 1784e41 | 1 | 40 | those of `cargo test` | 23,114 | 5 | 18 | 5 | Nothing |
+
+Run 10 was the first short run of `cargo test`. It passed without killing a node, so that test now names its faults.
+
+## What run 3 found
+
+"Without a coordinator, reads and writes go on." With all 16 nodes up and the status healthy, two etcd members were
+frozen for 35 s. Writes and lookups on some supernodes stalled until they were thawed. No data was lost.
+
+The coordinator had begun to end two terms 80 ms earlier, only to move their leaders. A term was fenced before its
+successor was recorded, so a registry that failed in between left it fenced. a187aaf records the successor first. The
+checker was not changed. Run 11 repeats the seed on the fix, but a seed does not repeat a window of milliseconds, so it
+and run 12 are weak evidence by themselves.
+
+## Builds that are broken on purpose
+
+Each is a patch from `scripts/mutations`, applied unread to 8af7f94 and run once, with seed 1 and with faults chosen from
+the patch's name. All five that were run were caught. The other patches were not run.
+
+| Patch | Seconds | Kinds | Entries | Faults | Rules broken, and how often |
+|---|---|---|---|---|---|
+| acknowledge-at-eleven | 40 | eleven, kill, empty, freeze | 14,396 | 8 | `Twelve` 2, `Heals` 1 |
+| kill-one-epoch-after-condemning | 90 | kill, freeze | 32,465 | 13 | `Kept` 2, `Whole` 2, `Heals` 1 |
+| look-up-without-confirming | 90 | partition, freeze, one-way | 36,662 | 12 | `Roots` 2 |
+| reads-need-a-leader | 90 | kill, headless, isolate | 23,435 | 10 | `Served` 5 |
+| end-at-shortest-log | 90 | old, blackout, restart | 27,356 | 21 | `Kept` 119, `Whole` 36, `Roots` 85, `Heals` 1 |
+
+These had 40 or 60 s to heal, not 180. The first stayed degraded for a reason that was not found; run 5 is the same run
+on a sound build, and healed. Both blocks that the second lost were under roots of clients that use their receipts late.
+Three of the five were caught only twice each, so a short run that passes says little about rare races.
