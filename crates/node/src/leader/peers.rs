@@ -91,6 +91,10 @@ impl Peers {
         Ok(())
     }
 
+    pub fn who_has_joined(&self) -> [bool; SLOTS] {
+        *self.joined.borrow()
+    }
+
     /// Waits until this slot's owner has joined.
     pub async fn joined(&self, slot: u8) -> Result<Seat, Fault> {
         let slot = usize::from(slot) % SLOTS;

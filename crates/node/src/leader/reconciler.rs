@@ -205,9 +205,10 @@ impl Leader {
         let mounted = |seat: &&Seat| self.peers.mounted[usize::from(seat.slot)];
         let owners = self.peers.seats.iter().filter(mounted).copied();
         holdings.iter_mut().for_each(|slot| (slot.silent, slot.formers) = (true, Vec::new()));
+        let had_joined = self.peers.who_has_joined();
         for (seat, inventory) in self.inventories(owners).await {
             let slot = usize::from(seat.slot);
-            if open && !inventory.joined {
+            if had_joined[slot] && !inventory.joined {
                 self.peers.give_up(&Fault::Misdirected);
             }
             self.peers.note_full(slot, inventory.full);

@@ -59,14 +59,16 @@ pub fn plan(map: &Map, outlook: &Outlook) -> Plan {
         seats: BTreeMap::new(),
         plan: Plan::default(),
     };
-    for supernode in map.supernodes.values() {
+    // One that has lost blocks may not move for long. A plan that counted on it would shuffle the others for ever.
+    let intact = |supernode: &&Supernode| outlook.survey(supernode).is_none_or(|survey| survey.lost_blocks == 0);
+    for supernode in map.supernodes.values().filter(intact) {
         for (index, slot) in supernode.slots.iter().enumerate() {
             if is_movable(slot, outlook) {
                 planner.seats.entry(slot.owner).or_default().push((supernode.prefix, index));
             }
         }
     }
-    map.supernodes.values().for_each(|supernode| planner.drain_and_spread(supernode));
+    map.supernodes.values().filter(intact).for_each(|supernode| planner.drain_and_spread(supernode));
     planner.level();
     planner.split(map);
     if planner.plan.moves.is_empty() {
