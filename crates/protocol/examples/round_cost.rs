@@ -102,7 +102,7 @@ impl Grid {
             }
         }
         for ((round, state), waiting) in rounds.iter().zip(&self.states).zip(&mut self.waiting) {
-            waiting.push(Record::Verdict { epoch: state.epoch(), tallies: round.verdict(state).collect(), last: true });
+            waiting.push(Record::Verdict { epoch: state.epoch(), tallies: round.verdict().collect(), last: true });
             waiting.push(Record::Advance { epoch: state.epoch().next(), kill: true });
         }
         self.commit();

@@ -4,14 +4,14 @@
 //! of what it was sent before, so the result is the same whoever computes it, however often, and however the
 //! addresses are divided among supernodes at the time (R18).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    manifest::Tally,
-    state::{Entry, State},
+    manifest::{Shape, Tally},
+    state::State,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,9 +44,17 @@ pub enum Abort {
 #[derive(Clone, Debug, Default)]
 pub struct Round {
     phase: Option<Phase>,
-    tallies: BTreeMap<Address, Tally>,
+    tallies: BTreeMap<Address, Visited>,
     /// The audit's own, which start from nothing.
-    recount: BTreeMap<Address, Tally>,
+    recount: BTreeMap<Address, Visited>,
+}
+
+/// What the round needs of a block. In a large index a lookup is most of what a round costs, so each gets one.
+#[derive(Clone, Debug)]
+struct Visited {
+    frozen: Tally,
+    tally: Tally,
+    shape: Shape,
 }
 
 impl Round {
@@ -74,11 +82,16 @@ impl Round {
         change: u64,
         sent: &mut Changes,
     ) -> Result<(), Abort> {
-        let entry = state.index.get(&address).ok_or(Abort::UnknownChild(address))?;
-        let tally = match phase {
-            Phase::Up | Phase::Down => self.tallies.entry(address).or_insert(entry.tally),
-            Phase::Audit => self.recount.entry(address).or_default(),
+        let visited = if phase == Phase::Audit { &mut self.recount } else { &mut self.tallies };
+        let entry = match visited.entry(address) {
+            btree_map::Entry::Occupied(visited) => visited.into_mut(),
+            btree_map::Entry::Vacant(unvisited) => {
+                let stored = state.index.get(&address).ok_or(Abort::UnknownChild(address))?;
+                let tally = if phase == Phase::Audit { Tally::default() } else { stored.tally };
+                unvisited.insert(Visited { frozen: stored.tally, tally, shape: stored.shape.clone() })
+            }
         };
+        let tally = &mut entry.tally;
         if phase == Phase::Down {
             tally.count = tally.count.checked_sub(change).ok_or(Abort::NegativeCount(address))?;
             let wanted = tally.count > 0 || state.collection.touched(1).contains(&address);
@@ -100,9 +113,9 @@ impl Round {
     }
 
     /// The tallies that have changed, as absolute values.
-    pub fn verdict(&self, state: &State) -> impl Iterator<Item = (Address, Tally)> {
-        let tallies = self.tallies.iter().map(|(address, tally)| (*address, *tally));
-        tallies.filter(|(address, tally)| state.index.get(address).is_some_and(|entry| entry.tally != *tally))
+    pub fn verdict(&self) -> impl Iterator<Item = (Address, Tally)> {
+        let changed = self.tallies.iter().filter(|(_, visited)| visited.tally != visited.frozen);
+        changed.map(|(address, visited)| (*address, visited.tally))
     }
 
     /// The first block for which the audit, if there was one, disagrees with the verdict in `state`.
@@ -110,7 +123,7 @@ impl Round {
         let mut entries = state.index.range(..).take_while(|_| self.phase == Some(Phase::Audit));
         let disputed = entries.find(|(address, entry)| {
             let judged = state.collection.verdict_on(address).unwrap_or(entry.tally);
-            let recounted = self.recount.get(address).copied().unwrap_or_default();
+            let recounted = self.recount.get(address).map(|visited| visited.tally).unwrap_or_default();
             let wrongly_condemned = recounted.counted && judged.condemned.is_some();
             (judged.count, judged.counted) != (recounted.count, recounted.counted) || wrongly_condemned
         });
@@ -137,7 +150,7 @@ fn from_roots(state: &State, phase: Phase) -> Changes {
     sent
 }
 
-fn send_to_children(parent: &Entry, sent: &mut Changes) {
+fn send_to_children(parent: &Visited, sent: &mut Changes) {
     for child in parent.shape.children().iter().collect::<BTreeSet<_>>() {
         add(sent, *child, 1);
     }

@@ -270,7 +270,7 @@ impl Grid<'_> {
     fn conclude(&mut self, index: usize, tallies: usize) {
         self.work_through();
         let supernode = &mut self.supernodes[index];
-        let mut verdict: Vec<_> = supernode.round.verdict(&supernode.state).collect();
+        let mut verdict: Vec<_> = supernode.round.verdict().collect();
         let last = tallies >= verdict.len();
         verdict.truncate(tallies);
         supernode.record(Record::Verdict { epoch: self.epoch, tallies: verdict, last });

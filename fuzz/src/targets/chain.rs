@@ -72,7 +72,7 @@ pub fn examine(state: &State) {
             }
         }
     }
-    round.verdict(state).count();
+    round.verdict().count();
     round.disputed(state);
 }
 

@@ -82,7 +82,7 @@ impl Leader {
         if state.collection.has_verdict() {
             gridvault_protocol::mark("a rerun round");
         } else {
-            let tallies = self.compute_with(&mut round, move |round| round.verdict(&state).collect::<Vec<_>>()).await;
+            let tallies = self.compute_with(&mut round, move |round| round.verdict().collect::<Vec<_>>()).await;
             let mut parts: Vec<_> = tallies.chunks(CHANGES_PER_MESSAGE).collect();
             let last = parts.pop().unwrap_or_default();
             for part in parts {

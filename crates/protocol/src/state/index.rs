@@ -149,8 +149,14 @@ impl Index {
     }
 
     pub(super) fn set_tally(&mut self, address: Address, tally: Tally) {
-        if let Some(entry) = self.get(&address) {
-            self.put(address, Entry { tally, ..entry.clone() });
+        if let Some(entry) = self.entries.get_mut(&address) {
+            let condemned_bytes =
+                |tally: Tally| tally.condemned.map_or(0, |_| entry.location.payload.packed_bytes.into());
+            self.condemned_bytes = self
+                .condemned_bytes
+                .saturating_sub(condemned_bytes(entry.tally))
+                .saturating_add(condemned_bytes(tally));
+            entry.tally = tally;
         }
     }
 
