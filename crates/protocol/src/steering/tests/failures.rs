@@ -197,6 +197,17 @@ fn a_batch_is_left_out_only_if_a_quorum_lacks_it_and_it_was_never_acknowledged()
 }
 
 #[test]
+fn a_closing_batch_is_left_out_only_if_a_quorum_lacks_it() {
+    let ending = Ending { term: Term(4), start: Position { term: Term(3), number: 40 }, quorum: 9, forgotten: 0 };
+    let (before, closing) = (Position { term: Term(4), number: 50 }, closing_position(ending.term, ending.start));
+    let end = |lacking: usize| {
+        let answer = |slot| Fenced { last: if slot < lacking { before } else { closing }, same_mount: true };
+        ending.end(&(0..12).map(answer).collect::<Vec<_>>())
+    };
+    assert_eq!([8, 9].map(end), [Some(closing), Some(before)]);
+}
+
+#[test]
 fn strangers_and_doubles_are_refused_and_a_live_node_is_not_forgotten() {
     let mut grid = Grid::new(alike(0..12));
     let mut double = node(3, 0, TB);
