@@ -3,9 +3,16 @@
 use std::time::Duration;
 
 use gridvault_api::Root;
-use gridvault_protocol::prefix::Prefix;
+use gridvault_protocol::{
+    frame,
+    manifest::{Link, Manifest},
+    map::Position,
+    prefix::Prefix,
+};
 use gridvault_sim::{Blow, Leg, Shape, SimGrid};
 use gridvault_wire::{
+    Fault,
+    control::Fence,
     leader::AskRelease,
     peer::{Append, Fill, Seat, Sweep, TakeInventory},
 };
@@ -151,4 +158,21 @@ fn a_holder_shows_nothing_to_a_term_that_it_has_not_seen() {
     let (node, seat) = follower(&grid, 1);
     assert_eq!(grid.ask(&node, &TakeInventory(seat)).unwrap().containers.len(), 1);
     assert!(grid.ask(&node, &TakeInventory(Seat { term: seat.term.next(), ..seat })).is_err());
+}
+
+#[test]
+fn a_disk_that_was_never_fenced_takes_no_batch_of_a_term_that_its_map_has_ended() {
+    let (grid, _) = thirteen();
+    let (late, seat) = follower(&grid, 1);
+    let (no_fence, no_append) = (late.clone(), late.clone());
+    grid.hold(Leg::Request, move |to, _: Fence| to == no_fence);
+    grid.hold(Leg::Request, move |to, append: Append| to == no_append && append.fragments.is_some());
+    grid.back_up("tuesday", &grid.data(100));
+    grid.offer_map(&late, grid.map());
+
+    // A batch that it already has would otherwise be acknowledged again.
+    let link = Link { position: Position { term: seat.term, number: 1 }, previous: Position::default() };
+    let manifest = frame::encode(&Manifest { link, records: Vec::new() }).into();
+    assert!(grid.supernode().term > seat.term);
+    assert_eq!(grid.ask(&late, &Append { seat, manifest, fragments: None }), Err(Fault::Fenced));
 }

@@ -102,6 +102,8 @@ impl Peer {
         let Some((&node, _)) = node else { return Ok(()) };
         let holder = Holder { node, disk: self.store.id };
 
+        // Lets a late batch finish, of a term that this map has ended. No other will be taken.
+        drop(self.replica(chain).pen.lock().await);
         let container = |(file, _)| if let ChainFile::Container(id, slot) = file { Some((id, slot)) } else { None };
         let files: Vec<_> = self.store.volume.files_of(chain).into_iter().filter_map(container).collect();
         let ask = async |heir: &Supernode| {

@@ -107,6 +107,11 @@ impl Peer {
         // A batch that is sent again and again to a stalled disk must not fill the lane that its other disks need.
         let _pen = within(STALL_PATIENCE, "the disk", replica.pen.lock()).await?;
         replica.check_joined(seat.term)?;
+        // A disk that was away when its term ended was never fenced, and may be deleting that term's files by now.
+        let map = self.context.map()?;
+        if supernode_of(&map, &seat).is_err() && map.closing(seat.prefix, seat.term).is_none() {
+            return Err(Fault::Fenced);
+        }
         let offset = {
             let log = &replica.notes.lock().log;
             match log.last() {
