@@ -77,13 +77,17 @@ impl Node {
         let node = Arc::new(Self { config, context, counters, peers, roster, holds, last_probed });
 
         let mut failure = io::Error::other("a node needs at least one disk");
-        for mounted in join_all(disks.into_iter().map(|disk| node.mount(disk))).await {
+        let mut too_full = Vec::new();
+        for (disk, mounted) in disks.iter().zip(join_all(disks.iter().map(|disk| node.mount(disk.clone()))).await) {
             match mounted {
                 Ok(peer) if node.peers().iter().any(|other| other.store.id == peer.store.id) => {
                     return Err(io::Error::other(format!("{} is a copy of another disk", peer.store.disk.label())));
                 }
                 Ok(peer) => node.peers.write().push(peer),
-                Err(error) => failure = error,
+                Err(error) => {
+                    too_full.extend((error.kind() == io::ErrorKind::StorageFull).then(|| disk.clone()));
+                    failure = error;
+                }
             }
         }
         if node.peers().is_empty() {
@@ -91,7 +95,7 @@ impl Node {
         }
         node.context.host.spawn(node.clone().follow_map());
         node.context.host.spawn(node.clone().stay_registered());
-        node.context.host.spawn(node.clone().remount_when_there_is_room());
+        node.context.host.spawn(node.clone().remount_when_there_is_room(too_full));
         Ok(node)
     }
 
@@ -139,9 +143,19 @@ impl Node {
     }
 
     /// A disk that ran out of space recovers as it would after a crash, under a new mount.
-    async fn remount_when_there_is_room(self: Arc<Self>) {
+    async fn remount_when_there_is_room(self: Arc<Self>, mut left_out: Vec<Arc<dyn Disk>>) {
         loop {
             tokio::time::sleep(REMOUNT_EVERY).await;
+            for disk in std::mem::take(&mut left_out) {
+                match self.mount(disk.clone()).await {
+                    Ok(peer) if self.peers().iter().all(|other| other.store.id != peer.store.id) => {
+                        self.peers.write().push(peer);
+                    }
+                    Ok(copy) => copy.unmount().await,
+                    Err(error) if error.kind() == io::ErrorKind::StorageFull => left_out.push(disk),
+                    Err(_) => {}
+                }
+            }
             for (index, failed) in self.peers().into_iter().enumerate().filter(|(_, peer)| peer.store.may_recover()) {
                 failed.unmount().await;
                 if let Ok(peer) = self.mount(failed.store.disk.clone()).await {
