@@ -7,7 +7,7 @@ use gridvault_protocol::map::{Map, NodeId};
 use gridvault_wire::{Fault, Request};
 use tokio::sync::watch;
 
-use crate::{budget::Budget, gather::Shunned};
+use crate::{budget::Budget, shunned::Shunned};
 
 pub struct Context {
     pub host: Arc<dyn Host>,

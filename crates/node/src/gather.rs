@@ -11,19 +11,15 @@ use gridvault_block::Packed;
 use gridvault_protocol::{
     QUORUM, SLOTS,
     manifest::{ContainerId, Location},
-    map::{NodeId, Supernode},
+    map::Supernode,
 };
 use gridvault_wire::{
     Fault,
     leader::Suspect,
     peer::{CopyFragments, ReadFragments, Seat, Urgency},
 };
-use parking_lot::Mutex;
-use tokio::time::Instant;
 
 use crate::context::Context;
-
-const SHUN_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 pub enum Purpose {
@@ -38,20 +34,6 @@ impl Purpose {
             Self::Client => (Duration::from_millis(300), Duration::from_secs(10)),
             Self::Background(_) => (Duration::from_secs(2), Duration::from_secs(20)),
         }
-    }
-}
-
-/// Nodes that have lately failed or been slow to answer. They are asked last.
-#[derive(Default)]
-pub struct Shunned(Mutex<BTreeMap<NodeId, Instant>>);
-
-impl Shunned {
-    pub fn add(&self, node: NodeId) {
-        self.0.lock().insert(node, Instant::now() + SHUN_FOR);
-    }
-
-    pub fn contains(&self, node: NodeId) -> bool {
-        self.0.lock().get(&node).is_some_and(|until| Instant::now() < *until)
     }
 }
 

@@ -12,6 +12,7 @@ pub mod inspect;
 mod leader;
 mod peer;
 mod serve;
+mod shunned;
 mod store;
 mod tasks;
 
