@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use gridvault_api::{self as api, Gateway, Health, Order, Root, Status};
 use gridvault_block::{Address, Epoch};
+use gridvault_coordinator::rebuild;
 use gridvault_node::inspect::Inspector;
 use gridvault_protocol::map::{Map, Supernode};
 use gridvault_wire::{
@@ -242,6 +243,18 @@ impl SimGrid {
     pub fn blackout(&self) {
         self.strike(&self.grid().machines(), Blow::PowerOff);
         self.calm();
+    }
+
+    /// The nodes must be running, or about to be.
+    #[track_caller]
+    pub fn lose_and_rebuild_registry(&self) {
+        self.with(async |User { grid, process, .. }| {
+            grid.lose_registry();
+            while rebuild(process.platform(), grid.registry.connect(process), grid.nodes(), false).await.is_err() {
+                sleep(Duration::from_millis(100)).await;
+            }
+            Ok(())
+        });
     }
 
     pub fn scrap(&self, nodes: &[String]) {

@@ -148,7 +148,8 @@ impl Terms {
             if case.term != supernode.term {
                 *case = Case::new(supernode.term, case.streak + u32::from(case.complaint));
             }
-            if matches!(case.stage, Stage::Rescued(..)) && supernode.predecessor.is_none() {
+            // The rescue is recorded, or a rebuilt map has brought back a predecessor, which must end first.
+            if let (Stage::Rescued(..), None) | (Stage::Ended(_), Some(_)) = (case.stage, &supernode.predecessor) {
                 case.stage = Stage::Running;
             }
             if !case.may_end(map, outlook, watch, supernode) {

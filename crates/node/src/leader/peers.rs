@@ -14,7 +14,11 @@ use futures::{
     future::{join_all, try_join_all},
     stream::FuturesUnordered,
 };
-use gridvault_protocol::{QUORUM, SLOTS, frame, manifest::Manifest, map::Supernode};
+use gridvault_protocol::{
+    QUORUM, SLOTS, frame,
+    manifest::{Link, Manifest},
+    map::Supernode,
+};
 use gridvault_wire::{
     Fault, Request,
     peer::{Append, Confirm, Fragments, Join, Joined, Room, Seat},
@@ -114,6 +118,15 @@ impl Peers {
         self.begin_waiting();
         let requests = self.seats.map(|seat| Append { seat, manifest: manifest.clone(), fragments: fragments.next() });
         try_join_all(requests.map(append)).await.map(drop)
+    }
+
+    /// Sends a closing batch. A peer that has it may have joined the next term and refuse a repeat, which must not keep
+    /// it from the others.
+    pub async fn close(&self, link: Link) {
+        let manifest = Bytes::from(frame::encode(&Manifest { link, records: Vec::new() }));
+        let append =
+            async |seat| self.insist(seat, &Append { seat, manifest: manifest.clone(), fragments: None }).await;
+        join_all(self.seats.map(append)).await;
     }
 
     /// Asks until the peer answers, or says that it never will in this term.

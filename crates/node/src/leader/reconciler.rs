@@ -288,6 +288,10 @@ impl Leader {
         let AskRelease { term, map_version, holder, chain, files, .. } = request;
         within(OPENING_PATIENCE, "the map", self.context.map_where(|map| map.version >= map_version)).await?;
         let supernode = self.in_map().ok().filter(|supernode| supernode.term == term).ok_or(Fault::Fenced)?;
+        // A rebuilt map may have taken a rescue back, and the next may keep a batch that this leader's state lacks.
+        if self.supernode.predecessor.is_none() && supernode.start != self.supernode.start {
+            return Err(Fault::Fenced);
+        }
         // In this order: a container is unpinned only after the state that names it has been published.
         let pinned = self.sequencer.pinned();
         let Chain { state, open } = within(OPENING_PATIENCE, "the leader", self.chain_where(|_| true)).await?;

@@ -163,7 +163,7 @@ impl Leader {
                 // Those who are waiting go on to the next leader at once.
                 drop(proposals);
                 let link = Link { position, previous: state.position };
-                self.peers.append_to_all(&Manifest { link, records: Vec::new() }, None).await?;
+                self.peers.close(link).await;
                 gridvault_protocol::mark("a term that is handed over");
                 return Err(Fault::Fenced);
             }

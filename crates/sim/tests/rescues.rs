@@ -1,0 +1,201 @@
+//! Stories of handovers that are interrupted: before the closing batch, halfway through it, and after it.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use gridvault_api::Order;
+use gridvault_protocol::{
+    frame,
+    manifest::Link,
+    map::{Map, Position},
+};
+use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_wire::{
+    control::Probe,
+    peer::{Append, Join},
+};
+
+#[derive(Clone, Copy, Debug)]
+enum Change {
+    Move,
+    MoveOfTheLeader,
+    Split,
+}
+
+const CHANGES: [Change; 3] = [Change::Move, Change::MoveOfTheLeader, Change::Split];
+
+/// A grid with one backup, and the peers of its one supernode.
+struct Scene {
+    grid: SimGrid,
+    peers: Vec<String>,
+    monday: Bytes,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let mut shape = Shape { nodes: 17, ..Shape::default() };
+        (shape.settings.split_at_bytes, shape.settings.rebuild_after) = (32 << 10, Duration::from_secs(5));
+        let grid = SimGrid::new(7, shape);
+        let (peers, monday) = (grid.peers(), grid.data(22_000));
+        grid.back_up("monday", &monday);
+        Self { grid, peers, monday }
+    }
+
+    /// Returns once the handover is in the registry, with the position of its closing batch.
+    fn begin(&self, change: Change) -> Position {
+        match change {
+            Change::Move => self.grid.order(Order::Drain { node: self.peers[5].clone() }),
+            Change::MoveOfTheLeader => self.grid.order(Order::Drain { node: self.peers[0].clone() }),
+            Change::Split => drop(self.grid.begin_back_up("large", &self.grid.data(20_000), Duration::ZERO)),
+        }
+        self.grid.wait_for_map(is_handing_over);
+        self.grid.supernode().start
+    }
+
+    /// The closing batch reaches only the last `lucky` peers.
+    fn hold_closing(&self, lucky: usize) {
+        let unlucky = self.peers[..12 - lucky].to_vec();
+        self.grid.hold(Leg::Request, move |to, append| is_closing(&append) && unlucky.iter().any(|node| node == to));
+    }
+
+    #[track_caller]
+    fn assert_whole(&self) {
+        let tuesday = self.grid.data(3_000);
+        self.grid.back_up("tuesday", &tuesday);
+        self.grid.wait_for_map(|map| !is_handing_over(map));
+        self.grid.calm();
+        self.grid.settle();
+        self.grid.collect();
+        assert_eq!(self.grid.restore("monday").as_ref(), Ok(&self.monday));
+        assert_eq!(self.grid.restore("tuesday"), Ok(tuesday));
+    }
+}
+
+fn is_handing_over(map: &Map) -> bool {
+    map.supernodes.values().any(|supernode| supernode.predecessor.is_some())
+}
+
+fn is_closing(append: &Append) -> bool {
+    frame::decode::<Link>(&append.manifest).is_ok_and(|link| link.position.number - link.previous.number > 1)
+}
+
+#[test]
+fn a_handover_is_rescued_however_few_disks_its_dead_leader_closed() {
+    for change in CHANGES {
+        for lucky in [0, 1, 3, 9, 11] {
+            let scene = Scene::new();
+            scene.hold_closing(lucky);
+            scene.begin(change);
+            scene.grid.wait(Duration::from_millis(100));
+            scene.grid.assert_reached("a held request");
+            scene.grid.scrap(&scene.peers[..1]);
+            scene.assert_whole();
+        }
+    }
+}
+
+#[test]
+fn a_closing_batch_that_arrives_after_the_rescue_changes_nothing() {
+    for change in CHANGES {
+        let scene = Scene::new();
+        scene.hold_closing(0);
+        let closing = scene.begin(change);
+        scene.grid.wait_for_map(|map| !is_handing_over(map));
+        assert_ne!(scene.grid.supernode().start, closing);
+        scene.grid.let_go();
+        scene.assert_whole();
+    }
+}
+
+#[test]
+fn a_rescue_keeps_what_the_old_leader_acknowledged_after_the_handover_was_recorded() {
+    for change in [Change::Move, Change::MoveOfTheLeader] {
+        let scene = Scene::new();
+        let Scene { grid, peers, .. } = &scene;
+        let past = grid.snapshot(&peers[1..3]);
+        grid.hold(Leg::Request, |_, probe: Probe| probe.map.is_some_and(|map| is_handing_over(&map)));
+        scene.begin(change);
+        grid.strike(&grid.coordinators(), Blow::Kill);
+        let late = grid.data(1_000);
+        grid.back_up("late", &late);
+        grid.scrap(&peers[..1]);
+        grid.roll_back(past);
+        grid.calm();
+        scene.assert_whole();
+        assert_eq!(grid.restore("late"), Ok(late));
+    }
+}
+
+#[test]
+fn a_rescue_keeps_what_the_new_term_has_acknowledged() {
+    for change in CHANGES {
+        let scene = Scene::new();
+        let grid = &scene.grid;
+        scene.hold_closing(0);
+        scene.begin(change);
+        grid.wait(Duration::from_millis(100));
+        grid.strike(&grid.coordinators(), Blow::Kill);
+        grid.let_go();
+        let late = grid.data(1_000);
+        grid.back_up("late", &late);
+        // Long enough for the old term's logs to be released.
+        grid.wait(Duration::from_secs(10));
+        assert!(is_handing_over(&grid.map()));
+        grid.scrap(&grid.peers()[..3]);
+        grid.calm();
+        scene.assert_whole();
+        assert_eq!(grid.restore("late"), Ok(late));
+    }
+}
+
+#[test]
+fn one_child_of_a_split_is_rescued_while_the_other_is_at_work() {
+    let scene = Scene::new();
+    let Scene { grid, peers, .. } = &scene;
+    let parent = grid.supernode();
+    let [_, late] = parent.prefix.children().unwrap();
+    grid.hold(Leg::Request, move |_, Join(seat)| (seat.prefix, seat.term) == (late, parent.term.next()));
+    scene.begin(Change::Split);
+    grid.wait_for_map(|map| map.supernodes.values().filter(|child| child.predecessor.is_some()).count() == 1);
+    grid.scrap(&peers[1..4]);
+    scene.assert_whole();
+}
+
+#[test]
+fn a_handover_survives_a_blackout_or_a_lost_registry_at_any_step() {
+    for change in CHANGES {
+        for millis in [0, 2, 4, 8, 16, 32] {
+            let scene = Scene::new();
+            scene.begin(change);
+            scene.grid.wait(Duration::from_millis(millis));
+            scene.grid.blackout();
+            scene.grid.lose_and_rebuild_registry();
+            scene.assert_whole();
+        }
+    }
+}
+
+#[test]
+fn a_handover_needs_no_coordinator_though_messages_are_lost() {
+    let scene = Scene::new();
+    let Scene { grid, peers, .. } = &scene;
+    let leader = peers[0].clone();
+    grid.hold(Leg::Request, move |to, probe: Probe| to == leader && probe.map.is_some_and(|map| is_handing_over(&map)));
+    scene.begin(Change::Move);
+    grid.wait(Duration::from_millis(50));
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    // Six peers do not get the closing batch. One that does, and joins the next term, is sent it again.
+    grid.cut(&peers[..1], &peers[6..]);
+    grid.let_go();
+    let first = AtomicBool::new(true);
+    grid.hold(Leg::Reply, move |_, append| is_closing(&append) && first.swap(false, Ordering::Relaxed));
+    grid.wait(Duration::from_secs(10));
+    grid.assert_reached("a held reply");
+    grid.calm();
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.back_up("tuesday", &grid.data(100));
+    assert!(is_handing_over(&grid.map()));
+}
