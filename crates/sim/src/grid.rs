@@ -1,6 +1,10 @@
 //! The machines of a simulated grid, and the hands that start and stop them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use gridvault_api::Gateway;
@@ -12,6 +16,7 @@ use parking_lot::Mutex;
 
 use crate::{
     ledger::Ledger,
+    oracle::Oracle,
     world::{Blow, Process, SimDisk, SimRegistry, World},
 };
 
@@ -46,6 +51,7 @@ pub struct Grid {
     pub ledger: Ledger,
     machines: Mutex<BTreeMap<String, Machine>>,
     known: Mutex<Known>,
+    oracle: Mutex<Oracle>,
 }
 
 #[derive(Default)]
@@ -66,8 +72,14 @@ struct Machine {
 
 impl Grid {
     pub fn start(world: &Arc<World>, shape: Shape) -> Arc<Self> {
-        let (registry, (ledger, machines, known)) = (SimRegistry::new(world), Default::default());
-        let grid = Arc::new(Self { world: world.clone(), shape, registry, ledger, machines, known });
+        let (ledger, machines, known, oracle) = Default::default();
+        let grid = Arc::new_cyclic(|grid: &Weak<Self>| {
+            let grid = grid.clone();
+            let registry = SimRegistry::new(world, move |key, value| {
+                grid.upgrade().iter().for_each(|grid| grid.observe(key, value))
+            });
+            Self { world: world.clone(), shape, registry, ledger, machines, known, oracle }
+        });
         for name in grid.coordinators() {
             grid.install(&name, Vec::new());
         }
@@ -171,6 +183,14 @@ impl Grid {
     pub fn dismantle(&self) {
         let machines = std::mem::take(&mut *self.machines.lock());
         machines.values().for_each(|machine| machine.process.strike(Blow::Kill));
+    }
+
+    fn observe(&self, key: &str, value: &Bytes) {
+        if key == MAP_KEY
+            && let Ok(map) = decode_map(value)
+        {
+            self.oracle.lock().review(self, map).unwrap_or_else(|reason| self.world.fail(reason));
+        }
     }
 
     fn install(self: &Arc<Self>, name: &str, disks: Vec<Arc<SimDisk>>) {

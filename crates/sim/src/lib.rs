@@ -9,6 +9,7 @@ mod inspector;
 mod ledger;
 mod link;
 mod nemesis;
+mod oracle;
 mod plan;
 mod rig;
 mod run;
@@ -18,6 +19,8 @@ mod workload;
 pub mod world;
 
 pub use grid::Shape;
+pub use nemesis::growth_steps;
+pub use plan::GROWTH_SEEDS;
 pub use run::{Outcome, run_seed, run_seeds};
 pub use story::{Past, SimGrid};
 pub use world::{Ailment, Blow, Leg, Marks};

@@ -9,6 +9,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use gridvault_api::{Health, Order};
 use gridvault_coordinator::{RebuildError, rebuild};
 use gridvault_protocol::{QUORUM, SLOTS};
+use gridvault_wire::{
+    Request,
+    leader::AskRelease,
+    peer::{Append, Compare, CopyFragments, Fill, Join, ReadCheckpoint, ReadLog, Sweep},
+};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -18,7 +23,7 @@ use crate::{
     grid::Grid,
     inspector,
     user::{HEALING_TIME, User},
-    world::{Ailment, Blow, Dice, Snapshot, Step, Weather},
+    world::{Ailment, Blow, Dice, Leg, Snapshot, Step, Weather},
 };
 
 const MOST_NODES: usize = 22;
@@ -41,6 +46,10 @@ pub enum Fault {
     AddNodes,
     Drain,
     Harm(Harm),
+    /// An ambush at one of the [`growth_steps`].
+    AmbushGrowth,
+    /// No container is filled for a while, so splits and moves stay unfinished.
+    HeldFills,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -80,6 +89,26 @@ impl Fault {
         Self::Harm(Harm::Scrap),
         Self::Harm(Harm::Forsake),
     ];
+}
+
+/// The steps of a split or a move, and of the rewrites and releases that follow.
+pub fn growth_steps() -> Vec<Step> {
+    let kinds = [
+        Join::KIND,
+        Compare::KIND,
+        ReadLog::KIND,
+        ReadCheckpoint::KIND,
+        Append::KIND,
+        Fill::KIND,
+        CopyFragments::KIND,
+        Sweep::KIND,
+        AskRelease::KIND,
+    ];
+    let marks = ["a term that is handed over", "a rewritten container", "a released container"];
+    let mut steps = vec![Step::Swapped, Step::Disk("rename"), Step::Disk("remove")];
+    steps.extend(kinds.into_iter().flat_map(|kind| [Step::Sent(kind), Step::Handled(kind)]));
+    steps.extend(marks.map(|mark| Step::Mark(mark.into())));
+    steps
 }
 
 pub struct Nemesis {
@@ -133,6 +162,18 @@ impl Nemesis {
                 if self.ambush(Blow::PowerOff).await.is_some() {
                     self.strike(&grid.machines(), Blow::PowerOff).await;
                 }
+            }
+            Fault::AmbushGrowth => {
+                let blow = self.any_blow();
+                if let Some(victim) = self.ambush_at(dice.several(1, growth_steps()), 4, blow).await {
+                    let everyone = blow == Blow::PowerOff && dice.chance(0.3);
+                    self.strike(&if everyone { grid.machines() } else { vec![victim] }, blow).await;
+                }
+            }
+            Fault::HeldFills => {
+                wires.hold(Leg::Request, |_, request| request.get(1) == Some(&Fill::KIND));
+                self.pause().await;
+                wires.let_go();
             }
             Fault::Partition => self.partition().await,
             Fault::BadWeather => {
@@ -246,8 +287,14 @@ impl Nemesis {
         let mut steps = world.steps_seen();
         // A step that is taken only once in a run has to be expected before it is seen.
         steps.extend((0..4).map(|_| Step::Handled(dice.within(1..64))));
+        self.ambush_at(dice.several(3, steps), 16, blow).await
+    }
+
+    /// Strikes at one of the `first` few times that any of `steps` is taken.
+    async fn ambush_at(&self, steps: Vec<Step>, first: u64, blow: Blow) -> Option<String> {
+        let (world, dice) = (&self.grid.world, self.dice());
         let mut traps: Vec<_> =
-            dice.several(3, steps).into_iter().map(|step| world.ambush(step, dice.scale(1..=16) - 1, blow)).collect();
+            steps.into_iter().map(|step| world.ambush(step, dice.scale(1..=first) - 1, blow)).collect();
         let sprung = self.spent.run_until_cancelled(futures::future::select_all(traps.iter_mut())).await;
         let victim = sprung.and_then(|(victim, ..)| victim.ok());
         let others = traps.iter_mut().filter_map(|trap| trap.try_recv().ok());

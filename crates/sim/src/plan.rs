@@ -9,6 +9,9 @@ use gridvault_protocol::map::Settings;
 
 use crate::{grid::Shape, nemesis::Fault, workload::Chore, world::Dice};
 
+/// The seeds from this one on are about growth, which the others meet only by chance.
+pub const GROWTH_SEEDS: u64 = 1_000_000;
+
 #[derive(Debug)]
 pub struct Plan {
     pub shape: Shape,
@@ -20,12 +23,31 @@ pub struct Plan {
     /// The longest pause between two faults.
     pub fault_gap_ms: u64,
     pub storm: Duration,
+    /// So much is backed up as the storm begins, while no container is filled: enough for one split after another.
+    pub flood_bytes: Option<usize>,
     /// Afterwards, more nodes are destroyed than the code can make up for.
     pub disaster: bool,
 }
 
 impl Plan {
-    pub fn draw(dice: &Dice) -> Self {
+    pub fn of(seed: u64) -> Self {
+        let dice = Dice::new(!seed);
+        let mut plan = Self::draw(&dice);
+        if seed >= GROWTH_SEEDS {
+            plan.shape.settings.split_at_bytes = dice.scale(3 << 10..=10 << 10);
+            plan.shape.settings.epoch_every = dice.millis(500..=4_000);
+            plan.shape.settings.slots_per_node = 0;
+            plan.flood_bytes = Some(plan.shape.settings.split_at_bytes as usize * dice.within(2..=5));
+            plan.faults.truncate(3);
+            plan.faults.extend([Fault::AmbushGrowth; 5]);
+            plan.faults.extend([Fault::HeldFills, Fault::HeldFills, Fault::AddNodes, Fault::Drain]);
+            plan.fault_gap_ms = dice.scale(1_000..=6_000);
+            plan.chores.extend([Chore::BackUp, Chore::Replace]);
+        }
+        plan
+    }
+
+    fn draw(dice: &Dice) -> Self {
         let usual = Settings::default();
         let settings = Settings {
             split_at_bytes: if dice.chance(0.5) { dice.scale(6 << 10..=40 << 10) } else { usual.split_at_bytes },
@@ -56,6 +78,7 @@ impl Plan {
             faults: swarm(dice, &Fault::ALL),
             fault_gap_ms: dice.scale(1_000..=16_000),
             storm: dice.millis(8_000..=40_000),
+            flood_bytes: None,
             disaster: dice.chance(0.08),
         }
     }

@@ -23,12 +23,12 @@ use crate::{
     Check,
     grid::{Grid, within},
     inspector,
-    nemesis::Nemesis,
+    nemesis::{Fault, Nemesis},
     plan::Plan,
     rig::Rig,
     user::{HEALING_TIME, User, key},
     workload::Workload,
-    world::{Blow, Dice, Marks, Snapshot},
+    world::{Blow, Marks, Snapshot},
 };
 
 /// How long a client may go without progress on a grid that has at most 3 nodes down and no other fault.
@@ -45,7 +45,7 @@ pub struct Outcome {
 }
 
 pub fn run_seed(seed: u64, log: LevelFilter) -> Outcome {
-    let plan = Plan::draw(&Dice::new(!seed));
+    let plan = Plan::of(seed);
     let rig = Rig::new(seed, plan.shape.clone(), log);
     let verdict = rig.run(weather(&rig.grid, &plan));
     let (virtual_time, trace_hash) = rig.progress();
@@ -94,6 +94,12 @@ async fn storm(grid: &Arc<Grid>, plan: &Plan) -> Check {
             }
         });
         tasks.spawn(async { work.await.unwrap_or_default() });
+    }
+    if let Some(length) = plan.flood_bytes {
+        let (user, nemesis, content) = (User::new(grid, "flood", PATIENCE), nemesis.clone(), dice.bytes(length).into());
+        tasks.spawn(async move {
+            drop(futures::future::join(nemesis.inflict(Fault::HeldFills), user.back_up(&key("flood"), &content)).await);
+        });
     }
     let faults = async {
         while let Some(&fault) = dice.pick(&plan.faults) {

@@ -4,12 +4,12 @@ use std::{io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::Stream;
-use gridvault_api::{self as api, BlockApi, Gateway, Health, Key, Order, Root, Status};
+use gridvault_api::{self as api, BlockApi, Gateway, Health, Key, Order, Root, Status, Ticket};
 use gridvault_block::Address;
 use gridvault_client::{Chunking, Client, Error, Options, PutOptions};
 use gridvault_protocol::{
-    map::{Holder, Slot, Supernode},
-    steering::GENERATION,
+    map::{Holder, Map, Slot, Standing, Supernode},
+    steering::{GENERATION, Refusal},
 };
 use gridvault_wire::{ask, control::Probe};
 use tokio::time::{Instant, sleep};
@@ -115,7 +115,10 @@ impl User {
     }
 
     pub async fn wait_until(&self, what: &str, holds: impl Fn(&Status) -> bool) -> Check<Status> {
-        let deadline = Instant::now() + HEALING_TIME;
+        self.wait_at_most(Instant::now() + HEALING_TIME, what, holds).await
+    }
+
+    async fn wait_at_most(&self, deadline: Instant, what: &str, holds: impl Fn(&Status) -> bool) -> Check<Status> {
         loop {
             match self.client.status().await {
                 Ok(status) if holds(&status) => return Ok(status),
@@ -133,27 +136,30 @@ impl User {
         self.wait_until("healthy and settled", settled).await
     }
 
+    /// It must be done within [`HEALING_TIME`] of being given, or of being given again if it was lost with the registry.
     pub async fn carry_out(&self, order: Order) -> Check<Status> {
         tracing::info!("{order:?}");
-        let deadline = Instant::now() + HEALING_TIME;
         let rebuilds = || self.grid.map().map(|map| map.version / GENERATION);
+        let mut deadline = Instant::now() + HEALING_TIME;
         loop {
             let before = rebuilds();
             let ticket = match self.client.order(order.clone()).await {
                 Ok(ticket) => ticket,
-                // A drain is refused until the grid has heard of the node that makes up the number.
-                Err(Error::Refused(_)) if Instant::now() < deadline => {
+                Err(Error::Refused(why)) if lacks_a_twelfth_node(&order, &why) && Instant::now() < deadline => {
                     sleep(Duration::from_secs(1)).await;
                     continue;
                 }
                 Err(error) => return Err(format!("{order:?} failed: {error}")),
             };
-            // An order that no node had heard of is lost with the registry, and has to be given again.
-            let is_over = |status: &Status| rebuilds() != before || ticket.is_done(status);
-            let status = self.wait_until(&format!("done with {order:?}"), is_over).await?;
-            if rebuilds() == before {
+            // Only an order that no node had heard of is lost. One that the rebuilt map has must go on by itself.
+            let is_lost = || rebuilds() != before && self.grid.map().is_some_and(|map| !knows_of(&map, &ticket));
+            let is_over = |status: &Status| is_lost() || ticket.is_done(status);
+            let status = self.wait_at_most(deadline, &format!("done with {order:?}"), is_over).await?;
+            if !is_lost() {
                 return Ok(status);
             }
+            self.grid.world.mark("fault: an order was lost with the registry");
+            deadline = Instant::now() + HEALING_TIME;
         }
     }
 
@@ -194,6 +200,22 @@ impl User {
             edge.extend(blocks.into_iter().flat_map(|block| block.children));
         }
         Ok(())
+    }
+}
+
+/// A drain is rightly refused until the grid has heard of the node that makes up the number.
+fn lacks_a_twelfth_node(order: &Order, why: &api::Error) -> bool {
+    matches!(order, Order::Drain { node } if *why == api::Error::Invalid(Refusal::TooFewLeft(node.clone()).to_string()))
+}
+
+fn knows_of(map: &Map, ticket: &Ticket) -> bool {
+    match ticket {
+        Ticket::Collected { epoch } => map.collection.ordered >= *epoch,
+        Ticket::Scrubbed { pass } => map.scrub.pass >= *pass,
+        Ticket::Drained { node } => {
+            map.nodes.values().any(|member| member.card.name == *node && member.standing != Standing::Active)
+        }
+        Ticket::Done | Ticket::Previewed(_) => false,
     }
 }
 

@@ -59,12 +59,12 @@ fn a_grid_that_is_completely_full_can_delete_collect_and_take_writes_again() {
     let grid = SimGrid::new(7, Shape { nodes: 13, disk_bytes: 1 << 20, ..Shape::default() });
     let (mut kept, ledger) = (0, grid.data(5_000));
     grid.back_up("ledger", &ledger);
-    while grid.try_back_up(&format!("filler {kept}"), &grid.data(20_000)).is_ok() {
+    while grid.try_back_up(&format!("filler {kept}"), &grid.data(200_000)).is_ok() {
         kept += 1;
     }
     (0..kept).step_by(2).for_each(|number| grid.retire(&format!("filler {number}")));
     grid.collect();
-    grid.back_up("tuesday", &grid.data(20_000));
+    grid.back_up("tuesday", &grid.data(200_000));
     assert_eq!(grid.restore("ledger"), Ok(ledger));
 }
 

@@ -1,6 +1,8 @@
 //! Some hundreds of seeds. `gridvault-sim` runs as many as you like.
 
-use gridvault_sim::{Marks, run_seed, run_seeds};
+use std::ops::Range;
+
+use gridvault_sim::{GROWTH_SEEDS, Marks, growth_steps, run_seed, run_seeds};
 use tracing::level_filters::LevelFilter;
 
 /// A run that never came near these would prove nothing about them.
@@ -16,16 +18,27 @@ const RACES: [&str; 9] = [
     "a healed block",
 ];
 
-#[test]
-fn the_promises_hold_through_storms_that_reach_the_races() {
+fn weather<'a>(seeds: Range<u64>, races: impl IntoIterator<Item = &'a str>) {
     let (mut failures, mut reached) = (Vec::new(), Marks::new());
-    run_seeds(0..300, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
+    run_seeds(seeds, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
         failures.extend(outcome.verdict.err().map(|reason| (outcome.seed, reason)));
         reached.extend(outcome.marks);
     });
     assert!(failures.is_empty(), "replay with `gridvault-sim --seed N --log`: {failures:#?}");
-    let missed: Vec<_> = RACES.iter().filter(|race| !reached.contains_key(**race)).collect();
+    let missed: Vec<_> = races.into_iter().filter(|race| !reached.contains_key(*race)).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+#[test]
+fn the_promises_hold_through_storms_that_reach_the_races() {
+    weather(0..300, RACES.into_iter().chain(["a round that agrees with mark and sweep"]));
+}
+
+#[test]
+fn the_promises_hold_through_crashes_at_each_step_of_growth() {
+    let ambushes: Vec<_> = growth_steps().iter().map(|step| format!("ambush: {step:?}")).collect();
+    let races = ["a split of an unfinished child", "a split that meets a verdict", "a rescued handover"];
+    weather(GROWTH_SEEDS..GROWTH_SEEDS + 100, ambushes.iter().map(String::as_str).chain(races));
 }
 
 #[test]

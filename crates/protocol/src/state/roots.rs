@@ -150,7 +150,7 @@ impl Roots {
         }
     }
 
-    pub(super) fn narrow(&mut self, prefix: Prefix) {
+    pub fn narrow(&mut self, prefix: Prefix) {
         let ours = |key: &Key| prefix.contains(&key.address());
         self.keys = filtered(&self.keys, |key, _| ours(key));
         self.requests = filtered(&self.requests, |(key, _), _| ours(key));

@@ -147,6 +147,7 @@ impl World {
         drop(steps);
         if let Some(Ambush { step, blow, sprung, .. }) = ambush {
             tracing::info!("ambushed at {step:?}");
+            self.mark(&format!("ambush: {step:?}"));
             process.strike(blow);
             drop(sprung.send(process.clone()));
         }

@@ -13,16 +13,23 @@ use super::{Miss, Process, Step, World};
 const PATIENCE: Duration = Duration::from_secs(2);
 
 type Registers = BTreeMap<String, (Revision, Bytes)>;
+type Observer = Box<dyn Fn(&str, &Bytes) + Send + Sync>;
 
 pub struct SimRegistry {
     /// Freeze it for an outage.
     pub process: Arc<Process>,
     registers: Mutex<Registers>,
+    observer: Observer,
 }
 
 impl SimRegistry {
-    pub fn new(world: &Arc<World>) -> Arc<Self> {
-        Arc::new(Self { process: Process::new(world, "registry"), registers: Mutex::default() })
+    /// `observer` is shown each key and value as it is stored, and must not call the registry.
+    pub fn new(world: &Arc<World>, observer: impl Fn(&str, &Bytes) + Send + Sync + 'static) -> Arc<Self> {
+        Arc::new(Self {
+            process: Process::new(world, "registry"),
+            registers: Mutex::default(),
+            observer: Box::new(observer),
+        })
     }
 
     pub fn connect(self: &Arc<Self>, caller: &Arc<Process>) -> Arc<dyn Registry> {
@@ -73,11 +80,12 @@ impl Registry for Connection {
         expected: Option<Revision>,
         value: Bytes,
     ) -> Result<Option<Revision>, RegistryError> {
-        let (key, caller) = (key.to_owned(), self.caller.clone());
+        let (key, caller, registry) = (key.to_owned(), self.caller.clone(), self.registry.clone());
         self.call(move |registers| {
             (registers.get(&key).map(|(revision, _)| *revision) == expected).then(|| {
                 // Drawn, so that nothing can rely on their order.
                 let revision = Revision(caller.world.dice.any());
+                (registry.observer)(&key, &value);
                 registers.insert(key, (revision, value));
                 caller.world.step(&caller, Step::Swapped);
                 revision

@@ -1,0 +1,112 @@
+//! Judges every collection round by a plain mark and sweep of the same frozen state, as it lies on the platters.
+//!
+//! It looks in the instant in which the registry opens the next epoch. Every supernode then has its verdict, and none
+//! can have acted on it. It takes no time and draws nothing, so a run is the same with it and without.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use gridvault_block::{Address, Epoch};
+use gridvault_node::inspect::Inspector;
+use gridvault_protocol::{
+    manifest::Tally,
+    map::{Map, Supernode},
+    state::State,
+};
+
+use crate::{Check, grid::Grid};
+
+/// Follows the maps that the registry takes.
+#[derive(Default)]
+pub struct Oracle {
+    last: Option<Arc<Map>>,
+    /// The last that has been opened, which a rebuilt map may not know.
+    epoch: Epoch,
+    audit_has_failed: bool,
+}
+
+/// What a round knows of a block, and what it has made of that.
+struct Block {
+    children: BTreeSet<Address>,
+    before: Tally,
+    judged: Tally,
+    /// In the round's own epoch, which it cannot see.
+    touched_since: bool,
+}
+
+impl Oracle {
+    pub fn review(&mut self, grid: &Grid, map: Arc<Map>) -> Check {
+        let ended = std::mem::replace(&mut self.epoch, map.collection.epoch);
+        self.epoch = self.epoch.max(ended);
+        self.audit_has_failed |= map.collection.audit_failed;
+        let Some(before) = self.last.replace(map.clone()) else { return Ok(()) };
+
+        for parent in before.supernodes.values().filter(|parent| map.heirs(parent.prefix).count() > 1) {
+            let state = state_where(grid, &before, parent, |state| state.position.term == parent.term);
+            if state.is_some_and(|state| state.contents().inherited_bytes > 0) {
+                grid.world.mark("a split of an unfinished child");
+            }
+        }
+        if self.epoch > ended { self.check_round(grid, &before, ended) } else { Ok(()) }
+    }
+
+    fn check_round(&self, grid: &Grid, map: &Map, epoch: Epoch) -> Check {
+        let (mut blocks, mut counts, mut edge) = (BTreeMap::new(), BTreeMap::<Address, i64>::new(), Vec::new());
+        for supernode in map.supernodes.values() {
+            let (prefix, judged) = (supernode.prefix, |it: &State| it.epoch() == epoch && it.collection.has_verdict());
+            let mut state = state_where(grid, map, supernode, judged)
+                .ok_or_else(|| format!("R17: epoch {epoch} has ended, and no disk has the verdict of {prefix:?}"))?;
+            // It is its parent's, if the supernode has written nothing yet.
+            state.roots.narrow(prefix);
+            state.roots.frozen().for_each(|(top, change)| *counts.entry(top).or_default() += change);
+            edge.extend(state.collection.touched(1).range(prefix.addresses()));
+            for (address, entry) in state.index.range(prefix.addresses()) {
+                let block = Block {
+                    children: entry.shape.children().iter().copied().collect(),
+                    before: entry.tally,
+                    judged: state.collection.verdict_on(address).unwrap_or(entry.tally),
+                    touched_since: state.collection.touched(0).contains(address),
+                };
+                blocks.insert(*address, block);
+            }
+        }
+        edge.extend(counts.iter().filter(|(_, count)| **count > 0).map(|(top, _)| *top));
+
+        let mut marked = BTreeSet::new();
+        while let Some(address) = edge.pop() {
+            let block =
+                blocks.get(&address).ok_or_else(|| format!("P3: in round {epoch}, the live {address:?} is gone"))?;
+            if marked.insert(address) {
+                block.children.iter().for_each(|child| *counts.entry(*child).or_default() += 1);
+                edge.extend(&block.children);
+            }
+        }
+
+        for (address, Block { before, judged, touched_since, .. }) in &blocks {
+            let (count, counted) = (counts.get(address).copied().unwrap_or(0) as u64, marked.contains(address));
+            // Only a block that is newer than the frozen state is neither marked nor condemned.
+            let is_new = *touched_since && *before == Tally::default();
+            let condemned = (!counted && !is_new).then(|| before.condemned.unwrap_or(epoch));
+            let expected = Tally { count, counted, condemned };
+            if *judged != expected {
+                return Err(format!("P3: round {epoch} gives {address:?} {judged:?}, and mark and sweep {expected:?}"));
+            }
+            if !self.audit_has_failed && condemned.is_some_and(|since| since.0 + 2 < epoch.0) {
+                return Err(format!("R17: {address:?} is still there in round {epoch}, with {judged:?}"));
+            }
+        }
+        grid.world.mark("a round that agrees with mark and sweep");
+        Ok(())
+    }
+}
+
+/// From the first disk on which the supernode's log, or an ancestor's, leads to such a state.
+fn state_where(grid: &Grid, map: &Map, supernode: &Supernode, test: impl Fn(&State) -> bool) -> Option<State> {
+    let holders = supernode.slots.iter().flat_map(|slot| slot.holders());
+    let disks = holders.filter_map(|holder| map.nodes.get(&holder.node)).flat_map(|node| grid.disks(&node.card.name));
+    disks.filter_map(|disk| Inspector::recover(disk.platter()).ok()).find_map(|disk| {
+        supernode.prefix.lineage().filter_map(|chain| disk.state(chain).ok()?).find(|state| test(state))
+    })
+}
