@@ -37,3 +37,14 @@ registry could spread a map that the rebuilt one lacks.
 
 **Tested by** `writes_go_on_whenever_the_registry_fails_during_a_move`, which cuts the registry off at every 2 ms around a
 move, and fails with `scripts/mutations/r5-fence-a-term-that-works.patch`.
+
+**Reviewed** by somebody who did not write it. `sim/tests/rescues.rs` interrupts a move and a split at each stage, and
+`protocol/tests/handover_model.rs` tries every order of closing, joining and two rescues on 4 peers. Neither loses a
+batch. Reading the code found four smaller faults:
+
+- A peer that had the closing batch and had joined the next term refused a repeat of it, and the old leader then gave up
+  on the others. So two lost messages made a handover wait for the coordinator after all.
+- A rescue keeps the term's number, so if a rebuild takes it back, one term can get two starts. A leader that had loaded
+  the first could have released a container that the second names. It now releases nothing. (No test reaches this.)
+- A coordinator that had ended a term waited for ever if a rebuilt map brought its predecessor back. (Nor this.)
+- A first batch that only its leader had could not be left out, if a rescue had moved the start under that leader.

@@ -60,3 +60,24 @@ No seed has returned wrong bytes or a history that is not linearizable.
   or starve it. A story proves nothing until its mutation has failed it: see `scripts/mutations`.
 - Storms alone caught two broken parts of R11 within 21 seeds: a release by one heir, and the release of a rewrite that
   was under way. In 45 s of seeds they did not catch a holder that acts on a release which a later term has voided.
+
+## A second look at the tests
+
+Somebody who had not written them checked the two tests that were changed after they failed.
+
+- **The operator who repeats an order.** The old test was wrong, but the new one was laxer than it had to be. It retried
+  any refusal of any order, began its 300 s anew after that, and repeated an order after every rebuild, even one that the
+  rebuilt map had. Now it retries only a drain that lacks a twelfth node, within one deadline, and repeats only an order
+  that the map lacks.
+- **The full grid** had its backups cut from 200 KB to 20 KB along with the fix of bug 12. That was not needed: it passes
+  at 200 KB, which is restored, and in 10 seeds each at 20, 100, 200 and 300 KB. With backups of 500 KB to 3 MB on these
+  disks of 1 MiB, 7 of 30 seeds end with a needless file. In the one that we looked at, the disks had run out of space,
+  and a stand-in's never recovered: a failed disk deletes nothing. Nothing bounds the writes under way by the room that is
+  left, so a reserve must be larger than they are. **That is not fixed.**
+
+Two things that we took the storms to do, they did not.
+
+- Only the last collection of a run was compared with a mark and sweep. Now `oracle.rs` judges every round. The trace
+  hashes of 60 seeds are the same with it and without.
+- None of 300 seeds split a child that was still unfinished, and none struck just after a rewrite or a release. Of 200
+  seeds about growth, 91, 21 and 36 do. None of them failed.

@@ -274,9 +274,10 @@ fn a_handover_keeps_all_that_was_acknowledged_whenever_it_is_rescued() {
 #[test]
 fn each_shortcut_in_a_handover_breaks_a_promise() {
     for (mistake, promise) in [
-        (Mistake::JoinWithoutTheClosingBatch, NO_STALE_LOOKUP),
+        (Mistake::JoinWithoutTheClosingBatch, ONE_STATE),
         (Mistake::CloseWithABatchInFlight, ONE_STATE),
         (Mistake::RescueBeforeFencingAQuorum, KEEPS_ACKNOWLEDGED),
+        (Mistake::RescueBeforeFencingAQuorum, NO_STALE_LOOKUP),
         (Mistake::NewTermTakesAnyLog, ONE_CHAIN),
     ] {
         let until = stateright::HasDiscoveries::AnyOf([promise].into());
@@ -284,4 +285,12 @@ fn each_shortcut_in_a_handover_breaks_a_promise() {
         let story = checker.discovery(promise).unwrap_or_else(|| panic!("{mistake:?} went unnoticed")).into_actions();
         println!("{mistake:?} breaks \"{promise}\" in {} steps", story.len());
     }
+}
+
+#[test]
+fn a_first_batch_that_follows_a_closing_batch_which_the_rescue_left_out_can_be_left_out_too() {
+    let (term, start) = (TERM.next(), Log::default().last());
+    let first = Position { term, number: closing_position(TERM, START).number + 1 };
+    let answers = [start, start, start, first].map(|last| Fenced { last, same_mount: true });
+    assert_eq!(Ending { term, start, ..ENDING }.end(&answers), Some(start));
 }

@@ -55,8 +55,11 @@ impl Ending {
     fn may_leave_out(&self, last: Position, answers: &[Fenced]) -> bool {
         let without = || answers.iter().filter(|answer| answer.last < last);
         // Not needed for the promises, but it keeps the batch even if a whole quorum has been rolled back.
-        let never_acknowledged =
-            without().any(|answer| answer.same_mount && answer.last.number.checked_add(1) == Some(last.number));
+        let never_acknowledged = without().filter(|answer| answer.same_mount).any(|answer| {
+            // After a rescue, the leader may have begun at a closing batch, and its peers at the one before.
+            let at_start = answer.last == self.start && self.start != Position::default();
+            at_start || answer.last.number.checked_add(1) == Some(last.number)
+        });
         without().count() >= self.quorum && (never_acknowledged || last == closing_position(self.term, self.start))
     }
 
