@@ -187,11 +187,11 @@ fn a_handover_needs_no_coordinator_though_messages_are_lost() {
     scene.begin(Change::Move);
     grid.wait(Duration::from_millis(50));
     grid.strike(&grid.coordinators(), Blow::Kill);
-    // Six peers do not get the closing batch. One that does, and joins the next term, is sent it again.
-    grid.cut(&peers[..1], &peers[6..]);
+    // Most peers do not get the closing batch. One that does, and joins the next term, is sent it again.
+    grid.cut(&peers[..1], &peers[2..]);
     grid.let_go();
-    let first = AtomicBool::new(true);
-    grid.hold(Leg::Reply, move |_, append| is_closing(&append) && first.swap(false, Ordering::Relaxed));
+    let (early, first) = (peers[1].clone(), AtomicBool::new(true));
+    grid.hold(Leg::Reply, move |to, append| to == early && is_closing(&append) && first.swap(false, Ordering::Relaxed));
     grid.wait(Duration::from_secs(10));
     grid.assert_reached("a held reply");
     grid.calm();
