@@ -2,6 +2,7 @@
 
 # need COMMAND:PACKAGE...
 need() {
+    PATH+=:/usr/sbin
     local missing=() pair
     for pair; do
         command -v "${pair%%:*}" >/dev/null || missing+=("${pair#*:}")
