@@ -25,3 +25,27 @@ dropped at once.
 
 **The price:** each level is one pull for every pair of a sender and a supernode, even when the list is empty. With 1,000
 supernodes and some ten levels that is up to 10 million small calls a round, about 40,000 for each of 240 nodes.
+
+## What a round costs
+
+`cargo run --release -p gridvault-protocol --example round_cost -- 4600000 50000000` drives the real state machines of
+16 supernodes on one thread, with no disk or network: a real grid of 50 million blocks did not fit our disks. Each night
+500 backups are replaced, which sends 1,473,000 changes of count and kills 121,500 blocks, whatever the grid's size. The
+time is for the levels, the verdicts and the advance, on three nights in a row, on an otherwise idle 8-core machine.
+
+| Code | Blocks | Seconds | Blocks | Seconds | Ratio of the medians |
+|---|---|---|---|---|---|
+| 2470fc0 | 5.5 million | 2.76, 2.78, 3.01 | 50.5 million | 6.83, 7.14, 7.21 | 2.57 |
+| fae0633: one lookup for each block | 5.1 million | 2.41, 2.55, 2.30 | 50.5 million | 5.34, 5.03, 4.72 | **2.09** |
+
+The target is at most 2 for ten times the blocks, so this is a narrow miss. The work is the same to the message; what
+grows is the cost of each lookup in a tree that no longer fits any cache, and of copying the nodes that a change touches.
+We had guessed that comparing addresses was the trouble, since `memcmp` was a third of the first profile. Both rows
+already have that mended. A flat index should close the gap.
+
+**At 10 and 50 billion blocks.** The second row is 3.4 µs for each change of count, or 41 µs for each new block, with 3
+million blocks to a supernode. Taking the same factor of 2.1 for the next tenfold, a supernode of 10 million blocks
+costs about 60 µs for each new block, and one of 50 million about 100 µs. A night of 20 TB is 300 million new blocks
+either way: 5 or 8 CPU hours in all, which is 75 or 125 CPU seconds on each of 240 nodes. That is extrapolated, and
+leaves out the network and the verdicts' trip to 12 disks. The index would not yet fit in memory at those sizes: this
+run took 14 GB or more.

@@ -66,6 +66,10 @@ impl Session {
                     Err(_) => {}
                 }
             };
+            if failure == api::Error::Expired {
+                // A gateway that is cut off from the coordinator would hand out the same stale receipts again.
+                gateways.failed(turn);
+            }
             if !failure.is_retryable() {
                 return Err(Error::Refused(failure));
             }

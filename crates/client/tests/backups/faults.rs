@@ -183,3 +183,15 @@ async fn waiting_for_an_order_lasts_as_long_as_the_grid_makes_progress() {
     assert!(matches!(outcome, Err(Error::TimedOut(_))));
     assert!((11..20).contains(&grid.state().epoch.0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_leaves_a_gateway_whose_receipts_are_stale() {
+    let (grid, data) = (Grid::default(), noise("stale", 2000));
+    let mut stale = None;
+    grid.fail(move |_, gateway, call| match *stale.get_or_insert_with(|| gateway.to_owned()) == gateway {
+        true if call == "write_root" => Fault::Refuse(api::Error::Expired),
+        _ => Fault::None,
+    });
+    assert_stored_once(&grid, put(&grid.client(), &data).await, &data).await;
+    assert_eq!(grid.state().calls.iter().filter(|call| **call == "write_root").count(), 2);
+}

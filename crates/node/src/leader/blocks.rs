@@ -5,7 +5,6 @@ use std::{collections::BTreeMap, sync::Arc};
 use gridvault_api::Error;
 use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
 use gridvault_protocol::{
-    SLOTS,
     coding::Coded,
     manifest::{Location, Record, Shape},
     map::Map,
@@ -16,7 +15,7 @@ use gridvault_wire::{
     leader::{Locate, Located, Query, Renew, Upload, Write},
 };
 
-use super::{Leader, OPENING_PATIENCE, sequencer::Item};
+use super::{Leader, OPENING_PATIENCE, not_writable, sequencer::Item};
 use crate::context::within;
 
 impl Leader {
@@ -122,8 +121,7 @@ impl Leader {
             self.chain_where(|chain| chain.open).await
         };
         let chain = within(OPENING_PATIENCE, "", ready).await;
-        let short = |_| Fault::NotNow(format!("writing needs {SLOTS} live nodes, and a supernode is short of one"));
-        Ok((self.context.map()?, chain.map_err(short)?.state))
+        Ok((self.context.map()?, chain.map_err(|_| not_writable())?.state))
     }
 
     fn offer<'a>(&self, state: &'a State, domain: Domain, address: &Address) -> Offer<'a> {

@@ -15,6 +15,7 @@ mod sequencer;
 use std::{sync::Arc, time::Duration};
 
 use gridvault_protocol::{
+    SLOTS,
     manifest::{Link, Manifest, Record},
     map::{Position, Supernode},
     report::{ChainReport, Condition},
@@ -60,6 +61,10 @@ struct Chain {
     /// Before that, `state` is the end of the term before, which the map has made final, plus that first batch. Any
     /// leader would write one to the same effect, so it is safe to look up, repair and release by it.
     open: bool,
+}
+
+fn not_writable() -> Fault {
+    Fault::NotNow(format!("writing needs all {SLOTS} of a supernode's peers, and one is down or being replaced"))
 }
 
 impl Leader {

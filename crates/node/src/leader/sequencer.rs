@@ -18,7 +18,7 @@ use gridvault_wire::{Fault, peer::Fragments};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
-use super::{Chain, Leader};
+use super::{Chain, Leader, not_writable};
 use crate::context::within;
 
 const MAX_BATCH_BYTES: usize = 8 << 20;
@@ -133,7 +133,7 @@ impl Leader {
         }
         // Refusing at once keeps a stalled chain from filling the lanes that lookups need.
         if self.peers.is_broken() || !self.peers.laggards().0.is_empty() {
-            return Err(Fault::NotNow(format!("writing needs {SLOTS} live nodes, and a supernode is short of one")));
+            return Err(not_writable());
         }
         let weight = items.iter().map(Item::weight).sum::<usize>().min(MAX_WAITING_BYTES);
         let propose = async {
