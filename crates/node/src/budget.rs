@@ -38,6 +38,10 @@ impl Budget {
         self.account.lock().busy_until = Instant::now() + BUSY_FOR;
     }
 
+    pub fn is_busy(&self) -> bool {
+        Instant::now() < self.account.lock().busy_until
+    }
+
     pub async fn spend(&self, bytes: usize, urgency: Urgency) {
         while let Some(wait) = self.try_spend(bytes, urgency) {
             tokio::time::sleep(wait.clamp(Duration::from_millis(1), LONGEST_NAP)).await;

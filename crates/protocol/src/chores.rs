@@ -63,6 +63,8 @@ pub struct Situation<'a> {
     pub reexamine: bool,
     /// An operator is waiting for space.
     pub thorough: bool,
+    /// Backups are coming in.
+    pub busy: bool,
 }
 
 #[derive(Debug, Default)]
@@ -196,6 +198,8 @@ impl Situation<'_> {
         let (worth_percent, worth_merging) = match (self.thorough, full, behind) {
             (true, ..) => (1, 2),
             (_, true, _) => (5, usize::MAX),
+            // At a half, each byte freed costs one copied; at a quarter, three, which can wait for the day.
+            (_, _, false) if self.busy => (50, 8),
             (_, _, false) => (25, 8),
             (_, _, true) => (u64::MAX, usize::MAX),
         };

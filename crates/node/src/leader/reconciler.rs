@@ -167,6 +167,7 @@ impl Leader {
             open,
             reexamine,
             thorough,
+            busy: self.context.budget.is_busy(),
         };
         let chores = situation.chores();
 
