@@ -150,7 +150,7 @@ impl Store {
         let reserve = (self.capacity_bytes / 8).min((self.capacity_bytes / 32).max(8 * GIB));
         // With small blocks, this is most of the disk: a new checkpoint beside the old, and a verdict on every block.
         let (headroom, space) = (2 * self.volume.state_bytes(), self.volume.space());
-        self.volume.used_bytes() + reserve + headroom > self.capacity_bytes
+        self.volume.used_bytes() + reserve.max(reserve / 2 + headroom) > self.capacity_bytes
             || space.free_bytes < GIB.min(space.total_bytes / 8) + headroom
     }
 
