@@ -14,7 +14,7 @@ use gridvault_protocol::{
     map::{Holder, Map, Position, Predecessor, Supernode, Term},
     prefix::Prefix,
     report::Condition,
-    steering::{self, Cause, Ending, Layout, Outlook},
+    steering::{self, Cause, Ending, Layout, Outlook, Wish},
 };
 use tokio::time::Instant;
 
@@ -35,6 +35,8 @@ const GENERAL_STALL_PATIENCE: Duration = Duration::from_secs(10);
 /// Nodes tend to arrive together, and slots should move only once.
 const BALANCE_AFTER_JOIN: Duration = Duration::from_secs(2);
 const BALANCE_EVERY: Duration = Duration::from_millis(300);
+/// A split weighs as much as this many other new terms, since all 12 peers copy the log for each child.
+const TERMS_PER_SPLIT: usize = 8;
 
 pub struct Terms {
     cases: BTreeMap<Prefix, Case>,
@@ -140,8 +142,12 @@ impl Terms {
             })
         });
         // A new term costs 12 nodes some syncs, and writes wait behind them.
-        let wanted = (map.nodes.len() / 2).saturating_sub(changing.count());
-        let mut wishes: BTreeMap<_, _> = wishes.into_iter().take(wanted).collect();
+        let mut allowance = (map.nodes.len() / 2).saturating_sub(changing.count());
+        wishes.retain(|_, wish| {
+            let allowed = allowance > 0;
+            allowance = allowance.saturating_sub(if *wish == Wish::Split { TERMS_PER_SPLIT } else { 1 });
+            allowed
+        });
         let mut due = Vec::new();
         for supernode in map.supernodes.values() {
             let case = self.cases.entry(supernode.prefix).or_insert_with(|| Case::new(supernode.term, 0));
