@@ -12,7 +12,8 @@ use tokio::{sync::watch, time::Instant};
 
 /// The part of the budget that is left while the node is taking backups.
 const SHARE_WHILE_BUSY: f64 = 1.0 / 3.0;
-const BUSY_FOR: Duration = Duration::from_secs(1);
+/// Longer than a stall, or background work would speed up just when it has held the backups back.
+const BUSY_FOR: Duration = Duration::from_secs(3);
 /// A change of the budget is noticed this soon, even by work that is already waiting.
 const LONGEST_NAP: Duration = Duration::from_millis(250);
 

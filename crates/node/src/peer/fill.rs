@@ -133,7 +133,9 @@ impl Peer {
         check_place(&seat, request.wanted.iter().map(|wanted| wanted.offset).fold(length, u32::max))?;
         let _turn = within(QUEUE_PATIENCE, "other repairs", self.fills.turns[urgency as usize].acquire()).await?;
         // Before the lock: a scrub may wait for its budget as long as any repair runs, and must not hold one up (R13).
-        self.context.budget.spend(length as usize, urgency).await;
+        // A rewrite reads every byte from this disk, and writes it again.
+        let rewrite = request.wanted.iter().any(|wanted| wanted.from.container != container);
+        self.context.budget.spend((length as usize).saturating_mul(1 + usize::from(rewrite)), urgency).await;
         let lock = self.fills.lock_of(container);
         let _lock = within(QUEUE_PATIENCE, "another repair of the container", lock.lock()).await?;
         let (supernode, pass) = (self.claim(&seat).await?, self.scrub_pass());
