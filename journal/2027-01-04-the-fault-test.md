@@ -39,6 +39,10 @@ calls a second. Entries are lines of the record, nearly all of them calls. Fault
 | 13 | 1784e41 | 1 | 40 | those of `cargo test` | 23,114 | 5 | 18 | 5 | Nothing |
 
 Run 10 was the first short run of `cargo test`. It passed without killing a node, so that test now names its faults.
+Somebody else checked that edit. It followed no failure, and left the seed, the time and the checker alone. But it is a
+trade, not a superset: `cargo test` now draws from 7 kinds of 22, and the rest (rot, full disks, blackouts, a lost etcd
+quorum and more) meet real processes only in runs by hand. Nor did anything check its purpose, so the test now fails if
+no node was killed.
 
 ## What run 3 found
 

@@ -68,7 +68,9 @@ Somebody who had not written them checked the two tests that were changed after 
 - **The operator who repeats an order.** The old test was wrong, but the new one was laxer than it had to be. It retried
   any refusal of any order, began its 300 s anew after that, and repeated an order after every rebuild, even one that the
   rebuilt map had. Now it retries only a drain that lacks a twelfth node, within one deadline, and repeats only an order
-  that the map lacks.
+  that the map lacks. A third reader found two gaps left. A lost order still began its 300 s anew; now they run from the
+  first time, as in the old test. And a rebuild that dropped orders would have been excused; a story now forbids that.
+  None of seeds 0..600 loses an order, so storms say little about either.
 - **The full grid** had its backups cut from 200 KB to 20 KB along with the fix of bug 12. That was not needed: it passes
   at 200 KB, which is restored, and in 10 seeds each at 20, 100, 200 and 300 KB. With backups of 500 KB to 3 MB on these
   disks of 1 MiB, 7 of 30 seeds end with a needless file. In the one that we looked at, the disks had run out of space,

@@ -1,6 +1,6 @@
 //! The whole test, for about a minute, on real processes.
 
-use std::{path::Path, process::Command};
+use std::{fs, path::Path, process::Command};
 
 #[test]
 fn a_real_grid_keeps_its_promises_under_load_and_faults() {
@@ -17,4 +17,7 @@ fn a_real_grid_keeps_its_promises_under_load_and_faults() {
     run.args(["run", "--seconds", "40", "--faults", "kill,empty,old,freeze,partition,eleven,coordinator"]);
     let status = run.arg("--dir").arg(folder.path()).status().unwrap();
     assert!(status.success(), "the record and the logs are kept in {}", folder.keep().display());
+    let faults = fs::read_to_string(folder.path().join("faults.txt")).unwrap();
+    let killed = faults.split_whitespace().any(|word| ["kill", "empty", "old"].contains(&word));
+    assert!(killed, "a run that kills no node proves little:\n{faults}");
 }

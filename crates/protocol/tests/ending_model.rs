@@ -66,7 +66,7 @@ enum Action {
     Confirm,
     RollBack { peer: usize, length: u8 },
     Fence { candidate: usize, peer: usize },
-    Decide { candidate: usize },
+    Decide { candidate: usize, same_mount: bool },
     Adopt { candidate: usize, peer: usize },
     Record { candidate: usize },
     Crash { candidate: usize },
@@ -126,7 +126,8 @@ impl Model for TermEnd {
             actions.extend((0..=BATCHES).map(|length| Action::RollBack { peer, length }));
         }
         for candidate in 0..2 {
-            actions.extend([Action::Decide { candidate }, Action::Record { candidate }, Action::Crash { candidate }]);
+            actions.extend([false, true].map(|same_mount| Action::Decide { candidate, same_mount }));
+            actions.extend([Action::Record { candidate }, Action::Crash { candidate }]);
             actions.extend(
                 (0..PEERS).flat_map(|peer| [Action::Fence { candidate, peer }, Action::Adopt { candidate, peer }]),
             );
@@ -166,11 +167,10 @@ impl Model for TermEnd {
                     peer.answered[candidate].get_or_insert(peer.length);
                 }
             }
-            Action::Decide { candidate } => {
+            Action::Decide { candidate, same_mount } => {
                 let lengths = next.peers.iter_mut().filter_map(|peer| peer.answered[candidate].take());
-                // The worst case: a candidate may not have heard that a disk was mounted again, and leaves out all it may.
-                let answers: Vec<_> =
-                    lengths.map(|length| Fenced { last: position(length), same_mount: true }).collect();
+                // Both extremes: it leaves out no batch, or all it may, not having heard that a disk was mounted again.
+                let answers: Vec<_> = lengths.map(|length| Fenced { last: position(length), same_mount }).collect();
                 next.chosen[candidate] = Some(self.decide(&answers)?);
             }
             Action::Adopt { candidate, peer } => {
@@ -240,7 +240,7 @@ fn a_term_ends_in_one_place_and_keeps_all_that_was_acknowledged() {
 fn the_model_reaches_a_last_batch_that_is_left_out() {
     let answering = |length| Peer { length, fenced: true, answered: [Some(length), None], ..Peer::default() };
     let fenced = State { peers: [1, 1, 1, 2].map(answering), acknowledged: 1, ..State::default() };
-    let decided = TermEnd(None).next_state(&fenced, Action::Decide { candidate: 0 }).unwrap();
+    let decided = TermEnd(None).next_state(&fenced, Action::Decide { candidate: 0, same_mount: true }).unwrap();
     assert_eq!(decided.chosen[0].map(kept), Some(1));
 }
 

@@ -136,11 +136,11 @@ impl User {
         self.wait_until("healthy and settled", settled).await
     }
 
-    /// It must be done within [`HEALING_TIME`] of being given, or of being given again if it was lost with the registry.
+    /// It must be done within [`HEALING_TIME`] of first being given, even if it is lost with the registry meanwhile.
     pub async fn carry_out(&self, order: Order) -> Check<Status> {
         tracing::info!("{order:?}");
         let rebuilds = || self.grid.map().map(|map| map.version / GENERATION);
-        let mut deadline = Instant::now() + HEALING_TIME;
+        let deadline = Instant::now() + HEALING_TIME;
         loop {
             let before = rebuilds();
             let ticket = match self.client.order(order.clone()).await {
@@ -159,7 +159,6 @@ impl User {
                 return Ok(status);
             }
             self.grid.world.mark("fault: an order was lost with the registry");
-            deadline = Instant::now() + HEALING_TIME;
         }
     }
 

@@ -636,3 +636,24 @@ fn r6_an_adopted_block_is_not_given_up_while_four_of_its_holders_are_away() {
     assert_eq!(read(&grid, &peers[11], block.address), Ok(data));
     assert_eq!(status.health, Health::Unavailable, "while they were away");
 }
+
+/// The operator in a storm repeats any order that a rebuilt map lacks, and so would not notice.
+#[test]
+fn r8_a_rebuilt_map_keeps_the_orders_that_the_nodes_have_heard_of() {
+    let grid = grid();
+    grid.back_up("monday", &grid.data(20_000));
+    for order in [Order::Drain { node: grid.peers()[5].clone() }, Order::Scrub, Order::Collect { audit: true }] {
+        grid.order(order);
+    }
+    let orders = |map: &Map| {
+        let standings: Vec<_> = map.nodes.values().map(|member| member.standing).collect();
+        (standings, map.scrub.pass, map.collection.ordered)
+    };
+    let given = grid.map();
+    for node in grid.nodes() {
+        grid.offer_map(&node, given.clone());
+    }
+    grid.lose_and_rebuild_registry();
+    assert_eq!(orders(&grid.map()), orders(&given));
+    assert_eq!(grid.settle().nodes.iter().filter(|node| node.drained).count(), 1);
+}

@@ -124,8 +124,12 @@ fn a_former_is_kept_until_a_survey_of_this_term_finds_its_slot_whole() {
     grid.kill(node);
     grid.fail_over();
     assert!(kept(&mut grid), "the survey is of the term before");
-    let spoilers: [fn(&mut Survey); 3] =
-        [|survey| survey.mending = true, |survey| survey.lost_blocks = 1, |survey| survey.caught_up.fill(false)];
+    let spoilers: [&dyn Fn(&mut Survey); 4] = [
+        &|survey| survey.mending = true,
+        &|survey| survey.lost_blocks = 1,
+        &|survey| survey.caught_up.fill(false),
+        &|survey| survey.caught_up[usize::from(index)] = false,
+    ];
     for spoil in spoilers {
         grid.work();
         grid.up.values_mut().flat_map(|node| &mut node.leading).flat_map(|chain| &mut chain.survey).for_each(spoil);
