@@ -48,4 +48,4 @@ million blocks to a supernode. Taking the same factor of 2.1 for the next tenfol
 costs about 60 µs for each new block, and one of 50 million about 100 µs. A night of 20 TB is 300 million new blocks
 either way: 5 or 8 CPU hours in all, which is 75 or 125 CPU seconds on each of 240 nodes. That is extrapolated, and
 leaves out the network and the verdicts' trip to 12 disks. The index would not yet fit in memory at those sizes: this
-run took 14 GB or more.
+run took 13 GB or more.

@@ -1,14 +1,16 @@
 //! Which gateway a client talks to, and what it has learnt from them.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use gridvault_api::{self as api, Gateway};
 use gridvault_block::{Domain, Epoch};
 use gridvault_platform::Host;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// Plenty to fail over to. Thousands of clients in one process need not each remember a thousand nodes.
 const MOST_LEARNT: usize = 32;
+const EXPIRED_AGAIN_WITHIN: Duration = Duration::from_secs(5);
 
 type Connect = Box<dyn Fn(&str) -> api::Result<Arc<dyn Gateway>> + Send + Sync>;
 
@@ -26,6 +28,8 @@ struct State {
     /// To the first. Connections to the others are not kept, since one process may hold thousands of clients.
     connection: Option<Arc<dyn Gateway>>,
     turn: Turn,
+    /// When a call in this turn was last refused as expired.
+    expired_at: Option<Instant>,
     has_learnt: bool,
     domain: Option<Domain>,
     epoch: Epoch,
@@ -34,7 +38,7 @@ struct State {
 impl State {
     fn next_turn(&mut self) {
         self.turn.0 += 1;
-        self.connection = None;
+        (self.connection, self.expired_at) = (None, None);
     }
 }
 
@@ -66,6 +70,20 @@ impl Gateways {
         if state.turn == turn && state.queue.len() > 1 {
             state.next_turn();
             state.queue.rotate_left(1);
+        }
+    }
+
+    /// Receipts that expire once have probably waited out a failure, and the next gateway may be dead too. If it
+    /// happens again at once, this gateway is cut off from the coordinator, and hands out receipts that are stale.
+    pub fn expired(&self, turn: Turn, attempted: Instant) {
+        let mut state = self.state.lock();
+        if state.turn != turn {
+            return;
+        }
+        let before = state.expired_at.replace(Instant::now());
+        drop(state);
+        if before.is_some_and(|before| before <= attempted && attempted - before < EXPIRED_AGAIN_WITHIN) {
+            self.failed(turn);
         }
     }
 

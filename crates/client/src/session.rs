@@ -67,8 +67,7 @@ impl Session {
                 }
             };
             if failure == api::Error::Expired {
-                // A gateway that is cut off from the coordinator would hand out the same stale receipts again.
-                gateways.failed(turn);
+                gateways.expired(turn, attempted);
             }
             if !failure.is_retryable() {
                 return Err(Error::Refused(failure));

@@ -193,5 +193,5 @@ async fn a_backup_leaves_a_gateway_whose_receipts_are_stale() {
         _ => Fault::None,
     });
     assert_stored_once(&grid, put(&grid.client(), &data).await, &data).await;
-    assert_eq!(grid.state().calls.iter().filter(|call| **call == "write_root").count(), 2);
+    assert_eq!(grid.state().calls.iter().filter(|call| **call == "write_root").count(), 3);
 }
