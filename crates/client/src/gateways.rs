@@ -2,14 +2,18 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use futures::future::select_ok;
 use gridvault_api::{self as api, Gateway};
 use gridvault_block::{Domain, Epoch};
 use gridvault_platform::Host;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 /// Plenty to fail over to. Thousands of clients in one process need not each remember a thousand nodes.
 const MOST_LEARNT: usize = 32;
+const TRIED_AT_ONCE: usize = 8;
+const HEAD_START: Duration = Duration::from_millis(50);
+const LONGEST_LOOK: Duration = Duration::from_secs(1);
 const EXPIRED_AGAIN_WITHIN: Duration = Duration::from_secs(5);
 
 type Connect = Box<dyn Fn(&str) -> api::Result<Arc<dyn Gateway>> + Send + Sync>;
@@ -18,6 +22,8 @@ pub(crate) struct Gateways {
     host: Arc<dyn Host>,
     connect: Connect,
     state: Mutex<State>,
+    /// Held by the one call that looks for a live gateway on behalf of all.
+    looking: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -28,6 +34,8 @@ struct State {
     /// To the first. Connections to the others are not kept, since one process may hold thousands of clients.
     connection: Option<Arc<dyn Gateway>>,
     turn: Turn,
+    /// The client has just moved, and does not know whether the first is alive.
+    untried: bool,
     /// When a call in this turn was last refused as expired.
     expired_at: Option<Instant>,
     has_learnt: bool,
@@ -38,7 +46,7 @@ struct State {
 impl State {
     fn next_turn(&mut self) {
         self.turn.0 += 1;
-        (self.connection, self.expired_at) = (None, None);
+        (self.connection, self.expired_at, self.untried) = (None, None, true);
     }
 }
 
@@ -49,7 +57,43 @@ pub(crate) struct Turn(u64);
 impl Gateways {
     pub fn new(host: Arc<dyn Host>, mut endpoints: Vec<String>, connect: Connect) -> Self {
         shuffle(&*host, &mut endpoints);
-        Self { host, connect, state: Mutex::new(State { queue: endpoints.into(), ..State::default() }) }
+        Self {
+            host,
+            connect,
+            looking: Default::default(),
+            state: Mutex::new(State { queue: endpoints.into(), ..State::default() }),
+        }
+    }
+
+    /// After a move, takes the first of the next few gateways to answer. Finding out that one is dead takes over a
+    /// second, and when a rack has failed there may be several in a row.
+    pub async fn find_a_live_one(&self) {
+        if !self.state.lock().untried {
+            return;
+        }
+        let _looking = self.looking.lock().await;
+        let (turn, candidates): (_, Vec<_>) = match &*self.state.lock() {
+            state if state.untried => (state.turn, state.queue.iter().take(TRIED_AT_ONCE).cloned().collect()),
+            _ => return,
+        };
+        let greetings = candidates.into_iter().enumerate().map(|(place, endpoint)| {
+            Box::pin(async move {
+                if place > 0 {
+                    sleep(HEAD_START * place as u32).await;
+                }
+                let gateway = (self.connect)(&endpoint)?;
+                gateway.hello().await.map(|_| (place, gateway))
+            })
+        });
+        let first = timeout(LONGEST_LOOK, select_ok(greetings.collect::<Vec<_>>())).await;
+        let mut state = self.state.lock();
+        if state.turn == turn {
+            state.untried = false;
+            if let Ok(Ok(((place, gateway), _))) = first {
+                state.queue.rotate_left(place);
+                state.connection = Some(gateway);
+            }
+        }
     }
 
     pub fn current(&self) -> (Turn, api::Result<Arc<dyn Gateway>>) {

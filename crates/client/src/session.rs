@@ -43,6 +43,7 @@ impl Session {
         let mut causes = Causes::default();
         let mut failures = 0u32;
         loop {
+            gateways.find_a_live_one().await;
             let (turn, gateway) = gateways.current();
             let attempted = Instant::now();
             let reply = gateway.map(&mut attempt);

@@ -195,3 +195,21 @@ async fn a_backup_leaves_a_gateway_whose_receipts_are_stale() {
     assert_stored_once(&grid, put(&grid.client(), &data).await, &data).await;
     assert_eq!(grid.state().calls.iter().filter(|call| **call == "write_root").count(), 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_waits_for_one_dead_gateway_at_most() {
+    for survivor in ["a", "b", "c"] {
+        let grid = Grid::default();
+        let waited_for = std::sync::Arc::new(std::sync::Mutex::new(std::collections::BTreeSet::new()));
+        let noted = waited_for.clone();
+        grid.fail(move |state, gateway, call| {
+            if gateway == survivor || state.written.is_empty() {
+                return Fault::None;
+            }
+            noted.lock().unwrap().extend((call != "hello").then(|| gateway.to_owned()));
+            Fault::Hang
+        });
+        put(&grid.client(), &noise("rack", 200_000)).await.unwrap();
+        assert!(waited_for.lock().unwrap().len() <= 1);
+    }
+}
