@@ -216,10 +216,8 @@ impl Draft<'_> {
             let helps = if slow { holder.node != slot.owner.node } else { disk.fullness_with(bytes) < ROOMY };
             (helps && self.is_sound(holder)).then_some((disk.draining, !slot.formers.contains(&holder)))
         };
-        // A disk that is full of our own data would wait in vain: it gets room only once its stand-ins are filled.
-        let outgrown = report.full && report.used_bytes as f64 >= ROOMY * report.capacity_bytes as f64;
         if let Some(to) = self.layout.choose(&self.layout.vacancy(&self.next, index), self.next.prefix, rank) {
-            self.stand_in(index, to, !outgrown);
+            self.stand_in(index, to, true);
         }
     }
 

@@ -101,19 +101,6 @@ fn a_full_disk_is_relieved_only_by_one_with_real_room() {
 }
 
 #[test]
-fn a_disk_that_our_own_data_has_filled_is_not_waited_for() {
-    for (used_percent, waited_for) in [(10, true), (88, false)] {
-        let mut grid = Grid::new(alike(0..16));
-        let disk = grid.disk(NodeId(0));
-        (disk.full, disk.used_bytes) = (true, disk.capacity_bytes / 100 * used_percent);
-        grid.fail_over();
-        let mut slots = grid.map.supernodes.values().flat_map(|supernode| &supernode.slots);
-        assert_eq!(slots.any(|slot| slot.home.is_some()), waited_for);
-        assert_eq!(grid.status().nodes[0].slots, 0);
-    }
-}
-
-#[test]
 fn a_former_is_kept_until_a_survey_of_this_term_finds_its_slot_whole() {
     let mut grid = Grid::new(alike(0..16));
     let (index, node) = followers(&grid)[0];
