@@ -55,3 +55,9 @@ stand-ins, which are not filled for `--rebuild-after`; and the balancer leaves s
 
 Filling those stand-ins at once (9b0dd83) was worse, and was taken back: full disks shed all their slots onto the new ones,
 which filled in turn, up to 138% of their capacity, with a new term every few tenths of a second.
+
+So now a full owner gets no stand-in while the grid is rebalancing and more than three of its supernode's owners are over
+75% full: the balancer is left to finish, and writes may be refused as full meanwhile. With that, a grid at 83.2% made its
+16 splits and settled in 12.4 s, with the fullest node at 1.03 of the mean, all backups restored and a perfect census. That is
+one run, with `--scale 0.5` on a busy machine. A draft without the first condition did the same in 14.6 s, but failed the
+test that one full disk is relieved by new nodes. The fix has no test of its own in the simulator yet.

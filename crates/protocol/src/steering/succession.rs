@@ -206,6 +206,12 @@ impl Draft<'_> {
         if !slow && !report.full {
             return;
         }
+        // Stand-ins cannot relieve so many, and would stop the balancer, which is about to.
+        let tight = |disk: &&DiskReport| disk.used_bytes as f64 >= ROOMY * disk.capacity_bytes as f64;
+        let owners = self.next.slots.iter().filter_map(|slot| self.outlook.disk(slot.owner));
+        if !slow && owners.filter(tight).count() > SLOTS - QUORUM && self.is_rebalancing() {
+            return;
+        }
         let behind = self.next.slots.iter().filter(|slot| self.outlook.is_behind(slot)).count();
         if behind >= SLOTS - QUORUM && !self.outlook.is_behind(slot) {
             return;
@@ -219,6 +225,16 @@ impl Draft<'_> {
         if let Some(to) = self.layout.choose(&self.layout.vacancy(&self.next, index), self.next.prefix, rank) {
             self.stand_in(index, to, true);
         }
+    }
+
+    /// Whether any split or move is under way.
+    fn is_rebalancing(&self) -> bool {
+        self.map.supernodes.values().any(|supernode| {
+            let contents = self.outlook.chain(supernode).and_then(|chain| chain.contents);
+            contents.is_some_and(|contents| contents.inherited_bytes > 0)
+                || supernode.predecessor.is_some()
+                || supernode.slots.iter().any(|slot| slot.home.is_none() && !slot.formers.is_empty())
+        })
     }
 
     fn stand_in(&mut self, index: usize, to: Holder, expected_back: bool) {
