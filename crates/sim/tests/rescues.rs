@@ -36,9 +36,13 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
+        Self::with_seed(7)
+    }
+
+    fn with_seed(seed: u64) -> Self {
         let mut shape = Shape { nodes: 17, ..Shape::default() };
         (shape.settings.split_at_bytes, shape.settings.rebuild_after) = (32 << 10, Duration::from_secs(5));
-        let grid = SimGrid::new(7, shape);
+        let grid = SimGrid::new(seed, shape);
         let (peers, monday) = (grid.peers(), grid.data(22_000));
         grid.back_up("monday", &monday);
         Self { grid, peers, monday }
@@ -180,7 +184,12 @@ fn a_handover_survives_a_blackout_or_a_lost_registry_at_any_step() {
 
 #[test]
 fn a_handover_needs_no_coordinator_though_messages_are_lost() {
-    let scene = Scene::new();
+    // Whether the refusal comes before the others have the batch depends on the delays that are drawn.
+    (0..12).for_each(hand_over_while_messages_are_lost);
+}
+
+fn hand_over_while_messages_are_lost(seed: u64) {
+    let scene = Scene::with_seed(seed);
     let Scene { grid, peers, .. } = &scene;
     let leader = peers[0].clone();
     grid.hold(Leg::Request, move |to, probe: Probe| to == leader && probe.map.is_some_and(|map| is_handing_over(&map)));

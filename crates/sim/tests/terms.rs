@@ -434,7 +434,12 @@ fn r8_a_disk_that_was_mounted_again_does_not_join_a_term_that_names_its_old_moun
 
 #[test]
 fn r8_no_disk_joins_a_term_before_it_has_saved_a_map_that_names_it() {
-    let grid = grid();
+    // Which of two writes would reach the platter first depends on the delays that are drawn.
+    (0..12).for_each(join_while_a_map_is_being_saved);
+}
+
+fn join_while_a_map_is_being_saved(seed: u64) {
+    let grid = SimGrid::new(seed, Shape::default());
     let (node, seat, map) = draft_next_term(&grid);
     // The disk is still saving one map when the next comes, and the request to join with it.
     grid.ail(std::slice::from_ref(&node), Ailment::Stalled);
