@@ -8,7 +8,7 @@ only some parts of R2, R4 to R9 and R11, and none of R1, R10 or R12.
 ## What we did
 
 Each patch in `scripts/mutations` breaks one part of one rule, and `scripts/mutate` checks that a named test passes
-without it and fails with it. It catches all of them (last run at b50c51b): 88,
+without it and fails with it. It catches all of them (run at f5cbf1f, and its two survivors again at ca56094): 88,
 of which 78 are below and 10 of collection. We chose scripted stories over storms, since a change to the code makes
 every seed another run, while a story still says what it is about. Most new races needed one message kept back, which is
 `SimGrid::hold`. Unoptimised, the stories of terms and releases take about 7 s together, and a mutant about 20 s to
@@ -105,6 +105,9 @@ build and run on a busy machine.
   leader checks logs and scrubs unchecked files in one shift, and surveys again only after it, so the status waited
   anyway. Unit tests of the survey catch them. The two `r8-never-verify-*` patches break those checks as well, and the
   stories catch these.
+- `r5-one-refusal-stops-the-closing-batch` and `r8-join-before-saving-the-map` were caught at b50c51b and survived at
+  f5cbf1f, though no code of the node had changed. Our reading: a change to the client moved the delays that their one
+  seed draws. Both stories now run under 12 seeds, and catch them. Other stories may lean on their seed in the same way.
 
 ## Caught, though another mechanism stands behind
 
