@@ -159,8 +159,14 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
     };
     let out_of_reach = findings.iter().filter(|finding| finding.is_out_of_reach());
     // An unconfirmed block that cannot be read was never acknowledged, unless this many of its holders are away.
-    let away = supernode.slots.iter().zip(holdings).filter(|(slot, heard)| heard.formers.len() < slot.formers.len());
-    let in_doubt = away.count() > SLOTS - QUORUM;
+    // They are counted by node: one that has left two slots still had only one fragment of any block (R12).
+    let (mut slots_away, mut nodes_away) = (0, BTreeSet::new());
+    for (slot, heard) in supernode.slots.iter().zip(holdings) {
+        let silent = slot.formers.iter().filter(|former| heard.formers.iter().all(|(holder, _)| holder != *former));
+        slots_away += usize::from(heard.formers.len() < slot.formers.len());
+        nodes_away.extend(silent.map(|former| former.node));
+    }
+    let in_doubt = slots_away.min(nodes_away.len()) > SLOTS - QUORUM;
     let lost = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost || in_doubt).count() as u64;
     let home_unreached = |slot: &u8| {
         let (home, answered) = (supernode.slots[usize::from(*slot)].home, &holdings[usize::from(*slot)].formers);

@@ -143,11 +143,16 @@ impl Terms {
         });
         // A new term costs 12 nodes some syncs, and writes wait behind them.
         let mut allowance = (map.nodes.len() / 2).saturating_sub(changing.count());
-        wishes.retain(|_, wish| {
+        // The oldest terms first. If the same few always went ahead, the rest of the plan would never follow, and the
+        // next plan would take their moves back.
+        let mut wishes: Vec<_> = wishes.into_iter().collect();
+        wishes.sort_by_key(|(prefix, _)| self.cases.get(prefix).map(|case| case.began));
+        wishes.retain(|(_, wish)| {
             let allowed = allowance > 0;
             allowance = allowance.saturating_sub(if *wish == Wish::Split { TERMS_PER_SPLIT } else { 1 });
             allowed
         });
+        let mut wishes: BTreeMap<_, _> = wishes.into_iter().collect();
         let mut due = Vec::new();
         for supernode in map.supernodes.values() {
             let case = self.cases.entry(supernode.prefix).or_insert_with(|| Case::new(supernode.term, 0));
