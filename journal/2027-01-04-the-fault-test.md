@@ -34,9 +34,9 @@ calls a second. Entries are lines of the record, nearly all of them calls. Fault
 | 8 | fba4b8b | 8 | 200 | all | 83,563 | 26 | 41 | 25 | Nothing |
 | 9 | fba4b8b | 1 | 40 | those of `cargo test`, without root | 15,835 | 9 | 17 | 1 | Nothing |
 | 10 | fba4b8b | 1 | 40 | all, in a debug build | 13,826 | 4 | 13 | 2 | Nothing |
-| 11 | 1784e41 | 3 | 240 | all | 83,630 | 23 | 38 | 33 | Nothing |
-| 12 | 1784e41 | 11 | 220 | quorum, headless, add, drain, eleven | 92,849 | 28 | 24 | 36 | Nothing |
-| 13 | 1784e41 | 1 | 40 | those of `cargo test` | 23,114 | 5 | 18 | 5 | Nothing |
+| 11 | dd9a5e5 | 3 | 240 | all | 83,630 | 23 | 38 | 33 | Nothing |
+| 12 | dd9a5e5 | 11 | 220 | quorum, headless, add, drain, eleven | 92,849 | 28 | 24 | 36 | Nothing |
+| 13 | dd9a5e5 | 1 | 40 | those of `cargo test` | 23,114 | 5 | 18 | 5 | Nothing |
 
 Run 10 was the first short run of `cargo test`. It passed without killing a node, so that test now names its faults.
 Somebody else checked that edit. It followed no failure, and left the seed, the time and the checker alone. But it is a
@@ -56,7 +56,7 @@ and run 12 are weak evidence by themselves.
 
 ## Builds that are broken on purpose
 
-Each is a patch from `scripts/mutations`, applied unread to 8af7f94 and run once, with seed 1 and with faults chosen from
+Each is a patch from `scripts/mutations`, applied unread to fba4b8b and run once, with seed 1 and with faults chosen from
 the patch's name. All five that were run were caught. The other patches were not run.
 
 | Patch | Seconds | Kinds | Entries | Faults | Rules broken, and how often |
