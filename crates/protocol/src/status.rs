@@ -39,6 +39,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
         && supernodes.iter().all(|supernode| supernode.moving_slots == 0 && !supernode.splitting)
         && nodes.iter().all(|node| node.drained || !node.draining)
         && reports.values().all(|report| is_swept(map, report))
+        && all().filter_map(|one| outlook.chain(one)).all(|chain| chain.laggards.is_empty() && !chain.isolated)
         && plan.is_empty();
     let has_verdict = |contents: Contents| contents.has_verdict && contents.epoch == map.collection.epoch;
     Status {
