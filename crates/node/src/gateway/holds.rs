@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// Long enough for a client to notice that this gateway is out of its reach, and to speak to another.
-const LINGER: Duration = Duration::from_secs(4);
+const LINGER: Duration = Duration::from_millis(3500);
 
 #[derive(Default)]
 pub struct Holds(Mutex<BTreeMap<Epoch, Instant>>);
