@@ -31,7 +31,7 @@ fn weather<'a>(seeds: Range<u64>, races: impl IntoIterator<Item = &'a str>) {
 
 #[test]
 fn the_promises_hold_through_storms_that_reach_the_races() {
-    weather(0..300, RACES.into_iter().chain(["a round that agrees with mark and sweep"]));
+    weather(0..600, RACES.into_iter().chain(["a round that agrees with mark and sweep"]));
 }
 
 #[test]
