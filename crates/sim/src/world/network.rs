@@ -194,7 +194,8 @@ impl Process {
         let (dice, wires) = (&self.world.dice, &self.world.wires);
         let weather = self.weather(if from == self.name { to } else { from });
         if dice.chance(weather.slow) {
-            sleep(dice.millis(if dice.chance(0.1) { 500..=8_000 } else { 2..=500 })).await;
+            let delay = dice.millis(if dice.chance(0.1) { 500..=8_000 } else { 2..=500 });
+            drop(tokio::time::timeout(delay, wires.flushed.notified()).await);
         } else if dice.chance(0.5) {
             sleep(dice.millis(1..=2)).await;
         }
