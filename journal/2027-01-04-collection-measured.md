@@ -7,8 +7,9 @@ one run. "Second" is a tree that is d86aebe without 13 commits that landed meanw
 |---|---|---|---|---|---|
 | d6e94bc, 15 s of running in | 6166 | 5389 | **0.874** | **0.91** | 7 |
 | Second, 35 s of running in | 5650 | 5338 | 0.945 | 0.98 | 7 |
+| 5794415, the same | 5258 | 5041 | 0.959 | 1.08 | 7 |
 
-Two things changed between them, so one run cannot say how much each gave.
+Two things changed between the first two, so one run cannot say how much each gave.
 
 - **The system.** A container was rewritten once a quarter of it was garbage, which copies three bytes for each that it
   frees. While backups come in it now takes a half, which copies one (73b6f8a). The rest waits for the day. A smaller
@@ -18,7 +19,7 @@ Two things changed between them, so one run cannot say how much each gave.
   without rounds is measured from its third night, where it had also run in for 15 s.
 
 Freed / expired compares how fast the disks grow with rounds and without. The script takes 0.95 for keeping up. Since
-da7c21c a rewrite pays the budget twice; this has not been measured again.
+da7c21c a rewrite pays the budget twice; the last row shows that it still keeps up.
 
 **Space** (second tree, beside another scenario). After 60 nights of which 7 are kept, and one `gc` of 10.5 s, the grid
 held 87,239 blocks and its roots reached 87,239. The files took 1.40 times the 2716 MB of live compressed bytes (target

@@ -17,7 +17,7 @@ took 21.3 s against 10.5 s idle, or 0.52 of the idle pace (target 0.25). The win
 
 **Three deaths, 2 s apart,** with the first still being rebuilt: the margin fell to 0, the longest stall was 1.07 s, and
 the grid was healthy after 41 s. All 473,792 blocks then had 12 fragments on the 13 live nodes, and nothing was left over.
-At half the size on an overloaded machine: 0.52 s, 25 s, and as perfect.
+On a tree from between those two, at half the size on an overloaded machine: 0.52 s, 25 s, and as perfect.
 
 **The same 12 GiB of backups on more nodes** were repaired in 6.2 s on 16, 2.1 s on 32 and 1.1 s on 64.
 

@@ -2,7 +2,9 @@
 
 `scripts/disturb --scenarios upheaval expansion balance full split`, on the [baseline](2027-01-04-baseline.md)'s machine. Every
 run at full size is here. "Second" is a tree that is d86aebe without 13 commits that landed meanwhile. It has handovers,
-which d6e94bc lacks. da7c21c (a rewrite pays the budget twice) came after all of these, and its effect is not measured.
+which d6e94bc lacks. da7c21c (a rewrite pays the budget twice) came later, and only `split` and `full` were run again, on 5794415.
+A trial of the script on 61067e5, at 3% of the size and with a load average near 100, lost nothing, but stalled for 4.7 s in
+`split` and 56 s in `upheaval`, and left the fullest of 64 nodes at 1.2 of the mean.
 
 ## 24 to 64 nodes, with three killed
 
@@ -31,7 +33,7 @@ the budget while busy, 0.92. None was kept. Random lengths did cut the undisturb
 because the nodes share a disk: on separate ones, twelve peers had better flush together. The 0.61 did not recur. Handovers
 are the likely reason, which we have not shown.
 
-## A split's delay: missed
+## A split's delay
 
 The longest stall while 16 nodes become 32, moves included (target: under 1 s; undisturbed 0.12 to 0.29 s):
 
@@ -40,10 +42,12 @@ The longest stall while 16 nodes become 32, moves included (target: under 1 s; u
 | d6e94bc | 1.23 |
 | Handovers; and with short segments and a fifth of the budget | 1.30; 1.31 |
 | Second: two splits at a time | 2.49, 1.04, 1.01, 0.60 |
+| 5794415: a rewrite pays twice, and a node stays busy for 3 s | 0.47, 0.56, 0.62 |
 
 With all 16 splitting at once, a new term took up to 1.3 s to open, while 12 peers copied the log for each child. Hence few
 splits at a time, which is not enough: the rewrites and moves of 32 nodes then wrote 3 GB a night to the one disk, where the
-backups wrote 0.36. da7c21c is aimed at that. **The copying grows with the supernode,** since writes wait until each child
+backups wrote 0.36. da7c21c charges rewrites for what they do, and meets the target at this size.
+**The copying grows with the supernode,** since writes wait until each child
 has its own checkpoint. Ours are under 1 GB; at the default of 1 TiB, expect far more than a second. Children should link to it.
 
 ## 83% full
@@ -59,5 +63,6 @@ which filled in turn, up to 138% of their capacity, with a new term every few te
 So now a full owner gets no stand-in while the grid is rebalancing and more than three of its supernode's owners are over
 75% full: the balancer is left to finish, and writes may be refused as full meanwhile. With that, a grid at 83.2% made its
 16 splits and settled in 12.4 s, with the fullest node at 1.03 of the mean, all backups restored and a perfect census. That is
-one run, with `--scale 0.5` on a busy machine. A draft without the first condition did the same in 14.6 s, but failed the
+one run, with `--scale 0.5` on a busy machine; at full size on the quiet one, 5794415 took 13.5 s and was as good.
+A draft without the first condition did the same in 14.6 s, but failed the
 test that one full disk is relieved by new nodes. The fix has no test of its own in the simulator yet.
