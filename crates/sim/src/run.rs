@@ -199,6 +199,8 @@ async fn disaster(grid: &Arc<Grid>) -> Check {
 
 /// The grid must heal, keep every live backup through 3 more losses, and collect exactly the rest.
 async fn reckon(grid: &Arc<Grid>) -> Check {
+    // An exact count is fair only once the slowest message of the storm has arrived.
+    sleep(Duration::from_millis(8_100)).await;
     let user = User::new(grid, "checker", PATIENCE);
     user.wait_until_settled().await?;
     let roots = user.roots().await?;

@@ -110,7 +110,8 @@ impl Wires {
         self.holds.lock().iter().any(|(held, picks)| *held == leg && picks(to, request))
     }
 
-    /// Ends all cuts, holds and bad weather, and delivers at once whatever is still on its way.
+    /// Ends all cuts, holds and bad weather, and delivers at once the duplicates that are still on their way.
+    /// A message that is merely slow takes its time.
     pub fn calm(&self) {
         self.set_weather(Weather::default());
         self.cuts.lock().clear();
@@ -194,8 +195,7 @@ impl Process {
         let (dice, wires) = (&self.world.dice, &self.world.wires);
         let weather = self.weather(if from == self.name { to } else { from });
         if dice.chance(weather.slow) {
-            let delay = dice.millis(if dice.chance(0.1) { 500..=8_000 } else { 2..=500 });
-            drop(tokio::time::timeout(delay, wires.flushed.notified()).await);
+            sleep(dice.millis(if dice.chance(0.1) { 500..=8_000 } else { 2..=500 })).await;
         } else if dice.chance(0.5) {
             sleep(dice.millis(1..=2)).await;
         }
