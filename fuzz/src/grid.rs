@@ -171,7 +171,12 @@ pub struct Grid {
 
 impl Grid {
     pub async fn start(world: &Arc<World>, nodes: usize, settings: Settings, tap: Tap) -> Self {
-        start_coordinator(&Process::new(world, COORDINATOR), &SimRegistry::new(world), settings, tap.clone());
+        start_coordinator(
+            &Process::new(world, COORDINATOR),
+            &SimRegistry::new(world, |_, _| {}),
+            settings,
+            tap.clone(),
+        );
         let names: Vec<_> = (0..nodes).map(node_name).collect();
         let machines =
             futures::future::join_all(names.iter().map(|name| Machine::empty(world, name, tap.clone()))).await;
@@ -219,7 +224,7 @@ impl Grid {
             _ = gateway.renew(receipts.into_iter().flatten().collect()).await;
         }
         let operator = Process::new(&world, "operator");
-        let registry = SimRegistry::new(&world).connect(&operator);
+        let registry = SimRegistry::new(&world, |_, _| {}).connect(&operator);
         _ = rebuild(tapped(&operator, self.tap.clone()), registry, vec![node_name(0)], false).await;
         pause(self);
     }

@@ -56,7 +56,7 @@ pub fn pack(map: &[u8]) -> Vec<u8> {
 
 pub fn coordinate(map: Option<&[u8]>, reports: Vec<NodeReport>, settings: Settings) {
     simulate(async |world| {
-        let (process, registry) = (Process::new(world, COORDINATOR), SimRegistry::new(world));
+        let (process, registry) = (Process::new(world, COORDINATOR), SimRegistry::new(world, |_, _| {}));
         if let Some(map) = map {
             registry.connect(&process).swap(MAP_KEY, None, pack(map).into()).await.unwrap();
         }
