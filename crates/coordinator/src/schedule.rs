@@ -18,6 +18,8 @@ use crate::round::Outcome;
 const EPOCHS_TO_KILL: u64 = 5;
 /// A week, at the usual four hours an epoch.
 const AUDIT_EVERY: u64 = 42;
+/// A client looks at the epoch once a second, and its renewal may have to wait out a failover.
+const SHORTEST_HOLD: Duration = Duration::from_secs(3);
 
 pub struct Schedule {
     round: Round,
@@ -114,7 +116,10 @@ impl Schedule {
             return;
         }
         let held = oldest_hold.is_some_and(|hold| hold < round.epoch);
-        if !held || round.held_since.get_or_insert_with(Instant::now).elapsed() >= map.settings.hold_at_most {
+        if !held
+            || round.held_since.get_or_insert_with(Instant::now).elapsed()
+                >= map.settings.hold_at_most.max(SHORTEST_HOLD)
+        {
             (collection.epoch, collection.opened_ms) = (round.epoch.next(), now_ms);
         }
     }

@@ -51,7 +51,7 @@ pub struct SettingsOptions {
     /// How often a round of collection runs [default: 4h]
     #[arg(long, value_name = "DURATION")]
     epoch_every: Option<Span>,
-    /// The longest that an epoch waits for open backups to renew their receipts [default: 30s]
+    /// The longest that an epoch waits for open backups to renew their receipts, and at least 3s [default: 30s]
     #[arg(long, value_name = "DURATION")]
     hold_at_most: Option<Span>,
     /// How often every fragment is checked [default: 30d]
