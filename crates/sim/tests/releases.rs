@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::Root;
+use gridvault_api::{Order, Root};
 use gridvault_protocol::{
     frame,
     manifest::{Link, Manifest},
@@ -175,4 +175,21 @@ fn a_disk_that_was_never_fenced_takes_no_batch_of_a_term_that_its_map_has_ended(
     let manifest = frame::encode(&Manifest { link, records: Vec::new() }).into();
     assert!(grid.supernode().term > seat.term);
     assert_eq!(grid.ask(&late, &Append { seat, manifest, fragments: None }), Err(Fault::Fenced));
+}
+
+#[test]
+fn a_block_that_is_killed_while_it_is_being_rewritten_stays_dead() {
+    let (grid, root) = thirteen();
+    grid.hold(Leg::Reply, |_, _: Fill| true);
+    split(&grid);
+    grid.retire("tuesday");
+    let killing = grid.epoch().0 + 5;
+    grid.order(Order::Collect { audit: true });
+    grid.wait_for_map(|map| map.collection.epoch.0 >= killing);
+    grid.wait(A_WHILE);
+    grid.let_go();
+    grid.wait(A_WHILE);
+    grid.assert_reached("a kill during a rewrite");
+    assert_eq!(grid.settle().blocks, 1);
+    assert_eq!(grid.read(&root), Ok(()));
 }
