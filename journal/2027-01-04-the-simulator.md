@@ -83,3 +83,30 @@ Two things that we took the storms to do, they did not.
   hashes of 60 seeds are the same with it and without.
 - None of 300 seeds split a child that was still unfinished, and none struck just after a rewrite or a release. Of 200
   seeds about growth, 91, 21 and 36 do. None of them failed.
+
+## The large batches
+
+Each is `gridvault-sim --seeds A..B`, spread over several machines. Growth seeds are those from 1,000,000 on.
+
+| Commit | Seeds | Failed | Cause, and what was done |
+|---|---|---|---|
+| 1847f1f | 3,000 | 9 or more | Among them bugs 6 to 9 above. |
+| 8e44b31 | 5,000 | 2 | Bugs 9 and 13. |
+| a187aaf | 3,000 | 2 | A read-only term that had been fenced never said so. The balancer counted on supernodes with lost blocks, and shuffled the others for ever. Both ca34837. |
+| fae0633 | 10,000 | 2 | A disk that was never fenced took a late batch into a file that it was deleting, and failed itself (c6c92f5). A disk too full to open was never tried again (c58ce37). |
+| 7d3e22a | 10,000 | 0 | |
+| cdfeaf3 | 6,000 of growth | 1 | A client tried dead gateways one after another until its receipts expired (e8dbcf9). |
+| e8dbcf9 | 20,000 | 4 | A false alarm of lost blocks, and a balancer that starved most of its plan (both c548a48). `settled` with a batch stuck in flight. One was the test's own fault: see below. |
+| 64334f7 | 20,000 | 1 | A hold of 0.5 s was shorter than any client takes to renew. It is now at least 3 s (44e0bfb). |
+| 44e0bfb | 20,000 | 0 | |
+
+None of these lost an acknowledged block or gave a wrong answer, but for the fragments of bugs 6, 7 and 9.
+
+**Two tests were replaced, and reviewed by somebody who had not written the change.**
+
+- A write that the weather had delayed by 8 s arrived after the final collection had been ordered, and spoilt the exact
+  count. Our first replacement delivered slow messages at once when the storm ends. The review found that weaker, since
+  they no longer landed during recovery. Now they take their time again, and the count waits for them.
+- "A kill during a rewrite" is reached by fewer than one seed in a hundred, and one day by none of the 300 in
+  `cargo test`. That now runs 600, which is stricter on the promises and looser on coverage. As the review asked, a story
+  now reaches the race on purpose, and fails under its mutation. The range is not to be widened again.
