@@ -70,3 +70,27 @@ the patch's name. All five that were run were caught. The other patches were not
 These had 40 or 60 s to heal, not 180. The first stayed degraded for a reason that was not found; run 5 is the same run
 on a sound build, and healed. Both blocks that the second lost were under roots of clients that use their receipts late.
 Three of the five were caught only twice each, so a short run that passes says little about rare races.
+
+## On separate machines
+
+24 nodes on a one-core machine each, in 4 racks; 3 more machines with etcd and a coordinator; 2 nodes that join later;
+and `load --teams 2` on a machine that was spared. Epochs were 3 s. Power loss drops what was not synced, and struck single
+nodes, 3 nodes at once, and the whole grid at once. The other faults were kills, freezes, full and one-way partitions,
+delay and loss, slow, full, empty, old and rotten disks (also 3 at once), clock jumps, losing the etcd quorum, freezing all
+coordinators, and adding and draining nodes. Only the whole grid's power losses were given to the checker as excuses.
+
+| Commit | Seconds | Entries | Faults | Found |
+|---|---|---|---|---|
+| 2470fc0 | 500 | 597,771 | 19 | Nothing |
+| The sync left out, on purpose | 50 | 79,866 | one power loss of the whole grid | **Caught**: `Kept` 1,989 times, `Roots` 160 |
+| d9d8790 without 8dae1a5 | 3,680 | 3,191,961 | 106, with 6 power losses of the whole grid | See below |
+| 44e0bfb | 330 | 323,768 | 13, without clock jumps, delay, or slow and full disks | Nothing |
+
+**The hour has no verdict.** The load ran to its end, no process panicked, and the grid ended healthy and settled with 84
+supernodes, from 32. The first 1,230 s were judged while it ran (1,289,296 entries), and broke no promise. But `check` took
+8 s for the first record, under 40 s for that part, and had not finished the whole after 13 minutes, when the machines had
+to be given up. Something in it grows much faster than the record. That must be mended, and the hour run again.
+
+In its first half hour three backups ended with expired receipts, which the checker allows with a hold of 3 s. Two came just
+after a node had been cut off from the coordinators alone. We take it that its gateway went on handing out stale receipts, and
+a client now leaves a gateway at which that happens twice (06e3e9f).
