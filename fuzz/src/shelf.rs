@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use async_trait::async_trait;
-use gridvault_api::*;
+use gridvault_api::{Pace, *};
 use gridvault_block::{Address, Domain, Epoch, Receipt};
 
 #[derive(Default)]
@@ -27,7 +27,7 @@ impl BlockApi for Shelf {
         refuse()
     }
 
-    async fn write(&self, _: Vec<NewBlock>) -> Result<Vec<Receipt>> {
+    async fn write(&self, _: Vec<NewBlock>, _: Pace) -> Result<Vec<Receipt>> {
         refuse()
     }
 

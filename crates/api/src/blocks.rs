@@ -22,7 +22,7 @@ pub trait BlockApi: Send + Sync + 'static {
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>>;
 
     /// Returns once every block is durable on 12 nodes. After an error, any of them may have been stored.
-    async fn write(&self, blocks: Vec<NewBlock>) -> Result<Vec<Receipt>>;
+    async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>>;
 
     /// Exchanges receipts that are still honoured for ones of the present epoch.
     ///
@@ -46,6 +46,15 @@ pub trait BlockApi: Send + Sync + 'static {
 
     /// Roots in the order of their keys, then of their versions.
     async fn list(&self, request: ListRequest) -> Result<Listing>;
+}
+
+/// How soon the writer needs its answer. It changes nothing that is promised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pace {
+    /// Its time is mostly round trips, as a small backup's is.
+    Prompt,
+    /// It has other work meanwhile. A busy grid holds the blocks for some tens of milliseconds, to sync many at once.
+    Bulk,
 }
 
 /// What a client must know before it starts.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use gridvault_api::{self as api, MAX_WRITE_BYTES, NewBlock};
+use gridvault_api::{self as api, MAX_WRITE_BYTES, NewBlock, Pace};
 use gridvault_block::{Address, Packed, Receipt};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -189,7 +189,7 @@ impl Upload<'_> {
             self.progress.sent.add(blocks.iter().map(NewBlock::weight).sum::<usize>() as u64);
             let addresses: Vec<_> = blocks.iter().map(|block| block.address).collect();
             async move {
-                let receipts = gateway.write(blocks).await?;
+                let receipts = gateway.write(blocks, if self.is_small { Pace::Prompt } else { Pace::Bulk }).await?;
                 // Others wait for the receipts of these very blocks, and would for ever.
                 match receipts.iter().map(|receipt| receipt.address).eq(addresses) {
                     true => Ok(receipts),

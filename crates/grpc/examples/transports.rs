@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use gridvault_api::*;
+use gridvault_api::{Pace, *};
 use gridvault_block::{Address, Epoch, Packed, Receipt};
 use gridvault_grpc::Remote;
 use gridvault_os::{OsHost, TcpNetwork};
@@ -29,7 +29,7 @@ fn unused<T>() -> Result<T> {
 #[rustfmt::skip]
 #[async_trait]
 impl BlockApi for Sink {
-    async fn write(&self, _: Vec<NewBlock>) -> Result<Vec<Receipt>> { Ok(Vec::new()) }
+    async fn write(&self, _: Vec<NewBlock>, _: Pace) -> Result<Vec<Receipt>> { Ok(Vec::new()) }
     async fn hello(&self) -> Result<Welcome> { unused() }
     async fn query(&self, _: Vec<Address>) -> Result<Vec<Option<Receipt>>> { unused() }
     async fn renew(&self, _: Vec<Receipt>) -> Result<Vec<Receipt>> { unused() }
@@ -83,7 +83,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         let (remote, network, peer) = (remote.clone(), network.clone(), peer.clone());
         measure(callers, move || {
             let (remote, block) = (remote.clone(), block.clone());
-            async move { drop(remote.write(vec![block]).await.expect("a write")) }
+            async move { drop(remote.write(vec![block], Pace::Prompt).await.expect("a write")) }
         })
         .await;
         measure(callers, move || {

@@ -104,7 +104,7 @@ mod tests {
     fn a_flood_of_empty_entries_is_seen_without_decoding_it() {
         let overcrowded = |blocks, children| {
             let block = NewBlock { children: vec![Receipt::default(); children], ..NewBlock::default() };
-            is_overcrowded(&WriteRequest { blocks: vec![block; blocks] }.encode_to_vec(), true).unwrap()
+            is_overcrowded(&WriteRequest { blocks: vec![block; blocks], bulk: false }.encode_to_vec(), true).unwrap()
         };
         assert!(!overcrowded(MAX_ADDRESSES, 9) && overcrowded(100_000, 0) && overcrowded(1, 100_000));
     }

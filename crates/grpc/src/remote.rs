@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Order, Result, Root, RootRequest, Status,
+    AdminApi, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Root, RootRequest, Status,
     StoredBlock, Ticket, Version, Welcome,
 };
 use gridvault_block::{Address, Epoch, Receipt};
@@ -80,8 +80,8 @@ impl BlockApi for Remote {
         reply.answers.into_iter().map(|answer| Wire::decode(answer.receipt)).collect()
     }
 
-    async fn write(&self, blocks: Vec<NewBlock>) -> Result<Vec<Receipt>> {
-        let request = proto::WriteRequest { blocks: blocks.encode() };
+    async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
+        let request = proto::WriteRequest { blocks: blocks.encode(), bulk: pace == Pace::Bulk };
         Wire::decode(self.reply(self.blocks().await?.write(request).await)?.receipts)
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream::BoxStream};
-use gridvault_api::{Gateway, Version};
+use gridvault_api::{Gateway, Pace, Version};
 use gridvault_block::Epoch;
 use tonic::{Request, Response, Status};
 
@@ -38,8 +38,9 @@ impl Blocks for Services {
     }
 
     async fn write(&self, request: Request<WriteRequest>) -> Reply<WriteReply> {
-        let blocks = Wire::decode(request.into_inner().blocks);
-        reply(async { Ok(WriteReply { receipts: self.0.write(blocks?).await?.encode() }) }).await
+        let WriteRequest { blocks, bulk } = request.into_inner();
+        let (blocks, pace) = (Wire::decode(blocks), if bulk { Pace::Bulk } else { Pace::Prompt });
+        reply(async { Ok(WriteReply { receipts: self.0.write(blocks?, pace).await?.encode() }) }).await
     }
 
     async fn renew(&self, request: Request<RenewRequest>) -> Reply<RenewReply> {

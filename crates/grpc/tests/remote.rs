@@ -11,7 +11,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
-use gridvault_api::*;
+use gridvault_api::{Pace, *};
 use gridvault_block::{Address, Domain, Epoch, Packed, Receipt, Subtree};
 use gridvault_grpc::{Remote, Traffic, proto};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -64,7 +64,7 @@ impl BlockApi for Mirror {
         Ok(addresses.into_iter().map(|address| (address.0[0] % 2 == 0).then(|| receipt(address))).collect())
     }
 
-    async fn write(&self, blocks: Vec<NewBlock>) -> Result<Vec<Receipt>> {
+    async fn write(&self, blocks: Vec<NewBlock>, _: Pace) -> Result<Vec<Receipt>> {
         self.writes.fetch_add(1, SeqCst);
         self.writes_held.subscribe().wait_for(|held| !held).await.unwrap();
         let tell = |new: NewBlock| {
@@ -169,9 +169,9 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
     let key: Key = "nightly/größe".parse().unwrap();
     same!(hello());
     same!(query(addresses));
-    same!(write(heaviest_write()));
-    same!(write(vec![block(0, 1023); MAX_WRITE_BYTES / block(0, 1023).weight()]));
-    same!(write(Vec::new()));
+    same!(write(heaviest_write(), Pace::Bulk));
+    same!(write(vec![block(0, 1023); MAX_WRITE_BYTES / block(0, 1023).weight()], Pace::Bulk));
+    same!(write(Vec::new(), Pace::Bulk));
     same!(renew(vec![receipt(addresses[1])]));
     same!(hold(Epoch(7)));
     same!(read(addresses));
@@ -209,7 +209,7 @@ async fn malformed_requests_are_invalid_and_do_no_harm() {
     let no_data = proto::NewBlock { address: vec![0; 32].into(), ..Default::default() };
     for (call, message) in [
         ("Blocks/Query", proto::QueryRequest { addresses: vec!["short".into()] }.encode_to_vec()),
-        ("Blocks/Write", proto::WriteRequest { blocks: vec![no_data] }.encode_to_vec()),
+        ("Blocks/Write", proto::WriteRequest { blocks: vec![no_data], bulk: false }.encode_to_vec()),
         ("Blocks/Renew", proto::RenewRequest { receipts: vec![Default::default()] }.encode_to_vec()),
         ("Blocks/WriteRoot", Vec::new()),
         ("Blocks/LookUp", Vec::new()),
@@ -223,7 +223,7 @@ async fn malformed_requests_are_invalid_and_do_no_harm() {
         assert_eq!(code, Some(tonic::Code::InvalidArgument), "{call}");
     }
     let gateway = remote(&endpoint);
-    assert!(matches!(gateway.write(vec![block(1 << 20, 0); 9]).await, Err(Error::Invalid(_))));
+    assert!(matches!(gateway.write(vec![block(1 << 20, 0); 9], Pace::Prompt).await, Err(Error::Invalid(_))));
     assert!(gateway.hello().await.is_ok());
 }
 
@@ -241,9 +241,9 @@ async fn too_many_writes_wait_and_hold_up_nothing_else() {
             assert_eq!(mirror.writes.load(SeqCst), 9);
             mirror.writes_held.send_replace(false);
         };
-        tokio::join!(modest.write(write.clone()), release).0.unwrap();
+        tokio::join!(modest.write(write.clone(), Pace::Bulk), release).0.unwrap();
     };
-    let (outcomes, ()) = tokio::join!(join_all((0..40).map(|_| greedy.write(write.clone()))), meanwhile);
+    let (outcomes, ()) = tokio::join!(join_all((0..40).map(|_| greedy.write(write.clone(), Pace::Bulk))), meanwhile);
     assert!(outcomes.iter().all(Result::is_ok));
 }
 
@@ -256,7 +256,7 @@ async fn a_dead_gateway_is_unavailable_until_it_is_back() {
         writes_reach(&mirror, 1).await;
         server.abort();
     };
-    assert!(matches!(tokio::join!(gateway.write(Vec::new()), kill).0, Err(Error::Unavailable(_))));
+    assert!(matches!(tokio::join!(gateway.write(Vec::new(), Pace::Bulk), kill).0, Err(Error::Unavailable(_))));
     assert!(matches!(gateway.hello().await, Err(Error::Unavailable(_))));
     tokio::spawn(gridvault_grpc::serve(TcpListener::bind(&endpoint).await.unwrap(), mirror));
     gateway.hello().await.unwrap();
@@ -268,11 +268,11 @@ async fn a_slow_link_is_waited_for_and_a_frozen_gateway_is_not() {
     let traffic = Arc::new(Traffic::default());
     let gateway = Remote::new(&slow_link(serve(&Arc::default()).await.0, frozen).await, traffic.clone()).unwrap();
     // This takes over twice as long as a gateway may be silent.
-    gateway.write(vec![block(1 << 20, 0)]).await.unwrap();
+    gateway.write(vec![block(1 << 20, 0)], Pace::Prompt).await.unwrap();
     assert!((1 << 20..(1 << 20) + 4096).contains(&traffic.sent_bytes()));
 
     freeze.send_replace(true);
-    let outcomes = join_all((0..8).map(|_| gateway.write(heaviest_write()))).await;
+    let outcomes = join_all((0..8).map(|_| gateway.write(heaviest_write(), Pace::Bulk))).await;
     assert!(outcomes.iter().all(|outcome| matches!(outcome, Err(Error::Unavailable(_)))));
     // The kernel still accepts connections for a process that is frozen.
     assert!(matches!(gateway.hello().await, Err(Error::Unavailable(_))));

@@ -7,8 +7,8 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, BlockApi, Error, Gateway, Key, ListRequest, Listing, NewBlock, Order, Result, Root, RootRequest, Status,
-    StoredBlock, Ticket, Version, Welcome,
+    AdminApi, BlockApi, Error, Gateway, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Root, RootRequest,
+    Status, StoredBlock, Ticket, Version, Welcome,
 };
 use gridvault_block::{Address, Domain, Epoch, Receipt};
 use tokio::time::sleep;
@@ -95,10 +95,11 @@ impl BlockApi for Link {
         self.call(|link, gateway| async move { link.judge("query", None, gateway.query(addresses).await) }).await
     }
 
-    async fn write(&self, blocks: Vec<NewBlock>) -> Result<Vec<Receipt>> {
+    async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
         self.grid.ledger.blocks_sent(&blocks);
         let oldest = blocks.iter().flat_map(|block| &block.children).map(|child| child.epoch).min();
-        self.call(move |link, gateway| async move { link.judge("write", oldest, gateway.write(blocks).await) }).await
+        self.call(move |link, gateway| async move { link.judge("write", oldest, gateway.write(blocks, pace).await) })
+            .await
     }
 
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use gridvault_api::{Error, Health, Key, NewBlock, Order, RequestId, Retention, RootRequest};
+use gridvault_api::{Error, Health, Key, NewBlock, Order, Pace, RequestId, Retention, RootRequest};
 use gridvault_block::{Address, Block, Domain, Packed, Receipt};
 use gridvault_protocol::{
     frame,
@@ -30,7 +30,7 @@ fn leaf(data: &Bytes, packed: Packed) -> NewBlock {
 }
 
 fn write(grid: &SimGrid, gateway: &str, block: &NewBlock) -> Result<(), Error> {
-    grid.call(gateway, async |gateway| gateway.write(vec![block.clone()]).await.map(drop))
+    grid.call(gateway, async |gateway| gateway.write(vec![block.clone()], Pace::Prompt).await.map(drop))
 }
 
 fn parent_of(child: Receipt) -> NewBlock {
@@ -618,7 +618,10 @@ fn a_write_that_names_a_damaged_block_twice_heals_it() {
     let block = leaf(&data, Packed::raw(data.clone()));
     let peers = interrupt_write(&grid, &block, 6);
     grid.back_up("something else", &grid.data(10));
-    assert_eq!(grid.call(&peers[11], async |gateway| gateway.write(vec![block.clone(); 2]).await.map(drop)), Ok(()));
+    assert_eq!(
+        grid.call(&peers[11], async |gateway| gateway.write(vec![block.clone(); 2], Pace::Prompt).await.map(drop)),
+        Ok(())
+    );
     assert_eq!(read(&grid, &peers[11], block.address), Ok(data));
 }
 

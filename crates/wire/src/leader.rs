@@ -1,6 +1,6 @@
 //! To a supernode's leader. Replies come in the order of what was asked.
 
-use gridvault_api::{Key, ListRequest, Listing, Root, RootRequest, Version};
+use gridvault_api::{Key, ListRequest, Listing, Pace, Root, RootRequest, Version};
 use gridvault_block::{Address, Domain, Epoch, Packed, Receipt};
 use gridvault_protocol::{
     locate::Whereabouts,
@@ -35,6 +35,7 @@ pub struct Query {
 pub struct Write {
     pub leader: Leader,
     pub uploads: Vec<Upload>,
+    pub pace: Pace,
 }
 
 /// A block whose children's receipts the gateway has found genuine. Their age is left for the chain to judge.

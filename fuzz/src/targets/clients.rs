@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use arbitrary::{Arbitrary, Unstructured};
 use bytes::Bytes;
 use gridvault_api::{
-    Gateway, Health, Key, ListRequest, NewBlock, Order, RequestId, Result, Retention, Retire, RootRequest, Version,
+    Gateway, Health, Key, ListRequest, NewBlock, Order, Pace, RequestId, Result, Retention, Retire, RootRequest,
+    Version,
 };
 use gridvault_block::{Address, Codec, Domain, Epoch, Packed, Receipt};
 use gridvault_protocol::map::Settings;
@@ -115,7 +116,7 @@ impl Enemy {
         let address = Address::of(Domain::SHARED, &addresses, &packed.unpack().unwrap_or_default());
         let block = NewBlock { address, children, packed };
         let copies = copies.min(1 + (5 << 20) / block.weight());
-        self.receipts.extend(self.gateway.write(vec![block; copies]).await?.pop());
+        self.receipts.extend(self.gateway.write(vec![block; copies], Pace::Prompt).await?.pop());
         Ok(())
     }
 

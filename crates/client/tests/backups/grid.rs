@@ -12,7 +12,7 @@ use std::{
 
 use async_trait::async_trait;
 use futures::future::BoxFuture;
-use gridvault_api::*;
+use gridvault_api::{Pace, *};
 use gridvault_block::{Address, Block, Domain, Epoch, Packed, Receipt, ReceiptKey, Subtree};
 use gridvault_client::{Chunking, Client, Options};
 use gridvault_platform::{Host, Job, ProcessUsage};
@@ -162,7 +162,7 @@ impl BlockApi for Door {
         .await
     }
 
-    async fn write(&self, blocks: Vec<NewBlock>) -> Result<Vec<Receipt>> {
+    async fn write(&self, blocks: Vec<NewBlock>, _: Pace) -> Result<Vec<Receipt>> {
         assert!(blocks.iter().map(NewBlock::weight).sum::<usize>() <= MAX_WRITE_BYTES);
         let store = |state: &mut State, block| {
             let receipt = state.store(block)?;

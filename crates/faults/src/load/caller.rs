@@ -9,7 +9,7 @@ use std::{
 
 use futures::future::BoxFuture;
 use gridvault_api::{
-    BlockApi, Error, Key, ListRequest, NewBlock, RequestId, Result, Retention, Retire, Root, RootRequest, Version,
+    BlockApi, Error, Key, ListRequest, NewBlock, Pace, RequestId, Result, Retention, Retire, Root, RootRequest, Version,
 };
 use gridvault_block::{Address, Epoch, Packed, Receipt};
 use rand::prelude::*;
@@ -103,7 +103,8 @@ impl Caller {
     }
 
     pub async fn write(&mut self, blocks: &[NewBlock]) -> Result<Vec<Receipt>> {
-        let receipts = self.retry(Need::Write, |tap| async move { tap.write(blocks.to_vec()).await }).await?;
+        let receipts =
+            self.retry(Need::Write, |tap| async move { tap.write(blocks.to_vec(), Pace::Prompt).await }).await?;
         self.load.epoch.fetch_max(receipts.iter().map(|r| r.epoch.0).max().unwrap_or(0), Ordering::Relaxed);
         Ok(receipts)
     }

@@ -1,6 +1,6 @@
 //! What clients of the raw block API do, over and over. An error ends a story, and is for the checker to judge.
 
-use gridvault_api::{AdminApi, BlockApi, Error, Order, Result, Retire, Version};
+use gridvault_api::{AdminApi, BlockApi, Error, Order, Pace, Result, Retire, Version};
 use gridvault_block::{Epoch, Packed, Receipt};
 use rand::prelude::*;
 
@@ -154,7 +154,7 @@ impl Caller {
         ];
         let (start, remote) = (now(), self.any_gateway().remote);
         for (what, block) in blocks {
-            let answer = limited(remote.write(vec![block])).await.map(drop);
+            let answer = limited(remote.write(vec![block], Pace::Prompt)).await.map(drop);
             self.note(start, Event::Forgery { what: what.into(), answer });
         }
         let request = self.request(&self.key("forged")?, Some(stolen), None);

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Order, Result, Root, RootRequest, Status,
+    AdminApi, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Root, RootRequest, Status,
     StoredBlock, Ticket, Version, Welcome,
 };
 use gridvault_block::{Address, Domain, Epoch, Receipt};
@@ -90,12 +90,16 @@ impl BlockApi for Tap {
         .await
     }
 
-    async fn write(&self, new: Vec<NewBlock>) -> Result<Vec<Receipt>> {
+    async fn write(&self, new: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
         let blocks = new.iter().map(|block| Sent { id: block.address.into(), children: held(&block.children) });
         let blocks = blocks.collect();
         let bytes = new.iter().map(|block| u64::from(block.packed.data_bytes)).sum();
-        self.record(self.remote.write(new), |answer| Event::Write { blocks, bytes, answer: answer.map(|r| held(r)) })
-            .await
+        self.record(self.remote.write(new, pace), |answer| Event::Write {
+            blocks,
+            bytes,
+            answer: answer.map(|r| held(r)),
+        })
+        .await
     }
 
     async fn renew(&self, old: Vec<Receipt>) -> Result<Vec<Receipt>> {

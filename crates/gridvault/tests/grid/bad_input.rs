@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{BlockApi, Error, MAX_ADDRESSES, NewBlock, RequestId, Retention, RootRequest};
+use gridvault_api::{BlockApi, Error, MAX_ADDRESSES, NewBlock, Pace, RequestId, Retention, RootRequest};
 use gridvault_block::{Address, Block, Codec, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, Packed, Receipt, Subtree};
 
 use crate::harness::{Grid, MIB, data, recipe, wait_until};
@@ -48,7 +48,7 @@ fn empty_and_huge_keys_are_refused() {
 async fn bad_blocks_are_refused_and_not_stored() {
     let grid = Grid::up("");
     let gateway = grid.gateway();
-    let leaf = gateway.write(vec![block("leaf", &[])]).await.unwrap()[0];
+    let leaf = gateway.write(vec![block("leaf", &[])], Pace::Prompt).await.unwrap()[0];
     let nothing = Receipt { address: Address([7; 32]), ..leaf };
     let zeros = |length| NewBlock { packed: Packed::new(&vec![0; length].into()), ..block(vec![0; length], &[]) };
     let bomb = zeros(256 << 20);
@@ -68,7 +68,7 @@ async fn bad_blocks_are_refused_and_not_stored() {
     ];
     for (case, bad) in cases {
         let address = bad.address;
-        assert_invalid(case, gateway.write(vec![bad]).await);
+        assert_invalid(case, gateway.write(vec![bad], Pace::Prompt).await);
         assert_eq!(gateway.query(vec![address]).await, Ok(vec![None]), "{case}");
         assert!(matches!(gateway.read(vec![address]).await, Err(Error::NotFound(_))), "{case}");
     }
@@ -77,9 +77,9 @@ async fn bad_blocks_are_refused_and_not_stored() {
 
     let mut top = leaf;
     for _ in 0..32 {
-        top = gateway.write(vec![block("", &[top])]).await.unwrap()[0];
+        top = gateway.write(vec![block("", &[top])], Pace::Prompt).await.unwrap()[0];
     }
-    assert_invalid("too high", gateway.write(vec![block("", &[top])]).await);
+    assert_invalid("too high", gateway.write(vec![block("", &[top])], Pace::Prompt).await);
     assert_eq!(grid.status().blocks, 33);
     assert_unharmed(&grid);
 }
@@ -88,7 +88,7 @@ async fn bad_blocks_are_refused_and_not_stored() {
 async fn a_root_needs_a_genuine_receipt_and_is_applied_once() {
     let grid = Grid::up("");
     let gateway = grid.gateway();
-    let leaf = gateway.write(vec![block("leaf", &[])]).await.unwrap()[0];
+    let leaf = gateway.write(vec![block("leaf", &[])], Pace::Prompt).await.unwrap()[0];
     let request = |id, receipt, metadata: Vec<u8>| RootRequest {
         id: RequestId([id; 16]),
         epoch: leaf.epoch,

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use gridvault_api::{
-    BlockApi, Error, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, NewBlock, Result,
-    Root, RootRequest, StoredBlock, Version, Welcome,
+    BlockApi, Error, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, NewBlock, Pace,
+    Result, Root, RootRequest, StoredBlock, Version, Welcome,
 };
 use gridvault_block::{Address, BadBlock, Domain, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Endpoint;
@@ -115,7 +115,7 @@ impl BlockApi for Gateway {
         Ok(receipts)
     }
 
-    async fn write(&self, blocks: Vec<NewBlock>) -> Result<Vec<Receipt>> {
+    async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
         let map = self.begin(blocks.len())?;
         let weight: usize = blocks.iter().map(NewBlock::weight).sum();
         let uploads = blocks.into_iter().map(|block| self.upload(&map, block)).collect::<Result<Vec<_>>>()?;
@@ -123,7 +123,7 @@ impl BlockApi for Gateway {
             return Err(Error::Invalid(format!("a write of {weight} bytes is over the limit of {MAX_WRITE_BYTES}")));
         }
         let receipts =
-            self.scatter(&uploads, |upload| upload.address, |leader, uploads| Write { leader, uploads }).await?;
+            self.scatter(&uploads, |upload| upload.address, |leader, uploads| Write { leader, uploads, pace }).await?;
         self.hold_for(&receipts);
         Ok(receipts)
     }
