@@ -17,6 +17,9 @@ pub enum Error {
     /// A receipt or a root request is more than one epoch old. Its blocks must be asked for, or written, again.
     #[error("the receipts have expired, because they were not renewed in time; start the backup again")]
     Expired,
+    /// A root request's condition did not hold. No attempt of that request has taken effect, or ever will.
+    #[error("the key's newest version is not the one expected")]
+    Conflict,
     /// Every disk that could hold a fragment has answered or been given up, and too few had one.
     #[error("{0}")]
     Lost(String),
@@ -34,6 +37,7 @@ impl Error {
         match self {
             Self::Unavailable(_) | Self::Full => true,
             Self::Invalid(_) | Self::NotFound(_) | Self::Denied(_) | Self::Expired | Self::Lost(_) => false,
+            Self::Conflict => false,
         }
     }
 }

@@ -13,8 +13,8 @@ pub use admin::{AdminApi, Order, Preview, Ticket};
 pub use blocks::{BlockApi, MAX_ADDRESSES, MAX_READ_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, StoredBlock, Welcome};
 pub use error::{Error, Result};
 pub use root::{
-    Key, ListRequest, Listing, MAX_KEY_BYTES, MAX_LISTED, MAX_METADATA_BYTES, RequestId, Retention, Retire, Root,
-    RootRequest, Version,
+    Condition, Key, ListRequest, Listing, MAX_KEY_BYTES, MAX_LISTED, MAX_METADATA_BYTES, RequestId, Retention, Retire,
+    Root, RootRequest, Version,
 };
 pub use status::{CollectionStatus, Health, Margin, NodeStatus, Planned, Status, SupernodeStatus, Usage};
 

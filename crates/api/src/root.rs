@@ -98,6 +98,22 @@ pub struct RootRequest {
     pub key: Key,
     pub retain: Option<Retention>,
     pub retire: Option<Retire>,
+    /// Unless this holds at the request's place in the chain, nothing is done and the answer is [`Error::Conflict`].
+    pub only_if: Option<Condition>,
+}
+
+/// What a key's newest live version must be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Absent,
+    Newest(Version),
+}
+
+impl Condition {
+    /// That a lookup would still find this.
+    pub fn still(newest: Option<Version>) -> Self {
+        newest.map_or(Self::Absent, Self::Newest)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -91,7 +91,7 @@ pub(crate) async fn write(
     let mut attempts = 0u64;
     let writing = session.call(|gateway| {
         attempts += 1;
-        let request = RootRequest { id, epoch, key: key.clone(), retain: retain(), retire };
+        let request = RootRequest { id, epoch, key: key.clone(), retain: retain(), retire, only_if: None };
         async move { gateway.write_root(request).await }
     });
     // Unlike a receipt, the request's epoch cannot be renewed. Once it expires, the grid has forgotten the id.
@@ -109,6 +109,8 @@ pub(crate) async fn write(
     };
     outcome.map_err(|error| match error {
         Error::TimedOut(cause) if attempts > 0 => Error::InDoubt(cause),
+        // The grid remembers a conflict as it does a success.
+        Error::Refused(api::Error::Conflict) => error,
         // The refusal speaks only for the last attempt.
         Error::Refused(cause) if attempts > 1 => Error::InDoubt(cause),
         definite => definite,

@@ -32,6 +32,6 @@ fn code(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
         Error::NotFound(_) => 3,
         Error::Unavailable(_) | Error::Full => 75,
         Error::Denied(_) => 77,
-        Error::Invalid(_) | Error::Expired | Error::Lost(_) => 1,
+        Error::Invalid(_) | Error::Expired | Error::Conflict | Error::Lost(_) => 1,
     })
 }

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use gridvault_api::{
-    Error, ListRequest, Listing, NewBlock, RequestId, Result, Retention, Retire, Root, RootRequest, StoredBlock,
-    Version, Welcome,
+    Condition, Error, ListRequest, Listing, NewBlock, RequestId, Result, Retention, Retire, Root, RootRequest,
+    StoredBlock, Version, Welcome,
 };
 use gridvault_block::{Address, Codec, Domain, Epoch, Packed, Receipt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
@@ -195,6 +195,10 @@ impl Wire for RootRequest {
                 Retire::Only(version) => write_root_request::Retire::Only(version.0),
                 Retire::Through(version) => write_root_request::Retire::Through(version.0),
             }),
+            only_if_newest: self.only_if.map(|condition| match condition {
+                Condition::Absent => 0,
+                Condition::Newest(version) => version.0,
+            }),
         }
     }
 
@@ -208,6 +212,7 @@ impl Wire for RootRequest {
                 write_root_request::Retire::Only(version) => Retire::Only(Version(version)),
                 write_root_request::Retire::Through(version) => Retire::Through(Version(version)),
             }),
+            only_if: request.only_if_newest.map(|newest| Condition::still((newest > 0).then_some(Version(newest)))),
         })
     }
 }

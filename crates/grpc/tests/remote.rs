@@ -177,8 +177,11 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
     same!(read(addresses));
     for retire in [None, Some(Retire::Only(Version(0))), Some(Retire::Through(Version(4)))] {
         for retain in [None, Some(Retention { receipt: receipt(addresses[2]), metadata: "note".into() })] {
-            let request = RootRequest { id: RequestId([3; 16]), epoch: Epoch(5), key: key.clone(), retain, retire };
-            same!(write_root(request));
+            for only_if in [None, Some(Condition::Absent), Some(Condition::Newest(Version(4)))] {
+                let (id, retain) = (RequestId([3; 16]), retain.clone());
+                let request = RootRequest { id, epoch: Epoch(5), key: key.clone(), retain, retire, only_if };
+                same!(write_root(request));
+            }
         }
     }
     same!(look_up(key, None));
@@ -194,7 +197,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
 async fn errors_come_through_unchanged() {
     let text = || "100% größe\n".repeat(500);
     let with_text = [Error::Invalid, Error::NotFound, Error::Denied, Error::Lost, Error::Unavailable];
-    for error in with_text.map(|kind| kind(text())).into_iter().chain([Error::Expired, Error::Full]) {
+    for error in with_text.map(|kind| kind(text())).into_iter().chain([Error::Expired, Error::Conflict, Error::Full]) {
         let (endpoint, _) = serve(&Arc::new(Mirror { failure: Some(error.clone()), ..Mirror::default() })).await;
         assert_eq!(remote(&endpoint).hello().await, Err(error));
     }

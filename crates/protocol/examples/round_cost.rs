@@ -77,6 +77,7 @@ impl Grid {
             key: format!("backup-{backup}").parse().expect("a valid key"),
             retain: Some(Retention { receipt, metadata: Default::default() }),
             retire: Some(Retire::Through(Version(night))),
+            only_if: None,
         };
         self.waiting[supernode(&request.key.address())].push(Record::Root { request: request.into(), time_ms: 0 });
         self.commit();

@@ -205,8 +205,14 @@ impl<'a> Grid<'a> {
         });
         self.serial += 1;
         let id = RequestId(u128::from(self.serial).to_le_bytes());
-        let request =
-            Box::new(RootRequest { id, epoch: self.epoch, key: self.world.keys[key].clone(), retain, retire });
+        let request = Box::new(RootRequest {
+            id,
+            epoch: self.epoch,
+            key: self.world.keys[key].clone(),
+            retain,
+            retire,
+            only_if: None,
+        });
         let home = self.home(&request.key.address());
         if let Outcome::Rooted(made) = self.supernodes[home].record(Record::Root { request, time_ms: 0 }) {
             let live = &mut self.keys[key].live;

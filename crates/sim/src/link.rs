@@ -78,7 +78,7 @@ impl Link {
             Error::Unavailable(_) | Error::Full => true,
             Error::Expired => oldest.is_some_and(|oldest| !self.grid.epoch().honours(oldest)),
             Error::Lost(_) | Error::NotFound(_) => self.grid.ledger.is_beyond_the_promise(),
-            Error::Invalid(_) | Error::Denied(_) => false,
+            Error::Invalid(_) | Error::Denied(_) | Error::Conflict => false,
         };
         self.expect(if fair { Ok(()) } else { Err(format!("P4: {call} failed for good: {error:?}")) });
         outcome

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use arbitrary::{Arbitrary, Unstructured};
 use bytes::Bytes;
 use gridvault_api::{
-    Gateway, Health, Key, ListRequest, NewBlock, Order, Pace, RequestId, Result, Retention, Retire, RootRequest,
-    Version,
+    Condition, Gateway, Health, Key, ListRequest, NewBlock, Order, Pace, RequestId, Result, Retention, Retire,
+    RootRequest, Version,
 };
 use gridvault_block::{Address, Codec, Domain, Epoch, Packed, Receipt};
 use gridvault_protocol::map::Settings;
@@ -163,15 +163,24 @@ impl Enemy {
                 });
                 let retire = retire
                     .map(|(only, version)| (if only { Retire::Only } else { Retire::Through })(Version(version.get())));
-                let request =
-                    RootRequest { id: RequestId([id; 16]), epoch: Epoch(epoch.get()), key: key(name), retain, retire };
+                let only_if = (id >= 128).then(|| Condition::still((id % 4 > 0).then_some(Version((id % 4).into()))));
+                let request = RootRequest {
+                    id: RequestId([id; 16]),
+                    epoch: Epoch(epoch.get()),
+                    key: key(name),
+                    retain,
+                    retire,
+                    only_if,
+                };
                 gateway.write_root(request).await?;
             }
             Call::Roots(held, keys) => {
                 let (receipt, id) = (self.held(held), RequestId([keys; 16]));
                 for key in (0..keys % 8).map(key) {
                     let retain = Some(Retention { receipt, metadata: Bytes::new() });
-                    gateway.write_root(RootRequest { id, epoch: receipt.epoch, key, retain, retire: None }).await?;
+                    gateway
+                        .write_root(RootRequest { id, epoch: receipt.epoch, key, retain, retire: None, only_if: None })
+                        .await?;
                 }
             }
             Call::LookUp(name, version) => {

@@ -113,8 +113,14 @@ pub fn run(input: &[u8]) {
             4 => drop(client.hold(Epoch::FIRST).await),
             5 => drop(client.read(addresses).await),
             6 => {
-                let request =
-                    RootRequest { id: RequestId([0; 16]), epoch: Epoch::FIRST, key, retain: None, retire: None };
+                let request = RootRequest {
+                    id: RequestId([0; 16]),
+                    epoch: Epoch::FIRST,
+                    key,
+                    retain: None,
+                    retire: None,
+                    only_if: None,
+                };
                 drop(client.write_root(request).await);
             }
             7 => drop(client.look_up(key, None).await),
@@ -147,7 +153,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
         (3, RenewRequest { receipts }.encode_to_vec()),
         (4, HoldRequest { oldest: 1 }.encode_to_vec()),
         (5, ReadReply { blocks: vec![StoredBlock { children: addresses, packed }] }.encode_to_vec()),
-        (6, WriteRootRequest { id: short, epoch: 1, key: key.clone(), retain, retire }.encode_to_vec()),
+        (
+            6,
+            WriteRootRequest { id: short, epoch: 1, key: key.clone(), retain, retire, ..Default::default() }
+                .encode_to_vec(),
+        ),
         (7, root.encode_to_vec()),
         (8, ListRequest { prefix: key, all_versions: true, after, limit: 1, ..Default::default() }.encode_to_vec()),
         (8, ListReply { roots: vec![root], more: true }.encode_to_vec()),

@@ -98,7 +98,7 @@ impl State {
     }
 
     fn write_root(&mut self, request: RootRequest) -> Result<Option<Root>> {
-        let RootRequest { id, epoch, key, retain, retire } = request;
+        let RootRequest { id, epoch, key, retain, retire, .. } = request;
         if !self.epoch.honours(epoch) {
             return Err(Error::Expired);
         }

@@ -24,6 +24,7 @@ impl Leader {
         let time_ms = self.context.host.wall_clock_ms();
         match self.record(Record::Root { request: Box::new(request), time_ms }).await? {
             Outcome::Rooted(made) => Ok(made),
+            Outcome::Conflict => Err(Error::Conflict.into()),
             _ => Err(Error::Expired.into()),
         }
     }

@@ -48,6 +48,8 @@ pub enum Outcome {
     Touched(Epoch),
     /// The root request has been applied, now or before, and made this version.
     Rooted(Option<Root>),
+    /// The root request's condition did not hold, now or when it was first seen.
+    Conflict,
     /// It rests on a receipt or a request that is not honoured in this epoch (R14).
     Expired,
     /// What it speaks of is gone, or was never there.

@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use gridvault_api::{Key, ListRequest, Listing, RequestId, Retention, Root, RootRequest, Version};
+use gridvault_api::{Condition, Key, ListRequest, Listing, RequestId, Retention, Root, RootRequest, Version};
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -22,6 +22,9 @@ pub struct Roots {
     /// What each request came to, for as long as its epoch is honoured, so that a retry makes no second version.
     #[serde(deserialize_with = "super::read_map")]
     requests: OrdMap<(Key, RequestId), (Epoch, Option<Root>)>,
+    /// Likewise those whose condition failed, so that a late copy cannot do what its sender was told had not been done.
+    #[serde(deserialize_with = "super::read_map")]
+    conflicts: OrdMap<(Key, RequestId), Epoch>,
     /// The roots that each tree has gained or lost under each key: in this epoch, and in the one before.
     #[serde(deserialize_with = "read_changes")]
     changes: [Changes; 2],
@@ -97,10 +100,18 @@ impl Roots {
             crate::mark("a retried root");
             return Outcome::Rooted(made.clone());
         }
+        if self.conflicts.contains_key(&id) {
+            return Outcome::Conflict;
+        }
         let receipt_honoured = request.retain.as_ref().is_none_or(|retention| epoch.honours(retention.receipt.epoch));
         // A request from the far future would have to be remembered for ever.
         if !receipt_honoured || !epoch.honours(request.epoch) || request.epoch > epoch.next() {
             return Outcome::Expired;
+        }
+        let newest = self.look_up(&request.key, None).map(|root| root.version);
+        if request.only_if.is_some_and(|condition| condition != Condition::still(newest)) {
+            self.conflicts.insert(id, request.epoch);
+            return Outcome::Conflict;
         }
 
         let key = &request.key;
@@ -136,6 +147,7 @@ impl Roots {
     pub(super) fn advance(&mut self, epoch: Epoch) {
         self.changes[1] = std::mem::take(&mut self.changes[0]);
         self.requests = filtered(&self.requests, |_, (issued, _)| epoch.honours(*issued));
+        self.conflicts = filtered(&self.conflicts, |_, issued| epoch.honours(*issued));
         if self.changes[1].values().any(|change| *change <= 0) {
             self.forget_empty_keys();
         }
@@ -154,6 +166,7 @@ impl Roots {
         let ours = |key: &Key| prefix.contains(&key.address());
         self.keys = filtered(&self.keys, |key, _| ours(key));
         self.requests = filtered(&self.requests, |(key, _), _| ours(key));
+        self.conflicts = filtered(&self.conflicts, |(key, _), _| ours(key));
         self.changes = self.changes.each_ref().map(|changes| filtered(changes, |(key, _), _| ours(key)));
         self.logical_bytes = self.live().map(|root| u128::from(root.bytes)).sum();
     }

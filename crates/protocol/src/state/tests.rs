@@ -1,7 +1,7 @@
 //! The state, driven by manifests alone. [`Chain`] also serves the tests of checkpoints and of locating.
 
 use bytes::Bytes;
-use gridvault_api::{Key, ListRequest, RequestId, Retention, Retire, RootRequest, Version};
+use gridvault_api::{Condition, Key, ListRequest, RequestId, Retention, Retire, RootRequest, Version};
 use gridvault_block::{Codec, ReceiptKey, Subtree};
 
 use super::*;
@@ -61,7 +61,14 @@ impl Chain {
         let epoch = self.state.epoch();
         let receipt = ReceiptKey([0; 32]).sign(address(id), Domain::SHARED, SUBTREE, epoch);
         let retain = Some(Retention { receipt, metadata: Bytes::new() });
-        RootRequest { id: RequestId(u128::from(id).to_le_bytes()), epoch, key: self::key(key), retain, retire: None }
+        RootRequest {
+            id: RequestId(u128::from(id).to_le_bytes()),
+            epoch,
+            key: self::key(key),
+            retain,
+            retire: None,
+            only_if: None,
+        }
     }
 
     pub fn request(&mut self, request: &RootRequest) -> Outcome {
@@ -169,6 +176,24 @@ fn a_retried_root_never_makes_a_second_version() {
     chain.advance(Vec::new());
     assert_eq!(chain.request(&request), Outcome::Expired);
     assert_eq!(chain.newest("ledger"), None);
+}
+
+#[test]
+fn a_conditional_root_is_judged_once_at_its_place_in_the_chain() {
+    let mut chain = Chain::new();
+    let [first, rival, stale, next] = [1, 2, 3, 4].map(|id| chain.retention("lock", id));
+    let only_if = |condition, request| RootRequest { only_if: Some(condition), ..request };
+    let (first, rival) = (only_if(Condition::Absent, first), only_if(Condition::Absent, rival));
+    let made = chain.request(&first);
+    assert_eq!(chain.request(&rival), Outcome::Conflict);
+    assert_eq!(chain.request(&first), made);
+    assert!(matches!(chain.request(&only_if(Condition::Newest(Version(1)), next)), Outcome::Rooted(Some(_))));
+    assert_eq!(chain.request(&only_if(Condition::Newest(Version(1)), stale)), Outcome::Conflict);
+
+    chain.retire("lock", 5, Retire::Through(Version(2)));
+    chain.advance(Vec::new());
+    assert_eq!(chain.request(&rival), Outcome::Conflict, "a late copy of a request that was refused");
+    assert_eq!(chain.newest("lock"), None);
 }
 
 #[test]
