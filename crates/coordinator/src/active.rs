@@ -15,6 +15,7 @@ use gridvault_platform::Network;
 use gridvault_protocol::{
     map::{Map, NodeId, Position, Settings, Supernode},
     steering::{self, Layout, Losses, Outlook},
+    trend::Trend,
 };
 use gridvault_wire::Fault;
 use parking_lot::Mutex;
@@ -56,6 +57,7 @@ pub struct Shared {
     /// Committed maps only.
     pub maps: watch::Sender<Arc<Map>>,
     pub watch: Mutex<Watch>,
+    pub trend: Mutex<Trend>,
     /// Has the loop look again at once.
     pub wake: Notify,
     pub deliveries: Semaphore,
@@ -124,16 +126,19 @@ impl Active {
             coordinator,
             maps: watch::Sender::new(stored.map.clone()),
             watch: Mutex::new(Watch::new()),
+            trend: Mutex::default(),
             wake: Notify::new(),
             deliveries: Semaphore::new(MAX_DELIVERIES),
             events,
             over: CancellationToken::new(),
         });
         let _end_tasks = shared.over.clone().drop_guard();
-        let pulsing = shared.clone();
+        *shared.coordinator.active.lock() = Arc::downgrade(&shared);
+        let (pulsing, began) = (shared.clone(), Instant::now());
         shared.spawn(async move {
             loop {
                 pulsing.watch.lock().pulse();
+                pulsing.trend.lock().observe(began.elapsed().as_millis() as u64, &pulsing.watch.lock().reports);
                 sleep(TICK).await;
             }
         });

@@ -16,13 +16,13 @@ mod watch;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{Arc, Weak, atomic::AtomicBool},
     time::Duration,
 };
 
 use bytes::Bytes;
 use futures::future::join_all;
-use gridvault_api::{Order, Ticket};
+use gridvault_api::{Order, Status, Ticket};
 use gridvault_block::ReceiptKey;
 use gridvault_platform::{Platform, Registry, Service};
 use gridvault_protocol::{
@@ -30,10 +30,11 @@ use gridvault_protocol::{
     map::{GridId, Settings},
     report::NodeReport,
     steering,
+    trend::{Sample, Span},
 };
 use gridvault_wire::{
     Fault, Incoming, Request, ask,
-    control::{Probe, Register, Submit},
+    control::{Probe, Recall, Register, Submit},
 };
 use parking_lot::Mutex;
 pub use rebuild::{RebuildError, rebuild};
@@ -44,7 +45,7 @@ use tokio::{
 };
 
 use crate::{
-    active::{Active, Event},
+    active::{Active, Event, Shared},
     lease::Lease,
     store::{Store, Stored},
 };
@@ -73,6 +74,8 @@ pub struct Coordinator {
     registrations: Mutex<BTreeMap<String, (Instant, NodeReport)>>,
     /// Closed unless this coordinator is active.
     events: Mutex<mpsc::WeakSender<Event>>,
+    /// Likewise.
+    active: Mutex<Weak<Shared>>,
     /// It cannot see most nodes, and another coordinator might.
     blind: AtomicBool,
     warned: Mutex<BTreeMap<String, Instant>>,
@@ -88,11 +91,25 @@ impl Coordinator {
             store: Store::new(registry),
             registrations: Mutex::default(),
             events: Mutex::new(mpsc::channel(1).0.downgrade()),
+            active: Mutex::default(),
             blind: AtomicBool::new(false),
             warned: Mutex::default(),
         });
         coordinator.platform.host.spawn(coordinator.clone().run(lease));
         coordinator
+    }
+
+    /// The grid as the last probes showed it. `None` unless this coordinator is active, and has probed every node.
+    pub async fn status(&self) -> Option<Status> {
+        let shared = self.active.lock().upgrade()?;
+        let map = shared.map();
+        let reports = Some(shared.watch.lock()).filter(|watch| watch.knows_all(&map))?.reports.clone();
+        Some(self.platform.host.compute(move || gridvault_protocol::status::status(&map, &reports)).await)
+    }
+
+    /// `None` unless this coordinator is active.
+    pub fn recall(&self, span: Span) -> Option<Vec<Sample>> {
+        Some(self.active.lock().upgrade()?.trend.lock().samples(span))
     }
 
     async fn run(self: Arc<Self>, mut lease: Lease) {
@@ -202,6 +219,10 @@ impl Service for Coordinator {
                 request.serve(register).await
             }
             Submit::KIND => request.serve(|Submit(order)| self.submit(order)).await,
+            Recall::KIND => {
+                let stands_by = || Fault::NotNow(format!("coordinator {} stands by", self.config.name));
+                request.serve(async |Recall(span)| self.recall(span).ok_or_else(stands_by)).await
+            }
             _ => request.unknown(),
         }
     }

@@ -7,20 +7,28 @@ use gridvault_protocol::map::{Map, NodeId};
 use gridvault_wire::{Fault, Request};
 use tokio::sync::watch;
 
-use crate::{budget::Budget, shunned::Shunned};
+use crate::{budget::Budget, meter::Meter, shunned::Shunned};
 
 pub struct Context {
     pub host: Arc<dyn Host>,
     pub network: Arc<dyn Network>,
     pub budget: Budget,
     pub shunned: Shunned,
+    pub meter: Meter,
     map: watch::Sender<Option<Arc<Map>>>,
 }
 
 impl Context {
     pub fn new(Platform { host, network }: Platform) -> Self {
         let map = watch::Sender::new(None);
-        Self { host, network, budget: Budget::new(map.subscribe()), shunned: Shunned::default(), map }
+        Self {
+            host,
+            network,
+            budget: Budget::new(map.subscribe()),
+            shunned: Shunned::default(),
+            meter: Meter::default(),
+            map,
+        }
     }
 
     pub fn map(&self) -> Result<Arc<Map>, Fault> {

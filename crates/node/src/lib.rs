@@ -10,6 +10,7 @@ mod gateway;
 mod gather;
 pub mod inspect;
 mod leader;
+mod meter;
 mod peer;
 mod serve;
 mod shunned;
@@ -22,17 +23,18 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::Usage;
 use gridvault_block::Domain;
 use gridvault_platform::{Disk, Endpoint, Platform};
 use gridvault_protocol::{
     map::{Card, Holder},
     report::NodeReport,
+    trend::{Sample, Span},
 };
 use gridvault_wire::{
     Fault,
-    control::{Probe, Register},
+    control::{Probe, Recall, Register},
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
@@ -49,6 +51,7 @@ use crate::{
 /// A node that has not been probed for this long announces itself to the coordinators.
 const FORSAKEN_AFTER: Duration = Duration::from_secs(1);
 const REGISTER_EVERY: Duration = Duration::from_millis(250);
+const RECALL_PATIENCE: Duration = Duration::from_secs(2);
 const REMOUNT_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -104,6 +107,19 @@ impl Node {
         let (context, holds, coordinators) =
             (self.context.clone(), self.holds.clone(), self.config.coordinators.clone());
         Arc::new(Gateway { context, holds, coordinators, domain: Domain::SHARED })
+    }
+
+    /// The grid's recent past, if a coordinator is active.
+    pub async fn recall(&self, span: Span) -> Option<Vec<Sample>> {
+        let (network, recall) = (&*self.context.network, Recall(span));
+        let ask = |coordinator| gridvault_wire::ask(network, coordinator, &recall, RECALL_PATIENCE);
+        let mut answers: FuturesUnordered<_> = self.config.coordinators.iter().map(String::as_str).map(ask).collect();
+        while let Some(answer) = answers.next().await {
+            if let Ok(samples) = answer {
+                return Some(samples);
+            }
+        }
+        None
     }
 
     async fn mount(&self, disk: Arc<dyn Disk>) -> io::Result<Arc<Peer>> {
@@ -178,7 +194,7 @@ impl Node {
         self.last_probed.lock().clone().filter(|(_, when)| when.elapsed() < FORSAKEN_AFTER).map(|(name, _)| name)
     }
 
-    fn report(&self) -> NodeReport {
+    pub fn report(&self) -> NodeReport {
         let (peers, process) = (self.peers(), self.context.host.usage());
         NodeReport {
             card: self.config.card.clone(),
@@ -188,6 +204,7 @@ impl Node {
             oldest_hold: self.holds.oldest(),
             coordinator: self.coordinator(),
             sweep_due: peers.iter().any(|peer| peer.sweep_due()),
+            served: self.context.meter.served(),
             usage: Usage {
                 cpu_ms: process.cpu_ms,
                 peak_memory_bytes: process.peak_memory_bytes,

@@ -10,10 +10,12 @@ pub mod map;
 pub mod prefix;
 pub mod report;
 pub mod round;
+pub mod served;
 pub mod state;
 pub mod status;
 pub mod steering;
 pub mod survey;
+pub mod trend;
 
 /// The peers of a supernode, and the fragments of a block.
 pub const SLOTS: usize = 12;

@@ -8,6 +8,7 @@ use crate::{
     SLOTS,
     map::{Card, DiskId, GridId, Holder, Mount, Term},
     prefix::Prefix,
+    served::Served,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +26,7 @@ pub struct NodeReport {
     /// It has not yet asked, under its present map, which of its files it may delete.
     pub sweep_due: bool,
     pub usage: Usage,
+    pub served: Served,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use gridvault_protocol::{
     map::{Holder, Map, Position, Term},
     prefix::Prefix,
     report::NodeReport,
+    trend::{Sample, Span},
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,7 @@ requests! {
     4: SavedMap => Option<Arc<Map>>, on Control;
     5: Fence => Position, on Control;
     6: Adopt => (), on Append;
+    100: Recall => Vec<Sample>, on Background;
 }
 
 /// To every coordinator, from a node that has not been probed lately. Those that stand by may ignore it.
@@ -28,6 +30,10 @@ pub struct Register(pub NodeReport);
 /// To every coordinator, from a gateway. Those that stand by answer `NotNow`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit(pub Order);
+
+/// To every coordinator, from a node that shows the web page. Those that stand by answer `NotNow`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recall(pub Span);
 
 /// The heartbeat, which also carries changes of the map. It never waits for a disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -167,6 +167,7 @@ impl Script {
             coordinator: None,
             sweep_due: false,
             usage: Default::default(),
+            served: Default::default(),
         }
     }
 

@@ -109,9 +109,11 @@ impl BlockApi for Gateway {
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
         self.begin(addresses.len())?;
+        let timing = self.context.meter.begin(|served| &mut served.queries);
         let query = |leader, addresses| Query { leader, domain: self.domain, addresses };
         let receipts = self.scatter(&addresses, |address| *address, query).await?;
         self.hold_for(receipts.iter().flatten());
+        timing.succeeded(receipts.iter().flatten().map(|receipt| receipt.subtree.bytes));
         Ok(receipts)
     }
 
@@ -122,9 +124,11 @@ impl BlockApi for Gateway {
         if weight > MAX_WRITE_BYTES {
             return Err(Error::Invalid(format!("a write of {weight} bytes is over the limit of {MAX_WRITE_BYTES}")));
         }
+        let timing = self.context.meter.begin(|served| &mut served.writes);
         let receipts =
             self.scatter(&uploads, |upload| upload.address, |leader, uploads| Write { leader, uploads, pace }).await?;
         self.hold_for(&receipts);
+        timing.succeeded(receipts.iter().filter(|it| it.subtree.height == 0).map(|leaf| leaf.subtree.bytes));
         Ok(receipts)
     }
 
@@ -147,7 +151,10 @@ impl BlockApi for Gateway {
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
         check_count(addresses.len())?;
-        self.read_blocks(&addresses).await
+        let timing = self.context.meter.begin(|served| &mut served.reads);
+        let blocks = self.read_blocks(&addresses).await?;
+        timing.succeeded(blocks.iter().map(|block| block.packed.data_bytes.into()));
+        Ok(blocks)
     }
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
@@ -164,6 +171,7 @@ impl BlockApi for Gateway {
             }
             Some(retention) => self.check_receipt(&map, &retention.receipt)?,
         }
+        let timing = self.context.meter.begin(|served| &mut served.roots);
         let (mut retries, mut in_doubt) = (Retries::new(&self.context), false);
         loop {
             match self
@@ -173,7 +181,7 @@ impl BlockApi for Gateway {
                 // The attempt before may have landed, and been forgotten since. The caller must not think otherwise.
                 Err(Error::Expired) if in_doubt => return Err(Error::Unavailable("a leader did not answer".into())),
                 Err(error) => retries.pause(error).await?,
-                made => return made,
+                made => return made.inspect(|_| timing.succeeded([])),
             }
             in_doubt = true;
         }

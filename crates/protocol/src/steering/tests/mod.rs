@@ -34,6 +34,7 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         coordinator: None,
         sweep_due: false,
         usage: Default::default(),
+        served: Default::default(),
     }
 }
 

@@ -1,0 +1,44 @@
+//! Counts and times the calls that a gateway serves. A call carries many blocks, so its one lock does not show.
+
+use gridvault_protocol::served::{Calls, Served};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+#[derive(Default)]
+pub struct Meter(Mutex<Served>);
+
+/// A call under way. It counts as failed unless it is told otherwise.
+pub struct Timing<'a> {
+    meter: &'a Meter,
+    kind: fn(&mut Served) -> &mut Calls,
+    began: Instant,
+    bytes: Option<u64>,
+}
+
+impl Meter {
+    pub fn begin(&self, kind: fn(&mut Served) -> &mut Calls) -> Timing<'_> {
+        Timing { meter: self, kind, began: Instant::now(), bytes: None }
+    }
+
+    pub fn served(&self) -> Served {
+        *self.0.lock()
+    }
+}
+
+impl Timing<'_> {
+    /// `sizes` are those of the data that it dealt with, before compression.
+    pub fn succeeded(mut self, sizes: impl IntoIterator<Item = u64>) {
+        self.bytes = Some(sizes.into_iter().fold(0, u64::wrapping_add));
+    }
+}
+
+impl Drop for Timing<'_> {
+    fn drop(&mut self) {
+        let mut served = self.meter.0.lock();
+        let calls = (self.kind)(&mut served);
+        match self.bytes {
+            Some(bytes) => calls.note_success(bytes, self.began.elapsed()),
+            None => calls.failed += 1,
+        }
+    }
+}
