@@ -1,5 +1,5 @@
 use async_trait::async_trait;
-use gridvault_block::{Address, BadBlock, Block, Domain, Epoch, Packed, Receipt, Verified};
+use gridvault_block::{Address, BadBlock, Block, Domain, Epoch, Origin, Packed, Receipt, Verified};
 use serde::{Deserialize, Serialize};
 
 use crate::{Key, ListRequest, Listing, Result, Root, RootRequest, Version};
@@ -73,6 +73,7 @@ pub struct NewBlock {
     /// A receipt for each child, in order (R1).
     pub children: Vec<Receipt>,
     pub packed: Packed,
+    pub origin: Origin,
 }
 
 impl NewBlock {

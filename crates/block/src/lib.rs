@@ -4,10 +4,12 @@
 
 mod address;
 mod block;
+mod origin;
 mod packed;
 mod receipt;
 
 pub use address::{Address, Domain};
 pub use block::{BadBlock, Block, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Verified};
+pub use origin::Origin;
 pub use packed::{Codec, Packed};
 pub use receipt::{Epoch, Receipt, ReceiptKey, Subtree};

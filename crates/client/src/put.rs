@@ -5,7 +5,7 @@ use std::{io, pin::pin, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use gridvault_api::{self as api, Key, MAX_METADATA_BYTES, Retention, Retire, Root};
-use gridvault_block::{Address, Domain, Subtree};
+use gridvault_block::{Address, Domain, Origin, Subtree};
 use tokio::{
     sync::{Semaphore, mpsc},
     time::sleep,
@@ -154,6 +154,8 @@ impl Put<'_> {
             window: Arc::new(Semaphore::new(window_permits)),
             window_permits,
             completed,
+            start: Origin::of_stream(self.key.address()),
+            offset: 0,
         };
         let growing = async move {
             let mut leaves = pin!(leaves(client, self.domain, first, input));
@@ -215,6 +217,9 @@ struct Grower<'a> {
     window_permits: usize,
     /// With the bytes of its leaves.
     completed: mpsc::UnboundedSender<(Parent, u64)>,
+    start: Origin,
+    /// Of the next leaf.
+    offset: u64,
 }
 
 impl Grower<'_> {
@@ -222,7 +227,9 @@ impl Grower<'_> {
         let leaf = Child { address, subtree: Subtree { height: 0, bytes: data.len() as u64 } };
         // One copy serves a whole run.
         let data = if self.builder.open_leaf() == Some(address) { Data::NotAtHand } else { Data::Raw(data) };
-        let completed = self.builder.push(leaf, Pending { need: self.upload.ledger.need(address), data });
+        let origin = self.start.after(self.offset);
+        self.offset += leaf.subtree.bytes;
+        let completed = self.builder.push(leaf, Pending { need: self.upload.ledger.need(address), data, origin });
         self.hand_over(completed).await;
     }
 
@@ -243,7 +250,8 @@ impl Grower<'_> {
         while let Some(Pointer { itself, data, children }) = completed {
             let leaf_bytes = if itself.subtree.height == 1 { itself.subtree.bytes } else { 0 };
             let need = ledger.need(itself.address);
-            let pending = Pending { need: ledger.need(itself.address), data: Data::NotAtHand };
+            let origin = children.first().map_or(self.start, |child| child.origin);
+            let pending = Pending { need: ledger.need(itself.address), data: Data::NotAtHand, origin };
             if need.claim() {
                 let bytes = children.iter().map(Pending::held_bytes).sum::<usize>();
                 let permits = (bytes / PERMIT_BYTES).clamp(self.window_permits.div_ceil(64), self.window_permits);

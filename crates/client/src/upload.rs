@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use gridvault_api::{self as api, MAX_WRITE_BYTES, NewBlock, Pace};
-use gridvault_block::{Address, Packed, Receipt};
+use gridvault_block::{Address, Origin, Packed, Receipt};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
@@ -25,6 +25,7 @@ pub(crate) const PERMIT_BYTES: usize = 256;
 pub(crate) struct Pending {
     pub need: Need,
     pub data: Data,
+    pub origin: Origin,
 }
 
 pub(crate) enum Data {
@@ -65,6 +66,7 @@ pub(crate) struct Upload<'a> {
 impl Upload<'_> {
     pub async fn store(&self, parent: Parent) -> Result<()> {
         let Parent { need, data, mut children, mut share } = parent;
+        let origin = children.first().map(|child| child.origin).unwrap_or_default();
         let mut asked = vec![need.address];
         if self.is_small {
             asked.extend(unknown(&children));
@@ -84,7 +86,7 @@ impl Upload<'_> {
                 for (receipt, child) in receipts.iter_mut().zip(&children) {
                     *receipt = child.need.state().receipt().unwrap_or(*receipt);
                 }
-                vec![NewBlock { address: need.address, children: receipts.clone(), packed: packed.clone() }]
+                vec![NewBlock { address: need.address, children: receipts.clone(), packed: packed.clone(), origin }]
             });
             match written.await {
                 Err(error) if error.is_expired() => self.ledger.discard(&receipts),
@@ -164,7 +166,12 @@ impl Upload<'_> {
             let mut write = Vec::new();
             for (index, packed) in batch.ok_or(Error::EXPIRED)? {
                 blocks[index].data = Data::Packed(packed.clone());
-                write.push(NewBlock { address: blocks[index].need.address, children: Vec::new(), packed });
+                write.push(NewBlock {
+                    address: blocks[index].need.address,
+                    children: Vec::new(),
+                    packed,
+                    origin: blocks[index].origin,
+                });
             }
             writes.push(write);
         }

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Instant};
 use async_trait::async_trait;
 use bytes::Bytes;
 use gridvault_api::{Pace, *};
-use gridvault_block::{Address, Epoch, Packed, Receipt};
+use gridvault_block::{Address, Epoch, Origin, Packed, Receipt};
 use gridvault_grpc::Remote;
 use gridvault_os::{OsHost, TcpNetwork};
 use gridvault_platform::{Host, Lane, Network, Service};
@@ -79,7 +79,12 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     for (bytes, callers) in [(100, 1), (100, 64), (8 << 10, 1), (8 << 10, 64), (128 << 10, 16), (1 << 20, 8)] {
         print!("{bytes:>8}{callers:>8}");
         let payload = Bytes::from(vec![7; bytes]);
-        let block = NewBlock { address: Address([0; 32]), children: Vec::new(), packed: Packed::raw(payload.clone()) };
+        let block = NewBlock {
+            address: Address([0; 32]),
+            children: Vec::new(),
+            packed: Packed::raw(payload.clone()),
+            origin: Origin::default(),
+        };
         let (remote, network, peer) = (remote.clone(), network.clone(), peer.clone());
         measure(callers, move || {
             let (remote, block) = (remote.clone(), block.clone());

@@ -5,7 +5,7 @@ use gridvault_api::{
     Condition, Error, ListRequest, Listing, NewBlock, RequestId, Result, Retention, Retire, Root, RootRequest,
     StoredBlock, Version, Welcome,
 };
-use gridvault_block::{Address, Codec, Domain, Epoch, Packed, Receipt, Subtree};
+use gridvault_block::{Address, Codec, Domain, Epoch, Origin, Packed, Receipt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::proto::{self, write_root_request};
@@ -105,8 +105,13 @@ impl Wire for NewBlock {
     type Message = proto::NewBlock;
 
     fn encode(self) -> proto::NewBlock {
-        let Self { address, children, packed } = self;
-        proto::NewBlock { address: address.encode(), children: children.encode(), packed: Some(packed.encode()) }
+        let Self { address, children, packed, origin: Origin(origin) } = self;
+        proto::NewBlock {
+            address: address.encode(),
+            children: children.encode(),
+            packed: Some(packed.encode()),
+            origin,
+        }
     }
 
     fn decode(block: proto::NewBlock) -> Result<Self> {
@@ -114,6 +119,7 @@ impl Wire for NewBlock {
             address: Wire::decode(block.address)?,
             children: Wire::decode(block.children)?,
             packed: required(block.packed, "a block's data")?,
+            origin: Origin(block.origin),
         })
     }
 }

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use gridvault_api::{Pace, *};
-use gridvault_block::{Address, Domain, Epoch, Packed, Receipt, Subtree};
+use gridvault_block::{Address, Domain, Epoch, Origin, Packed, Receipt, Subtree};
 use gridvault_grpc::{Remote, Traffic, proto};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use prost::Message;
@@ -45,7 +45,12 @@ fn root_telling(key: Key, question: impl std::fmt::Debug) -> Root {
 
 fn block(bytes: usize, children: usize) -> NewBlock {
     let address = Address([bytes as u8; 32]);
-    NewBlock { address, children: vec![receipt(address); children], packed: Packed::raw(vec![5; bytes].into()) }
+    NewBlock {
+        address,
+        children: vec![receipt(address); children],
+        packed: Packed::raw(vec![5; bytes].into()),
+        origin: Origin(7),
+    }
 }
 
 fn heaviest_write() -> Vec<NewBlock> {

@@ -9,7 +9,7 @@
 use std::{sync::Arc, time::Instant};
 
 use gridvault_api::{RequestId, Retention, Retire, RootRequest, Version};
-use gridvault_block::{Address, Codec, Domain, ReceiptKey, Subtree};
+use gridvault_block::{Address, Codec, Domain, Origin, ReceiptKey, Subtree};
 use gridvault_protocol::{
     coding::Payload,
     manifest::{ContainerId, Link, Location, Manifest, Record, Shape},
@@ -51,7 +51,12 @@ impl Grid {
             let payload = Payload { codec: Codec::Raw, data_bytes: 36, packed_bytes: 36, digest: 0 };
             let (number, offset) = (self.stored[at] / 2048, self.stored[at] % 2048 * payload.fragment_bytes());
             self.stored[at] += 1;
-            let location = Location { container: ContainerId { term: Term(1), number }, offset, payload };
+            let location = Location {
+                container: ContainerId { term: Term(1), number },
+                offset,
+                payload,
+                origin: Origin::default(),
+            };
             let children = (height > 0).then(|| Arc::from(children));
             let shape = Shape { domain: Domain::SHARED, subtree: Subtree { height, bytes: 0 }, children };
             self.waiting[at].push(Record::Block { address, shape, location, oldest_receipt: None });

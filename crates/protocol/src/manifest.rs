@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use gridvault_api::RootRequest;
-use gridvault_block::{Address, Domain, Epoch, Subtree};
+use gridvault_block::{Address, Domain, Epoch, Origin, Subtree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -29,6 +29,8 @@ pub struct Location {
     pub container: ContainerId,
     pub offset: u32,
     pub payload: Payload,
+    /// Decides its neighbours when it is rewritten.
+    pub origin: Origin,
 }
 
 impl Location {

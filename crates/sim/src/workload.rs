@@ -5,7 +5,7 @@ use std::{io, time::Duration};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use gridvault_api::{self as api, BlockApi, Key, NewBlock, Order, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Block, Domain, Epoch, Packed, Receipt};
+use gridvault_block::{Block, Domain, Epoch, Origin, Packed, Receipt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -205,7 +205,7 @@ async fn store(user: &User, data: Bytes, children: Vec<Receipt>) -> api::Result<
     {
         return Ok(hit);
     }
-    let block = &NewBlock { address, children, packed };
+    let block = &NewBlock { address, children, packed, origin: Origin::of_stream(address) };
     Ok(user.call(|link| async move { link.write(vec![block.clone()], Pace::Prompt).await }).await?[0])
 }
 

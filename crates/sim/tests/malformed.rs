@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::{NewBlock, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Address, Domain, Packed, Receipt};
+use gridvault_block::{Address, Domain, Origin, Packed, Receipt};
 use gridvault_node::{Node, NodeConfig, inspect::Inspector};
 use gridvault_platform::Files;
 use gridvault_protocol::{
@@ -98,7 +98,10 @@ fn a_client_that_describes_more_bytes_than_can_be_counted_harms_no_status() {
         for _ in 0..8 {
             let addresses: Vec<_> = children.iter().map(|child| child.address).collect();
             let (address, packed) = (Address::of(Domain::SHARED, &addresses, b"x"), Packed::raw("x".into()));
-            children = gateway.write(vec![NewBlock { address, children, packed }], Pace::Prompt).await?.repeat(512);
+            children = gateway
+                .write(vec![NewBlock { address, children, packed, origin: Origin::default() }], Pace::Prompt)
+                .await?
+                .repeat(512);
         }
         let receipt = children[0];
         assert_eq!(receipt.subtree.bytes, 1 << 63);

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::{Error, Health, Key, NewBlock, Order, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Address, Block, Domain, Packed, Receipt};
+use gridvault_block::{Address, Block, Domain, Origin, Packed, Receipt};
 use gridvault_protocol::{
     frame,
     manifest::{Manifest, Record},
@@ -26,7 +26,12 @@ fn key(name: &str) -> Key {
 }
 
 fn leaf(data: &Bytes, packed: Packed) -> NewBlock {
-    NewBlock { address: Block::leaf(data.clone()).address(Domain::SHARED), children: Vec::new(), packed }
+    NewBlock {
+        address: Block::leaf(data.clone()).address(Domain::SHARED),
+        children: Vec::new(),
+        packed,
+        origin: Origin::default(),
+    }
 }
 
 fn write(grid: &SimGrid, gateway: &str, block: &NewBlock) -> Result<(), Error> {
@@ -35,7 +40,7 @@ fn write(grid: &SimGrid, gateway: &str, block: &NewBlock) -> Result<(), Error> {
 
 fn parent_of(child: Receipt) -> NewBlock {
     let address = Address::of(Domain::SHARED, &[child.address], &[]);
-    NewBlock { address, children: vec![child], packed: Packed::raw(Bytes::new()) }
+    NewBlock { address, children: vec![child], packed: Packed::raw(Bytes::new()), origin: Origin::default() }
 }
 
 fn receipt(grid: &SimGrid, gateway: &str, address: Address) -> Receipt {

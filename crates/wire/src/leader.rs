@@ -1,7 +1,7 @@
 //! To a supernode's leader. Replies come in the order of what was asked.
 
 use gridvault_api::{Key, ListRequest, Listing, Pace, Root, RootRequest, Version};
-use gridvault_block::{Address, Domain, Epoch, Packed, Receipt};
+use gridvault_block::{Address, Domain, Epoch, Origin, Packed, Receipt};
 use gridvault_protocol::{
     locate::Whereabouts,
     manifest::{ContainerId, Shape},
@@ -45,6 +45,7 @@ pub struct Upload {
     pub shape: Shape,
     pub oldest_receipt: Option<Epoch>,
     pub packed: Packed,
+    pub origin: Origin,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use gridvault_api::{
     Condition, Gateway, Health, Key, ListRequest, NewBlock, Order, Pace, RequestId, Result, Retention, Retire,
     RootRequest, Version,
 };
-use gridvault_block::{Address, Codec, Domain, Epoch, Packed, Receipt};
+use gridvault_block::{Address, Codec, Domain, Epoch, Origin, Packed, Receipt};
 use gridvault_protocol::map::Settings;
 use tokio::time::sleep;
 
@@ -114,7 +114,7 @@ impl Enemy {
     async fn write(&mut self, children: Vec<Receipt>, packed: Packed, copies: usize) -> Result<()> {
         let addresses: Vec<_> = children.iter().map(|child| child.address).collect();
         let address = Address::of(Domain::SHARED, &addresses, &packed.unpack().unwrap_or_default());
-        let block = NewBlock { address, children, packed };
+        let block = NewBlock { address, children, packed, origin: Origin::of_stream(address) };
         let copies = copies.min(1 + (5 << 20) / block.weight());
         self.receipts.extend(self.gateway.write(vec![block; copies], Pace::Prompt).await?.pop());
         Ok(())

@@ -138,7 +138,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Receipt { address: address.clone(), domain: 1, height: 1, subtree_bytes: 1, epoch: 1, mac: short.clone() };
     let packed = Some(Packed { codec: 1, data_bytes: 16, payload: short.clone() });
     let (addresses, receipts) = (vec![address.clone()], vec![receipt.clone()]);
-    let block = NewBlock { address: address.clone(), children: receipts.clone(), packed: packed.clone() };
+    let block = NewBlock { address: address.clone(), children: receipts.clone(), packed: packed.clone(), origin: 7 };
     let root = Root { key: key.clone(), version: 1, address, subtree_bytes: 1, time_ms: 1, metadata: short.clone() };
     let retain = Some(Retention { receipt: Some(receipt.clone()), metadata: short.clone() });
     let retire = Some(write_root_request::Retire::Only(1));

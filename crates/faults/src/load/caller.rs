@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use gridvault_api::{
     BlockApi, Error, Key, ListRequest, NewBlock, Pace, RequestId, Result, Retention, Retire, Root, RootRequest, Version,
 };
-use gridvault_block::{Address, Epoch, Packed, Receipt};
+use gridvault_block::{Address, Epoch, Origin, Packed, Receipt};
 use rand::prelude::*;
 
 use super::{Load, tap::Tap, tree::Tree};
@@ -99,7 +99,7 @@ impl Caller {
     /// Packs it either way, so that copies of one block differ (R9).
     pub fn pack(&mut self, tree: &Tree, children: Vec<Receipt>) -> NewBlock {
         let packed = if self.dice.random() { Packed::new(&tree.data) } else { Packed::raw(tree.data.clone()) };
-        NewBlock { address: tree.address, children, packed }
+        NewBlock { address: tree.address, children, packed, origin: Origin::of_stream(tree.address) }
     }
 
     pub async fn write(&mut self, blocks: &[NewBlock]) -> Result<Vec<Receipt>> {

@@ -8,13 +8,20 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_api::{BlockApi, Error, MAX_ADDRESSES, NewBlock, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Address, Block, Codec, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, Packed, Receipt, Subtree};
+use gridvault_block::{
+    Address, Block, Codec, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, Origin, Packed, Receipt, Subtree,
+};
 
 use crate::harness::{Grid, MIB, data, recipe, wait_until};
 
 fn block(data: impl Into<Bytes>, children: &[Receipt]) -> NewBlock {
     let block = Block { data: data.into(), children: children.iter().map(|child| child.address).collect() };
-    NewBlock { address: block.address(Domain::SHARED), children: children.to_vec(), packed: Packed::raw(block.data) }
+    NewBlock {
+        address: block.address(Domain::SHARED),
+        children: children.to_vec(),
+        packed: Packed::raw(block.data),
+        origin: Origin::default(),
+    }
 }
 
 #[track_caller]

@@ -56,7 +56,7 @@ impl Gateway {
         }
     }
 
-    fn upload(&self, map: &Map, NewBlock { address, children, packed }: NewBlock) -> Result<Upload> {
+    fn upload(&self, map: &Map, NewBlock { address, children, packed, origin }: NewBlock) -> Result<Upload> {
         let largest = packed.bytes.len().max(packed.data_bytes as usize);
         if largest > MAX_DATA_BYTES {
             return Err(BadBlock::TooLarge(largest).into());
@@ -65,7 +65,7 @@ impl Gateway {
         children.iter().try_for_each(|receipt| self.check_receipt(map, receipt))?;
         let oldest_receipt = children.iter().map(|receipt| receipt.epoch).min();
         let children = (!children.is_empty()).then(|| children.iter().map(|receipt| receipt.address).collect());
-        Ok(Upload { address, shape: Shape { domain: self.domain, subtree, children }, oldest_receipt, packed })
+        Ok(Upload { address, shape: Shape { domain: self.domain, subtree, children }, oldest_receipt, packed, origin })
     }
 
     fn hold_for<'a>(&self, receipts: impl IntoIterator<Item = &'a Receipt>) {

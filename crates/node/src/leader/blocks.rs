@@ -144,13 +144,13 @@ impl Leader {
 /// R2: every upload is checked against its address, even one that is a hit. Returns an item for each of the others.
 fn verify_and_code(uploads: Vec<(bool, Upload)>) -> Result<Vec<Item>, BadBlock> {
     let mut items = Vec::new();
-    for (is_hit, Upload { address, shape, oldest_receipt, packed }) in uploads {
+    for (is_hit, Upload { address, shape, oldest_receipt, packed, origin }) in uploads {
         let actual = Address::of(shape.domain, shape.children(), &packed.unpack()?);
         if actual != address {
             return Err(BadBlock::WrongAddress { expected: address, actual });
         }
         if !is_hit {
-            items.push(Item::Block { address, shape, oldest_receipt, coded: Coded::new(&packed) });
+            items.push(Item::Block { address, shape, oldest_receipt, coded: Coded::new(&packed), origin });
         }
     }
     Ok(items)

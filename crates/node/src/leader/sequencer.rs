@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
-use gridvault_block::{Address, Epoch};
+use gridvault_block::{Address, Epoch, Origin};
 use gridvault_protocol::{
     SLOTS,
     chores::{MAX_CONTAINER_BLOCKS, container_length},
@@ -36,6 +36,7 @@ pub enum Item {
         shape: Shape,
         oldest_receipt: Option<Epoch>,
         coded: Coded,
+        origin: Origin,
     },
 }
 
@@ -203,12 +204,12 @@ impl Leader {
             {
                 (Record::Touch { address, oldest_receipt }, None)
             }
-            Item::Block { address, shape, oldest_receipt, coded } => {
+            Item::Block { address, shape, oldest_receipt, coded, origin } => {
                 let (container, offset) = match batch.blocks.last() {
                     Some((last, _)) => (last.container, last.end()),
                     None => self.place(state),
                 };
-                let location = Location { container, offset, payload: coded.payload };
+                let location = Location { container, offset, payload: coded.payload, origin };
                 batch.blocks.push((location, coded));
                 (Record::Block { address, shape, location, oldest_receipt }, Some(location))
             }

@@ -2,7 +2,7 @@
 
 use std::ops::RangeBounds;
 
-use gridvault_block::Address;
+use gridvault_block::{Address, Origin};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -26,9 +26,20 @@ pub struct Container {
     pub length: u32,
     pub live_bytes: u32,
     pub blocks: u32,
+    /// The least and the greatest origin of the blocks that have been put in it.
+    pub first_origin: Origin,
+    pub last_origin: Origin,
 }
 
 impl Container {
+    /// Before the block is counted.
+    fn admit(&mut self, origin: Origin) {
+        (self.first_origin, self.last_origin) = match self.blocks {
+            0 => (origin, origin),
+            _ => (self.first_origin.min(origin), self.last_origin.max(origin)),
+        };
+    }
+
     pub fn garbage_bytes(&self) -> u32 {
         self.length.saturating_sub(self.live_bytes)
     }
@@ -236,6 +247,7 @@ impl Index {
     fn put(&mut self, address: Address, entry: Entry) {
         let payload = entry.location.payload;
         let container = self.containers.entry(entry.location.container).or_default();
+        container.admit(entry.location.origin);
         container.blocks = container.blocks.saturating_add(1);
         container.live_bytes = container.live_bytes.saturating_add(payload.fragment_bytes());
         self.packed_bytes = self.packed_bytes.saturating_add(u64::from(payload.packed_bytes));
