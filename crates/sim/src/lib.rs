@@ -6,6 +6,7 @@
 mod grid;
 mod history;
 mod inspector;
+mod large;
 mod ledger;
 mod link;
 mod nemesis;
@@ -19,6 +20,7 @@ mod workload;
 pub mod world;
 
 pub use grid::Shape;
+pub use large::{Stage, run_large};
 pub use nemesis::growth_steps;
 pub use plan::GROWTH_SEEDS;
 pub use run::{Outcome, run_seed, run_seeds};

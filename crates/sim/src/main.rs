@@ -3,7 +3,7 @@
 use std::{num::NonZero, ops::Range, process::ExitCode, time::Instant};
 
 use clap::Parser;
-use gridvault_sim::{Outcome, run_seed, run_seeds};
+use gridvault_sim::{Outcome, run_large, run_seed, run_seeds};
 use tracing::level_filters::LevelFilter;
 
 /// Puts simulated grids through storms of faults, and checks that they keep their promises.
@@ -24,10 +24,22 @@ struct Args {
     /// Print how many seeds reached each race and each fault
     #[arg(long)]
     marks: bool,
+    /// Instead of a storm, take a grid of so many nodes through its life, and print the messages of each stage
+    #[arg(long, requires = "seed", value_parser = clap::value_parser!(u16).range(18..))]
+    nodes: Option<u16>,
+    /// For that grid. A full one of 240 nodes has about 200
+    #[arg(long, requires = "nodes", default_value_t = 12)]
+    slots_per_node: u32,
 }
 
 fn main() -> ExitCode {
     let (args, began) = (Args::parse(), Instant::now());
+    let log = args.log.unwrap_or(LevelFilter::OFF);
+    if let (Some(nodes), Some(seed)) = (args.nodes, args.seed) {
+        let verdict = run_large(seed, nodes.into(), args.slots_per_node, log, |stage| print!("{stage}"));
+        println!("{} in {:.1?}", verdict.as_ref().err().map_or("passed", String::as_str), began.elapsed());
+        return if verdict.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    }
     let (mut seeds, mut failed, mut virtual_seconds, mut marks) = (0, 0, 0, gridvault_sim::Marks::new());
     let mut tally = |outcome: Outcome| {
         if let Err(reason) = outcome.verdict {
@@ -40,7 +52,7 @@ fn main() -> ExitCode {
     };
     let jobs = args.jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     match args.seed {
-        Some(seed) => tally(run_seed(seed, args.log.unwrap_or(LevelFilter::OFF))),
+        Some(seed) => tally(run_seed(seed, log)),
         None => run_seeds(args.seeds, jobs, tally),
     }
     if args.marks {

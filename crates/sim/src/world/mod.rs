@@ -21,7 +21,7 @@ use std::{
 
 pub use dice::Dice;
 pub use disk::{Ailment, SimDisk, Snapshot};
-pub use network::{Leg, Miss, Weather, Wires};
+pub use network::{Leg, Miss, Traffic, Weather, Wires};
 use parking_lot::Mutex;
 pub use process::{Blow, Process};
 pub use recorder::Recorder;

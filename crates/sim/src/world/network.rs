@@ -46,6 +46,9 @@ pub enum Leg {
 /// Picks calls by their receiver and their request.
 type Picker = Box<dyn Fn(&str, &[u8]) -> bool + Send>;
 
+/// For each kind of request, the calls that were answered, and the bytes that went both ways.
+pub type Traffic = BTreeMap<u8, (u64, u64)>;
+
 type Listener = (Arc<Process>, Arc<dyn Service>);
 
 /// The network. A process's name is also its endpoint.
@@ -56,6 +59,7 @@ pub struct Wires {
     /// Each cut loses what goes from one of its first set to one of its second.
     cuts: Mutex<BTreeMap<u64, [BTreeSet<String>; 2]>>,
     holds: Mutex<Vec<(Leg, Picker)>>,
+    traffic: Mutex<Traffic>,
     mended: Notify,
     flushed: Notify,
 }
@@ -117,6 +121,17 @@ impl Wires {
         self.cuts.lock().clear();
         self.let_go();
         self.flushed.notify_waiters();
+    }
+
+    /// All since the last time.
+    pub fn take_traffic(&self) -> Traffic {
+        std::mem::take(&mut self.traffic.lock())
+    }
+
+    fn count(&self, kind: u8, bytes: usize) {
+        let mut traffic = self.traffic.lock();
+        let (calls, total) = traffic.entry(kind).or_default();
+        (*calls, *total) = (*calls + 1, *total + bytes as u64);
     }
 
     pub fn is_cut(&self, from: &str, to: &str) -> bool {
@@ -237,6 +252,7 @@ impl Network for Inside {
                 world.trace((&endpoint, &request));
                 let reply = service.handle(request.clone()).await;
                 world.trace(&reply);
+                world.wires.count(kind, request.len() + reply.len());
                 world.step(&process, Step::Handled(kind));
                 pass(Leg::Reply).await;
                 reply
