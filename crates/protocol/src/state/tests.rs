@@ -122,7 +122,7 @@ pub fn container(term: u64, number: u32) -> ContainerId {
 /// The place of a container's `index`th block.
 pub fn at(container: ContainerId, index: u32) -> Location {
     let payload = Payload { codec: Codec::Raw, data_bytes: 90, packed_bytes: 90, digest: 0 };
-    Location { container, offset: index * FRAGMENT, payload, origin: Origin(index) }
+    Location { container, offset: index * FRAGMENT, payload, origin: Origin::default() }
 }
 
 pub fn leaf(number: u32, location: Location) -> Record {
