@@ -5,6 +5,7 @@
 mod address;
 mod block;
 mod origin;
+mod hash;
 mod packed;
 mod receipt;
 
