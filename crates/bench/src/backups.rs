@@ -1,9 +1,8 @@
 //! One backup or one restore, as a client does it. Neither returns an error: a failure is a result, and is counted.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use gridvault_api::{Key, Root};
 use gridvault_client::{Client, PutOptions};
 use parking_lot::Mutex;
@@ -15,9 +14,6 @@ use crate::{
     tally::{Completion, Tally},
 };
 
-/// Of a stream that is longer than this, a client is handed this much at a time.
-const PIECE_BYTES: u64 = 1 << 20;
-
 /// Its time counts from `due`.
 pub(crate) async fn back_up(
     client: &Client,
@@ -27,16 +23,8 @@ pub(crate) async fn back_up(
     tally: &mut Tally,
 ) -> Option<Root> {
     let data_cpu = Arc::new(Mutex::new(Duration::ZERO));
-    let (mut stream, mut left, spent) = (recipe.stream(), recipe.length(), data_cpu.clone());
-    let pieces = std::iter::from_fn(move || {
-        (left > 0).then(|| {
-            timed(&mut spent.lock(), || {
-                let mut piece = vec![0; left.min(PIECE_BYTES) as usize];
-                left -= stream.fill(&mut piece) as u64;
-                Ok(Bytes::from(piece))
-            })
-        })
-    });
+    let source = Source { stream: recipe.stream(), cpu: data_cpu.clone() };
+    let pieces = gridvault_os::pieces(source, client.options().piece_bytes());
     let metadata = serde_json::to_vec(&recipe).expect("a recipe is only numbers").into();
     let outcome = client.put_blocking(key, pieces, PutOptions { metadata, ..PutOptions::default() }).await;
     tally.data_cpu += *data_cpu.lock();
@@ -52,6 +40,18 @@ pub(crate) async fn back_up(
             tally.failed += 1;
             None
         }
+    }
+}
+
+/// Stands for the file that `put` would read.
+struct Source {
+    stream: crate::Stream,
+    cpu: Arc<Mutex<Duration>>,
+}
+
+impl io::Read for Source {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        timed(&mut self.cpu.lock(), || self.stream.read(out))
     }
 }
 

@@ -4,8 +4,8 @@
 
 mod address;
 mod block;
-mod origin;
 mod hash;
+mod origin;
 mod packed;
 mod receipt;
 

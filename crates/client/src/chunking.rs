@@ -30,9 +30,8 @@ impl Chunking {
         }
     }
 
-    /// How much to give one core at a time: enough to be worth the hand-over, and little enough to stay in its cache.
-    pub(crate) fn job_bytes(self) -> usize {
-        16 * self.mean_leaf_bytes
+    pub(crate) fn mean_leaf_bytes(self) -> usize {
+        self.mean_leaf_bytes
     }
 
     fn longest_leaf(self) -> usize {

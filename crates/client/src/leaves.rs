@@ -1,4 +1,7 @@
 //! Turns a source into hashed leaves, on as many cores as it can feed.
+//!
+//! Each cut depends on the one before, but cutting is quick. So a job reads and cuts its portion, starts the next job,
+//! and then hashes what is still in its core's cache. No thread ever waits for another.
 
 use std::{
     collections::VecDeque,
@@ -13,13 +16,14 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, stream};
 use gridvault_block::{Address, Domain};
+use gridvault_platform::Host;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{Client, Error, Progress, Result, chunking::Cutter};
+use crate::{Client, Error, Options, Progress, Result, chunking::Cutter};
 
 /// Enough cores to hash as fast as one can read.
-const MOST_JOBS: usize = 6;
+const MOST_JOBS: usize = 4;
 
 pub(crate) enum Source<'a> {
     /// Read by the put itself.
@@ -121,39 +125,78 @@ pub(crate) fn leaves<'a>(
     first: Portion,
     source: &'a mut Source<'_>,
 ) -> impl Stream<Item = Result<Vec<Leaf>>> + Send + 'a {
-    let (chunking, window_bytes) = (client.options.chunking, client.options.window_bytes);
-    let line = Arc::new(Line { cutter: Mutex::new(Cutter::new(chunking)), turns: Mutex::default() });
+    let turns = Turns { idle: Some(Cutter::new(client.options.chunking)), waiting: VecDeque::new() };
+    let line = Arc::new(Line { host: client.host.clone(), domain, turns: Mutex::new(turns) });
     let jobs = stream::unfold((line, Some(first), source), move |(line, first, source)| async move {
         let fetch: Fetch = match first {
             Some(first) => Box::new(|| Ok(first)),
             None => source.next().await?,
         };
         let (finish, finished) = oneshot::channel();
-        line.turns.lock().push_back((fetch, finish));
-        let job = line.clone();
-        client.host.compute_boxed(Box::new(move || job.take_a_turn(domain)));
+        line.join(Turn { fetch, finish });
         let abandoned = |_| Err(Error::Input(io::Error::other("the process is ending")));
         Some((async move { finished.await.unwrap_or_else(abandoned) }, (line, None, source)))
     });
-    jobs.buffered((window_bytes / 4 / chunking.job_bytes()).clamp(1, MOST_JOBS))
+    jobs.buffered((client.options.window_bytes / 3 / client.options.job_bytes()).clamp(1, MOST_JOBS))
 }
 
-/// Each cut depends on the one before, but cutting is quick. So jobs take turns with the cutter, and then each hashes
-/// what is now in its core's cache while the next one cuts.
+impl Options {
+    /// How much to give one core at a time. Waking a thread costs as much as hashing some hundred KiB.
+    pub(crate) fn job_bytes(&self) -> usize {
+        let leaf_bytes = self.chunking.mean_leaf_bytes();
+        (self.window_bytes / 3 / MOST_JOBS).clamp(16 * leaf_bytes, 64 * leaf_bytes)
+    }
+
+    /// A good size for the pieces of a source.
+    pub fn piece_bytes(&self) -> usize {
+        self.job_bytes().min(2 << 20)
+    }
+}
+
+/// The jobs of one stream, in line for its cutter.
 struct Line {
-    cutter: Mutex<Cutter>,
-    /// One for each job that has yet to run. Jobs may start in any order, so each takes whichever is first.
-    turns: Mutex<VecDeque<(Fetch, Finish)>>,
+    host: Arc<dyn Host>,
+    domain: Domain,
+    turns: Mutex<Turns>,
 }
 
-type Finish = oneshot::Sender<Result<Vec<Leaf>>>;
+struct Turns {
+    /// Here only while nobody is waiting.
+    idle: Option<Cutter>,
+    waiting: VecDeque<Turn>,
+}
+
+struct Turn {
+    fetch: Fetch,
+    finish: oneshot::Sender<Result<Vec<Leaf>>>,
+}
 
 impl Line {
-    fn take_a_turn(&self, domain: Domain) {
-        let mut cutter = self.cutter.lock();
-        let Some((fetch, finish)) = self.turns.lock().pop_front().filter(|(_, finish)| !finish.is_closed()) else {
+    fn join(self: &Arc<Self>, turn: Turn) {
+        let mut turns = self.turns.lock();
+        turns.waiting.push_back(turn);
+        let idle = turns.idle.take();
+        drop(turns);
+        if let Some(cutter) = idle {
+            self.pass_on(cutter);
+        }
+    }
+
+    fn pass_on(self: &Arc<Self>, cutter: Cutter) {
+        let mut turns = self.turns.lock();
+        let Some(turn) = turns.waiting.pop_front() else {
+            turns.idle = Some(cutter);
             return;
         };
+        drop(turns);
+        let line = self.clone();
+        self.host.compute_boxed(Box::new(move || line.take(turn, cutter)));
+    }
+
+    fn take(self: &Arc<Self>, Turn { fetch, finish }: Turn, mut cutter: Cutter) {
+        if finish.is_closed() {
+            return;
+        }
         let cut = fetch().map(|portion| {
             let mut cut = Vec::new();
             portion.pieces.into_iter().for_each(|piece| cutter.push(piece, &mut cut));
@@ -162,8 +205,8 @@ impl Line {
             }
             cut
         });
-        drop(cutter);
-        drop(finish.send(cut.map(|cut| hash(domain, cut))));
+        self.pass_on(cutter);
+        drop(finish.send(cut.map(|cut| hash(self.domain, cut))));
     }
 }
 

@@ -71,6 +71,14 @@ impl Ledger {
         }
     }
 
+    /// Replaces those that have been renewed.
+    pub fn freshen(&self, receipts: &mut [Receipt]) {
+        let entries = self.entries.lock();
+        for receipt in receipts {
+            *receipt = entries.get(&receipt.address).and_then(|entry| entry.state.receipt()).unwrap_or(*receipt);
+        }
+    }
+
     pub fn oldest(&self) -> Option<Epoch> {
         self.entries.lock().values().filter_map(|entry| Some(entry.state.receipt()?.epoch)).min()
     }
@@ -93,6 +101,16 @@ impl State {
 impl Need {
     pub fn state(&self) -> State {
         self.ledger.entries.lock().get(&self.address).map_or(State::Unknown, |entry| entry.state)
+    }
+
+    pub async fn until_unclaimed(&self) {
+        loop {
+            let recorded = self.ledger.next_record();
+            if self.state() != State::Claimed {
+                return;
+            }
+            recorded.await;
+        }
     }
 
     /// If this is true, the caller must get the block's receipt or fail the backup: others will wait for it.

@@ -6,13 +6,16 @@
 
 mod admin;
 mod chunking;
+mod delivery;
 mod error;
 mod expiry;
 mod gateways;
 mod get;
+mod grower;
 mod keeper;
 mod leaves;
 mod ledger;
+mod outbox;
 mod progress;
 mod put;
 mod roots;
@@ -55,7 +58,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(300), discover: true, chunking: Chunking::STANDARD, window_bytes: 32 << 20 }
+        Self { timeout: Duration::from_secs(300), discover: true, chunking: Chunking::STANDARD, window_bytes: 48 << 20 }
     }
 }
 

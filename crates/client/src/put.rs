@@ -3,22 +3,23 @@
 use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, future::BoxFuture, stream};
-use gridvault_api::{self as api, Key, MAX_METADATA_BYTES, Retention, Retire, Root};
-use gridvault_block::{Address, Domain, Origin, Subtree};
-use tokio::{
-    sync::{Semaphore, mpsc},
-    time::sleep,
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    future::{BoxFuture, try_join},
+    stream,
 };
+use gridvault_api::{self as api, Key, MAX_METADATA_BYTES, Retention, Retire, Root};
+use gridvault_block::{Domain, Origin};
+use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
     Client, Error, Progress, Result,
+    grower::Grower,
     keeper::{HOLD_EVERY, keep},
-    leaves::{Input, Leaf, Portion, Source, leaves},
+    leaves::{Input, Portion, Source, leaves},
     roots,
     session::Session,
-    tree::{Builder, Child, Closing, Pointer},
-    upload::{Data, MOST_RECOVERIES, PERMIT_BYTES, Parent, Pending, Upload},
+    upload::{MOST_RECOVERIES, Pending, Upload},
 };
 
 #[derive(Clone, Debug, Default)]
@@ -54,7 +55,7 @@ impl Client {
         source: impl Stream<Item = io::Result<Bytes>> + Send,
         options: PutOptions,
     ) -> Result<Stored> {
-        let input = Input::new(source, self.options.chunking.job_bytes(), options.progress.clone());
+        let input = Input::new(source, self.options.job_bytes(), options.progress.clone());
         self.put_from(key, Source::Stream(input), options).await
     }
 
@@ -66,7 +67,7 @@ impl Client {
         source: impl Iterator<Item = io::Result<Bytes>> + Send + 'static,
         options: PutOptions,
     ) -> Result<Stored> {
-        let input = Input::new(stream::iter(source), self.options.chunking.job_bytes(), options.progress.clone());
+        let input = Input::new(stream::iter(source), self.options.job_bytes(), options.progress.clone());
         self.put_from(key, Source::blocking(input), options).await
     }
 
@@ -117,7 +118,7 @@ impl Put<'_> {
 
     async fn run(&self, first: Portion, input: &mut Source<'_>) -> Result<Root> {
         let (session, is_small) = (self.session, first.is_last);
-        let upload = Upload { session, ledger: Arc::default(), progress: &self.options.progress, is_small };
+        let upload = Upload::new(session, &self.options.progress, is_small);
         let mut keeping = pin!(async {
             if is_small {
                 // Nearly all are over by then, and have saved the call.
@@ -125,7 +126,7 @@ impl Put<'_> {
             }
             keep(&session.client, &upload.ledger).await
         });
-        let mut top = tokio::select! {
+        let top = tokio::select! {
             biased;
             top = self.store_tree(&upload, first, input) => top?,
             error = &mut keeping => return Err(error),
@@ -137,49 +138,34 @@ impl Put<'_> {
         };
         tokio::select! {
             biased;
-            root = self.retain(&upload, &mut top) => root,
+            root = self.retain(&upload, &top) => root,
             never = keeping => never,
         }
     }
 
     /// Returns the top of the tree once all that lies under it is stored.
-    async fn store_tree(&self, upload: &Upload<'_>, first: Portion, input: &mut Source<'_>) -> Result<Pending> {
-        let client = &self.session.client;
-        let window_permits = (client.options.window_bytes / PERMIT_BYTES).clamp(1, 1 << 24);
-        // The window bounds it.
-        let (completed, mut to_store) = mpsc::unbounded_channel();
-        let mut grower = Grower {
-            upload,
-            builder: Builder::new(client.options.chunking, self.domain),
-            window: Arc::new(Semaphore::new(window_permits)),
-            window_permits,
-            completed,
-            start: Origin::of_stream(self.key.address()),
-            offset: 0,
-        };
+    async fn store_tree<'u>(&self, upload: &'u Upload<'u>, first: Portion, input: &mut Source<'_>) -> Result<Pending> {
+        let (waves, mut to_store) = mpsc::unbounded_channel();
+        let mut grower = Grower::new(upload, self.domain, Origin::of_stream(self.key.address()), waves);
         let growing = async move {
-            let mut leaves = pin!(leaves(client, self.domain, first, input));
-            while let Some(hashed) = leaves.try_next().await? {
-                for leaf in hashed {
-                    grower.push_leaf(leaf).await;
-                }
-            }
-            Ok(grower.close(self.domain).await)
+            grower.push_leaves(leaves(&self.session.client, self.domain, first, input)).await?;
+            Ok(grower.close().await)
         };
-        let storing = stream::poll_fn(|context| to_store.poll_recv(context)).map(Ok).try_for_each_concurrent(
-            None,
-            |(parent, leaf_bytes)| async move {
-                upload.store(parent).await?;
-                upload.progress.done.add(leaf_bytes);
-                Ok(())
-            },
-        );
+        let waves = stream::poll_fn(|context| to_store.poll_recv(context)).map(Ok);
+        // In this order, room that a wave has made is taken before the outbox would hurry for the lack of it.
+        let storing = async {
+            tokio::select! {
+                biased;
+                error = upload.keep_delivering() => Err(error),
+                stored = waves.try_for_each_concurrent(None, |wave| upload.store(wave)) => stored,
+            }
+        };
         // Behind a box, since rustc cannot otherwise prove that a put is `Send`.
-        let storing: BoxFuture<'_, Result<()>> = Box::pin(storing);
-        futures::future::try_join(growing, storing).await.map(|(top, ())| top)
+        let both: BoxFuture<'_, _> = Box::pin(try_join(growing, storing));
+        both.await.map(|(top, ())| top)
     }
 
-    async fn retain(&self, upload: &Upload<'_>, top: &mut Pending) -> Result<Root> {
+    async fn retain(&self, upload: &Upload<'_>, top: &Pending) -> Result<Root> {
         let mut receipt = upload.settle(top).await?;
         let retire = if self.options.replace { self.older_versions().await? } else { None };
         for _ in 0..=MOST_RECOVERIES {
@@ -205,64 +191,6 @@ impl Put<'_> {
             Ok(newest) => Ok(Some(Retire::Through(newest.version))),
             Err(error) if error.is_not_found() => Ok(None),
             Err(error) => Err(error),
-        }
-    }
-}
-
-/// Grows the tree, which needs no word from the grid, and hands over each pointer block as the window allows.
-struct Grower<'a> {
-    upload: &'a Upload<'a>,
-    builder: Builder<Pending>,
-    window: Arc<Semaphore>,
-    window_permits: usize,
-    /// With the bytes of its leaves.
-    completed: mpsc::UnboundedSender<(Parent, u64)>,
-    start: Origin,
-    /// Of the next leaf.
-    offset: u64,
-}
-
-impl Grower<'_> {
-    async fn push_leaf(&mut self, Leaf { address, data }: Leaf) {
-        let leaf = Child { address, subtree: Subtree { height: 0, bytes: data.len() as u64 } };
-        // One copy serves a whole run.
-        let data = if self.builder.open_leaf() == Some(address) { Data::NotAtHand } else { Data::Raw(data) };
-        let origin = self.start.after(self.offset);
-        self.offset += leaf.subtree.bytes;
-        let completed = self.builder.push(leaf, Pending { need: self.upload.ledger.need(address), data, origin });
-        self.hand_over(completed).await;
-    }
-
-    async fn close(mut self, domain: Domain) -> Pending {
-        loop {
-            match self.builder.close() {
-                Closing::Pointer(pointer) => self.hand_over(Some(pointer)).await,
-                Closing::Top(top) => return top,
-                Closing::Empty => {
-                    self.push_leaf(Leaf { address: Address::of(domain, &[], &[]), data: Bytes::new() }).await
-                }
-            }
-        }
-    }
-
-    async fn hand_over(&mut self, mut completed: Option<Pointer<Pending>>) {
-        let ledger = &self.upload.ledger;
-        while let Some(Pointer { itself, data, children }) = completed {
-            let leaf_bytes = if itself.subtree.height == 1 { itself.subtree.bytes } else { 0 };
-            let need = ledger.need(itself.address);
-            let origin = children.first().map_or(self.start, |child| child.origin);
-            let pending = Pending { need: ledger.need(itself.address), data: Data::NotAtHand, origin };
-            if need.claim() {
-                let bytes = children.iter().map(Pending::held_bytes).sum::<usize>();
-                let permits = (bytes / PERMIT_BYTES).clamp(self.window_permits.div_ceil(64), self.window_permits);
-                // The window is never closed, and the receiver goes only with the whole backup.
-                if let Ok(share) = self.window.clone().acquire_many_owned(permits as u32).await {
-                    drop(self.completed.send((Parent { need, data, children, share }, leaf_bytes)));
-                }
-            } else {
-                self.upload.progress.done.add(leaf_bytes);
-            }
-            completed = self.builder.push(itself, pending);
         }
     }
 }

@@ -14,6 +14,7 @@ mod units;
 use std::{io::IsTerminal, process::ExitCode};
 
 use clap::{Parser, Subcommand};
+use tokio::runtime::Builder;
 use tracing_subscriber::EnvFilter;
 
 /// A deduplicating, erasure-coded store for backups.
@@ -59,7 +60,12 @@ impl Command {
             Self::Bench(command) => command.run(grid),
             Self::Client(command) => {
                 allocator::tune_for_streaming();
-                block_on(command.run(grid))
+                // A put's work is in its jobs. More threads for the rest would only wake one another.
+                let is_put = matches!(command, commands::Command::Put(_));
+                block_on_with(
+                    if is_put { Builder::new_current_thread() } else { Builder::new_multi_thread() },
+                    command.run(grid),
+                )
             }
             Self::Node(NodeCommand::Order(order)) => block_on(async { order.run(&grid.client()?).await }),
             Self::Node(NodeCommand::Run(node)) => node.run(),
@@ -80,7 +86,11 @@ impl Command {
 
 /// Runs a command that is not a daemon.
 fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+    block_on_with(Builder::new_multi_thread(), command)
+}
+
+fn block_on_with(mut runtime: Builder, command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(command);
     // A thread may still be blocked on stdin, and is not worth waiting for.
     runtime.shutdown_background();

@@ -6,11 +6,13 @@ mod disk;
 mod folder;
 mod host;
 mod open_files;
+mod pieces;
 mod pool;
 mod registry;
 mod tcp;
 
 pub use disk::OsDisk;
 pub use host::{OsHost, cores};
+pub use pieces::pieces;
 pub use registry::{EtcdRegistry, FileRegistry};
 pub use tcp::TcpNetwork;

@@ -1,0 +1,121 @@
+//! Compresses and writes what the outbox has gathered.
+
+use bytes::Bytes;
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
+use gridvault_api::{self as api, MAX_ADDRESSES, MAX_WRITE_BYTES, NewBlock, Pace};
+use gridvault_block::Packed;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::{
+    Error, Result,
+    outbox::{Load, NewLeaf, NewPointer, PERMIT_BYTES},
+    upload::Upload,
+};
+
+/// The data in one job of compression.
+const JOB_BYTES: usize = 2 << 20;
+
+/// A block on its way, and what is let go when it has arrived.
+struct Parcel {
+    block: NewBlock,
+    _share: Option<OwnedSemaphorePermit>,
+    stored: Option<oneshot::Sender<()>>,
+}
+
+impl Upload<'_> {
+    /// Returns only if the backup can no longer succeed.
+    pub async fn keep_delivering(&self) -> Error {
+        let loads = stream::repeat(()).then(|()| self.outbox.next_load()).map(Ok);
+        let delivering = loads.try_for_each_concurrent(None, |(load, on_its_way)| async move {
+            let outcome = self.deliver(load).await;
+            drop(on_its_way);
+            outcome
+        });
+        delivering.await.expect_err("the loads never end")
+    }
+
+    pub async fn deliver(&self, Load { leaves, pointers }: Load) -> Result<()> {
+        self.progress.new.add(leaves.iter().map(|leaf| leaf.data.len() as u64).sum());
+        let host = &self.session.client.host;
+        let jobs = evenly(leaves, JOB_BYTES, |leaf| leaf.data.len()).into_iter();
+        let packed = join_all(jobs.map(|leaves| host.compute(|| Vec::from_iter(leaves.into_iter().map(pack))))).await;
+        let pointers = pointers.into_iter().map(|NewPointer { block, stored }| Parcel {
+            block,
+            _share: None,
+            stored: Some(stored),
+        });
+        let parcels = pointers.chain(packed.into_iter().flatten()).collect();
+        let writes = evenly(parcels, MAX_WRITE_BYTES, |parcel| parcel.block.weight());
+        try_join_all(writes.into_iter().map(|parcels| self.write(parcels))).await.map(drop)
+    }
+
+    async fn write(&self, mut parcels: Vec<Parcel>) -> Result<()> {
+        let pace = if self.is_small { Pace::Prompt } else { Pace::Bulk };
+        while !parcels.is_empty() {
+            let writing = self.session.call(|gateway| {
+                // A write may be retried for longer than a receipt lasts.
+                parcels.iter_mut().for_each(|parcel| self.ledger.freshen(&mut parcel.block.children));
+                let blocks: Vec<_> = parcels.iter().map(|parcel| parcel.block.clone()).collect();
+                self.progress.sent.add(blocks.iter().map(NewBlock::weight).sum::<usize>() as u64);
+                let addresses: Vec<_> = blocks.iter().map(|block| block.address).collect();
+                async move {
+                    let receipts = gateway.write(blocks, pace).await?;
+                    // Others wait for the receipts of these very blocks, and would for ever.
+                    match receipts.iter().map(|receipt| receipt.address).eq(addresses) {
+                        true => Ok(receipts),
+                        false => Err(api::Error::Unavailable("the gateway's receipts are for other blocks".into())),
+                    }
+                }
+            });
+            match writing.await {
+                Ok(receipts) => {
+                    self.ledger.record(receipts);
+                    parcels.drain(..).filter_map(|parcel| parcel.stored).for_each(|stored| _ = stored.send(()));
+                }
+                // One expired receipt fails the whole write. The oldest are to blame, and the other blocks go again.
+                Err(error) if error.is_expired() => {
+                    let oldest = |parcel: &Parcel| parcel.block.children.iter().map(|child| child.epoch).min();
+                    let expired = Some(parcels.iter().filter_map(oldest).min().ok_or(error)?);
+                    for parcel in parcels.extract_if(.., |parcel| oldest(parcel) == expired) {
+                        self.ledger.discard(&parcel.block.children);
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Divides `items` into few groups of about the same weight, none over `limit` unless one item is.
+fn evenly<T>(items: Vec<T>, limit: usize, weight: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let total: usize = items.iter().map(&weight).sum();
+    let enough = total.div_ceil(total.div_ceil(limit).max(1));
+    let (mut groups, mut filled) = (Vec::<Vec<T>>::new(), 0);
+    for item in items {
+        let more = weight(&item);
+        match groups.last_mut() {
+            Some(group) if filled < enough && filled + more <= limit && group.len() < MAX_ADDRESSES => {
+                group.push(item);
+                filled += more;
+            }
+            _ => {
+                groups.push(vec![item]);
+                filled = more;
+            }
+        }
+    }
+    groups
+}
+
+fn pack(NewLeaf { address, data, origin, share }: NewLeaf) -> Parcel {
+    let packed = Packed::new(&data);
+    // As it stands it is a view of the source's buffer, or of one with room for the worst case.
+    let packed = Packed { bytes: Bytes::copy_from_slice(&packed.bytes), ..packed };
+    let share = share.and_then(|mut share| share.split(share.num_permits().min(packed.bytes.len() / PERMIT_BYTES)));
+    Parcel { block: NewBlock { address, children: Vec::new(), packed, origin }, _share: share, stored: None }
+}
