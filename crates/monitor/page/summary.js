@@ -1,0 +1,115 @@
+// The top of the page: is the data safe, is there room, and what is the grid busy with.
+
+import {
+  NEARLY_FULL, bar, byId, count, duration, fact, fullness, html, largest, number, percent, rounded, show, size, sum,
+} from './parts.js';
+
+const [SLOTS, NEEDED] = [12, 9];
+
+const VERDICTS = {
+  healthy: ['good', 'Healthy', 'Every block has all 12 of its fragments.'],
+  degraded: ['warn', 'Degraded', 'Every backup can be read, but some blocks lack fragments.'],
+  unavailable: ['bad', 'Unavailable', 'Some data cannot be read.'],
+};
+
+const heading = text => html('h2', {}, text);
+const figure = (value, words, tone) => html('p', { class: 'figure' }, html('b', { class: tone }, value), ' ', words);
+
+export function showSummary(status) {
+  showHealth(status);
+  showCapacity(status);
+  showSavings(status);
+  showRepair(status);
+  showCollection(status);
+}
+
+// What needs doing, the most urgent first. Commands stand between backticks.
+function advice(status) {
+  const some = nodes => nodes.slice(0, 3).map(node => node.name).join(', ') + (nodes.length > 3 ? ', …' : '');
+  const down = status.nodes.filter(node => !node.up && !node.drained);
+  const failing = status.nodes.filter(node => node.failed_disks);
+  const full = status.nodes.filter(node => fullness(node) >= NEARLY_FULL);
+  const drained = status.nodes.filter(node => node.drained);
+  return [
+    status.lost_blocks && `${count(status.lost_blocks, 'block')} out of reach. \`gridvault verify\` names the backups.`,
+    status.collection.audit_failed && 'An audit disagreed with the counts, so nothing is deleted. Keep the logs.',
+    !status.coordinator && 'No coordinator is active, so failover and collection wait. Start one.',
+    down.length && `${count(down.length, 'node')} down (${some(down)}). Restart, or \`gridvault node forget\`.`,
+    failing.length && `${count(failing.length, 'node')} with a failed disk (${some(failing)}). Replace it.`,
+    full.length && `${count(full.length, 'node')} nearly full. Add nodes, or \`gridvault expire\`.`,
+    drained.length && `Drained, and ready to be switched off: ${some(drained)}.`,
+  ].filter(Boolean);
+}
+
+function showHealth(status) {
+  const [tone, word, meaning] = VERDICTS[status.health];
+  const withCode = text => text.split('`').map((part, at) => (at % 2 ? html('code', {}, part) : part));
+  const margin = (left, thing, tone) =>
+    html('span', {}, html('b', { class: tone }, left), left === 1 ? thing : `${thing}s`);
+  const fewest = SLOTS - largest(status.supernodes.map(supernode => SLOTS - supernode.fragments));
+  const cell = (_, at) => html('i', { class: at < fewest && (fewest < NEEDED ? 'bad' : at < NEEDED ? 'data' : 'good') });
+  const { nodes, hosts, racks } = status.margin;
+  document.title = `${word} · Gridvault`;
+  byId('health').className = `card ${tone}`;
+  show('health',
+    html('div', { class: 'verdict' },
+      html('strong', {}, word),
+      html('p', {}, meaning, ' ', status.writable ? 'Writes are taken.' : html('b', { class: 'bad' }, 'Some writes must wait.')),
+      html('ul', {}, advice(status).map(line => html('li', {}, withCode(line))))),
+    html('div', {},
+      heading('Can still lose any'),
+      html('div', { class: 'margins' },
+        margin(nodes, 'node', ['bad', 'warn', 'warn'][nodes]), margin(hosts, 'host'), margin(racks, 'rack')),
+      html('p', { class: 'faint' }, 'at once, and still read every backup')),
+    html('div', {},
+      heading('Weakest block'),
+      html('div', { class: 'fragments' }, Array.from({ length: SLOTS }, cell)),
+      html('p', { class: 'faint' }, `${fewest} of ${SLOTS} fragments; any ${NEEDED} will do`)));
+}
+
+function showCapacity(status) {
+  const up = status.nodes.filter(node => node.up);
+  const [used, capacity] = [sum(up.map(node => node.used_bytes)), sum(up.map(node => node.capacity_bytes))];
+  const fullest = largest(up.map(fullness));
+  show('capacity', heading('Capacity'),
+    figure(percent(used / capacity), `of ${size(capacity)} used`),
+    bar(used / capacity, fullest >= NEARLY_FULL ? 'warn' : 'data'),
+    fact('Free', size(Math.max(0, capacity - used))),
+    fact('Fullest node', percent(fullest)),
+    fact('Blocks', number(status.blocks)));
+}
+
+function showSavings({ logical_bytes: logical, packed_bytes: packed, stored_bytes: stored }) {
+  const step = (name, bytes, tone) => [fact(name, size(bytes)), bar(bytes / Math.max(logical, packed, stored), tone)];
+  show('savings', heading('Savings'),
+    logical && packed ? figure(`${rounded(logical / packed)}×`, 'smaller before coding') : figure('–', 'no backups yet'),
+    step('Backups', logical, 'pale'), step('Deduplicated, compressed', packed, 'data'), step('On disk, coded 9 + 3', stored, 'data'));
+}
+
+function showRepair(status) {
+  const { supernodes, planned } = status;
+  const atRest = supernodes.filter(one => one.health === 'healthy' && !one.moving_slots && !one.splitting).length;
+  const left = status.pending_bytes + planned.bytes;
+  const [moving, splitting] = [sum(supernodes.map(one => one.moving_slots)), supernodes.filter(one => one.splitting)];
+  const both = (begun, planned) => number(begun) + (planned ? `, ${number(planned)} planned` : '');
+  const time = status.seconds_left ? `, ${duration(status.seconds_left)} or more` : '';
+  show('repair', heading('Repair and growth'),
+    left ? figure(size(left), `to go${time}`) : figure(status.settled ? 'Settled' : 'Under way', ''),
+    bar(atRest / supernodes.length, status.settled ? 'good' : 'work'),
+    fact('Supernodes at rest', `${number(atRest)} of ${number(supernodes.length)}`),
+    fact('Slots to fill', both(moving, planned.moves)),
+    fact('Splits', both(splitting.length, planned.splits)),
+    fact('Budget of a node', `${size(status.budget_bytes_per_second)}/s`));
+}
+
+function showCollection({ collection, epoch, supernodes }) {
+  const share = collection.verdicts / supernodes.length;
+  const audit = collection.audited ? `agreed in epoch ${collection.audited}` : 'none yet';
+  show('collection', heading('Collection'),
+    figure(size(collection.condemned_bytes + collection.garbage_bytes), 'to be freed'),
+    bar(share, share === 1 ? 'good' : 'work'),
+    fact(`Round of epoch ${number(epoch)}`, `${number(collection.verdicts)} of ${count(supernodes.length, 'verdict')}`),
+    fact('Condemned', size(collection.condemned_bytes)),
+    fact('Awaiting compaction', size(collection.garbage_bytes)),
+    fact('Audit', collection.audit_failed ? html('b', { class: 'bad' }, 'disagreed') : audit));
+}

@@ -1,0 +1,99 @@
+//! Metrics are made at each scrape from what the daemon keeps anyway, so the data path knows nothing of Prometheus.
+//!
+//! No label names a supernode: there are thousands, and each split would end one series and begin two.
+
+mod grid;
+mod node;
+
+use std::fmt;
+
+use procfs::{WithCurrentSystemInfo, process::Process};
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric, text},
+    metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
+    registry::Registry,
+};
+
+use crate::Readings;
+
+pub fn encode(readings: Readings, ready: bool) -> Result<String, fmt::Error> {
+    let (mut registry, mut text) = (Registry::default(), String::new());
+    registry.register_collector(Box::new(Scrape { readings, ready }));
+    text::encode(&mut text, &registry).map(|()| text)
+}
+
+#[derive(Debug)]
+struct Scrape {
+    readings: Readings,
+    ready: bool,
+}
+
+impl Collector for Scrape {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let out = &mut Sheet(encoder);
+        let role = if matches!(self.readings, Readings::Node(_)) { "node" } else { "coordinator" };
+        let labels = [("role", role), ("version", env!("CARGO_PKG_VERSION"))];
+        let mut build = out.0.encode_descriptor("gridvault_build", "What this process is.", None, MetricType::Info)?;
+        build.encode_info(&labels)?;
+        out.flag("gridvault_ready", "It can do its job, as /readyz says.", self.ready)?;
+        process(out)?;
+        let active = "This coordinator is the active one, and speaks for the grid.";
+        match &self.readings {
+            Readings::Node(report) => node::encode(out, report),
+            Readings::Active(status) => out.flag("gridvault_coordinator_active", active, true).and(grid::encode(out, status)),
+            Readings::StandingBy => out.flag("gridvault_coordinator_active", active, false),
+        }
+    }
+}
+
+/// Under the names that every Prometheus client uses.
+fn process(out: &mut Sheet) -> fmt::Result {
+    let Ok((stat, files)) = Process::myself().and_then(|this| Ok((this.stat()?, this.fd_count()?))) else {
+        return Ok(());
+    };
+    let seconds = |ticks: u64| ticks as f64 / procfs::ticks_per_second() as f64;
+    let started = procfs::boot_time_secs().unwrap_or(0) + seconds(stat.starttime) as u64;
+    out.counter("process_cpu_seconds", "CPU time used.", seconds(stat.utime + stat.stime))?;
+    out.gauge("process_resident_memory_bytes", "Resident memory.", stat.rss_bytes().get())?;
+    out.gauge("process_open_fds", "Open files and sockets.", files as u64)?;
+    out.gauge("process_start_time_seconds", "When it started, since 1970.", started)
+}
+
+/// Writes one metric a call. Values go out as floats, which is how Prometheus keeps them.
+struct Sheet<'a>(DescriptorEncoder<'a>);
+
+impl Sheet<'_> {
+    fn counter(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+        ConstCounter::new(value).encode(self.0.encode_descriptor(name, help, None, MetricType::Counter)?)
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        ConstGauge::new(value as f64).encode(self.0.encode_descriptor(name, help, None, MetricType::Gauge)?)
+    }
+
+    fn flag(&mut self, name: &str, help: &str, value: bool) -> fmt::Result {
+        self.gauge(name, help, value.into())
+    }
+
+    fn counters(&mut self, name: &str, help: &str, label: &str, series: impl Series) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        series.each(|key, value| ConstCounter::new(value).encode(family.encode_family(&[(label, key)])?))
+    }
+
+    fn gauges(&mut self, name: &str, help: &str, label: &str, series: impl Series) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        series.each(|key, value| ConstGauge::new(value).encode(family.encode_family(&[(label, key)])?))
+    }
+}
+
+/// A value for each value of one label.
+trait Series {
+    fn each(self, write: impl FnMut(&str, f64) -> fmt::Result) -> fmt::Result;
+}
+
+impl<K: AsRef<str>, I: IntoIterator<Item = (K, u64)>> Series for I {
+    fn each(self, mut write: impl FnMut(&str, f64) -> fmt::Result) -> fmt::Result {
+        self.into_iter().try_for_each(|(key, value)| write(key.as_ref(), value as f64))
+    }
+}

@@ -1,0 +1,176 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+
+tests:
+  - name: a failover is not worth waking anybody, and an outage is
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_grid_health{job="g",state="unavailable"}', values: 0 1 0 1x5 }
+      - { series: 'gridvault_grid_writable{job="g"}', values: 1 0 1 0x9 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: GridvaultDataUnavailable, exp_alerts: [] }
+      - eval_time: 4m
+        alertname: GridvaultDataUnavailable
+        exp_alerts:
+          - exp_labels: { job: g, severity: critical }
+            exp_annotations:
+              summary: Some backups cannot be read. Bring back the nodes that are down.
+      - { eval_time: 6m, alertname: GridvaultNotWritable, exp_alerts: [] }
+      - eval_time: 8m
+        alertname: GridvaultNotWritable
+        exp_alerts:
+          - exp_labels: { job: g, severity: critical }
+            exp_annotations:
+              summary: Backups cannot be stored. The grid is full, or too few nodes are up.
+
+  - name: only the margin in nodes counts, since a grid in one rack never has one in racks
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_grid_margin{job="g",of="nodes"}', values: 2x4 0x5 }
+      - { series: 'gridvault_grid_margin{job="g",of="racks"}', values: 0x10 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: GridvaultMarginLow, exp_alerts: [] }
+      - eval_time: 7m
+        alertname: GridvaultMarginLow
+        exp_alerts:
+          - exp_labels: { job: g, severity: critical }
+            exp_annotations:
+              summary: The grid can survive the loss of only 0 more nodes.
+
+  - name: an alert outlives the coordinator under which it began
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_grid_health{job="g",instance="c1",state="degraded"}', values: 1x39 stale }
+      - { series: 'gridvault_grid_health{job="g",instance="c2",state="degraded"}', values: _x40 1x40 }
+    alert_rule_test:
+      - { eval_time: 59m, alertname: GridvaultDegraded, exp_alerts: [] }
+      - eval_time: 61m
+        alertname: GridvaultDegraded
+        exp_alerts:
+          - exp_labels: { job: g, severity: warning }
+            exp_annotations:
+              summary: Some blocks have lacked fragments for an hour.
+
+  - name: a long repair is not a stalled one
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_grid_pending_bytes{job="g"}', values: 9000-10x99 8000x99 }
+    alert_rule_test:
+      - { eval_time: 99m, alertname: GridvaultRepairStalled, exp_alerts: [] }
+      - eval_time: 170m
+        alertname: GridvaultRepairStalled
+        exp_alerts:
+          - exp_labels: { job: g, severity: warning }
+            exp_annotations:
+              summary: There are fragments to rebuild or move, and their amount has not fallen for half an hour.
+
+  - name: a failed audit is told at once
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_grid_audit_failed{job="g"}', values: 0 1 }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: GridvaultAuditFailed, exp_alerts: [] }
+      - eval_time: 1m
+        alertname: GridvaultAuditFailed
+        exp_alerts:
+          - exp_labels: { job: g, severity: critical }
+            exp_annotations:
+              summary: An audit disagreed with the reference counts, so no block is being deleted.
+
+  - name: a coordinator that stands by is not enough
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_ready{job="g",instance="c2"}', values: 1x10 }
+      - { series: 'gridvault_coordinator_active{job="g",instance="c1"}', values: 1x4 stale }
+      - { series: 'gridvault_coordinator_active{job="g",instance="c2"}', values: 0x10 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: GridvaultNoCoordinator, exp_alerts: [] }
+      - { eval_time: 10m, alertname: GridvaultNotScraped, exp_alerts: [] }
+      - eval_time: 8m
+        alertname: GridvaultNoCoordinator
+        exp_alerts:
+          - exp_labels: { job: g, severity: critical }
+            exp_annotations:
+              summary: No coordinator is active, so there is no failover, and other alerts cannot fire.
+
+  - name: silence is not health
+    interval: 1m
+    input_series: []
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: GridvaultNotScraped
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No node or coordinator can be scraped. Is the grid down, or the token revoked?
+
+  - name: a restart passes unnoticed, and a dead node or disk is named
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_grid_node_up{job="g",node="n1"}', values: 1 0 0 1x9 }
+      - { series: 'gridvault_grid_node_up{job="g",node="n2"}', values: 1 0x9 }
+      - { series: 'gridvault_grid_node_failed_disks{job="g",node="n1"}', values: 0x3 1x9 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: GridvaultNodeDown, exp_alerts: [] }
+      - eval_time: 7m
+        alertname: GridvaultNodeDown
+        exp_alerts:
+          - exp_labels: { job: g, severity: warning, node: n2 }
+            exp_annotations:
+              summary: n2 is down.
+      - eval_time: 7m
+        alertname: GridvaultDiskFailed
+        exp_alerts:
+          - exp_labels: { job: g, severity: warning, node: n1 }
+            exp_annotations:
+              summary: A disk of n1 has failed or is missing.
+
+  - name: a grid fills
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_grid_stored_bytes{job="g"}', values: 79x19 85x20 }
+      - { series: 'gridvault_grid_capacity_bytes{job="g"}', values: 100x40 }
+    alert_rule_test:
+      - { eval_time: 19m, alertname: GridvaultNearlyFull, exp_alerts: [] }
+      - eval_time: 31m
+        alertname: GridvaultNearlyFull
+        exp_alerts:
+          - exp_labels: { job: g, severity: warning }
+            exp_annotations:
+              summary: The grid is 85% full.
+
+  - name: a few failed writes are what retries are for
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_gateway_failed_calls_total{job="g",call="write"}', values: 0+1x19 50+50x20 }
+      - { series: 'gridvault_gateway_call_seconds_count{job="g",call="write"}', values: 0+100x40 }
+    alert_rule_test:
+      - { eval_time: 19m, alertname: GridvaultWritesFailing, exp_alerts: [] }
+      - eval_time: 35m
+        alertname: GridvaultWritesFailing
+        exp_alerts:
+          - exp_labels: { job: g, severity: warning }
+            exp_annotations:
+              summary: More than one write fails for every ten that succeed.
+
+  - name: what should take hours is still so after a day
+    interval: 4m
+    input_series:
+      - { series: 'gridvault_grid_epoch{job="g"}', values: 1+1x9 10x400 }
+      - { series: 'gridvault_build_info{job="g",version="1"}', values: 1x400 }
+      - { series: 'gridvault_build_info{job="g",version="2"}', values: 1x400 }
+    alert_rule_test:
+      - { eval_time: 23h, alertname: GridvaultMixedVersions, exp_alerts: [] }
+      - eval_time: 25h
+        alertname: GridvaultMixedVersions
+        exp_alerts:
+          - exp_labels: { job: g, severity: warning }
+            exp_annotations:
+              summary: An upgrade has been left unfinished.
+      - { eval_time: 24h, alertname: GridvaultCollectionStalled, exp_alerts: [] }
+      - eval_time: 25h
+        alertname: GridvaultCollectionStalled
+        exp_alerts:
+          - exp_labels: { job: g, severity: warning }
+            exp_annotations:
+              summary: No epoch has ended for a day, so no space is being freed.

@@ -1,0 +1,112 @@
+# Alerts for a grid. docs/operations.md says what to do about each.
+#
+# The gridvault_grid_* series come from whichever coordinator is active. Rules aggregate them by job, so that a change
+# of coordinator does not reset an alert. Give each grid a job of its own.
+groups:
+  - name: gridvault-safety
+    rules:
+      - alert: GridvaultDataUnavailable
+        expr: max by (job) (gridvault_grid_health{state="unavailable"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Some backups cannot be read. Bring back the nodes that are down.
+
+      - alert: GridvaultMarginLow
+        expr: min by (job) (gridvault_grid_margin{of="nodes"}) <= 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The grid can survive the loss of only {{ $value }} more nodes.
+
+      - alert: GridvaultDegraded
+        expr: max by (job) (gridvault_grid_health{state="degraded"}) == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: Some blocks have lacked fragments for an hour.
+
+      - alert: GridvaultRepairStalled
+        expr: >-
+          max by (job) (min_over_time(gridvault_grid_pending_bytes[30m])) > 0
+          unless on (job) resets(gridvault_grid_pending_bytes[30m]) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: There are fragments to rebuild or move, and their amount has not fallen for half an hour.
+
+      - alert: GridvaultAuditFailed
+        expr: max by (job) (gridvault_grid_audit_failed) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: An audit disagreed with the reference counts, so no block is being deleted.
+
+  - name: gridvault-machines
+    rules:
+      - alert: GridvaultNoCoordinator
+        # Without one, the rules on the grid as a whole see nothing. So this one must not depend on it.
+        expr: count by (job) (gridvault_ready) unless on (job) gridvault_coordinator_active == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: No coordinator is active, so there is no failover, and other alerts cannot fire.
+
+      - alert: GridvaultNotScraped
+        expr: absent(gridvault_ready)
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: No node or coordinator can be scraped. Is the grid down, or the token revoked?
+
+      - alert: GridvaultNodeDown
+        expr: max by (job, node) (gridvault_grid_node_up) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} is down."
+
+      - alert: GridvaultDiskFailed
+        expr: max by (job, node) (gridvault_grid_node_failed_disks) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: A disk of {{ $labels.node }} has failed or is missing.
+
+      - alert: GridvaultMixedVersions
+        expr: count by (job) (count by (job, version) (gridvault_build_info)) > 1
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: An upgrade has been left unfinished.
+
+  - name: gridvault-service
+    rules:
+      - alert: GridvaultNotWritable
+        expr: min by (job) (gridvault_grid_writable) == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: Backups cannot be stored. The grid is full, or too few nodes are up.
+
+      - alert: GridvaultNearlyFull
+        expr: max by (job) (gridvault_grid_stored_bytes / gridvault_grid_capacity_bytes) >= 0.8
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The grid is {{ $value | humanizePercentage }} full.
+
+      - alert: GridvaultWritesFailing
+        expr: >-
+          sum by (job) (rate(gridvault_gateway_failed_calls_total{call="write"}[5m]))
+          > 0.1 * sum by (job) (rate(gridvault_gateway_call_seconds_count{call="write"}[5m]))
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: More than one write fails for every ten that succeed.
+
+      - alert: GridvaultCollectionStalled
+        # For the usual epoch of four hours.
+        expr: max by (job) (gridvault_grid_epoch) == max by (job) (gridvault_grid_epoch offset 1d)
+        labels: { severity: warning }
+        annotations:
+          summary: No epoch has ended for a day, so no space is being freed.
