@@ -93,6 +93,19 @@ tests:
             exp_annotations:
               summary: No coordinator is active, so there is no failover, and other alerts cannot fire.
 
+  - name: a coordinator has lost its registry
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_ready{job="g",instance="c1"}', values: 1 0x9 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: GridvaultNotReady, exp_alerts: [] }
+      - eval_time: 6m
+        alertname: GridvaultNotReady
+        exp_alerts:
+          - exp_labels: { job: g, severity: warning, instance: c1 }
+            exp_annotations:
+              summary: c1 runs, but cannot do its job. Its /readyz says why.
+
   - name: silence is not health
     interval: 1m
     input_series: []

@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: No node or coordinator can be scraped. Is the grid down, or the token revoked?
 
+      - alert: GridvaultNotReady
+        expr: gridvault_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but cannot do its job. Its /readyz says why."
+
       - alert: GridvaultNodeDown
         expr: max by (job, node) (gridvault_grid_node_up) == 0
         for: 5m

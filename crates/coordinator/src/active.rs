@@ -226,7 +226,9 @@ impl Active {
             return Ok(false);
         }
         if shown > self.stored.map.version {
-            self.shared.coordinator.warn(format!("a node has a newer map than the registry; {REBUILD_ADVICE}"));
+            self.shared
+                .coordinator
+                .warn_of_registry(format!("a node has a newer map than the registry; {REBUILD_ADVICE}"));
         }
         Ok(self.shared.watch.lock().newest_version <= self.stored.map.version)
     }
@@ -259,7 +261,7 @@ impl Active {
     }
 
     fn complain(&self, error: &StoreError) {
-        self.shared.coordinator.warn(error.to_string());
+        self.shared.coordinator.warn_of_registry(error.to_string());
     }
 
     /// The map as it should be now, and the answers to give once it is.

@@ -54,6 +54,8 @@ use crate::{
 const REGISTRATION_LASTS: Duration = Duration::from_secs(3);
 const MAX_REGISTRATIONS: usize = 4096;
 const WARN_EVERY: Duration = Duration::from_secs(30);
+/// Longer than one call to the registry may take.
+const FAILURE_LASTS: Duration = Duration::from_secs(4);
 const REBUILD_ADVICE: &str = "nothing is changed until the registry is rebuilt: run `gridvault coordinator rebuild`";
 
 #[derive(Clone, Debug)]
@@ -79,6 +81,7 @@ pub struct Coordinator {
     /// It cannot see most nodes, and another coordinator might.
     blind: AtomicBool,
     warned: Mutex<BTreeMap<String, Instant>>,
+    registry_failed: Mutex<Option<Instant>>,
 }
 
 impl Coordinator {
@@ -94,9 +97,15 @@ impl Coordinator {
             active: Mutex::default(),
             blind: AtomicBool::new(false),
             warned: Mutex::default(),
+            registry_failed: Mutex::default(),
         });
         coordinator.platform.host.spawn(coordinator.clone().run(lease));
         coordinator
+    }
+
+    /// Whether its registry answers, and holds a map that it could govern by.
+    pub fn is_ready(&self) -> bool {
+        self.registry_failed.lock().is_none_or(|at| at.elapsed() > FAILURE_LASTS)
     }
 
     /// The grid as the last probes showed it. `None` unless this coordinator is active, and has probed every node.
@@ -114,7 +123,7 @@ impl Coordinator {
 
     async fn run(self: Arc<Self>, mut lease: Lease) {
         loop {
-            lease.acquire().await;
+            lease.acquire(|error| self.warn_of_registry(error.to_string())).await;
             tracing::info!("this coordinator is now the active one");
             tokio::select! {
                 biased;
@@ -129,7 +138,7 @@ impl Coordinator {
             match self.load_or_form().await {
                 Ok(Some(stored)) => Active::run(self.clone(), stored).await,
                 Ok(None) => {}
-                Err(error) => self.warn(error.to_string()),
+                Err(error) => self.warn_of_registry(error.to_string()),
             }
             sleep(Duration::from_millis(100)).await;
         }
@@ -142,7 +151,10 @@ impl Coordinator {
         let registrations = self.registrations.lock().clone();
         // However long ago that was: a second grid must never be formed over the first.
         if let Some((_, old)) = registrations.values().find(|(_, report)| report.map.is_some()) {
-            self.warn(format!("the registry is empty, but {} belongs to a grid; {REBUILD_ADVICE}", old.card.name));
+            self.warn_of_registry(format!(
+                "the registry is empty, but {} belongs to a grid; {REBUILD_ADVICE}",
+                old.card.name
+            ));
             return Ok(None);
         }
         let nodes = recent(registrations);
@@ -186,6 +198,11 @@ impl Coordinator {
         events.try_send(Event::Ordered(order, reply)).map_err(|_| not_now("is busy"))?;
         drop(events);
         Ok(ticket.await.map_err(|_| not_now("cannot change the map just now"))??)
+    }
+
+    fn warn_of_registry(&self, message: String) {
+        *self.registry_failed.lock() = Some(Instant::now());
+        self.warn(message);
     }
 
     /// For trouble that lasts, and would otherwise be logged several times a second.

@@ -14,9 +14,13 @@ Exit codes:
   77  Not allowed";
 
 /// The code is decided by the first of the grid's errors among the causes.
-pub fn report(error: &anyhow::Error) -> ExitCode {
-    // With stderr gone there is nobody left to tell.
-    let _ = writeln!(std::io::stderr(), "gridvault: {error:#}");
+pub fn report(error: &anyhow::Error, as_event: bool) -> ExitCode {
+    if as_event {
+        tracing::error!("{error:#}");
+    } else {
+        // With stderr gone there is nobody left to tell.
+        let _ = writeln!(std::io::stderr(), "gridvault: {error:#}");
+    }
     ExitCode::from(error.chain().find_map(code).unwrap_or(1))
 }
 

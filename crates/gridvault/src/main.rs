@@ -9,13 +9,14 @@ mod exit;
 mod folders;
 mod inspect;
 mod local;
+mod logs;
+mod manual;
 mod units;
 
-use std::{io::IsTerminal, process::ExitCode};
+use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use tokio::runtime::Builder;
-use tracing_subscriber::EnvFilter;
 
 /// A deduplicating, erasure-coded store for backups.
 #[derive(Parser)]
@@ -25,6 +26,8 @@ struct Cli {
     command: Command,
     #[command(flatten)]
     grid: connect::GridArgs,
+    #[command(flatten)]
+    logs: logs::LogArgs,
 }
 
 #[derive(Subcommand)]
@@ -44,6 +47,8 @@ enum Command {
     Local(local::Args),
     /// Count every block's fragments on the disks of a stopped grid, and print the census as JSON
     Inspect(inspect::Args),
+    #[command(flatten)]
+    Manual(manual::Command),
 }
 
 #[derive(Subcommand)]
@@ -72,6 +77,7 @@ impl Command {
             Self::Coordinator(command) => command.run(),
             Self::Inspect(command) => command.run(),
             Self::Local(command) => command.run(),
+            Self::Manual(command) => command.run(Cli::command()),
         }
     }
 
@@ -98,15 +104,10 @@ fn block_on_with(mut runtime: Builder, command: impl Future<Output = anyhow::Res
 }
 
 fn main() -> ExitCode {
-    let Cli { command, grid } = Cli::parse();
-    tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_from_env("GRIDVAULT_LOG").unwrap_or_else(|_| command.log_level().into()))
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        .log_internal_errors(false)
-        .init();
+    let Cli { command, grid, logs } = Cli::parse();
+    logs.init(command.log_level());
     match command.run(&grid) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => exit::report(&error),
+        Err(error) => exit::report(&error, logs.is_structured()),
     }
 }

@@ -31,7 +31,7 @@ pub trait Subject: Send + Sync + 'static {
     /// Fails with `Denied` unless the bearer of this token may watch the grid.
     fn admit(&self, token: &str) -> Result<()>;
 
-    async fn readings(&self) -> Readings;
+    async fn readings(&self) -> Result<Readings>;
 
     async fn status(&self) -> Result<Status>;
 

@@ -43,6 +43,9 @@ impl Plot {
                 pending_bytes: to.pending_bytes,
             }
         };
-        Self { seconds: span.length_ms() / 1000, points: samples.iter().zip(samples.iter().skip(1)).map(point).collect() }
+        Self {
+            seconds: span.length_ms() / 1000,
+            points: samples.iter().zip(samples.iter().skip(1)).map(point).collect(),
+        }
     }
 }

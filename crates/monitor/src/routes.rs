@@ -44,7 +44,8 @@ struct Refusal(StatusCode, String);
 
 impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
-        let code = if matches!(error, Error::Denied(_)) { StatusCode::FORBIDDEN } else { StatusCode::SERVICE_UNAVAILABLE };
+        let code =
+            if matches!(error, Error::Denied(_)) { StatusCode::FORBIDDEN } else { StatusCode::SERVICE_UNAVAILABLE };
         Self(code, error.to_string())
     }
 }
@@ -96,7 +97,7 @@ impl Routes {
         }
         match path {
             "/metrics" => {
-                let text = metrics::encode(self.subject.readings().await, self.subject.readiness().is_ok());
+                let text = metrics::encode(self.subject.readings().await?, self.subject.readiness().is_ok());
                 Ok((METRICS, text.map_err(failure)?.into()))
             }
             "/api/status" => self.status().await,

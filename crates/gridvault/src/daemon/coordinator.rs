@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     host_name, listen,
     options::{self, SettingsOptions},
+    watched::WatchedCoordinator,
 };
 
 pub const LISTEN: &str = "127.0.0.1:7410";
@@ -52,6 +53,9 @@ pub struct Options {
     /// Where to listen for nodes [default: 127.0.0.1:7410]
     #[arg(long, value_name = "HOST:PORT")]
     pub listen: Option<String>,
+    /// Where to serve health checks, metrics and the web page, usually on port 7421 [default: nowhere]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub monitor_listen: Option<String>,
     /// Form a new grid once this many nodes have started [default: 12]
     #[arg(long, value_name = "N")]
     pub form_at: Option<usize>,
@@ -110,11 +114,14 @@ async fn serve(options: Options) -> anyhow::Result<()> {
         Some(name) => name,
         None => format!("{}:{}", host_name()?, address.port()),
     };
-    tracing::info!(name, %address, "the coordinator is listening");
+    tracing::info!(version = env!("CARGO_PKG_VERSION"), name, %address, "the coordinator is listening");
     let config =
         CoordinatorConfig { name, form_at: options.form_at.unwrap_or(SLOTS), settings: options.settings.settings() };
     let (platform, network) = super::platform();
-    network.serve(listener, address.to_string(), Coordinator::start(config, platform, registry)).await;
+    let coordinator = Coordinator::start(config, platform, registry);
+    super::monitor(options.monitor_listen.as_deref(), Arc::new(WatchedCoordinator(coordinator.clone()))).await?;
+    super::tell_systemd_of_start();
+    network.serve(listener, address.to_string(), coordinator).await;
     Ok(())
 }
 

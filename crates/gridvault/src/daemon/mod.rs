@@ -3,10 +3,12 @@
 pub mod coordinator;
 pub mod node;
 pub mod options;
+mod watched;
 
 use std::{net::SocketAddr, sync::Arc};
 
 use anyhow::{Context, ensure};
+use gridvault_monitor::Subject;
 use gridvault_os::{OsHost, TcpNetwork};
 use gridvault_platform::{Endpoint, Platform};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -68,6 +70,22 @@ async fn listen(address: &str) -> anyhow::Result<TcpListener> {
         socket.listen(4096)
     };
     bind().with_context(|| format!("cannot listen on {address}"))
+}
+
+/// Opens the monitoring port, if the operator has asked for one.
+async fn monitor(address: Option<&str>, subject: Arc<dyn Subject>) -> anyhow::Result<()> {
+    if let Some(address) = address {
+        tokio::spawn(gridvault_monitor::serve(listen(address).await?, subject));
+        tracing::info!(address, "serving health checks, metrics and the web page");
+    }
+    Ok(())
+}
+
+/// So that `systemctl restart` returns when the daemon is back, and fails if it is not.
+fn tell_systemd_of_start() {
+    if let Err(error) = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]) {
+        tracing::warn!(%error, "cannot tell systemd that the daemon has started");
+    }
 }
 
 /// Where others are told to find `listener`. `flag` is the one by which the operator can say so.

@@ -10,7 +10,7 @@ use gridvault_platform::{Disk, Endpoint};
 use gridvault_protocol::map::Card;
 use serde::{Deserialize, Serialize};
 
-use super::{advertised, coordinator, host_name, listen, options};
+use super::{advertised, coordinator, host_name, listen, options, watched::WatchedNode};
 use crate::units::Size;
 
 const PEER_LISTEN: &str = "127.0.0.1:7411";
@@ -53,6 +53,9 @@ pub struct Options {
     /// Where they are told to connect [default: --gateway-listen]
     #[arg(long, value_name = "HOST:PORT")]
     pub gateway_advertise: Option<Endpoint>,
+    /// Where to serve health checks, metrics and the web page, usually on port 7420 [default: nowhere]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub monitor_listen: Option<String>,
     /// Nodes on one host may fail together [default: this machine's name]
     #[arg(long)]
     pub host: Option<String>,
@@ -109,8 +112,13 @@ async fn serve(options: Options, disks: Vec<Arc<dyn Disk>>) -> anyhow::Result<()
         disk_capacity_bytes: options.capacity.map(|capacity| capacity.bytes() / options.disks.len() as u64),
     };
     let (platform, network) = super::platform();
+    let watched = Arc::new(WatchedNode::default());
+    super::monitor(options.monitor_listen.as_deref(), watched.clone()).await?;
     let node = Node::start(config, platform, disks).await.context("cannot start the node")?;
+    watched.0.get_or_init(|| node.clone());
+    super::tell_systemd_of_start();
     tracing::info!(
+        version = env!("CARGO_PKG_VERSION"),
         name = card.name,
         peers = card.peer_endpoint,
         clients = card.gateway_endpoint,

@@ -61,7 +61,11 @@ impl Role {
     }
 
     pub fn ports(self) -> usize {
-        if self == Self::Node { 2 } else { 1 }
+        match self {
+            Self::Node => 3,
+            Self::Coordinator => 2,
+            Self::Etcd => 1,
+        }
     }
 }
 
@@ -80,6 +84,11 @@ pub struct Member {
 impl Member {
     pub fn pid(&self) -> Option<i32> {
         self.process.as_ref().filter(|process| process.is_running()).map(Process::pid)
+    }
+
+    /// Where a node or a coordinator serves its metrics and the web page: the last of its ports.
+    pub fn monitor(&self) -> String {
+        self.endpoint(self.role.ports() - 1)
     }
 
     pub fn endpoint(&self, port: usize) -> String {

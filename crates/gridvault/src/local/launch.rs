@@ -104,6 +104,7 @@ fn node_options(grid: &Grid, member: &Member) -> node::Options {
         coordinators: grid.with_role(Role::Coordinator).map(|other| other.endpoint(PEER_PORT)).collect(),
         peer_listen: Some(member.endpoint(PEER_PORT)),
         gateway_listen: Some(member.endpoint(GATEWAY_PORT)),
+        monitor_listen: Some(member.monitor()),
         host: options.hosts.or(options.racks).map(|_| format!("host-{}", host + 1)),
         rack: options.racks.map(|racks| format!("rack-{}", host % racks + 1)),
         // Twice its share of the cores, since the nodes are seldom equally busy.
@@ -116,6 +117,7 @@ fn coordinator_options(grid: &Grid, member: &Member) -> coordinator::Options {
     coordinator::Options {
         name: Some(member.name.clone()),
         listen: Some(member.endpoint(PEER_PORT)),
+        monitor_listen: Some(member.monitor()),
         form_at: Some(grid.with_role(Role::Node).count()),
         registry: registry(grid, member),
         settings: grid.options().settings.clone(),

@@ -121,6 +121,9 @@ fn up(mut grid: Grid, nodes: Option<u16>, options: &GridOptions) -> anyhow::Resu
     if folders::default_local().ok().as_deref() != Some(grid.dir()) {
         println!("To use it: export GRIDVAULT_CONFIG={}", grid.client_config().display());
     }
+    if let Some(node) = grid.with_role(Role::Node).find(|node| node.pid().is_some()) {
+        println!("To watch it: http://{}/, with the token in {}", node.monitor(), grid.client_config().display());
+    }
     Ok(())
 }
 
@@ -191,7 +194,7 @@ struct Row<'a> {
     pid: Option<i32>,
     dir: PathBuf,
     log: PathBuf,
-    /// For a node, where it listens for peers and then where for clients.
+    /// For a node, where it listens for peers and then where for clients. The last is for monitoring.
     endpoints: Vec<String>,
 }
 
@@ -208,10 +211,10 @@ fn list(grid: &Grid, json: bool) -> anyhow::Result<()> {
     if json {
         return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&rows.collect::<Vec<_>>())?)?);
     }
-    writeln!(out, "{:15}{:13}{:9}{:33}DIR", "NAME", "ROLE", "PID", "LISTENS ON")?;
+    writeln!(out, "{:15}{:13}{:9}{:49}DIR", "NAME", "ROLE", "PID", "LISTENS ON")?;
     for Row { name, role, pid, dir, endpoints, .. } in rows {
         let pid = pid.map_or("stopped".into(), |pid| pid.to_string());
-        writeln!(out, "{name:15}{:13}{pid:9}{:33}{}", role.name(), endpoints.join(" "), dir.display())?;
+        writeln!(out, "{name:15}{:13}{pid:9}{:49}{}", role.name(), endpoints.join(" "), dir.display())?;
     }
     Ok(())
 }

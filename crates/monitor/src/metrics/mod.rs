@@ -41,7 +41,9 @@ impl Collector for Scrape {
         let active = "This coordinator is the active one, and speaks for the grid.";
         match &self.readings {
             Readings::Node(report) => node::encode(out, report),
-            Readings::Active(status) => out.flag("gridvault_coordinator_active", active, true).and(grid::encode(out, status)),
+            Readings::Active(status) => {
+                out.flag("gridvault_coordinator_active", active, true).and(grid::encode(out, status))
+            }
             Readings::StandingBy => out.flag("gridvault_coordinator_active", active, false),
         }
     }

@@ -40,6 +40,11 @@ fn calls(out: &mut Sheet, served: &Served) -> fmt::Result {
     kinds.into_iter().try_for_each(|(kind, calls)| {
         let bounds = BOUNDS_MS.into_iter().map(|bound| bound as f64 / 1e3).chain([f64::INFINITY]);
         let (buckets, seconds) = (Vec::from_iter(bounds.zip(calls.classes)), calls.micros as f64 / 1e6);
-        family.encode_family(&[("call", kind)])?.encode_histogram::<NoLabelSet>(seconds, calls.succeeded(), &buckets, None)
+        family.encode_family(&[("call", kind)])?.encode_histogram::<NoLabelSet>(
+            seconds,
+            calls.succeeded(),
+            &buckets,
+            None,
+        )
     })
 }

@@ -1,0 +1,40 @@
+//! Logs go to stderr, one event a line, each with named fields. `GRIDVAULT_LOG` chooses the levels.
+
+use std::io::{IsTerminal, stderr};
+
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Logging")]
+pub struct LogArgs {
+    /// How events are written to stderr
+    #[arg(long, global = true, env = "GRIDVAULT_LOG_FORMAT", default_value = "text", value_name = "FORMAT")]
+    log_format: Format,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Format {
+    Text,
+    Json,
+}
+
+impl LogArgs {
+    pub fn init(&self, usual_level: &str) {
+        let logs = tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::try_from_env("GRIDVAULT_LOG").unwrap_or_else(|_| usual_level.into()))
+            .with_writer(stderr)
+            .with_ansi(stderr().is_terminal())
+            .log_internal_errors(false);
+        match self.log_format {
+            Format::Json => logs.json().flatten_event(true).init(),
+            // systemd's journal adds the time itself.
+            Format::Text if std::env::var_os("JOURNAL_STREAM").is_some() => logs.without_time().init(),
+            Format::Text => logs.init(),
+        }
+    }
+
+    /// Whether even the error that ends the process must be an event, or whatever reads the log would choke on it.
+    pub fn is_structured(&self) -> bool {
+        self.log_format == Format::Json
+    }
+}
