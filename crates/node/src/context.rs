@@ -14,6 +14,8 @@ pub struct Context {
     pub network: Arc<dyn Network>,
     pub budget: Budget,
     pub shunned: Shunned,
+    /// Holders whose fragments were lately decoded sooner than they came. Their leaders may be well enough.
+    pub outrun: Shunned,
     pub meter: Meter,
     map: watch::Sender<Option<Arc<Map>>>,
 }
@@ -26,6 +28,7 @@ impl Context {
             network,
             budget: Budget::new(map.subscribe()),
             shunned: Shunned::default(),
+            outrun: Shunned::default(),
             meter: Meter::default(),
             map,
         }

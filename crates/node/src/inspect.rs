@@ -12,7 +12,7 @@ use gridvault_protocol::{
 };
 
 use crate::{
-    peer::{containers::read_fragments, log::Log, replica::Replica},
+    peer::{log::Log, pieces::read_fragments, replica::Replica},
     store::{ChainFile, FileName, Volume, read_identity, replay},
 };
 

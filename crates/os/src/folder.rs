@@ -4,6 +4,7 @@ use std::{
     collections::HashSet,
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
+    ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{Arc, OnceLock, atomic::Ordering::SeqCst},
@@ -13,7 +14,10 @@ use std::{
 use gridvault_platform::{Files, Space};
 use parking_lot::{Mutex, RwLock};
 
-use crate::open_files::{OpenFile, OpenFiles};
+use crate::{
+    open_files::{OpenFile, OpenFiles},
+    reading::{fill, prefetch},
+};
 
 /// A process that has just been killed holds its lock for a moment longer.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
@@ -189,16 +193,17 @@ impl Files for Folder {
             length = file.metadata()?.len().saturating_sub(offset).min(length as u64) as usize;
         }
         let mut bytes = vec![0; length];
-        let mut filled = 0;
-        while filled < bytes.len() {
-            match file.read_at(&mut bytes[filled..], offset + filled as u64) {
-                Ok(0) => bytes.truncate(filled),
-                Ok(count) => filled += count,
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
+        let filled = fill(file, offset, &mut bytes)?;
+        bytes.truncate(filled);
         Ok(bytes)
+    }
+
+    fn read_into(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        fill(&self.file(name, false)?.file, offset, buffer)
+    }
+
+    fn prefetch(&self, name: &str, stretches: &[Range<u64>]) -> usize {
+        self.file(name, false).map_or(0, |open| prefetch(&open.file, stretches))
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -8,6 +8,7 @@ mod host;
 mod open_files;
 mod pieces;
 mod pool;
+mod reading;
 mod registry;
 mod tcp;
 

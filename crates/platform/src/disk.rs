@@ -1,4 +1,4 @@
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use tokio::sync::oneshot;
 
@@ -34,6 +34,18 @@ pub trait Files: Send + Sync {
 
     /// Fewer bytes than asked for only at the end of the file.
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    /// The same into a buffer. Returns how much of it was filled.
+    fn read_into(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.read(name, offset, buffer.len())?;
+        buffer[..bytes.len()].copy_from_slice(&bytes);
+        Ok(bytes.len())
+    }
+
+    /// Starts to read these stretches into a cache, if there is one. Returns how many of them it did not have.
+    fn prefetch(&self, _name: &str, stretches: &[Range<u64>]) -> usize {
+        stretches.len()
+    }
 
     /// Creates the file if need be. A gap reads as zeros.
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;

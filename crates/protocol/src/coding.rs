@@ -3,11 +3,14 @@
 //! The format is systematic GF(2^8) with ISA-L's Cauchy matrix. Packed bytes are padded with zeros and cut into nine
 //! equal columns; each fragment is a column followed by its checksum.
 
-use std::{ops::Range, sync::LazyLock};
+use std::{
+    ops::Range,
+    sync::{LazyLock, OnceLock},
+};
 
 use bytes::Bytes;
 use gridvault_block::{Codec, MAX_DATA_BYTES, Packed};
-use rusty_erasure::{Coder, Matrix};
+use rusty_erasure::{Coder, DecodePlan, Matrix};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -18,6 +21,14 @@ const CHECKSUM_BYTES: usize = 4;
 static CODER: LazyLock<Coder> = LazyLock::new(|| {
     Matrix::cauchy(QUORUM, SLOTS - QUORUM).and_then(rusty_erasure::coder).expect("9 + 3 is a valid code")
 });
+
+/// Making a plan costs more than decoding a block by it, and there are only 298 ways to lack up to three slots.
+fn decode_plan(present: [bool; SLOTS]) -> Option<&'static DecodePlan> {
+    static PLANS: [OnceLock<Option<Box<DecodePlan>>>; 1 << SLOTS] = [const { OnceLock::new() }; 1 << SLOTS];
+    let pattern = present.iter().fold(0, |bits, present| bits << 1 | usize::from(*present));
+    let missing = || (0..QUORUM).filter(|&slot| !present[slot]).collect::<Vec<_>>();
+    PLANS[pattern].get_or_init(|| CODER.decode_plan(&present, &missing()).ok().map(Box::new)).as_deref()
+}
 
 /// Names one way of packing a block. Fragments verify only against the payload that they were cut from (R9).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,13 +70,13 @@ impl Payload {
                 None => bytes.resize(bytes.len() + width, 0),
             }
         }
-        let missing: Vec<_> = (0..QUORUM).filter(|&slot| columns[slot].is_none()).collect();
-        if !missing.is_empty() {
+        if columns[..QUORUM].contains(&None) {
+            let plan = decode_plan(columns.map(|column| column.is_some()))?;
             for part in vector_parts(width) {
                 let sources = columns.map(|column| Some(&column?[part.clone()]));
                 let gaps = bytes.chunks_mut(width).zip(columns).filter(|(_, column)| column.is_none());
                 let mut gaps: Vec<_> = gaps.map(|(gap, _)| &mut gap[part.clone()]).collect();
-                CODER.recover(&sources, &missing, &mut gaps).ok()?;
+                CODER.recover_with(plan, &sources, &mut gaps).ok()?;
             }
         }
         bytes.truncate(self.packed_bytes as usize);

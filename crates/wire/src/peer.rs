@@ -1,5 +1,7 @@
 //! To a disk, as the holder of a supernode's log and fragments.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use gridvault_block::{Address, Domain};
 use gridvault_protocol::{
@@ -27,8 +29,8 @@ requests! {
     25: ReadLog => Bytes, on Read;
     26: ReadCheckpoint => Bytes, on Read;
     27: Find => Vec<Option<Whereabouts>>, on Read;
-    28: ReadFragments => Vec<Option<Bytes>>, on Read;
-    29: CopyFragments => Vec<Option<Bytes>>, on Copy;
+    28: ReadFragments => Pieces, on Read;
+    29: CopyFragments => Pieces, on Copy;
 
     30: TakeInventory => Inventory, on Read;
     31: Fill => Filled, on Background;
@@ -149,11 +151,57 @@ pub struct Find {
     pub addresses: Vec<Address>,
 }
 
-/// The bytes at each location, unchecked, or `None` where the disk has none.
+/// Fragments, unchecked, of any of the disk's supernodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadFragments {
-    pub seat: Seat,
-    pub locations: Vec<Location>,
+    pub holder: Holder,
+    pub pieces: Vec<Piece>,
+    pub reach: Reach,
+}
+
+/// Where one fragment lies on a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Piece {
+    pub prefix: Prefix,
+    pub container: ContainerId,
+    pub slot: u8,
+    pub offset: u32,
+    pub length: u32,
+}
+
+impl Piece {
+    pub fn of(prefix: Prefix, slot: u8, location: &Location) -> Self {
+        let Location { container, offset, payload, .. } = *location;
+        Self { prefix, container, slot, offset, length: payload.fragment_bytes() }
+    }
+
+    pub fn range(&self) -> Range<u64> {
+        u64::from(self.offset)..u64::from(self.offset) + u64::from(self.length)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    Exact,
+    /// It is part of a restore, which is likely to come back for what lies around each piece.
+    Around,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pieces {
+    /// Of each piece in `bytes`, or `None` where the disk has none.
+    pub places: Vec<Option<Range<u32>>>,
+    pub bytes: Bytes,
+}
+
+impl Pieces {
+    pub fn into_fragments(self) -> impl Iterator<Item = Option<Bytes>> {
+        let Self { places, bytes } = self;
+        places.into_iter().map(move |place| {
+            let place = place.map(|place| place.start as usize..place.end as usize)?;
+            bytes.get(place).map(|fragment| bytes.slice_ref(fragment))
+        })
+    }
 }
 
 /// The same, under the holder's budget (R13).

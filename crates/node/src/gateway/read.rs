@@ -11,18 +11,21 @@ use gridvault_protocol::{
     map::{Map, Supernode},
 };
 use gridvault_wire::{
+    Fault,
     leader::{Locate, Located},
-    peer::Find,
+    peer::{Find, Reach},
 };
 
 use super::{
     Gateway,
-    route::{Retries, by_supernode},
+    route::{Retries, by_supernode, supernode_of},
 };
-use crate::gather::{Purpose, Shortfall, gather, seats};
+use crate::gather::{Purpose, Shortfall, gather, gather_many, seats};
 
 /// Blocks are located this many at a time, which bounds a reply whatever their children.
 const WINDOW: usize = 512;
+/// A read of this many blocks is taken for part of a restore.
+const RESTORE_BLOCKS: usize = 32;
 const FIND_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Gateway {
@@ -40,8 +43,7 @@ impl Gateway {
     /// Reads up to and including the block that passes `room`.
     async fn read_window(&self, addresses: &[Address], room: usize) -> Result<Vec<StoredBlock>> {
         let map = self.context.map()?;
-        let mut places =
-            for_each_supernode(&map, addresses, addresses, |supernode, share| self.locate(supernode, share)).await?;
+        let mut places = self.locate_all(&map, addresses).await?;
         let mut bytes = 0;
         let fits = |place: &&Whereabouts| {
             let fits = bytes <= room;
@@ -51,12 +53,25 @@ impl Gateway {
         };
         places.truncate(places.iter().take_while(fits).count());
 
-        let wanted: Vec<_> = addresses.iter().copied().zip(&places).collect();
-        let fetch = |supernode, share| self.fetch(&map, supernode, share);
-        let packed = for_each_supernode(&map, &addresses[..wanted.len()], &wanted, fetch).await?;
+        let packed = self.fetch(&map, addresses, &places).await?;
         let block =
             |(place, packed): (&Whereabouts, _)| StoredBlock { children: place.shape.children().to_vec(), packed };
         Ok(places.iter().zip(packed).map(block).collect())
+    }
+
+    async fn locate_all(&self, map: &Map, addresses: &[Address]) -> Result<Vec<Whereabouts>> {
+        let groups = by_supernode(map, addresses.iter().copied().enumerate())?;
+        let mut shares = Vec::new();
+        for (supernode, indexes) in &groups {
+            shares.push(self.locate(supernode, indexes.iter().map(|&index| addresses[index]).collect()));
+        }
+        let places = try_join_all(shares).await?.into_iter().flatten();
+        let mut places: Vec<_> = groups.into_iter().flat_map(|(_, indexes)| indexes).zip(places).collect();
+        if places.len() != addresses.len() {
+            return Err(Fault::Malformed("it does not answer each question".into()).into());
+        }
+        places.sort_unstable_by_key(|(index, _)| *index);
+        Ok(places.into_iter().map(|(_, place)| place).collect())
     }
 
     async fn locate(&self, supernode: &Supernode, addresses: Vec<Address>) -> Result<Vec<Whereabouts>> {
@@ -105,26 +120,29 @@ impl Gateway {
         None
     }
 
-    async fn fetch(
-        &self,
-        map: &Map,
-        supernode: &Supernode,
-        wanted: Vec<(Address, &Whereabouts)>,
-    ) -> Result<Vec<Packed>> {
-        let mut read: Vec<Option<Packed>> = vec![None; wanted.len()];
+    /// One for each place. A block that has several copies is read from the likeliest first.
+    async fn fetch(&self, map: &Map, addresses: &[Address], places: &[Whereabouts]) -> Result<Vec<Packed>> {
+        let reach = if addresses.len() >= RESTORE_BLOCKS { Reach::Around } else { Reach::Exact };
+        let mut read: Vec<Option<Packed>> = vec![None; places.len()];
         for attempt in 0.. {
-            let open: Vec<_> = (0..wanted.len()).filter(|&index| read[index].is_none()).collect();
-            let copies: Option<Vec<_>> =
-                open.iter().map(|&index| wanted[index].1.copies.iter().nth_back(attempt).copied()).collect();
-            let Some(copies) = copies.filter(|copies| !copies.is_empty()) else { break };
-            for (index, gathered) in
-                open.into_iter().zip(gather(&self.context, supernode, &copies, Purpose::Client).await)
-            {
-                let (address, place) = wanted[index];
+            let copy = |index: usize| places[index].copies.iter().nth_back(attempt).copied();
+            let open = (0..places.len()).filter(|&index| read[index].is_none() && copy(index).is_some());
+            let groups = by_supernode(map, open.map(|index| (index, addresses[index])))?;
+            if groups.is_empty() {
+                break;
+            }
+            let copies = |indexes: &[usize]| indexes.iter().copied().filter_map(copy).collect();
+            let shares: Vec<_> = groups.iter().map(|(supernode, indexes)| (*supernode, copies(indexes))).collect();
+            let gathered = gather_many(&self.context, &shares, Purpose::Client(reach)).await;
+            let indexes: Vec<_> = groups.into_iter().flat_map(|(_, indexes)| indexes).collect();
+            for (index, gathered) in indexes.into_iter().zip(gathered) {
                 match gathered {
                     Ok(packed) => read[index] = Some(packed),
-                    Err(_) if attempt + 1 < place.copies.len() => {}
-                    Err(shortfall) => return Err(self.explain(map, supernode, address, place, &shortfall).await),
+                    Err(_) if attempt + 1 < places[index].copies.len() => {}
+                    Err(shortfall) => {
+                        let supernode = supernode_of(map, &addresses[index])?;
+                        return Err(self.explain(map, supernode, addresses[index], &places[index], &shortfall).await);
+                    }
                 }
             }
         }
@@ -144,7 +162,7 @@ impl Gateway {
         let in_doubt = |shortfall: &Shortfall| shortfall.might_be_met(|seat| !map.is_forgotten(seat.holder));
         if !in_doubt(shortfall) {
             // A second look, since fragments that were being handed over could have slipped between two questions.
-            let again = gather(&self.context, supernode, &place.copies, Purpose::Client).await;
+            let again = gather(&self.context, supernode, &place.copies, Purpose::Client(Reach::Exact)).await;
             if again.iter().all(|gathered| gathered.as_ref().is_err_and(|shortfall| !in_doubt(shortfall))) {
                 match self.locate_at_leader(supernode, &[address], true).await {
                     Ok(now) if now == [Located { term: supernode.term, whereabouts: place.clone() }] => {
@@ -161,25 +179,4 @@ impl Gateway {
 
 fn weight(packed_bytes: usize, children: &[Address]) -> usize {
     packed_bytes + 40 * (1 + children.len())
-}
-
-/// Has `work` done on each supernode's share of `items`, all at once, and returns its results in their order.
-async fn for_each_supernode<'a, T: Clone, A, F: Future<Output = Result<Vec<A>>>>(
-    map: &'a Map,
-    addresses: &[Address],
-    items: &[T],
-    work: impl Fn(&'a Supernode, Vec<T>) -> F,
-) -> Result<Vec<A>> {
-    let groups = by_supernode(map, addresses.iter().copied().enumerate())?;
-    let mut shares = Vec::new();
-    for (supernode, indexes) in &groups {
-        shares.push(work(supernode, indexes.iter().map(|&index| items[index].clone()).collect()));
-    }
-    let results = try_join_all(shares).await?;
-    let mut ordered = Vec::new();
-    for ((_, indexes), results) in groups.into_iter().zip(results) {
-        ordered.extend(indexes.into_iter().zip(results));
-    }
-    ordered.sort_unstable_by_key(|(index, _)| *index);
-    Ok(ordered.into_iter().map(|(_, result)| result).collect())
 }

@@ -1,26 +1,16 @@
-//! Which containers a disk has, and reading fragments out of them.
+//! Which containers a disk has, and which of them have been checked.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
-use gridvault_platform::MAX_MESSAGE_BYTES;
-use gridvault_protocol::{
-    SLOTS,
-    manifest::{ContainerId, Location},
-    map::Term,
-    prefix::Prefix,
-};
+use gridvault_protocol::{SLOTS, manifest::ContainerId, map::Term, prefix::Prefix};
 use gridvault_wire::{
     Fault,
-    peer::{CopyFragments, Held, Inventory, ReadFragments, Seat, TakeInventory},
+    peer::{Held, Inventory, Seat, TakeInventory},
 };
 use parking_lot::Mutex;
 
 use super::Peer;
 use crate::store::{ChainFile, FileName, Volume};
-
-/// Fragments this close together are read at once: a hard disk passes over far more in the time of one seek.
-const MAX_GAP_BYTES: u32 = 64 << 10;
 
 /// Four times the length at which a container is closed, at the most. A whole file has to fit in memory.
 const MAX_FILE_BYTES: u32 = 256 << 20;
@@ -72,51 +62,7 @@ pub(crate) fn container_file(volume: &Volume, prefix: Prefix, container: Contain
     files.find(|file| volume.length(*file).is_some())
 }
 
-/// The bytes at each location, unchecked. What the disk fails to read comes back empty, like any other bad fragment.
-pub(crate) fn read_fragments(volume: &Volume, prefix: Prefix, slot: u8, locations: &[Location]) -> Vec<Option<Bytes>> {
-    let mut order: Vec<_> = locations.iter().enumerate().collect();
-    order.sort_unstable_by_key(|(_, location)| (location.container, location.offset));
-    let mut fragments = vec![None; locations.len()];
-    let close = |(_, a): &(_, &Location), (_, b): &(_, &Location)| {
-        a.container == b.container && b.offset <= a.end().saturating_add(MAX_GAP_BYTES)
-    };
-    for run in order.chunk_by(close) {
-        let (_, first) = run[0];
-        let Some(file) = container_file(volume, prefix, first.container, slot) else { continue };
-        let end = run.iter().map(|(_, location)| location.end()).fold(first.offset, u32::max);
-        let end = u64::from(end).min(volume.length(file).unwrap_or(0));
-        let read = volume.read(file, first.offset.into(), end.saturating_sub(first.offset.into()) as usize);
-        let read = read.map(Bytes::from);
-        for &(index, location) in run {
-            let range = (location.offset - first.offset) as usize..(location.end() - first.offset) as usize;
-            fragments[index] = match &read {
-                Ok(bytes) => (range.end <= bytes.len()).then(|| bytes.slice(range)),
-                Err(_) => Some(Bytes::new()),
-            };
-        }
-    }
-    fragments
-}
-
-fn fragment_bytes(locations: &[Location]) -> usize {
-    locations.iter().map(|location| location.payload.fragment_bytes() as usize).sum()
-}
-
 impl Peer {
-    pub async fn read_fragments(self: Arc<Self>, request: ReadFragments) -> Result<Vec<Option<Bytes>>, Fault> {
-        let ReadFragments { seat, locations } = request;
-        if fragment_bytes(&locations) > MAX_MESSAGE_BYTES / 2 {
-            return Err(Fault::Malformed("it asks for more fragments than a reply can hold".into()));
-        }
-        self.read(move |volume| Ok(read_fragments(volume, seat.prefix, seat.slot, &locations))).await
-    }
-
-    pub async fn copy_fragments(self: Arc<Self>, request: CopyFragments) -> Result<Vec<Option<Bytes>>, Fault> {
-        let CopyFragments(request, urgency) = request;
-        self.context.budget.spend(fragment_bytes(&request.locations), urgency).await;
-        self.read_fragments(request).await
-    }
-
     pub async fn take_inventory(self: Arc<Self>, TakeInventory(seat): TakeInventory) -> Result<Inventory, Fault> {
         self.claim(&seat).await?;
         let (mount, full) = (self.store.mount, self.store.is_full());

@@ -24,7 +24,8 @@ use tokio::sync::Semaphore;
 
 use super::{
     Peer,
-    containers::{check_place, container_file, read_fragments},
+    containers::{check_place, container_file},
+    pieces::read_fragments,
 };
 use crate::{
     context::within,

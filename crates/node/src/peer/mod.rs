@@ -7,6 +7,7 @@ mod checkpoints;
 pub mod containers;
 mod fill;
 pub mod log;
+pub mod pieces;
 pub mod replica;
 mod sweep;
 mod terms;

@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
+    ops::Range,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -113,6 +114,18 @@ impl Volume {
     pub fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         self.counters.reads.fetch_add(1, Relaxed);
         self.files.read(&name.to_string(), offset, length)
+    }
+
+    /// Has the disk start on these stretches. Each counts as a read, unless it was in the cache.
+    pub fn prefetch(&self, name: FileName, stretches: impl Iterator<Item = Range<u64>>) {
+        let reads = self.files.prefetch(&name.to_string(), &stretches.collect::<Vec<_>>());
+        self.counters.reads.fetch_add(reads as u64, Relaxed);
+    }
+
+    /// For copying out what has been prefetched.
+    pub fn reader(&self, name: FileName) -> impl Fn(u64, &mut [u8]) -> io::Result<usize> {
+        let name = name.to_string();
+        move |offset, buffer| self.files.read_into(&name, offset, buffer)
     }
 
     /// Nothing, if there is no such file.

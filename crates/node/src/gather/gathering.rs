@@ -1,0 +1,127 @@
+//! Which of a supernode's holders have been asked for which of its blocks, and what came of that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use gridvault_block::Packed;
+use gridvault_protocol::{
+    QUORUM, SLOTS,
+    manifest::{ContainerId, Location},
+    map::{NodeId, Supernode},
+};
+use gridvault_wire::peer::{Piece, Seat};
+
+use super::{Shortfall, is_owner, seats};
+
+pub struct Gathering<'a> {
+    pub supernode: &'a Supernode,
+    /// In the order in which they are asked.
+    pub sources: Vec<Seat>,
+    /// The owners' files in which a bad fragment was found.
+    pub rotten: BTreeSet<(ContainerId, u8)>,
+    blocks: Vec<Block>,
+    /// Since the last requests, something has failed to come.
+    let_down: bool,
+}
+
+struct Block {
+    location: Location,
+    fragments: [Option<Bytes>; SLOTS],
+    found: usize,
+    /// One for each source.
+    asked: Vec<Asked>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Asked {
+    No,
+    Waiting,
+    /// Overdue, or failed.
+    Silent,
+    Answered,
+}
+
+impl<'a> Gathering<'a> {
+    pub fn new(supernode: &'a Supernode, locations: &[Location], is_avoided: impl Fn(NodeId) -> bool) -> Self {
+        let mut sources: Vec<_> = seats(supernode).collect();
+        // The first nine slots need no decoding, but in a slot that has changed hands it takes a guess whom to ask.
+        sources.sort_by_cached_key(|seat| {
+            let slot = &supernode.slots[usize::from(seat.slot)];
+            (is_avoided(seat.holder.node) || slot.mount.is_none(), !slot.formers.is_empty())
+        });
+        let asked = vec![Asked::No; sources.len()];
+        let block = |&location| Block { location, fragments: Default::default(), found: 0, asked: asked.clone() };
+        let blocks = locations.iter().map(block).collect();
+        Self { supernode, sources, blocks, rotten: BTreeSet::new(), let_down: true }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.blocks.iter().all(|block| block.found >= QUORUM)
+    }
+
+    /// Which blocks to ask of each source, so that each block has nine slots either found or awaited.
+    pub fn next_requests(&mut self) -> BTreeMap<usize, Vec<usize>> {
+        let mut requests = BTreeMap::<_, Vec<_>>::new();
+        if !std::mem::take(&mut self.let_down) {
+            return requests;
+        }
+        for (index, block) in self.blocks.iter_mut().enumerate() {
+            let mut covered = block.fragments.each_ref().map(Option::is_some);
+            for (seat, _) in self.sources.iter().zip(&block.asked).filter(|(_, asked)| **asked == Asked::Waiting) {
+                covered[usize::from(seat.slot)] = true;
+            }
+            let mut short = QUORUM.saturating_sub(covered.iter().filter(|covered| **covered).count());
+            for (source, seat) in self.sources.iter().enumerate() {
+                if short > 0 && block.asked[source] == Asked::No && !covered[usize::from(seat.slot)] {
+                    (block.asked[source], covered[usize::from(seat.slot)], short) = (Asked::Waiting, true, short - 1);
+                    requests.entry(source).or_default().push(index);
+                }
+            }
+        }
+        requests
+    }
+
+    pub fn piece(&self, source: usize, block: usize) -> Piece {
+        Piece::of(self.supernode.prefix, self.sources[source].slot, &self.blocks[block].location)
+    }
+
+    pub fn take(&mut self, source: usize, block: usize, fragment: Option<Bytes>) {
+        let (seat, block) = (self.sources[source], &mut self.blocks[block]);
+        block.asked[source] = Asked::Answered;
+        match fragment {
+            Some(good) if block.location.payload.verifies(seat.slot.into(), &good) => {
+                block.found += usize::from(block.fragments[usize::from(seat.slot)].replace(good).is_none());
+                return;
+            }
+            Some(_) if is_owner(self.supernode, &seat) => {
+                self.rotten.insert((block.location.container, seat.slot));
+            }
+            _ => {}
+        }
+        self.let_down = true;
+    }
+
+    pub fn fail(&mut self, source: usize, block: usize) {
+        self.blocks[block].asked[source] = Asked::Silent;
+        self.let_down = true;
+    }
+
+    /// Their fragments are still taken if they come.
+    pub fn stop_counting_on_the_slow(&mut self) {
+        let all = self.blocks.iter_mut().flat_map(|block| &mut block.asked);
+        all.filter(|asked| **asked == Asked::Waiting).for_each(|asked| *asked = Asked::Silent);
+        self.let_down = true;
+    }
+
+    pub fn finish(self) -> Vec<Result<Packed, Shortfall>> {
+        let decode = |block: Block| {
+            block.location.payload.decode(&block.fragments).ok_or_else(|| {
+                let silent = self.sources.iter().zip(&block.asked).filter(|(_, asked)| **asked != Asked::Answered);
+                let silent =
+                    silent.map(|(seat, _)| *seat).filter(|seat| block.fragments[usize::from(seat.slot)].is_none());
+                Shortfall { found: block.found, silent: silent.collect() }
+            })
+        };
+        self.blocks.into_iter().map(decode).collect()
+    }
+}

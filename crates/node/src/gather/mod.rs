@@ -1,0 +1,226 @@
+//! Reading blocks from whichever nine slots answer, for a client or for repair.
+//!
+//! Each disk gets one request for all that is wanted of it, whatever the supernodes. Others are asked in its place if
+//! it fails, or takes far longer than the rest.
+
+mod gathering;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use gridvault_block::Packed;
+use gridvault_protocol::{
+    QUORUM,
+    manifest::Location,
+    map::{Holder, Supernode},
+};
+use gridvault_wire::{
+    Fault,
+    leader::Suspect,
+    peer::{CopyFragments, Piece, Pieces, Reach, ReadFragments, Seat, Urgency},
+};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use self::gathering::Gathering;
+use crate::context::Context;
+
+/// While most holders are silent, nobody is called slow before this.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Client(Reach),
+    Background(Urgency),
+}
+
+impl Purpose {
+    /// How long a holder has before others are asked as well, given how long most have taken. No fixed time would do:
+    /// a millisecond is usual for a cache, and a second for a hard disk with a queue.
+    fn allowance(self, usual: Option<Duration>) -> Duration {
+        match (self, usual) {
+            (_, None) => LONGEST_WAIT,
+            (Self::Client(_), Some(usual)) => Duration::from_millis(100) + 3 * usual,
+            (Self::Background(_), Some(usual)) => LONGEST_WAIT + usual,
+        }
+    }
+}
+
+/// Fewer than nine good fragments were found.
+#[derive(Clone, Debug)]
+pub struct Shortfall {
+    pub found: usize,
+    /// The holders that did not answer, in slots for which nothing was found.
+    pub silent: Vec<Seat>,
+}
+
+impl Shortfall {
+    /// Whether there might be nine after all, if the silent holders that pass `counts` were to answer.
+    pub fn might_be_met(&self, counts: impl Fn(&Seat) -> bool) -> bool {
+        let slots: BTreeSet<_> = self.silent.iter().filter(|seat| counts(seat)).map(|seat| seat.slot).collect();
+        self.found + slots.len() >= QUORUM
+    }
+}
+
+/// Every holder of every slot, each slot's owner first.
+pub fn seats(supernode: &Supernode) -> impl Iterator<Item = Seat> {
+    let Supernode { prefix, term, .. } = *supernode;
+    let slots = supernode.slots.iter().zip(0..);
+    slots.flat_map(move |(holders, slot)| holders.holders().map(move |holder| Seat { holder, prefix, term, slot }))
+}
+
+pub fn is_owner(supernode: &Supernode, seat: &Seat) -> bool {
+    supernode.slots.get(usize::from(seat.slot)).is_some_and(|slot| slot.owner == seat.holder)
+}
+
+/// One holder's fragments of `locations`, unchecked, unless it is so slow that decoding them would be better.
+pub async fn copy_or_shun(
+    context: &Context,
+    seat: Seat,
+    locations: Vec<Location>,
+    urgency: Urgency,
+) -> Option<Vec<Option<Bytes>>> {
+    let pieces = locations.iter().map(|location| Piece::of(seat.prefix, seat.slot, location)).collect();
+    let copy = timeout(LONGEST_WAIT, read(context, seat.holder, pieces, Purpose::Background(urgency)));
+    let pieces = copy.await.ok().and_then(Result::ok);
+    if pieces.is_none() {
+        context.shunned.add(seat.holder.node);
+    }
+    pieces.map(|pieces| pieces.into_fragments().collect())
+}
+
+async fn read(context: &Context, holder: Holder, pieces: Vec<Piece>, purpose: Purpose) -> Result<Pieces, Fault> {
+    match purpose {
+        Purpose::Client(reach) => {
+            context.ask(holder.node, &ReadFragments { holder, pieces, reach }, Duration::from_secs(10)).await
+        }
+        Purpose::Background(urgency) => {
+            let request = CopyFragments(ReadFragments { holder, pieces, reach: Reach::Exact }, urgency);
+            context.ask(holder.node, &request, Duration::from_secs(20)).await
+        }
+    }
+}
+
+pub async fn gather(
+    context: &Context,
+    supernode: &Supernode,
+    locations: &[Location],
+    purpose: Purpose,
+) -> Vec<Result<Packed, Shortfall>> {
+    gather_many(context, &[(supernode, locations.to_vec())], purpose).await
+}
+
+/// The blocks of several supernodes, in the order given.
+pub async fn gather_many(
+    context: &Context,
+    shares: &[(&Supernode, Vec<Location>)],
+    purpose: Purpose,
+) -> Vec<Result<Packed, Shortfall>> {
+    let is_avoided = |node| context.shunned.contains(node) || context.outrun.contains(node);
+    let begin = |(supernode, locations): &(_, Vec<_>)| Gathering::new(*supernode, locations, is_avoided);
+    let mut gatherings: Vec<_> = shares.iter().map(begin).collect();
+    let (mut calls, mut watch) = (FuturesUnordered::new(), Watch::new());
+    while !gatherings.iter().all(Gathering::is_complete) {
+        for (holder, asked) in next_requests(&mut gatherings) {
+            let pieces = asked.iter().map(|it| gatherings[it.share].piece(it.source, it.block)).collect();
+            calls.push(async move { (holder, asked, read(context, holder, pieces, purpose).await) });
+            watch.asked(holder);
+        }
+        match timeout_at(watch.since + purpose.allowance(watch.usual), calls.next()).await {
+            Ok(Some((holder, asked, Ok(pieces)))) if pieces.places.len() == asked.len() => {
+                watch.heard(holder);
+                let fragments = asked.iter().zip(pieces.into_fragments());
+                fragments.for_each(|(it, fragment)| gatherings[it.share].take(it.source, it.block, fragment));
+            }
+            Ok(Some((holder, asked, _))) => {
+                watch.forget(holder);
+                context.shunned.add(holder.node);
+                asked.iter().for_each(|it| gatherings[it.share].fail(it.source, it.block));
+            }
+            Ok(None) => break,
+            Err(_) => {
+                gridvault_protocol::mark("a hedged read");
+                if watch.since.elapsed() >= LONGEST_WAIT {
+                    watch.awaited.iter().for_each(|holder| context.shunned.add(holder.node));
+                }
+                watch.give_up();
+                gatherings.iter_mut().for_each(Gathering::stop_counting_on_the_slow);
+            }
+        }
+    }
+    drop(calls);
+    watch.overdue.iter().for_each(|holder| context.outrun.add(holder.node));
+    join_all(gatherings.iter().filter(|it| !it.rotten.is_empty()).map(|it| report_rot(context, it))).await;
+    gatherings.into_iter().flat_map(Gathering::finish).collect()
+}
+
+/// One fragment of a request, by its indexes.
+struct Asked {
+    share: usize,
+    source: usize,
+    block: usize,
+}
+
+fn next_requests(gatherings: &mut [Gathering]) -> BTreeMap<Holder, Vec<Asked>> {
+    let mut requests = BTreeMap::<_, Vec<_>>::new();
+    for (share, gathering) in gatherings.iter_mut().enumerate() {
+        for (source, blocks) in gathering.next_requests() {
+            let asked = blocks.into_iter().map(|block| Asked { share, source, block });
+            requests.entry(gathering.sources[source].holder).or_default().extend(asked);
+        }
+    }
+    requests
+}
+
+/// Only a hint: if it is lost, the next read or scrub finds the same rot.
+async fn report_rot(context: &Context, gathering: &Gathering<'_>) {
+    if let Some((node, leader)) = gathering.supernode.leader() {
+        let suspect = Suspect { leader, files: gathering.rotten.iter().copied().collect() };
+        drop(context.ask(node, &suspect, Duration::from_millis(200)).await);
+    }
+}
+
+/// Who has yet to answer, and how long the others took.
+struct Watch {
+    began: Instant,
+    /// The last request, or the last time that patience ran out.
+    since: Instant,
+    awaited: BTreeSet<Holder>,
+    overdue: BTreeSet<Holder>,
+    answers: usize,
+    /// What it took two thirds to answer, which is all that nine can do if three are frozen.
+    usual: Option<Duration>,
+}
+
+impl Watch {
+    fn new() -> Self {
+        let (now, none) = (Instant::now(), BTreeSet::new());
+        Self { began: now, since: now, awaited: none.clone(), overdue: none, answers: 0, usual: None }
+    }
+
+    fn asked(&mut self, holder: Holder) {
+        self.awaited.insert(holder);
+        self.since = Instant::now();
+    }
+
+    fn forget(&mut self, holder: Holder) {
+        self.awaited.remove(&holder);
+        self.overdue.remove(&holder);
+    }
+
+    fn heard(&mut self, holder: Holder) {
+        self.forget(holder);
+        self.answers += 1;
+        if self.answers >= 2 * self.awaited.len() {
+            self.usual.get_or_insert(self.began.elapsed());
+        }
+    }
+
+    fn give_up(&mut self) {
+        self.overdue.append(&mut self.awaited);
+        self.since = Instant::now();
+    }
+}
