@@ -1,33 +1,38 @@
-//! A restore: one task walks the pointer blocks, others fetch and check leaves ahead of the reader.
+//! A restore, in three stages: walk the pointer blocks, fetch leaves in large batches, and unpack them in small ones.
+//!
+//! Batches are large because each costs the grid a message to every node, and because a disk can order only the reads
+//! that it sees together. Leaves stay packed until the reader is nearly there, and are then unpacked on many cores.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use gridvault_api::{self as api, Root, StoredBlock};
-use gridvault_block::{Address, Block, Domain, MAX_HEIGHT, Subtree};
+use gridvault_api::{self as api, Root};
+use gridvault_block::{Block, Domain, MAX_HEIGHT, Subtree};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     Client, Error, Result,
+    fetch::{Fetched, Wanted, fetch, not_as_described, read},
     session::Session,
     tree::{Child, children_of, is_of_a_stream},
 };
 
-/// Batches of leaves in flight. They share the window.
-const BATCHES_AHEAD: usize = 14;
-const MOST_LEAVES_IN_BATCH: usize = 256;
+/// Batches that are on their way, or being unpacked. Each has this share of the window, and is packed.
+const BATCHES: usize = 3;
+const MOST_LEAVES_IN_BATCH: usize = 2048;
+/// The jobs of unpacking that a batch is cut into, and how many of them run ahead of the reader.
+const JOBS: usize = 8;
 /// Neighbouring pointer blocks that are read together.
-const POINTERS_AHEAD: usize = 32;
-/// A wrong block is the fault of one gateway or of the way there, unless several agree.
-const MOST_WRONG_REPLIES: usize = 3;
+const POINTERS_AHEAD: usize = 64;
 
-type Batch = BoxFuture<'static, Result<Vec<Bytes>>>;
+/// The outcome of a task that is already running.
+type Coming<T> = BoxFuture<'static, Result<T>>;
 
 /// Part of a stream, in order. Every byte has been checked against the root. Dropping it stops the read-ahead.
 pub struct Download {
-    batches: mpsc::Receiver<Batch>,
-    awaited: Option<Batch>,
+    jobs: mpsc::Receiver<Coming<Vec<Bytes>>>,
+    awaited: Option<Coming<Vec<Bytes>>>,
     ready: std::vec::IntoIter<Bytes>,
     left_bytes: u64,
 }
@@ -37,19 +42,19 @@ impl Client {
     pub fn get(&self, root: &Root, range: Range<u64>) -> Download {
         let range = range.start.min(root.bytes)..range.end.min(root.bytes);
         let left_bytes = range.end.saturating_sub(range.start);
-        let (batches, receiver) = mpsc::channel(BATCHES_AHEAD);
+        let (jobs, receiver) = mpsc::channel(JOBS);
         let top = Child { address: root.address, subtree: Subtree { height: MAX_HEIGHT, bytes: root.bytes } };
-        let walk = Walk { session: Arc::new(Session::new(self)), range, batches };
+        let restore = Arc::new(Restore { session: Session::new(self), range });
         self.host.spawn(async move {
             tokio::select! {
                 biased;
-                () = walk.batches.closed() => {}
-                walked = walk.run(top) => if let Err(error) = walked {
-                    drop(walk.batches.send(async { Err(error) }.boxed()).await);
+                () = jobs.closed() => {}
+                restored = restore.run(top, &jobs) => if let Err(error) = restored {
+                    drop(jobs.send(async { Err(error) }.boxed()).await);
                 }
             }
         });
-        Download { batches: receiver, awaited: None, ready: Vec::new().into_iter(), left_bytes }
+        Download { jobs: receiver, awaited: None, ready: Vec::new().into_iter(), left_bytes }
     }
 
     /// The whole stream, in memory.
@@ -74,12 +79,12 @@ impl Download {
                 return Ok(Some(bytes));
             }
             if self.awaited.is_none() {
-                self.awaited = self.batches.recv().await;
+                self.awaited = self.jobs.recv().await;
             }
             let outcome = self.awaited.as_mut().ok_or_else(cut_short)?.await;
             self.awaited = None;
             // What follows a failure must not be mistaken for what failed.
-            self.ready = outcome.inspect_err(|_| self.batches = mpsc::channel(1).1)?.into_iter();
+            self.ready = outcome.inspect_err(|_| self.jobs = mpsc::channel(1).1)?.into_iter();
         }
     }
 }
@@ -88,11 +93,13 @@ fn cut_short() -> Error {
     Error::TimedOut(api::Error::Unavailable("the download was cut short".into()))
 }
 
-struct Walk {
-    session: Arc<Session>,
+struct Restore {
+    session: Session,
     range: Range<u64>,
-    batches: mpsc::Sender<Batch>,
 }
+
+/// Leaves in order, and what a gateway has sent for them.
+type Batch = (Vec<Placed>, Fetched);
 
 /// A block, and where its bytes begin in the stream.
 struct Placed {
@@ -102,8 +109,8 @@ struct Placed {
     children: Option<Vec<Child>>,
 }
 
-impl Walk {
-    async fn run(&self, top: Child) -> Result<()> {
+impl Restore {
+    async fn run(self: &Arc<Self>, top: Child, jobs: &mpsc::Sender<Coming<Vec<Bytes>>>) -> Result<()> {
         if self.range.is_empty() {
             return Ok(());
         }
@@ -114,14 +121,30 @@ impl Walk {
         }
         if block.children.is_empty() {
             let only = trim(&Placed { child: top, offset: 0, children: None }, &block, &self.range)?;
-            drop(self.batches.send(async { Ok(vec![only]) }.boxed()).await);
+            drop(jobs.send(async { Ok(vec![only]) }.boxed()).await);
             return Ok(());
         }
 
-        let batch_bytes = (self.session.client.options.window_bytes / (BATCHES_AHEAD + 2) * 2 / 3) as u64;
+        let top = Placed { child: top, offset: 0, children: Some(children_of(top, &block)?) };
+        let (batches, fetched) = mpsc::channel(BATCHES - 1);
+        let walking = async move {
+            if let Err(error) = self.walk(domain, top, &batches).await {
+                // In its turn, so that the reader still gets all that lies before it.
+                drop(batches.send(async { Err(error) }.boxed()).await);
+            }
+            Ok(())
+        };
+        futures::future::try_join(walking, self.unpack(domain, fetched, jobs)).await.map(drop)
+    }
+
+    fn batch_bytes(&self) -> u64 {
+        (self.session.client.options.window_bytes / BATCHES) as u64
+    }
+
+    async fn walk(self: &Arc<Self>, domain: Domain, top: Placed, batches: &mpsc::Sender<Coming<Batch>>) -> Result<()> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         // What is still to be visited, the next on top.
-        let mut stack = vec![Placed { child: top, offset: 0, children: Some(children_of(top, &block)?) }];
+        let mut stack = vec![top];
         while let Some(next) = stack.pop() {
             if let Some(children) = next.children {
                 self.descend(next.offset, children, &mut stack);
@@ -131,8 +154,13 @@ impl Walk {
             } else {
                 bytes += next.child.subtree.bytes;
                 batch.push(next);
-                if bytes >= batch_bytes || batch.len() == MOST_LEAVES_IN_BATCH || stack.is_empty() {
-                    self.fetch(domain, std::mem::take(&mut batch)).await;
+                if bytes >= self.batch_bytes() || batch.len() == MOST_LEAVES_IN_BATCH || stack.is_empty() {
+                    let Ok(room) = batches.reserve().await else { break };
+                    let (restore, leaves) = (self.clone(), std::mem::take(&mut batch));
+                    room.send(self.start(async move {
+                        let fetched = fetch(&restore.session, &wanted(&leaves)).await?;
+                        Ok((leaves, fetched))
+                    }));
                     bytes = 0;
                 }
             }
@@ -163,26 +191,49 @@ impl Walk {
         Ok(())
     }
 
-    /// Waits for room in the window, then starts a task that fetches these leaves.
-    async fn fetch(&self, domain: Domain, leaves: Vec<Placed>) {
-        let Ok(room) = self.batches.reserve().await else { return };
-        let (session, range) = (self.session.clone(), self.range.clone());
-        let fetching = async move {
-            let wanted = leaves.iter().map(|leaf| (leaf.child.address, Some(leaf.child.subtree.bytes)));
-            let wanted: Vec<_> = wanted.collect();
-            let blocks = read(&session, domain, &wanted).await?;
-            leaves.iter().zip(&blocks).map(|(leaf, block)| trim(leaf, block, &range)).collect()
-        };
+    async fn unpack(
+        self: &Arc<Self>,
+        domain: Domain,
+        mut batches: mpsc::Receiver<Coming<Batch>>,
+        jobs: &mpsc::Sender<Coming<Vec<Bytes>>>,
+    ) -> Result<()> {
+        while let Some(batch) = batches.recv().await {
+            let (leaves, fetched) = batch.await?;
+            let mut leaves = leaves.into_iter().peekable();
+            while leaves.peek().is_some() {
+                let Ok(room) = jobs.reserve().await else { return Ok(()) };
+                let (mut job, mut bytes) = (Vec::new(), 0);
+                while let Some(leaf) = leaves.next_if(|_| bytes <= self.batch_bytes() / JOBS as u64) {
+                    bytes += leaf.child.subtree.bytes;
+                    job.push(leaf);
+                }
+                let (restore, wanted) = (self.clone(), wanted(&job));
+                let checking = fetched.check(&self.session, domain, &wanted);
+                room.send(Box::pin(async move {
+                    let blocks = checking.or_read_again(&restore.session, domain, &wanted).await?;
+                    job.iter().zip(&blocks).map(|(leaf, block)| trim(leaf, block, &restore.range)).collect()
+                }));
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs `work` in a task of its own, for as long as its outcome is wanted.
+    fn start<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> Coming<T> {
         let (mut finish, finished) = oneshot::channel();
         self.session.client.host.spawn(async move {
             tokio::select! {
                 biased;
                 () = finish.closed() => {}
-                fetched = fetching => drop(finish.send(fetched)),
+                outcome = work => drop(finish.send(outcome)),
             }
         });
-        room.send(async { finished.await.map_err(|_| cut_short())? }.boxed());
+        async { finished.await.map_err(|_| cut_short())? }.boxed()
     }
+}
+
+fn wanted(leaves: &[Placed]) -> Vec<Wanted> {
+    leaves.iter().map(|leaf| (leaf.child.address, Some(leaf.child.subtree.bytes))).collect()
 }
 
 /// The part of a leaf that lies in `range`.
@@ -193,68 +244,4 @@ fn trim(leaf: &Placed, block: &Block, range: &Range<u64>) -> Result<Bytes> {
     }
     let [start, end] = [range.start, range.end].map(|place| place.saturating_sub(leaf.offset).min(length) as usize);
     Ok(block.data.slice(start..end))
-}
-
-fn not_as_described(address: Address) -> Error {
-    Error::Broken(format!("block {address} is not the leaf that its parent describes"))
-}
-
-/// Reads and checks one block for each that is wanted, fetching a repeated one once.
-///
-/// A block that is not of the size given with it is refused before it is unpacked, or a tree could fill the reader's
-/// memory by calling large blocks small.
-pub(crate) async fn read(session: &Session, domain: Domain, wanted: &[(Address, Option<u64>)]) -> Result<Vec<Block>> {
-    let mut sizes = BTreeMap::new();
-    let distinct = wanted.iter().filter(|(address, bytes)| sizes.insert(*address, *bytes).is_none());
-    let mut unread: Vec<Address> = distinct.map(|(address, _)| *address).collect();
-    let mut blocks = BTreeMap::new();
-    let mut wrong_replies = 0;
-    while !unread.is_empty() {
-        let (turn, _) = session.client.gateways.current();
-        let stored: Vec<_> = unread.iter().copied().zip(read_some(session, &unread).await?).collect();
-        let is_misdescribed = |(address, block): &&(Address, StoredBlock)| {
-            sizes[address].is_some_and(|bytes| bytes != u64::from(block.packed.data_bytes))
-        };
-        let checked = match stored.iter().find(is_misdescribed) {
-            Some((address, _)) => Err(not_as_described(*address)),
-            None => session.client.host.compute(move || check(domain, stored)).await,
-        };
-        match checked {
-            Ok(checked) => {
-                unread.drain(..checked.len());
-                blocks.extend(checked);
-            }
-            Err(error) if wrong_replies + 1 == MOST_WRONG_REPLIES => return Err(error),
-            Err(error) => {
-                tracing::warn!(%error, "asking another gateway");
-                session.client.gateways.failed(turn);
-                wrong_replies += 1;
-            }
-        }
-    }
-    Ok(wanted.iter().map(|(address, _)| blocks[address].clone()).collect())
-}
-
-async fn read_some(session: &Session, addresses: &[Address]) -> Result<Vec<StoredBlock>> {
-    let reading = session.call(|gateway| async move {
-        let blocks = gateway.read(addresses.to_vec()).await?;
-        if blocks.is_empty() {
-            Err(api::Error::Unavailable("the gateway returned no block".into()))
-        } else {
-            Ok(blocks)
-        }
-    });
-    reading.await.map_err(|error| match error {
-        Error::Refused(api::Error::NotFound(why)) => Error::Broken(format!("{why} (has it just been removed?)")),
-        Error::Refused(api::Error::Lost(why)) => Error::Broken(why),
-        other => other,
-    })
-}
-
-fn check(domain: Domain, stored: Vec<(Address, StoredBlock)>) -> Result<Vec<(Address, Block)>> {
-    let verified = stored.into_iter().map(|(address, block)| match block.verify(domain, address) {
-        Ok(block) => Ok((address, block.into_block())),
-        Err(bad) => Err(Error::Broken(bad.to_string())),
-    });
-    verified.collect()
 }

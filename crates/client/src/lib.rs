@@ -9,6 +9,7 @@ mod chunking;
 mod delivery;
 mod error;
 mod expiry;
+mod fetch;
 mod gateways;
 mod get;
 mod grower;

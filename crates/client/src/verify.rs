@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use gridvault_api::Root;
 
-use crate::{Client, Error, Progress, Result, get::read, session::Session};
+use crate::{Client, Error, Progress, Result, fetch::read, session::Session};
 
 const BLOCKS_AT_ONCE: usize = 32;
 

@@ -70,7 +70,8 @@ impl Inspector {
 
     /// For each of a supernode's `locations`, whether the disk has a good fragment of it for this slot.
     pub fn has_fragments(&self, supernode: Prefix, slot: u8, locations: &[Location]) -> Vec<bool> {
-        let fragments = read_fragments(&self.0, supernode, slot, locations).into_iter().zip(locations);
+        let fragments =
+            locations.chunks(1024).flat_map(|some| read_fragments(&self.0, supernode, slot, some)).zip(locations);
         fragments.map(|(bytes, at)| bytes.is_some_and(|bytes| at.payload.verifies(slot.into(), &bytes))).collect()
     }
 }

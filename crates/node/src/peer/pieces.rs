@@ -55,7 +55,8 @@ fn read_pieces(volume: &Volume, pieces: &[Piece], reach: Reach) -> Pieces {
         volume.prefetch(*file, runs(wanted, MAX_GAP_BYTES).map(widen));
     }
 
-    let mut bytes = vec![0; total_bytes(pieces)];
+    let stretches = files.iter().flat_map(|(_, wanted)| runs(wanted, 0));
+    let mut bytes = vec![0; stretches.map(|(stretch, _)| (stretch.end - stretch.start) as usize).sum()];
     let (mut places, mut filled) = (vec![None; pieces.len()], 0);
     for (file, wanted) in &files {
         let read = volume.reader(*file);
@@ -74,7 +75,6 @@ fn read_pieces(volume: &Volume, pieces: &[Piece], reach: Reach) -> Pieces {
             filled = end;
         }
     }
-    bytes.truncate(filled);
     Pieces { places, bytes: bytes.into() }
 }
 

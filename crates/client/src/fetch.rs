@@ -1,0 +1,123 @@
+//! Getting blocks from a gateway, and checking them against their addresses (R2).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridvault_api::{self as api, StoredBlock};
+use gridvault_block::{Address, Block, Domain};
+use tokio::sync::oneshot;
+
+use crate::{Error, Result, gateways::Turn, session::Session};
+
+/// A wrong block is the fault of one gateway or of the way there, unless several agree.
+const MOST_WRONG_REPLIES: usize = 3;
+
+/// A block, and its size if that is known.
+///
+/// One of another size is refused before it is unpacked, or a tree could fill the reader's memory by calling large
+/// blocks small.
+pub(crate) type Wanted = (Address, Option<u64>);
+
+/// What a gateway has sent. Nothing comes out of it unchecked.
+pub(crate) struct Fetched {
+    turn: Turn,
+    blocks: BTreeMap<Address, StoredBlock>,
+}
+
+/// Blocks that are being unpacked and hashed.
+pub(crate) struct Checking {
+    turn: Turn,
+    outcome: oneshot::Receiver<Result<Vec<Block>>>,
+}
+
+/// Reads and checks one block for each that is wanted.
+pub(crate) async fn read(session: &Session, domain: Domain, wanted: &[Wanted]) -> Result<Vec<Block>> {
+    fetch(session, wanted).await?.check(session, domain, wanted).or_read_again(session, domain, wanted).await
+}
+
+/// Asks for a repeated block once, and stops at the first reply with one of the wrong size.
+pub(crate) async fn fetch(session: &Session, wanted: &[Wanted]) -> Result<Fetched> {
+    let mut seen = BTreeSet::new();
+    let distinct: Vec<_> = wanted.iter().filter(|(address, _)| seen.insert(*address)).collect();
+    let mut fetched = Fetched { turn: session.client.gateways.current().0, blocks: BTreeMap::new() };
+    while fetched.blocks.len() < distinct.len() {
+        let unread = &distinct[fetched.blocks.len()..];
+        let addresses: Vec<_> = unread.iter().map(|(address, _)| *address).collect();
+        fetched.turn = session.client.gateways.current().0;
+        let stored = read_some(session, &addresses).await?;
+        let as_described = unread.iter().zip(&stored).all(|((_, bytes), block)| has_size(block, *bytes));
+        fetched.blocks.extend(addresses.into_iter().zip(stored));
+        if !as_described {
+            break;
+        }
+    }
+    Ok(fetched)
+}
+
+impl Fetched {
+    /// Starts to check some of the blocks, on another core.
+    pub fn check(&self, session: &Session, domain: Domain, wanted: &[Wanted]) -> Checking {
+        let stored: Vec<_> = wanted.iter().map(|wanted| (*wanted, self.blocks.get(&wanted.0).cloned())).collect();
+        let (done, outcome) = oneshot::channel();
+        session.client.host.compute_boxed(Box::new(move || drop(done.send(check(domain, stored)))));
+        Checking { turn: self.turn, outcome }
+    }
+}
+
+impl Checking {
+    /// The blocks, from other gateways if this one's were wrong.
+    pub async fn or_read_again(mut self, session: &Session, domain: Domain, wanted: &[Wanted]) -> Result<Vec<Block>> {
+        let mut wrong_replies = 0;
+        loop {
+            // A job is dropped only when the process is ending.
+            let Ok(outcome) = self.outcome.await else { return std::future::pending().await };
+            match outcome {
+                Err(error) if wrong_replies + 1 < MOST_WRONG_REPLIES => {
+                    tracing::warn!(%error, "asking another gateway");
+                    session.client.gateways.failed(self.turn);
+                    wrong_replies += 1;
+                    self = fetch(session, wanted).await?.check(session, domain, wanted);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+async fn read_some(session: &Session, addresses: &[Address]) -> Result<Vec<StoredBlock>> {
+    let reading = session.call(|gateway| async move {
+        let blocks = gateway.read(addresses.to_vec()).await?;
+        if blocks.is_empty() {
+            Err(api::Error::Unavailable("the gateway returned no block".into()))
+        } else {
+            Ok(blocks)
+        }
+    });
+    reading.await.map_err(|error| match error {
+        Error::Refused(api::Error::NotFound(why)) => Error::Broken(format!("{why} (has it just been removed?)")),
+        Error::Refused(api::Error::Lost(why)) => Error::Broken(why),
+        other => other,
+    })
+}
+
+/// A block that is repeated is unpacked once.
+fn check(domain: Domain, stored: Vec<(Wanted, Option<StoredBlock>)>) -> Result<Vec<Block>> {
+    let mut checked = BTreeMap::<Address, Block>::new();
+    let check = |((address, bytes), block): (Wanted, Option<StoredBlock>)| {
+        let block = block.filter(|block| has_size(block, bytes)).ok_or_else(|| not_as_described(address))?;
+        if let Some(block) = checked.get(&address) {
+            return Ok(block.clone());
+        }
+        let block = block.verify(domain, address).map_err(|bad| Error::Broken(bad.to_string()))?.into_block();
+        checked.insert(address, block.clone());
+        Ok(block)
+    };
+    stored.into_iter().map(check).collect()
+}
+
+fn has_size(block: &StoredBlock, bytes: Option<u64>) -> bool {
+    bytes.is_none_or(|bytes| bytes == u64::from(block.packed.data_bytes))
+}
+
+pub(crate) fn not_as_described(address: Address) -> Error {
+    Error::Broken(format!("block {address} is not the leaf that its parent describes"))
+}
