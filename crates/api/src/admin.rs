@@ -2,7 +2,7 @@ use async_trait::async_trait;
 use gridvault_block::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::{Planned, Result, Status};
+use crate::{Deed, DeedId, Issued, NewToken, Serial, Token, Planned, Result, Status};
 
 /// What an operator may ask.
 #[async_trait]
@@ -29,6 +29,12 @@ pub enum Order {
     SetBudget { bytes_per_second: u64 },
     /// Changes nothing: says what would move if `add` typical nodes joined and those in `drain` left.
     Preview { add: u32, drain: Vec<String> },
+    CreateToken(NewToken),
+    /// With a `serial`, the name is only for the log, and no supernode has to answer.
+    RevokeToken { name: String, serial: Option<Serial> },
+    ListTokens,
+    /// One page of the log of deletions and administrative acts. An empty one is the last.
+    ReadLog { after: DeedId },
 }
 
 /// Says, from a later status, whether an order has been carried out.
@@ -40,6 +46,9 @@ pub enum Ticket {
     Scrubbed { pass: u64 },
     Drained { node: String },
     Previewed(Preview),
+    Token(Token),
+    Tokens(Vec<Issued>),
+    Deeds(Vec<Deed>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +63,7 @@ pub struct Preview {
 impl Ticket {
     pub fn is_done(&self, status: &Status) -> bool {
         match self {
-            Self::Done | Self::Previewed(_) => true,
+            Self::Done | Self::Previewed(_) | Self::Token(_) | Self::Tokens(_) | Self::Deeds(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,
             Self::Drained { node } => status.nodes.iter().all(|other| other.name != *node || other.drained),

@@ -1,10 +1,10 @@
-use std::{fmt, str::FromStr};
+use std::{fmt, str::FromStr, time::{Duration, UNIX_EPOCH}};
 
 use bytes::Bytes;
 use gridvault_block::{Address, Domain, Epoch, Receipt};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Error, Serial};
 
 pub const MAX_KEY_BYTES: usize = 2048;
 pub const MAX_METADATA_BYTES: usize = 8 << 10;
@@ -82,6 +82,30 @@ pub struct Root {
     /// When its leader took it, in milliseconds since 1970. For people to read: nothing is ordered by it.
     pub time_ms: u64,
     pub metadata: Bytes,
+    /// That of its blocks. Only an administrator sees roots of another domain than its own.
+    pub domain: Domain,
+    /// Who wrote it.
+    pub token: Serial,
+    /// Nobody can retire it before this time, in milliseconds since 1970. Zero if it has never been locked.
+    pub locked_until_ms: u64,
+}
+
+impl Root {
+    pub fn is_locked(&self, now_ms: u64) -> bool {
+        now_ms < self.locked_until_ms
+    }
+
+    /// For whoever would retire it while it is locked.
+    pub fn refusal(&self) -> Error {
+        Error::Denied(format!("version {} is locked until {}", self.version, self.lock_ends()))
+    }
+
+    /// In RFC 3339.
+    pub fn lock_ends(&self) -> String {
+        const END_OF_9999: u64 = 253_402_300_799;
+        let seconds = self.locked_until_ms.div_ceil(1000).min(END_OF_9999);
+        humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string()
+    }
 }
 
 /// Drawn at random by the client, once for each root request.
@@ -100,6 +124,7 @@ pub struct RootRequest {
     pub retire: Option<Retire>,
     /// Unless this holds at the request's place in the chain, nothing is done and the answer is [`Error::Conflict`].
     pub only_if: Option<Condition>,
+    pub lock: Option<Lock>,
 }
 
 /// What a key's newest live version must be.
@@ -122,6 +147,23 @@ pub struct Retention {
     pub receipt: Receipt,
     /// The client's own, returned with the root. At most [`MAX_METADATA_BYTES`].
     pub metadata: Bytes,
+}
+
+/// A retention lock. While it lasts, a request that would retire its version is refused as a whole, whoever sends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lock {
+    /// `None` for the version that the request retains. Otherwise the request does nothing else, returns that version,
+    /// and is refused if it would shorten a lock.
+    pub version: Option<Version>,
+    pub until: Until,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Until {
+    /// From now by the grid's clocks, whatever the client's says.
+    After(Duration),
+    /// In milliseconds since 1970.
+    At { time_ms: u64 },
 }
 
 /// Names versions that the client has seen, so that a late delivery cannot retire a newer backup.

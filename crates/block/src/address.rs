@@ -42,4 +42,10 @@ pub struct Domain(pub u32);
 impl Domain {
     /// The domain of every client that has not been given its own.
     pub const SHARED: Self = Self(0);
+    /// No block has this. An administrator reads in it.
+    pub const ANY: Self = Self(u32::MAX);
+
+    pub fn sees(self, other: Self) -> bool {
+        self == other || self == Self::ANY
+    }
 }

@@ -91,7 +91,7 @@ pub(crate) async fn write(
     let mut attempts = 0u64;
     let writing = session.call(|gateway| {
         attempts += 1;
-        let request = RootRequest { id, epoch, key: key.clone(), retain: retain(), retire, only_if: None };
+        let request = RootRequest { id, epoch, key: key.clone(), retain: retain(), retire, only_if: None, lock: None };
         async move { gateway.write_root(request).await }
     });
     // Unlike a receipt, the request's epoch cannot be renewed. Once it expires, the grid has forgotten the id.

@@ -17,6 +17,7 @@ use gridvault_protocol::{
     steering::{self, Layout, Losses, Outlook},
     trend::Trend,
 };
+use gridvault_wire::control::Submit;
 use gridvault_wire::Fault;
 use parking_lot::Mutex;
 use tokio::{
@@ -45,7 +46,7 @@ pub enum Event {
     /// An attempt to end a term is over, with the end if it succeeded.
     Ended(Box<Supernode>, Option<Position>),
     Concluded(Epoch, Outcome),
-    Ordered(Order, Reply),
+    Ordered(Submit, Reply),
 }
 
 type Answer = Result<Ticket, Error>;
@@ -108,7 +109,7 @@ pub struct Active {
     probed: BTreeSet<NodeId>,
     /// Every node has been probed once.
     informed: bool,
-    orders: Vec<(Instant, Order, Reply)>,
+    orders: Vec<(Instant, Submit, Reply)>,
     terms: Terms,
     schedule: Schedule,
     losses: Losses,
@@ -171,14 +172,14 @@ impl Active {
             Event::Ended(supernode, end) => self.terms.attempted(&supernode, end),
             Event::Concluded(epoch, outcome) => self.schedule.concluded(epoch, outcome),
             // In a large grid this takes seconds, which failover cannot wait.
-            Event::Ordered(Order::Preview { add, drain }, reply) if self.informed => {
+            Event::Ordered(Submit { order: Order::Preview { add, drain }, .. }, reply) if self.informed => {
                 let (map, reports) = (self.shared.map(), self.shared.watch.lock().reports.clone());
                 self.shared.coordinator.platform.host.compute_boxed(Box::new(move || {
                     _ = reply
                         .send(steering::preview(&map, &reports, add, &drain).map(Ticket::Previewed).map_err(invalid));
                 }));
             }
-            Event::Ordered(Order::Preview { .. }, _) => {}
+            Event::Ordered(Submit { order: Order::Preview { .. }, .. }, _) => {}
             Event::Ordered(order, reply) if self.orders.len() < MAX_EVENTS => {
                 self.orders.push((Instant::now(), order, reply));
             }
@@ -282,11 +283,14 @@ impl Active {
 
         let mut tickets = Vec::new();
         for (at, order, reply) in std::mem::take(&mut self.orders) {
-            match obey(&mut map, &watch, now_ms, &order) {
+            match obey(&mut map, &watch, now_ms, &order.order) {
                 Err(steering::Refusal::StillUp(_)) if at.elapsed() < FORGET_WAITS => {
                     self.orders.push((at, order, reply))
                 }
-                ticket => tickets.push((reply, ticket.map_err(invalid))),
+                ticket => {
+ order.deed.filter(|_| ticket.is_ok()).into_iter().for_each(|deed| Arc::make_mut(&mut map.access).note(deed));
+ tickets.push((reply, ticket.map_err(invalid)));
+}
             }
         }
 
@@ -342,7 +346,9 @@ fn obey(map: &mut Map, watch: &Watch, now_ms: u64, order: &Order) -> Result<Tick
             steering::forget(map, &watch.outlook(map), node)?;
             Ticket::Done
         }
-        Order::Preview { .. } => Ticket::Done,
+Order::RevokeToken { serial, .. } => { Arc::make_mut(&mut map.access).revoked.extend(*serial); Ticket::Done }
+// These never come this far.
+Order::Preview { .. } | Order::CreateToken(_) | Order::ListTokens | Order::ReadLog { .. } => Ticket::Done,
         Order::SetBudget { bytes_per_second } => {
             map.settings.budget_bytes_per_second = *bytes_per_second;
             Ticket::Done

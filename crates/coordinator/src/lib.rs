@@ -191,7 +191,7 @@ impl Coordinator {
         recent(std::mem::take(&mut self.registrations.lock()))
     }
 
-    async fn submit(&self, order: Order) -> Result<Ticket, Fault> {
+    async fn submit(&self, order: Submit) -> Result<Ticket, Fault> {
         let not_now = |why: &str| Fault::NotNow(format!("coordinator {} {why}", self.config.name));
         let events = self.events.lock().upgrade().ok_or_else(|| not_now("stands by"))?;
         let (reply, ticket) = oneshot::channel();
@@ -235,7 +235,7 @@ impl Service for Coordinator {
                 };
                 request.serve(register).await
             }
-            Submit::KIND => request.serve(|Submit(order)| self.submit(order)).await,
+            Submit::KIND => request.serve(|order| self.submit(order)).await,
             Recall::KIND => {
                 let stands_by = || Fault::NotNow(format!("coordinator {} stands by", self.config.name));
                 request.serve(async |Recall(span)| self.recall(span).ok_or_else(stands_by)).await

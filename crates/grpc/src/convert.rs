@@ -1,8 +1,10 @@
 //! Between the API's types and the generated messages. On the way in, every field is checked.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use gridvault_api::{
-    Condition, Error, ListRequest, Listing, NewBlock, RequestId, Result, Retention, Retire, Root, RootRequest,
+    Condition, Error, ListRequest, Listing, Lock, Serial, Until, NewBlock, RequestId, Result, Retention, Retire, Root, RootRequest,
     StoredBlock, Version, Welcome,
 };
 use gridvault_block::{Address, Codec, Domain, Epoch, Origin, Packed, Receipt, Subtree};
@@ -158,7 +160,7 @@ impl Wire for Root {
             address: self.address.encode(),
             subtree_bytes: self.bytes,
             time_ms: self.time_ms,
-            metadata: self.metadata,
+            metadata: self.metadata, domain: self.domain.0, token: self.token.0, locked_until_ms: self.locked_until_ms,
         }
     }
 
@@ -169,7 +171,7 @@ impl Wire for Root {
             address: Wire::decode(root.address)?,
             bytes: root.subtree_bytes,
             time_ms: root.time_ms,
-            metadata: root.metadata,
+            metadata: root.metadata, domain: Domain(root.domain), token: Serial(root.token), locked_until_ms: root.locked_until_ms,
         })
     }
 }
@@ -188,6 +190,26 @@ impl Wire for Retention {
     }
 }
 
+impl Wire for Lock {
+    type Message = proto::Lock;
+
+    fn encode(self) -> proto::Lock {
+        let until = match self.until {
+            Until::After(length) => proto::lock::Until::AfterMs(length.as_millis().try_into().unwrap_or(u64::MAX)),
+            Until::At { time_ms } => proto::lock::Until::AtMs(time_ms),
+        };
+        proto::Lock { version: self.version.map(|version| version.0), until: Some(until) }
+    }
+
+    fn decode(lock: proto::Lock) -> Result<Self> {
+        let until = match lock.until.ok_or_else(|| Error::Invalid("a lock's end is missing".into()))? {
+            proto::lock::Until::AfterMs(length) => Until::After(Duration::from_millis(length)),
+            proto::lock::Until::AtMs(time_ms) => Until::At { time_ms },
+        };
+        Ok(Self { version: lock.version.map(Version), until })
+    }
+}
+
 impl Wire for RootRequest {
     type Message = proto::WriteRootRequest;
 
@@ -196,7 +218,7 @@ impl Wire for RootRequest {
             id: Bytes::copy_from_slice(&self.id.0),
             epoch: self.epoch.0,
             key: self.key.to_string(),
-            retain: self.retain.encode(),
+            retain: self.retain.encode(), lock: self.lock.encode(),
             retire: self.retire.map(|retire| match retire {
                 Retire::Only(version) => write_root_request::Retire::Only(version.0),
                 Retire::Through(version) => write_root_request::Retire::Through(version.0),
@@ -213,7 +235,7 @@ impl Wire for RootRequest {
             id: RequestId(exactly(&request.id, "a request's id")?),
             epoch: Epoch(request.epoch),
             key: request.key.try_into()?,
-            retain: Wire::decode(request.retain)?,
+            retain: Wire::decode(request.retain)?, lock: Wire::decode(request.lock)?,
             retire: request.retire.map(|retire| match retire {
                 write_root_request::Retire::Only(version) => Retire::Only(Version(version)),
                 write_root_request::Retire::Through(version) => Retire::Through(Version(version)),

@@ -24,8 +24,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use gridvault_api::Usage;
-use gridvault_block::Domain;
+use gridvault_api::{Gate, Grant, TokenKey, Usage};
 use gridvault_platform::{Disk, Endpoint, Platform};
 use gridvault_protocol::{
     map::{Card, Holder},
@@ -34,6 +33,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
+ access::KnowsRevoked,
     control::{Probe, Recall, Register},
 };
 use parking_lot::{Mutex, RwLock};
@@ -42,7 +42,7 @@ use tokio::time::Instant;
 pub use crate::census::Census;
 use crate::{
     context::Context,
-    gateway::{Gateway, Holds},
+    gateway::{Gateway, Holds, NodeGate},
     leader::Roster,
     peer::Peer,
     store::Counters,
@@ -103,10 +103,20 @@ impl Node {
         Ok(node)
     }
 
+    /// The way in for clients. With no key, it asks for no tokens.
+    pub fn gate(self: &Arc<Self>, key: Option<TokenKey>) -> Arc<dyn Gate> {
+        Arc::new(NodeGate { node: self.clone(), key })
+    }
+
+    /// With an administrator's rights.
     pub fn gateway(&self) -> Arc<dyn gridvault_api::Gateway> {
+        Arc::new(self.gateway_for(Grant::founder(), None))
+    }
+
+    fn gateway_for(&self, grant: Grant, token_key: Option<TokenKey>) -> Gateway {
         let (context, holds, coordinators) =
             (self.context.clone(), self.holds.clone(), self.config.coordinators.clone());
-        Arc::new(Gateway { context, holds, coordinators, domain: Domain::SHARED })
+        Gateway { context, holds, coordinators, grant: grant.into(), token_key }
     }
 
     /// The grid's recent past, if a coordinator is active.
@@ -188,6 +198,11 @@ impl Node {
             *self.last_probed.lock() = Some((name, Instant::now()));
         }
         self.report()
+    }
+
+    async fn until_revoked(&self, KnowsRevoked(serial): KnowsRevoked) -> Result<(), Fault> {
+        let map = self.context.map_where(|map| map.access.revoked.contains(&serial));
+        context::within(Duration::from_secs(3), "the map", map).await.map(drop)
     }
 
     fn coordinator(&self) -> Option<String> {

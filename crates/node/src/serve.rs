@@ -8,6 +8,7 @@ use futures::FutureExt;
 use gridvault_platform::Service;
 use gridvault_wire::{
     Incoming, Request,
+    access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadTokens},
     control::{Adopt, Fence, Probe, SavedMap},
     leader::{AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
@@ -39,6 +40,8 @@ impl Service for Node {
         route! {
             Probe => |probe| Ok(self.probed(probe)),
             Ping => |_ping| Ok(()),
+            ReadClock => |_request| Ok(self.context.host.wall_clock_ms()),
+            KnowsRevoked => |request| self.until_revoked(request).await,
             SavedMap => |_request| Ok(self.context.map().ok()),
 
             Fence => |request| self.peer(request.holder)?.fence(request).await,
@@ -65,6 +68,10 @@ impl Service for Node {
             WriteRoot => |request| self.roster.get(request.leader)?.write_root(request).await,
             LookUp => |request| self.roster.get(request.leader)?.look_up(request).await,
             List => |request| self.roster.get(request.leader)?.list(request).await,
+            Issue => |request| self.roster.get(request.leader)?.issue(request).await,
+            ReadTokens => |request| self.roster.get(request.leader)?.read_tokens(request).await,
+            FileDeeds => |request| self.roster.get(request.leader)?.file_deeds(request).await,
+            ReadDeeds => |request| self.roster.get(request.leader)?.read_deeds(request).await,
             Suspect => |request| self.roster.get(request.leader)?.suspect(request).await,
             AskRelease => |request| self.roster.get(request.leader)?.release(request).await,
             Step => |request| self.roster.get(request.leader)?.step(request).await,

@@ -1,5 +1,6 @@
 //! The grid's decisions, as pure functions and state machines with no clock, socket or disk.
 
+pub mod access;
 pub mod checkpoint;
 pub mod chores;
 pub mod coding;

@@ -63,7 +63,7 @@ impl Search {
     }
 
     pub fn result(&self, domain: Domain, address: &Address) -> Option<Whereabouts> {
-        self.found.get(address)?.clone().filter(|found| found.shape.domain == domain)
+        self.found.get(address)?.clone().filter(|found| domain.sees(found.shape.domain))
     }
 }
 

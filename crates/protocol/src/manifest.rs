@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use gridvault_api::RootRequest;
+use gridvault_api::{Deed, Grant, NewToken, RootRequest, Serial};
 use gridvault_block::{Address, Domain, Epoch, Origin, Subtree};
 use serde::{Deserialize, Serialize};
 
@@ -107,8 +107,16 @@ pub enum Record {
     Close,
     Root {
         request: Box<RootRequest>,
-        time_ms: u64,
+        stamp: Stamp,
     },
+    /// Makes a token, if its name is free or belongs to the one that is `revoked`.
+    Issue {
+        token: Box<NewToken>,
+        revoked: Option<Serial>,
+        deed: Box<Deed>,
+    },
+    /// Orders that the coordinator has taken.
+    Deeds(Vec<Deed>),
 
     /// These copies have fewer than 9 fragments in reach.
     Lost(Vec<(Address, Location)>),
@@ -136,6 +144,22 @@ pub enum Record {
         epoch: Epoch,
         kill: bool,
     },
+}
+
+/// All that a root request is judged by besides the state, so that a replay needs no clock and no map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub by: Arc<Grant>,
+    /// By the leader's clock. For people to read.
+    pub time_ms: u64,
+    /// By the clocks of most peers. Only a request that has to do with a lock has this.
+    pub witnessed_ms: Option<u64>,
+}
+
+impl Default for Stamp {
+    fn default() -> Self {
+        Self { by: Grant::founder().into(), time_ms: 0, witnessed_ms: None }
+    }
 }
 
 /// Where `copies` come to lie when they are laid end to end in `into`.

@@ -3,12 +3,12 @@
 //! Only the coordinator changes it, by compare-and-swap in the registry. Every node keeps the newest that it has seen
 //! on its disks, and no peer joins a term before it has saved a map that names that term.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{sync::Arc, collections::BTreeMap, fmt, time::Duration};
 
 use gridvault_block::{Address, Epoch, ReceiptKey};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::{SLOTS, prefix::Prefix};
+use crate::{access::Access, SLOTS, prefix::Prefix};
 
 /// Drawn at random when a grid is formed, so that two grids cannot be mixed up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +73,7 @@ pub struct Map {
     pub scrub: Scrub,
     /// R10: some block may be lost, so no pointer block is offered to writers.
     pub loss_suspected: bool,
+    pub access: Arc<Access>,
 }
 
 /// All that routes or plans relies on this, so a map of which it is not true cannot be read.

@@ -214,7 +214,7 @@ fn knows_of(map: &Map, ticket: &Ticket) -> bool {
         Ticket::Drained { node } => {
             map.nodes.values().any(|member| member.card.name == *node && member.standing != Standing::Active)
         }
-        Ticket::Done | Ticket::Previewed(_) => false,
+        Ticket::Done | Ticket::Previewed(_) | Ticket::Token(_) | Ticket::Tokens(_) | Ticket::Deeds(_) => false,
     }
 }
 

@@ -108,7 +108,7 @@ fn a_client_that_describes_more_bytes_than_can_be_counted_harms_no_status() {
         for key in 0..16 {
             let (key, retain) = (key.to_string().try_into()?, Some(Retention { receipt, metadata: Bytes::new() }));
             let request =
-                RootRequest { id: RequestId([0; 16]), epoch: receipt.epoch, key, retain, retire: None, only_if: None };
+                RootRequest { id: RequestId([0; 16]), epoch: receipt.epoch, key, retain, retire: None, only_if: None, lock: None };
             gateway.write_root(request).await?;
         }
         gateway.status().await

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridvault_api::{Order, Ticket};
+use gridvault_api::{Deed, Order, Ticket};
 use gridvault_protocol::{
     map::{Holder, Map, Position, Term},
     prefix::Prefix,
@@ -29,7 +29,11 @@ pub struct Register(pub NodeReport);
 
 /// To every coordinator, from a gateway. Those that stand by answer `NotNow`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Submit(pub Order);
+pub struct Submit {
+ pub order: Order,
+ /// Enters the map with the order, if that is obeyed.
+ pub deed: Option<Deed>,
+}
 
 /// To every coordinator, from a node that shows the web page. Those that stand by answer `NotNow`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,8 @@
 //! To a supernode's leader. Replies come in the order of what was asked.
 
-use gridvault_api::{Key, ListRequest, Listing, Pace, Root, RootRequest, Version};
+use std::sync::Arc;
+
+use gridvault_api::{Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, Version};
 use gridvault_block::{Address, Domain, Epoch, Origin, Packed, Receipt};
 use gridvault_protocol::{
     locate::Whereabouts,
@@ -73,12 +75,14 @@ pub struct Located {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WriteRoot {
     pub leader: Leader,
+    pub by: Arc<Grant>,
     pub request: RootRequest,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LookUp {
     pub leader: Leader,
+    pub by: Arc<Grant>,
     pub key: Key,
     pub version: Option<Version>,
 }
@@ -86,6 +90,7 @@ pub struct LookUp {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct List {
     pub leader: Leader,
+    pub by: Arc<Grant>,
     pub request: ListRequest,
 }
 

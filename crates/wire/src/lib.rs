@@ -2,6 +2,7 @@
 //!
 //! A request is a protocol version, a kind and a body. Each kind of request names its lane and its type of reply.
 
+pub mod access;
 pub mod control;
 pub mod leader;
 pub mod peer;

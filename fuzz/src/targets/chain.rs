@@ -56,7 +56,7 @@ fn load(page: &[u8], rest: &[u8]) -> Option<State> {
 /// All that a leader works out from a state.
 pub fn examine(state: &State) {
     state.contents();
-    state.roots.list(&ListRequest { all_versions: true, ..ListRequest::default() });
+    state.roots.list(&gridvault_api::Grant::founder(), &ListRequest { all_versions: true, ..ListRequest::default() });
     state.index.range(..).for_each(|(address, _)| _ = state.offer(Domain::SHARED, address));
     let (supernode, holdings) = (super::map::any_supernode(), Default::default());
     survey::summarize(state, &supernode, &holdings, &survey::compare(state, &supernode, &holdings));

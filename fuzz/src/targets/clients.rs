@@ -179,7 +179,7 @@ impl Enemy {
                 for key in (0..keys % 8).map(key) {
                     let retain = Some(Retention { receipt, metadata: Bytes::new() });
                     gateway
-                        .write_root(RootRequest { id, epoch: receipt.epoch, key, retain, retire: None, only_if: None })
+                        .write_root(RootRequest { id, epoch: receipt.epoch, key, retain, retire: None, only_if: None, lock: None })
                         .await?;
                 }
             }

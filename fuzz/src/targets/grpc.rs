@@ -119,7 +119,7 @@ pub fn run(input: &[u8]) {
                     key,
                     retain: None,
                     retire: None,
-                    only_if: None,
+                    only_if: None, lock: None,
                 };
                 drop(client.write_root(request).await);
             }

@@ -72,7 +72,7 @@ pub fn coordinate(map: Option<&[u8]>, reports: Vec<NodeReport>, settings: Settin
         let (preview, drain) = (Order::Preview { add: 1, drain: Vec::new() }, Order::Drain { node: "n2".into() });
         for order in [preview, Order::Collect { audit: true }, Order::Scrub, drain, Order::Forget { node: "n1".into() }]
         {
-            _ = ask(&*network, COORDINATOR, &Submit(order), patience).await;
+            _ = ask(&*network, COORDINATOR, &Submit { order, deed: None }, patience).await;
         }
         sleep(Duration::from_millis(500)).await;
     });

@@ -111,7 +111,7 @@ impl Stage {
     }
 
     pub async fn order(&self, order: Order) -> Result<Ticket, Fault> {
-        ask(&*self.platform("operator").network, "a", &Submit(order), Duration::from_secs(5)).await
+        ask(&*self.platform("operator").network, "a", &Submit { order, deed: None }, Duration::from_secs(5)).await
     }
 
     /// The newest that any node has.

@@ -3,21 +3,19 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use async_trait::async_trait;
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::future::join_all;
 use gridvault_api::{AdminApi, Error, Order, Result, Status, Ticket};
 use gridvault_protocol::{
     map::{Map, NodeId},
     report::NodeReport,
 };
 use gridvault_wire::{
-    Fault,
-    control::{Probe, Submit},
+        control::Probe,
 };
 
 use super::{Gateway, route::Retries};
 
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
-const ORDER_PATIENCE: Duration = Duration::from_secs(5);
 
 #[async_trait]
 impl AdminApi for Gateway {
@@ -26,19 +24,7 @@ impl AdminApi for Gateway {
     }
 
     async fn order(&self, order: Order) -> Result<Ticket> {
-        let request = Submit(order);
-        let mut answers = FuturesUnordered::new();
-        for coordinator in &self.coordinators {
-            answers.push(gridvault_wire::ask(&*self.context.network, coordinator, &request, ORDER_PATIENCE));
-        }
-        while let Some(answer) = answers.next().await {
-            match answer {
-                Ok(ticket) => return Ok(ticket),
-                Err(Fault::Refused(error)) => return Err(error),
-                Err(_) => {}
-            }
-        }
-        Err(Error::Unavailable("no coordinator is active".into()))
+        self.obey(order).await
     }
 }
 

@@ -3,7 +3,9 @@
 //! This is where hostile input ends: limits and receipts are checked here, and nodes trust each other from here on.
 
 mod admin;
+mod guard;
 mod holds;
+mod orders;
 mod read;
 mod route;
 
@@ -12,10 +14,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use gridvault_api::{
-    BlockApi, Error, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, NewBlock, Pace,
+    BlockApi, Error, Grant, TokenKey, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, NewBlock, Pace,
     Result, Root, RootRequest, StoredBlock, Version, Welcome,
 };
-use gridvault_block::{Address, BadBlock, Domain, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
+use gridvault_block::{Address, BadBlock, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Endpoint;
 use gridvault_protocol::{
     manifest::Shape,
@@ -23,7 +25,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::leader::{List, LookUp, Query, Renew, Upload, Write, WriteRoot};
 
-pub use self::holds::Holds;
+pub use self::{guard::NodeGate, holds::Holds};
 use self::route::Retries;
 use crate::context::Context;
 
@@ -35,8 +37,9 @@ pub struct Gateway {
     pub context: Arc<Context>,
     pub holds: Arc<Holds>,
     pub coordinators: Vec<Endpoint>,
-    /// Of the callers that this gateway serves.
-    pub domain: Domain,
+    /// Of the caller that this gateway serves. `guard.rs` has checked each call against it.
+    pub grant: Arc<Grant>,
+    pub token_key: Option<TokenKey>,
 }
 
 impl Gateway {
@@ -50,7 +53,7 @@ impl Gateway {
 
     /// R1: a receipt is the only proof that a block's whole subtree is stored.
     fn check_receipt(&self, map: &Map, receipt: &Receipt) -> Result<()> {
-        match map.receipt_key.issued(receipt, self.domain) {
+        match map.receipt_key.issued(receipt, self.grant.domain) {
             true => Ok(()),
             false => Err(Error::Invalid(format!("the receipt for {} was not issued by this grid", receipt.address))),
         }
@@ -65,7 +68,7 @@ impl Gateway {
         children.iter().try_for_each(|receipt| self.check_receipt(map, receipt))?;
         let oldest_receipt = children.iter().map(|receipt| receipt.epoch).min();
         let children = (!children.is_empty()).then(|| children.iter().map(|receipt| receipt.address).collect());
-        Ok(Upload { address, shape: Shape { domain: self.domain, subtree, children }, oldest_receipt, packed, origin })
+        Ok(Upload { address, shape: Shape { domain: self.grant.domain, subtree, children }, oldest_receipt, packed, origin })
     }
 
     fn hold_for<'a>(&self, receipts: impl IntoIterator<Item = &'a Receipt>) {
@@ -74,7 +77,7 @@ impl Gateway {
 
     async fn list_once(&self, request: &ListRequest) -> Result<Listing> {
         let map = self.context.map()?;
-        let list = |supernode| self.ask_leader(supernode, |leader| List { leader, request: request.clone() });
+        let list = |supernode| self.ask_leader(supernode, |leader| List { leader, by: self.grant.clone(), request: request.clone() });
         let lists: Vec<_> = map.supernodes.values().map(list).collect();
         let mut lists = stream::iter(lists).buffer_unordered(LISTINGS_AT_ONCE);
         let mut merged = Listing::default();
@@ -104,13 +107,13 @@ impl BlockApi for Gateway {
         let from = self.context.host.random() as usize % active.len().max(1);
         let named = active.iter().cycle().skip(from).take(active.len().min(GATEWAYS_NAMED));
         let gateways = named.map(|member| member.card.gateway_endpoint.clone()).collect();
-        Ok(Welcome { domain: self.domain, epoch: map.collection.epoch, gateways })
+        Ok(Welcome { domain: self.grant.domain, epoch: map.collection.epoch, gateways })
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
         self.begin(addresses.len())?;
         let timing = self.context.meter.begin(|served| &mut served.queries);
-        let query = |leader, addresses| Query { leader, domain: self.domain, addresses };
+        let query = |leader, addresses| Query { leader, domain: self.grant.domain, addresses };
         let receipts = self.scatter(&addresses, |address| *address, query).await?;
         self.hold_for(receipts.iter().flatten());
         timing.succeeded(receipts.iter().flatten().map(|receipt| receipt.subtree.bytes));
@@ -159,10 +162,12 @@ impl BlockApi for Gateway {
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
         let map = self.context.map()?;
+        match (request.lock.map(|lock| lock.version.is_some()), &request.retain, &request.retire) {
+(None, None, None) => return Err(Error::Invalid("a root request must retain, retire or lock".into())),
+(None, ..) | (Some(false), Some(_), _) | (Some(true), None, None) => {}
+_ => return Err(Error::Invalid("a lock goes with a retention, or names a version and comes alone".into())),
+}
         match &request.retain {
-            None if request.retire.is_none() => {
-                return Err(Error::Invalid("a root request must retain or retire".into()));
-            }
             None => {}
             Some(retention) if retention.metadata.len() > MAX_METADATA_BYTES => {
                 return Err(Error::Invalid(format!(
@@ -175,7 +180,7 @@ impl BlockApi for Gateway {
         let (mut retries, mut in_doubt) = (Retries::new(&self.context), false);
         loop {
             match self
-                .ask_leader_of(request.key.address(), |leader| WriteRoot { leader, request: request.clone() })
+                .ask_leader_of(request.key.address(), |leader| WriteRoot { leader, by: self.grant.clone(), request: request.clone() })
                 .await
             {
                 // The attempt before may have landed, and been forgotten since. The caller must not think otherwise.
@@ -188,7 +193,7 @@ impl BlockApi for Gateway {
     }
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
-        let look_up = || self.ask_leader_of(key.address(), |leader| LookUp { leader, key: key.clone(), version });
+        let look_up = || self.ask_leader_of(key.address(), |leader| LookUp { leader, by: self.grant.clone(), key: key.clone(), version });
         Retries::new(&self.context).run(look_up).await?.ok_or_else(|| match version {
             Some(version) => Error::NotFound(format!("there is no version {version} of {key}")),
             None => Error::NotFound(format!("there is no backup named {key}")),

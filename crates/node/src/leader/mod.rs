@@ -3,6 +3,7 @@
 //! It orders the chain, one batch at a time, and answers only from state that 12 disks have acknowledged (R2, R4). It
 //! never replaces a peer or ends its own term: it reports what it sees, and is dropped when the map moves on.
 
+mod access;
 mod blocks;
 mod chores;
 mod peers;

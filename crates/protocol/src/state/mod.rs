@@ -5,13 +5,15 @@
 
 mod collection;
 mod index;
+mod deeds;
 mod roots;
+mod tokens;
 #[cfg(test)]
 pub(crate) mod tests;
 
 use std::collections::BTreeMap;
 
-use gridvault_api::Root;
+use gridvault_api::{Error, Grant, Root};
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -19,7 +21,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub use self::{
     collection::Collection,
     index::{Container, Damage, Entry, Index},
-    roots::Roots,
+    roots::{Burden, Roots}, deeds::Deeds, tokens::{OFFICE, Tokens},
 };
 use crate::{
     manifest::{Location, Manifest, Record, Shape},
@@ -48,8 +50,9 @@ pub enum Outcome {
     Touched(Epoch),
     /// The root request has been applied, now or before, and made this version.
     Rooted(Option<Root>),
-    /// The root request's condition did not hold, now or when it was first seen.
-    Conflict,
+    /// Nothing was done. A root request gets the same answer however often it is sent.
+    Refused(Error),
+    Issued(Box<Grant>),
     /// It rests on a receipt or a request that is not honoured in this epoch (R14).
     Expired,
     /// What it speaks of is gone, or was never there.
@@ -86,7 +89,13 @@ impl State {
             }
             Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
             Record::Close => self.index.close(),
-            Record::Root { request, time_ms } => return self.roots.apply(request, *time_ms, self.collection.epoch),
+            Record::Root { request, stamp } => return self.roots.apply(request, stamp, self.collection.epoch),
+Record::Issue { token, revoked, deed } => {
+  let issued = self.roots.tokens.issue(token, *revoked, deed.id.time_ms);
+  let issued = issued.inspect(|_| self.roots.deeds.add(*deed.clone()));
+  return issued.map_or_else(Outcome::Refused, |grant| Outcome::Issued(grant.into()));
+}
+Record::Deeds(deeds) => deeds.iter().for_each(|deed| self.roots.deeds.add(deed.clone())),
             Record::Lost(copies) => self.index.set_damage(copies, Some(Damage::Lost)),
             Record::Whole(copies) => self.index.set_damage(copies, None),
             Record::Healed { address, location } => return self.index.heal(*address, *location),
@@ -136,7 +145,7 @@ impl State {
 
     /// A block as `domain` sees it.
     pub fn entry(&self, domain: Domain, address: &Address) -> Option<&Entry> {
-        self.index.get(address).filter(|entry| entry.shape.domain == domain)
+        self.index.get(address).filter(|entry| domain.sees(entry.shape.domain))
     }
 
     pub fn offer(&self, domain: Domain, address: &Address) -> Offer<'_> {

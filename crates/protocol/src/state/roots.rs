@@ -1,14 +1,20 @@
-//! The keys that hash to a supernode, and their versions.
+//! The keys that hash to a supernode, their versions, and their locks.
+//!
+//! Every version belongs to a domain, and to the token that wrote it. A caller sees the versions of its own domain.
+//! An administrator sees those of all domains, but where its own has a key, that is the one that the name means.
 
 use std::ops::Bound;
 
-use gridvault_api::{Condition, Key, ListRequest, Listing, RequestId, Retention, Root, RootRequest, Version};
-use gridvault_block::{Address, Domain, Epoch};
+use gridvault_api::{
+    Act, Condition, Deed, DeedId, Error, Grant, Key, ListRequest, Listing, Lock, RequestId, Result, Retention, Retire,
+    Root, RootRequest, Serial, Until, Version,
+};
+use gridvault_block::{Address, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{Outcome, filtered};
-use crate::prefix::Prefix;
+use super::{Deeds, OFFICE, Outcome, Tokens, filtered};
+use crate::{manifest::Stamp, prefix::Prefix};
 
 /// How many keys without a live version are remembered one by one, before they are folded into a floor.
 const MAX_EMPTY_KEYS: usize = 4096;
@@ -19,24 +25,40 @@ pub struct Roots {
     keys: OrdMap<Key, History>,
     /// No key that has been forgotten had a higher version than this.
     floor: Version,
-    /// What each request came to, for as long as its epoch is honoured, so that a retry makes no second version.
+    /// What each request came to, for as long as its epoch is honoured, so that a retry makes no second version, and
+    /// a late copy cannot do what its sender was told had not been done.
     #[serde(deserialize_with = "super::read_map")]
-    requests: OrdMap<(Key, RequestId), (Epoch, Option<Root>)>,
-    /// Likewise those whose condition failed, so that a late copy cannot do what its sender was told had not been done.
-    #[serde(deserialize_with = "super::read_map")]
-    conflicts: OrdMap<(Key, RequestId), Epoch>,
+    requests: OrdMap<(Key, RequestId), Answered>,
     /// The roots that each tree has gained or lost under each key: in this epoch, and in the one before.
     #[serde(deserialize_with = "read_changes")]
     changes: [Changes; 2],
     /// Wider than any one tree's size, since a client may point at the same data as often as it likes.
     logical_bytes: u128,
+    #[serde(deserialize_with = "super::read_map")]
+    burdens: OrdMap<Serial, Burden>,
+    pub deeds: Deeds,
+    pub tokens: Tokens,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct History {
     last: Version,
     #[serde(deserialize_with = "super::read_map")]
-    live: OrdMap<Version, (Domain, Root)>,
+    live: OrdMap<Version, Root>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Answered {
+    epoch: Epoch,
+    token: Serial,
+    answer: Result<Option<Root>>,
+}
+
+/// Roughly the memory that one token makes this supernode use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Burden {
+    pub root_bytes: u64,
+    pub request_bytes: u64,
 }
 
 type Changes = OrdMap<(Key, Address), i64>;
@@ -47,25 +69,44 @@ fn read_changes<'de, D: Deserializer<'de>>(from: D) -> Result<[Changes; 2], D::E
     <[One; 2]>::deserialize(from).map(|both| both.map(|One(changes)| changes))
 }
 
-impl Roots {
-    pub fn look_up(&self, key: &Key, version: Option<Version>) -> Option<&Root> {
-        let live = &self.keys.get(key)?.live;
-        let (_, root) = match version {
-            Some(version) => live.get(&version)?,
-            None => &live.get_max()?.1,
-        };
-        Some(root)
+impl History {
+    fn seen_by<'a>(&'a self, by: &Grant) -> impl DoubleEndedIterator<Item = &'a Root> + use<'a> {
+        let readable = by.readable();
+        self.live.values().filter(move |root| readable.sees(root.domain))
     }
 
-    pub fn list(&self, request: &ListRequest) -> Listing {
+    fn newest(&self, by: &Grant) -> Option<&Root> {
+        self.seen_by(by).rfind(|root| root.domain == by.domain).or_else(|| self.seen_by(by).next_back())
+    }
+
+    fn version(&self, by: &Grant, version: Version) -> Option<&Root> {
+        self.live.get(&version).filter(|root| by.readable().sees(root.domain))
+    }
+
+    /// All of one domain: that of the version which `retire` names, or else the caller's.
+    fn named(&self, by: &Grant, retire: Retire) -> Vec<&Root> {
+        let (Retire::Only(last) | Retire::Through(last)) = retire;
+        let domain = self.version(by, last).map_or(by.domain, |root| root.domain);
+        let first = if retire == Retire::Only(last) { last } else { Version::default() };
+        self.live.range(first..=last).map(|(_, root)| root).filter(|root| root.domain == domain).collect()
+    }
+}
+
+impl Roots {
+    pub fn look_up(&self, by: &Grant, key: &Key, version: Option<Version>) -> Option<&Root> {
+        let history = self.keys.get(key)?;
+        version.map_or_else(|| history.newest(by), |version| history.version(by, version))
+    }
+
+    pub fn list(&self, by: &Grant, request: &ListRequest) -> Listing {
         let after = request.after.as_ref().map(|(key, version)| (key, *version));
         let first = after.map_or("", |(key, _)| key.as_str()).max(&request.prefix);
         let keys = self.keys.range::<_, str>((Bound::Included(first), Bound::Unbounded));
         let mut roots = keys
             .take_while(|(key, _)| key.as_str().starts_with(&request.prefix))
-            .flat_map(|(_, History { live, .. })| {
-                let oldest = live.get_max().filter(|_| !request.all_versions).map(|(newest, _)| *newest);
-                live.range(oldest.unwrap_or_default()..).map(|(_, (_, root))| root)
+            .flat_map(|(_, history)| {
+                let all = request.all_versions.then(|| history.seen_by(by));
+                all.into_iter().flatten().chain(history.newest(by).filter(|_| !request.all_versions))
             })
             .filter(|root| match after {
                 Some(after) if request.all_versions => (&root.key, root.version) > after,
@@ -76,11 +117,26 @@ impl Roots {
     }
 
     pub fn live(&self) -> impl Iterator<Item = &Root> {
-        self.keys.values().flat_map(|history| history.live.values().map(|(_, root)| root))
+        self.keys.values().flat_map(|history| history.live.values())
     }
 
     pub fn logical_bytes(&self) -> u64 {
         self.logical_bytes.try_into().unwrap_or(u64::MAX)
+    }
+
+    pub fn burden(&self, token: Serial) -> Burden {
+        self.burdens.get(&token).copied().unwrap_or_default()
+    }
+
+    /// What the request came to, if it has been applied.
+    pub fn answer(&self, request: &RootRequest) -> Option<Result<Option<Root>>> {
+        self.requests.get(&(request.key.clone(), request.id)).map(|answered| answered.answer.clone())
+    }
+
+    /// The versions that the request would retire, unless one of them is locked.
+    pub fn doomed(&self, by: &Grant, request: &RootRequest) -> Vec<&Root> {
+        let both = self.keys.get(&request.key).zip(request.retire);
+        both.map(|(history, retire)| history.named(by, retire)).unwrap_or_default()
     }
 
     /// How the roots that were frozen when this epoch began differ from those that the counts know.
@@ -94,49 +150,107 @@ impl Roots {
         self.live().map(|root| (root.address, 1)).chain(since)
     }
 
-    pub(super) fn apply(&mut self, request: &RootRequest, time_ms: u64, epoch: Epoch) -> Outcome {
-        let id = (request.key.clone(), request.id);
-        if let Some((_, made)) = self.requests.get(&id) {
+    pub(super) fn apply(&mut self, request: &RootRequest, stamp: &Stamp, epoch: Epoch) -> Outcome {
+        if let Some(answer) = self.answer(request) {
             crate::mark("a retried root");
-            return Outcome::Rooted(made.clone());
-        }
-        if self.conflicts.contains_key(&id) {
-            return Outcome::Conflict;
+            return answer.map_or_else(Outcome::Refused, Outcome::Rooted);
         }
         let receipt_honoured = request.retain.as_ref().is_none_or(|retention| epoch.honours(retention.receipt.epoch));
         // A request from the far future would have to be remembered for ever.
         if !receipt_honoured || !epoch.honours(request.epoch) || request.epoch > epoch.next() {
             return Outcome::Expired;
         }
-        let newest = self.look_up(&request.key, None).map(|root| root.version);
-        if request.only_if.is_some_and(|condition| condition != Condition::still(newest)) {
-            self.conflicts.insert(id, request.epoch);
-            return Outcome::Conflict;
-        }
+        let answer = self.decide(request, stamp);
+        let answered = Answered { epoch: request.epoch, token: stamp.by.serial, answer: answer.clone() };
+        self.remember((request.key.clone(), request.id), answered);
+        answer.map_or_else(Outcome::Refused, Outcome::Rooted)
+    }
 
-        let key = &request.key;
-        let mut history = self.keys.get(key).cloned().unwrap_or(History { last: self.floor, live: OrdMap::new() });
-        if let Some(retire) = request.retire {
-            let named: Vec<_> = history.live.keys().copied().filter(|version| retire.names(*version)).collect();
-            for (_, root) in named.iter().filter_map(|version| history.live.remove(version)) {
-                self.logical_bytes = self.logical_bytes.saturating_sub(u128::from(root.bytes));
-                self.note_change(&root, -1);
-            }
+    /// Does all of the request, or none of it.
+    fn decide(&mut self, request: &RootRequest, stamp: &Stamp) -> Result<Option<Root>> {
+        let (key, by) = (&request.key, &*stamp.by);
+        let newest = self.look_up(by, key, None).map(|root| root.version);
+        if request.only_if.is_some_and(|condition| condition != Condition::still(newest)) {
+            return Err(Error::Conflict);
         }
-        let made = request.retain.clone().map(|Retention { receipt, metadata }| {
-            history.last.0 = history.last.0.saturating_add(1);
-            let (address, bytes) = (receipt.address, receipt.subtree.bytes);
-            let root = Root { key: key.clone(), version: history.last, address, bytes, time_ms, metadata };
-            history.live.insert(root.version, (receipt.domain, root.clone()));
-            self.logical_bytes = self.logical_bytes.saturating_add(u128::from(bytes));
-            self.note_change(&root, 1);
-            root
-        });
-        if made.is_some() || self.keys.contains_key(key) {
-            self.keys.insert(key.clone(), history);
+        let locked_until_ms = request.lock.map_or(Ok(0), |lock| end_of(lock, stamp))?;
+        if let Some(version) = request.lock.and_then(|lock| lock.version) {
+            return self.extend_lock(request, stamp, version, locked_until_ms).map(Some);
         }
-        self.requests.insert(id, (request.epoch, made.clone()));
-        Outcome::Rooted(made)
+        self.retire(request, stamp)?;
+        let Some(Retention { receipt, metadata }) = request.retain.clone() else { return Ok(None) };
+        let history = self.keys.entry(key.clone()).or_insert(History { last: self.floor, live: OrdMap::new() });
+        history.last.0 = history.last.0.saturating_add(1);
+        let root = Root {
+            key: key.clone(),
+            version: history.last,
+            address: receipt.address,
+            bytes: receipt.subtree.bytes,
+            time_ms: stamp.time_ms,
+            metadata,
+            domain: receipt.domain,
+            token: by.serial,
+            locked_until_ms,
+        };
+        history.live.insert(root.version, root.clone());
+        self.count(&root, 1);
+        self.note_change(&root, 1);
+        Ok(Some(root))
+    }
+
+    fn retire(&mut self, request: &RootRequest, stamp: &Stamp) -> Result<()> {
+        let doomed: Vec<Root> = self.doomed(&stamp.by, request).into_iter().cloned().collect();
+        let (Some(first), Some(last)) = (doomed.first(), doomed.last()) else { return Ok(()) };
+        let (key, domain) = (request.key.clone(), first.domain);
+        // With no witnessed time, every lock stands.
+        if let Some(locked) = doomed.iter().find(|root| root.is_locked(stamp.witnessed_ms.unwrap_or(0))) {
+            self.log(request, stamp, Act::Thwarted { key, domain, version: locked.version });
+            return Err(locked.refusal());
+        }
+        for root in &doomed {
+            self.keys.get_mut(&key).and_then(|history| history.live.remove(&root.version));
+            self.count(root, -1);
+            self.note_change(root, -1);
+        }
+            let (first, last, versions) = (first.version, last.version, doomed.len() as u64);
+            let bytes = doomed.iter().fold(0, |sum: u64, root| sum.saturating_add(root.bytes));
+            self.log(request, stamp, Act::Retired { key, domain, first, last, versions, bytes });
+        Ok(())
+    }
+
+    fn extend_lock(&mut self, request: &RootRequest, stamp: &Stamp, version: Version, until_ms: u64) -> Result<Root> {
+        let key = request.key.clone();
+        let root = self.look_up(&stamp.by, &key, Some(version));
+        let root = root.ok_or_else(|| Error::NotFound(format!("there is no version {version} of {key}")))?;
+        if until_ms < root.locked_until_ms {
+            return Err(Error::Denied(format!("the lock lasts until {}, and cannot be shortened", root.lock_ends())));
+        }
+        let root = Root { locked_until_ms: until_ms, ..root.clone() };
+        self.keys.get_mut(&key).and_then(|history| history.live.insert(version, root.clone()));
+        self.log(request, stamp, Act::Locked { key, domain: root.domain, version, until_ms });
+        Ok(root)
+    }
+
+    fn log(&mut self, request: &RootRequest, stamp: &Stamp, act: Act) {
+        // Not the request's id alone, with which a client could make one entry overwrite another.
+        let seed = [&request.key.address().0[..], &request.id.0].concat();
+        let nonce = blake3::hash(&seed).as_bytes().first_chunk().copied().map_or(0, u64::from_le_bytes);
+        self.deeds.add(Deed::new(DeedId { time_ms: stamp.time_ms, nonce }, &stamp.by, act));
+    }
+
+    fn remember(&mut self, id: (Key, RequestId), answered: Answered) {
+        let made = answered.answer.as_ref().ok().and_then(Option::as_ref);
+        let bytes = weight(&id.0) + made.map_or(0, |root| weight(&root.key) + root.metadata.len() as u64);
+        let burden = self.burdens.entry(answered.token).or_default();
+        burden.request_bytes = burden.request_bytes.saturating_add(bytes);
+        self.requests.insert(id, answered);
+    }
+
+    fn count(&mut self, root: &Root, change: i64) {
+        self.logical_bytes = self.logical_bytes.saturating_add_signed(i128::from(change) * i128::from(root.bytes));
+        let bytes = 2 * weight(&root.key) + root.metadata.len() as u64;
+        let burden = self.burdens.entry(root.token).or_default();
+        burden.root_bytes = burden.root_bytes.saturating_add_signed(change * bytes as i64);
     }
 
     fn note_change(&mut self, root: &Root, change: i64) {
@@ -146,10 +260,20 @@ impl Roots {
 
     pub(super) fn advance(&mut self, epoch: Epoch) {
         self.changes[1] = std::mem::take(&mut self.changes[0]);
-        self.requests = filtered(&self.requests, |_, (issued, _)| epoch.honours(*issued));
-        self.conflicts = filtered(&self.conflicts, |_, issued| epoch.honours(*issued));
+        let burdens = self.burdens.iter().filter(|(_, burden)| burden.root_bytes > 0);
+        self.burdens = burdens.map(|(token, burden)| (*token, Burden { request_bytes: 0, ..*burden })).collect();
+        self.keep_requests(|_, answered| epoch.honours(answered.epoch));
         if self.changes[1].values().any(|change| *change <= 0) {
             self.forget_empty_keys();
+        }
+    }
+
+    /// Adds those that are kept to their tokens' burdens.
+    fn keep_requests(&mut self, keep: impl Fn(&Key, &Answered) -> bool) {
+        for (id, answered) in std::mem::take(&mut self.requests) {
+            if keep(&id.0, &answered) {
+                self.remember(id, answered);
+            }
         }
     }
 
@@ -165,9 +289,33 @@ impl Roots {
     pub fn narrow(&mut self, prefix: Prefix) {
         let ours = |key: &Key| prefix.contains(&key.address());
         self.keys = filtered(&self.keys, |key, _| ours(key));
-        self.requests = filtered(&self.requests, |(key, _), _| ours(key));
-        self.conflicts = filtered(&self.conflicts, |(key, _), _| ours(key));
         self.changes = self.changes.each_ref().map(|changes| filtered(changes, |(key, _), _| ours(key)));
-        self.logical_bytes = self.live().map(|root| u128::from(root.bytes)).sum();
+        (self.logical_bytes, self.burdens) = Default::default();
+        self.keep_requests(|key, _| ours(key));
+        self.keys.clone().values().flat_map(|history| history.live.values()).for_each(|root| self.count(root, 1));
+        self.deeds.narrow(prefix);
+        if !prefix.contains(&OFFICE) {
+            self.tokens = Tokens::default();
+        }
+    }
+}
+
+fn weight(key: &Key) -> u64 {
+    128 + key.as_str().len() as u64
+}
+
+/// A lock that is given as a length begins at the witnessed time, so a slow clock cannot shorten it.
+fn end_of(lock: Lock, stamp: &Stamp) -> Result<u64> {
+    let now_ms = stamp.witnessed_ms.ok_or_else(|| Error::Invalid("a lock needs a witnessed time".into()))?;
+    let after = |length: std::time::Duration| now_ms.saturating_add(length.as_millis().try_into().unwrap_or(u64::MAX));
+    let end_ms = match lock.until {
+        Until::After(length) => after(length),
+        Until::At { time_ms } => time_ms,
+    };
+    match stamp.by.longest_lock {
+        Some(longest) if end_ms > after(longest) => {
+            Err(Error::Denied(format!("the token {} may lock for {} s at most", stamp.by.name, longest.as_secs())))
+        }
+        _ => Ok(end_ms),
     }
 }

@@ -67,7 +67,7 @@ impl Chain {
             key: self::key(key),
             retain,
             retire: None,
-            only_if: None,
+            only_if: None, lock: None,
         }
     }
 
@@ -88,7 +88,7 @@ impl Chain {
     }
 
     fn newest(&self, name: &str) -> Option<u64> {
-        self.state.roots.look_up(&key(name), None).map(|root| root.version.0)
+        self.state.roots.look_up(&Grant::founder(), &key(name), None).map(|root| root.version.0)
     }
 
     fn offers(&self, block: u32) -> bool {
@@ -137,7 +137,7 @@ pub fn pointer(number: u32, child: u32, location: Location, receipt: u64) -> Rec
 }
 
 pub fn root(request: RootRequest) -> Record {
-    Record::Root { request: Box::new(request), time_ms: 0 }
+    Record::Root { request: Box::new(request), stamp: Default::default() }
 }
 
 pub fn condemned(block: u32, epoch: u64) -> (Address, Tally) {
@@ -185,14 +185,14 @@ fn a_conditional_root_is_judged_once_at_its_place_in_the_chain() {
     let only_if = |condition, request| RootRequest { only_if: Some(condition), ..request };
     let (first, rival) = (only_if(Condition::Absent, first), only_if(Condition::Absent, rival));
     let made = chain.request(&first);
-    assert_eq!(chain.request(&rival), Outcome::Conflict);
+    assert_eq!(chain.request(&rival), Outcome::Refused(Error::Conflict));
     assert_eq!(chain.request(&first), made);
     assert!(matches!(chain.request(&only_if(Condition::Newest(Version(1)), next)), Outcome::Rooted(Some(_))));
-    assert_eq!(chain.request(&only_if(Condition::Newest(Version(1)), stale)), Outcome::Conflict);
+    assert_eq!(chain.request(&only_if(Condition::Newest(Version(1)), stale)), Outcome::Refused(Error::Conflict));
 
     chain.retire("lock", 5, Retire::Through(Version(2)));
     chain.advance(Vec::new());
-    assert_eq!(chain.request(&rival), Outcome::Conflict, "a late copy of a request that was refused");
+    assert_eq!(chain.request(&rival), Outcome::Refused(Error::Conflict), "a late copy of a request that was refused");
     assert_eq!(chain.newest("lock"), None);
 }
 
@@ -232,7 +232,7 @@ fn pages_of_a_listing_name_each_root_once() {
             let mut request = ListRequest { prefix: "b/".into(), all_versions, after: None, limit, partial: false };
             let mut listed = Vec::new();
             loop {
-                let page = chain.state.roots.list(&request);
+                let page = chain.state.roots.list(&Grant::founder(), &request);
                 listed.extend(page.roots.iter().map(|root| format!("{}@{}", root.key, root.version)));
                 request.after = page.roots.last().map(|root| (root.key.clone(), root.version));
                 if !page.more {

@@ -1,0 +1,144 @@
+//! Who may do what.
+
+use std::{fmt, str::FromStr, sync::Arc, time::Duration};
+
+use gridvault_block::Domain;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Gateway, Key, Result};
+
+/// Each may do all that those before it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Look up, list and read.
+    Read,
+    /// Add versions, and lock them.
+    Append,
+    /// Retire versions that are not locked.
+    Write,
+    /// Give orders, and see into every domain.
+    Admin,
+}
+
+impl Role {
+    pub const ALL: [Self; 4] = [Self::Read, Self::Append, Self::Write, Self::Admin];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Append => "append",
+            Self::Write => "write",
+            Self::Admin => "admin",
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+impl FromStr for Role {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        let role = Self::ALL.into_iter().find(|role| role.name() == name);
+        role.ok_or_else(|| Error::Invalid("the roles are read, append, write and admin".into()))
+    }
+}
+
+/// A token's number. Unlike its name, it is never used again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Serial(pub u32);
+
+/// What the bearer of a token may do. The token carries it, so no node has to look it up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub serial: Serial,
+    pub name: String,
+    pub role: Role,
+    /// Only keys that begin with this.
+    pub prefix: String,
+    pub domain: Domain,
+    /// How far ahead it may lock a version, if there is a limit.
+    pub longest_lock: Option<Duration>,
+    /// The most that its roots and its recent root requests may weigh in one supernode, if there is a limit.
+    pub room_bytes: Option<u64>,
+}
+
+impl Grant {
+    /// The administrator that a grid begins with. It is also every caller of a grid that asks for no tokens.
+    pub fn founder() -> Self {
+        Self {
+            serial: Serial(0),
+            name: "admin".into(),
+            role: Role::Admin,
+            prefix: String::new(),
+            domain: Domain::SHARED,
+            longest_lock: None,
+            room_bytes: None,
+        }
+    }
+
+    /// Whoever holds the authority's secrets. No name leads to it, so it cannot be revoked, and it is never handed out.
+    pub fn authority() -> Self {
+        Self { serial: Serial(u32::MAX), name: "(authority)".into(), ..Self::founder() }
+    }
+
+    /// The domain whose blocks and roots it can see.
+    pub fn readable(&self) -> Domain {
+        if self.role == Role::Admin { Domain::ANY } else { self.domain }
+    }
+
+    /// `act` completes "may not ...".
+    pub fn require(&self, role: Role, act: &str) -> Result<()> {
+        match self.role >= role {
+            true => Ok(()),
+            false => Err(Error::Denied(format!("the token {} has the role {}, and may not {act}", self.name, self.role))),
+        }
+    }
+
+    /// For a key, or the beginning of one.
+    pub fn may_name(&self, key: &str) -> Result<()> {
+        match key.starts_with(&self.prefix) {
+            true => Ok(()),
+            false => Err(Error::Denied(format!("the token {} is only for keys under {:?}", self.name, self.prefix))),
+        }
+    }
+
+    pub fn may_retain(&self, key: &Key) -> Result<()> {
+        self.require(Role::Append, "store backups")?;
+        self.may_name(key.as_str())
+    }
+
+    pub fn may_retire(&self, key: &Key) -> Result<()> {
+        self.require(Role::Write, "retire backups")?;
+        self.may_name(key.as_str())
+    }
+
+    /// The grid's status counts everybody's blocks, so it is not for those who are confined to their own.
+    pub fn may_watch(&self) -> Result<()> {
+        match self.prefix.is_empty() && self.domain == Domain::SHARED {
+            true => Ok(()),
+            false => Err(Error::Denied(format!(
+                "the token {} is confined to a prefix or a domain, and may not see the grid's status",
+                self.name
+            ))),
+        }
+    }
+}
+
+/// The way into a node, for whatever serves clients on its behalf.
+pub trait Gate: Send + Sync + 'static {
+    /// `None` if the caller has shown no token, which is enough only if the grid asks for none.
+    fn authenticate(&self, token: Option<&str>) -> Result<Grant>;
+
+    /// Ends once the token has been revoked.
+    fn revocation(&self, serial: Serial) -> std::pin::Pin<Box<dyn Future<Output = ()> + Send>>;
+
+    /// Refuses all that `grant` does not allow, and everything once it has been revoked. Cheap to make.
+    fn gateway(&self, grant: Grant) -> Arc<dyn Gateway>;
+}

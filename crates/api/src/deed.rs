@@ -1,0 +1,53 @@
+//! The log of deletions and administrative acts.
+
+use gridvault_block::Domain;
+use serde::{Deserialize, Serialize};
+
+use crate::{Grant, Key, Order, Serial, Version};
+
+/// The most deeds in one page of the log.
+pub const MAX_DEEDS: usize = 1000;
+
+/// Orders the log, and tells deeds apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DeedId {
+    /// By the clock of the node that took the request, in milliseconds since 1970.
+    pub time_ms: u64,
+    pub nonce: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deed {
+    pub id: DeedId,
+    /// The name and the number of the token.
+    pub by: String,
+    pub serial: Serial,
+    pub act: Act,
+}
+
+impl Deed {
+    pub fn new(id: DeedId, by: &Grant, act: Act) -> Self {
+        Self { id, by: by.name.clone(), serial: by.serial, act }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Act {
+    /// That many versions, from the `first` to the `last`.
+    Retired { key: Key, domain: Domain, first: Version, last: Version, versions: u64, bytes: u64 },
+    /// A deletion was refused, because this version is locked.
+    Thwarted { key: Key, domain: Domain, version: Version },
+    /// A version that was there already has been locked, or locked for longer.
+    Locked { key: Key, domain: Domain, version: Version, until_ms: u64 },
+    Ordered(Order),
+}
+
+impl Act {
+    pub fn key(&self) -> Option<&Key> {
+        match self {
+            Self::Retired { key, .. } | Self::Thwarted { key, .. } | Self::Locked { key, .. } => Some(key),
+            Self::Ordered(_) => None,
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! A token is `ID.SECRET`: a grant, spelt in base 32, and the grid's signature of that spelling.
+
+use std::{fmt, str::FromStr, time::Duration};
+
+use data_encoding::{BASE32_NOPAD, HEXLOWER};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Grant, MAX_KEY_BYTES, Result, Role};
+
+const FORMAT: u8 = 1;
+const MAX_NAME_BYTES: usize = 64;
+const SECRET_BYTES: usize = 20;
+
+/// Text that is never shown by accident.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Secret(String);
+
+impl Secret {
+    pub fn new(text: String) -> Self {
+        Self(text)
+    }
+
+    pub fn expose(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}
+
+/// Its two halves serve as an access key id and a secret access key in S3.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Secret", into = "Secret")]
+pub struct Token {
+    pub id: String,
+    pub secret: Secret,
+}
+
+impl Token {
+    /// What the token with this id says that it allows. Only a node can tell whether that is so.
+    pub fn claim(id: &str) -> Result<Grant> {
+        let bytes = BASE32_NOPAD.decode(id.as_bytes()).map_err(|_| not_ours())?;
+        let [FORMAT, grant @ ..] = &bytes[..] else { return Err(not_ours()) };
+        postcard::from_bytes(grant).map_err(|_| not_ours())
+    }
+
+    pub fn text(&self) -> Secret {
+        Secret(format!("{}.{}", self.id, self.secret.0))
+    }
+}
+
+impl FromStr for Token {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (id, secret) = text.split_once('.').ok_or_else(not_ours)?;
+        Ok(Self { id: id.into(), secret: Secret(secret.into()) })
+    }
+}
+
+impl TryFrom<Secret> for Token {
+    type Error = Error;
+
+    fn try_from(text: Secret) -> Result<Self> {
+        text.0.parse()
+    }
+}
+
+impl From<Token> for Secret {
+    fn from(token: Token) -> Self {
+        token.text()
+    }
+}
+
+fn not_ours() -> Error {
+    Error::Denied("the token was not issued by this grid".into())
+}
+
+/// The secret with which a grid signs its tokens. Every node has it, and no client.
+#[derive(Clone)]
+pub struct TokenKey(pub [u8; 32]);
+
+impl TokenKey {
+    pub fn sign(&self, grant: &Grant) -> Token {
+        let bytes = postcard::to_extend(grant, vec![FORMAT]).expect("a grant has only plain fields");
+        let id = BASE32_NOPAD.encode(&bytes);
+        Token { secret: self.secret_of(&id), id }
+    }
+
+    pub fn secret_of(&self, id: &str) -> Secret {
+        Secret(HEXLOWER.encode(&blake3::keyed_hash(&self.0, id.as_bytes()).as_bytes()[..SECRET_BYTES]))
+    }
+
+    /// Whether it has been revoked is for the map to say.
+    pub fn verify(&self, token: &Token) -> Result<Grant> {
+        // Hashes are compared in constant time.
+        let hash = |secret: &Secret| blake3::hash(secret.0.as_bytes());
+        if hash(&self.secret_of(&token.id)) == hash(&token.secret) { Token::claim(&token.id) } else { Err(not_ours()) }
+    }
+}
+
+impl fmt::Debug for TokenKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("TokenKey(..)")
+    }
+}
+
+/// What an administrator asks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewToken {
+    /// Drawn at random, and the same in every retry.
+    pub request: u64,
+    pub name: String,
+    pub role: Role,
+    #[serde(default)]
+    pub prefix: String,
+    /// A name. Tokens that give the same one share a domain, and those that give none share [`gridvault_block::Domain::SHARED`].
+    #[serde(default)]
+    pub domain: Option<String>,
+    #[serde(default)]
+    pub longest_lock: Option<Duration>,
+    /// See [`Grant::room_bytes`]. `None` for the usual.
+    #[serde(default)]
+    pub room_bytes: Option<u64>,
+}
+
+impl NewToken {
+    /// Some 200,000 roots with short keys, in each supernode.
+    pub const USUAL_ROOM_BYTES: u64 = 64 << 20;
+
+    pub fn check(&self) -> Result<()> {
+        let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.@:+/".contains(&byte);
+        let is_name = |name: &String| (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(plain);
+        let why = if !std::iter::once(&self.name).chain(&self.domain).all(is_name) {
+            format!("the name of a token or a domain is 1 to {MAX_NAME_BYTES} letters, digits and -_.@:+/")
+        } else if self.prefix.len() > MAX_KEY_BYTES {
+            format!("a prefix has at most {MAX_KEY_BYTES} bytes")
+        } else if self.role == Role::Admin && (!self.prefix.is_empty() || self.domain.is_some()) {
+            "an administrator can make any token, and so cannot be confined; use the role write".into()
+        } else {
+            return Ok(());
+        };
+        Err(Error::Invalid(why))
+    }
+}
+
+/// What the grid remembers of a token. Its secret is kept nowhere.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Issued {
+    pub grant: Grant,
+    /// The name of `grant.domain`.
+    pub domain: Option<String>,
+    pub created_ms: u64,
+    pub revoked: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: TokenKey = TokenKey([1; 32]);
+
+    #[test]
+    fn a_token_cannot_be_changed_or_taken_to_another_grid() {
+        let grant = Grant { role: Role::Append, prefix: "db/".into(), ..Grant::founder() };
+        let token: Token = KEY.sign(&grant).text().expose().parse().unwrap();
+        assert_eq!(KEY.verify(&token), Ok(grant));
+        assert!(TokenKey([2; 32]).verify(&token).is_err());
+        assert!(KEY.verify(&Token { id: KEY.sign(&Grant::founder()).id, ..token.clone() }).is_err());
+        assert!(KEY.verify(&Token { secret: Secret::new(String::new()), ..token.clone() }).is_err());
+        assert!(!format!("{token:?}").contains(token.secret.expose()));
+    }
+}

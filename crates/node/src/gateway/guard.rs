@@ -1,0 +1,123 @@
+//! What each caller may do. Every call of a client passes through here, whichever way it came.
+//!
+//! Only locks, and the room that a token's roots take, are left to the leader, since they depend on the chain.
+
+use std::{pin::Pin, sync::Arc};
+
+use async_trait::async_trait;
+use gridvault_api::{
+    AdminApi, BlockApi, Error, Gate, Grant, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Role, Root,
+    RootRequest, Serial, Status, StoredBlock, Ticket, TokenKey, Version, Welcome,
+};
+use gridvault_block::{Address, Epoch, Receipt};
+
+use super::Gateway;
+use crate::Node;
+
+pub struct NodeGate {
+    pub node: Arc<Node>,
+    /// `None` if the grid asks for no tokens.
+    pub key: Option<TokenKey>,
+}
+
+impl Gate for NodeGate {
+    fn authenticate(&self, token: Option<&str>) -> Result<Grant> {
+        match (&self.key, token) {
+            (None, _) => Ok(Grant::founder()),
+            (Some(key), Some(token)) => { let grant = key.verify(&token.parse()?)?; self.node.context.map()?.access.admits(&grant).map(|()| grant) }
+            (Some(_), None) => Err(Error::Denied("this grid needs a token; see `gridvault token create`".into())),
+        }
+    }
+
+    fn revocation(&self, serial: Serial) -> Pin<Box<dyn Future<Output = ()> + Send>> {
+        let context = self.node.context.clone();
+        Box::pin(async move { drop(context.map_where(|map| map.access.revoked.contains(&serial)).await) })
+    }
+
+    fn gateway(&self, grant: Grant) -> Arc<dyn gridvault_api::Gateway> {
+        Arc::new(Guard(self.node.gateway_for(grant, self.key.clone())))
+    }
+}
+
+struct Guard(Gateway);
+
+impl Guard {
+    fn grant(&self) -> Result<&Grant> {
+        self.0.context.map()?.access.admits(&self.0.grant).map(|()| &*self.0.grant)
+    }
+
+    /// Receipts keep blocks from being collected, and hold epochs back, so a reader gets none.
+    fn may_store(&self) -> Result<()> {
+        self.grant()?.require(Role::Append, "store backups")
+    }
+}
+
+#[async_trait]
+impl BlockApi for Guard {
+    async fn hello(&self) -> Result<Welcome> {
+        self.grant()?;
+        self.0.hello().await
+    }
+
+    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
+        self.may_store()?;
+        self.0.query(addresses).await
+    }
+
+    async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
+        self.may_store()?;
+        self.0.write(blocks, pace).await
+    }
+
+    async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
+        self.may_store()?;
+        self.0.renew(receipts).await
+    }
+
+    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
+        self.may_store()?;
+        self.0.hold(oldest).await
+    }
+
+    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+        self.grant()?;
+        self.0.read(addresses).await
+    }
+
+    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
+        let grant = self.grant()?;
+        if request.retire.is_some() {
+            grant.may_retire(&request.key)?;
+        }
+        grant.may_retain(&request.key)?;
+        self.0.write_root(request).await
+    }
+
+    async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
+        self.grant()?.may_name(key.as_str())?;
+        self.0.look_up(key, version).await
+    }
+
+    async fn list(&self, mut request: ListRequest) -> Result<Listing> {
+        let grant = self.grant()?;
+        // Whoever asks for more than is its own is shown its own.
+        if grant.prefix.starts_with(&request.prefix) {
+            request.prefix.clone_from(&grant.prefix);
+        }
+        grant.may_name(&request.prefix)?;
+        self.0.list(request).await
+    }
+}
+
+#[async_trait]
+impl AdminApi for Guard {
+    async fn status(&self) -> Result<Status> {
+        self.grant()?.may_watch()?;
+        self.0.status().await
+    }
+
+    async fn order(&self, order: Order) -> Result<Ticket> {
+        self.grant()?.require(Role::Admin, "administer the grid")?;
+        self.0.order(order).await
+    }
+}

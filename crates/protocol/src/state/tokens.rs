@@ -1,0 +1,67 @@
+//! The tokens that have been issued, and the names of domains.
+//!
+//! One supernode keeps them all, so that names and numbers are unique. Nobody needs them to check a token.
+
+use gridvault_api::{Error, Grant, Issued, NewToken, Result, Role, Serial};
+use gridvault_block::{Address, Domain};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+/// The supernode that has this address keeps the tokens, and the log of orders.
+pub const OFFICE: Address = Address([0; 32]);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tokens {
+    /// The last to bear each name, with the request that made it.
+    #[serde(deserialize_with = "super::read_map")]
+    named: OrdMap<String, (u64, Issued)>,
+    #[serde(deserialize_with = "super::read_map")]
+    domains: OrdMap<String, Domain>,
+    last: Serial,
+}
+
+impl Default for Tokens {
+    fn default() -> Self {
+        let founder = Issued { grant: Grant::founder(), domain: None, created_ms: 0, revoked: false };
+        let last = founder.grant.serial;
+        Self { named: OrdMap::unit(founder.grant.name.clone(), (0, founder)), domains: OrdMap::new(), last }
+    }
+}
+
+impl Tokens {
+    /// Whether it has been revoked is for the map to say.
+    pub fn named(&self, name: &str) -> Option<&Issued> {
+        self.named.get(name).map(|(_, issued)| issued)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Issued> {
+        self.named.values().map(|(_, issued)| issued)
+    }
+
+    /// A name that has been used is free again only if it still belongs to `revoked`.
+    pub(super) fn issue(&mut self, new: &NewToken, revoked: Option<Serial>, created_ms: u64) -> Result<Grant> {
+        match self.named.get(&new.name) {
+            Some((request, made)) if *request == new.request && made.created_ms > 0 => return Ok(made.grant.clone()),
+            Some((_, other)) if Some(other.grant.serial) != revoked => {
+                return Err(Error::Invalid(format!("there is a token named {} already; revoke it first", new.name)));
+            }
+            _ => {}
+        }
+        let serial = self.last.0.checked_add(1).filter(|serial| *serial < Grant::authority().serial.0);
+        let serial = serial.ok_or_else(|| Error::Invalid("no more tokens can be made".into()))?;
+        self.last = Serial(serial);
+        let domain = new.domain.clone().map(|name| *self.domains.entry(name).or_insert(Domain(serial)));
+        let grant = Grant {
+            serial: self.last,
+            name: new.name.clone(),
+            role: new.role,
+            prefix: new.prefix.clone(),
+            domain: domain.unwrap_or(Domain::SHARED),
+            longest_lock: new.longest_lock,
+            room_bytes: new.room_bytes.or((new.role != Role::Admin).then_some(NewToken::USUAL_ROOM_BYTES)),
+        };
+        let issued = Issued { grant: grant.clone(), domain: new.domain.clone(), created_ms, revoked: false };
+        self.named.insert(new.name.clone(), (new.request, issued));
+        Ok(grant)
+    }
+}

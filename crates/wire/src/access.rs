@@ -1,0 +1,52 @@
+//! Tokens, the log of deeds, and the clocks that locks go by.
+
+use gridvault_api::{Deed, DeedId, Grant, Issued, NewToken, Serial};
+use gridvault_protocol::map::Leader;
+use serde::{Deserialize, Serialize};
+
+use crate::rpc::requests;
+
+requests! {
+    100: Issue => Grant, on Ask;
+    101: ReadTokens => Vec<Issued>, on Ask;
+    102: FileDeeds => (), on Ask;
+    103: ReadDeeds => Vec<Deed>, on Ask;
+    104: KnowsRevoked => (), on Background;
+    105: ReadClock => u64, on Control;
+}
+
+/// To the leader of the supernode that keeps the tokens, as are the next two.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Issue {
+    pub leader: Leader,
+    pub token: NewToken,
+    pub deed: Deed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadTokens {
+    pub leader: Leader,
+    /// `None` for all of them.
+    pub name: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileDeeds {
+    pub leader: Leader,
+    pub deeds: Vec<Deed>,
+}
+
+/// To any leader, for one page of its part of the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDeeds {
+    pub leader: Leader,
+    pub after: DeedId,
+}
+
+/// To any node, which answers once it has a map in which the token is revoked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KnowsRevoked(pub Serial);
+
+/// To any node, for its time in milliseconds since 1970.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadClock;
