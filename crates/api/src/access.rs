@@ -97,7 +97,9 @@ impl Grant {
     pub fn require(&self, role: Role, act: &str) -> Result<()> {
         match self.role >= role {
             true => Ok(()),
-            false => Err(Error::Denied(format!("the token {} has the role {}, and may not {act}", self.name, self.role))),
+            false => {
+                Err(Error::Denied(format!("the token {} has the role {}, and may not {act}", self.name, self.role)))
+            }
         }
     }
 

@@ -2,7 +2,7 @@ use async_trait::async_trait;
 use gridvault_block::Epoch;
 use serde::{Deserialize, Serialize};
 
-use crate::{Deed, DeedId, Issued, NewToken, Serial, Token, Planned, Result, Status};
+use crate::{Deed, DeedId, Issued, NewToken, Planned, Result, Serial, Status, Token};
 
 /// What an operator may ask.
 #[async_trait]
@@ -18,23 +18,39 @@ pub trait AdminApi: Send + Sync + 'static {
 #[serde(rename_all = "snake_case")]
 pub enum Order {
     /// Collect and compact all that has been retired so far.
-    Collect { audit: bool },
+    Collect {
+        audit: bool,
+    },
     /// Check every fragment, and mend those that are rotten.
     Scrub,
     /// Move everything off a live node.
-    Drain { node: String },
+    Drain {
+        node: String,
+    },
     /// Give up a dead node, or the missing disks of a live one.
-    Forget { node: String },
+    Forget {
+        node: String,
+    },
     /// How fast each node may do background work.
-    SetBudget { bytes_per_second: u64 },
+    SetBudget {
+        bytes_per_second: u64,
+    },
     /// Changes nothing: says what would move if `add` typical nodes joined and those in `drain` left.
-    Preview { add: u32, drain: Vec<String> },
+    Preview {
+        add: u32,
+        drain: Vec<String>,
+    },
     CreateToken(NewToken),
     /// With a `serial`, the name is only for the log, and no supernode has to answer.
-    RevokeToken { name: String, serial: Option<Serial> },
+    RevokeToken {
+        name: String,
+        serial: Option<Serial>,
+    },
     ListTokens,
     /// One page of the log of deletions and administrative acts. An empty one is the last.
-    ReadLog { after: DeedId },
+    ReadLog {
+        after: DeedId,
+    },
 }
 
 /// Says, from a later status, whether an order has been carried out.

@@ -35,11 +35,27 @@ impl Deed {
 #[serde(rename_all = "snake_case")]
 pub enum Act {
     /// That many versions, from the `first` to the `last`.
-    Retired { key: Key, domain: Domain, first: Version, last: Version, versions: u64, bytes: u64 },
+    Retired {
+        key: Key,
+        domain: Domain,
+        first: Version,
+        last: Version,
+        versions: u64,
+        bytes: u64,
+    },
     /// A deletion was refused, because this version is locked.
-    Thwarted { key: Key, domain: Domain, version: Version },
+    Thwarted {
+        key: Key,
+        domain: Domain,
+        version: Version,
+    },
     /// A version that was there already has been locked, or locked for longer.
-    Locked { key: Key, domain: Domain, version: Version, until_ms: u64 },
+    Locked {
+        key: Key,
+        domain: Domain,
+        version: Version,
+        until_ms: u64,
+    },
     Ordered(Order),
 }
 

@@ -5,24 +5,24 @@
 
 mod access;
 mod admin;
-mod deed;
-mod token;
 mod blocks;
+mod deed;
 mod error;
 mod root;
 mod status;
+mod token;
 
 pub use access::{Gate, Grant, Role, Serial};
-pub use deed::{Act, Deed, DeedId, MAX_DEEDS};
-pub use token::{Issued, NewToken, Secret, Token, TokenKey};
 pub use admin::{AdminApi, Order, Preview, Ticket};
 pub use blocks::{BlockApi, MAX_ADDRESSES, MAX_READ_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, StoredBlock, Welcome};
+pub use deed::{Act, Deed, DeedId, MAX_DEEDS};
 pub use error::{Error, Result};
 pub use root::{
-    Condition, Key, ListRequest, Listing, Lock, Until, MAX_KEY_BYTES, MAX_LISTED, MAX_METADATA_BYTES, RequestId, Retention, Retire,
-    Root, RootRequest, Version,
+    Condition, Key, ListRequest, Listing, Lock, MAX_KEY_BYTES, MAX_LISTED, MAX_METADATA_BYTES, RequestId, Retention,
+    Retire, Root, RootRequest, Until, Version,
 };
 pub use status::{CollectionStatus, Health, Margin, NodeStatus, Planned, Status, SupernodeStatus, Usage};
+pub use token::{Issued, NewToken, Secret, Token, TokenKey};
 
 /// All that a gateway serves.
 pub trait Gateway: BlockApi + AdminApi {}

@@ -1,4 +1,8 @@
-use std::{fmt, str::FromStr, time::{Duration, UNIX_EPOCH}};
+use std::{
+    fmt,
+    str::FromStr,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use bytes::Bytes;
 use gridvault_block::{Address, Domain, Epoch, Receipt};

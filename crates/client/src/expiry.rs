@@ -57,6 +57,9 @@ mod tests {
     /// Of backups made so many hours after the start, those that are kept.
     fn kept(policy: Policy, hours: impl IntoIterator<Item = u64>) -> Vec<u64> {
         let root = |hour| Root {
+            domain: Default::default(),
+            token: Default::default(),
+            locked_until_ms: 0,
             key: "ledger".parse().unwrap(),
             version: Version(hour),
             address: Address([0; 32]),

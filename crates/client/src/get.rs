@@ -44,12 +44,13 @@ impl Client {
         let left_bytes = range.end.saturating_sub(range.start);
         let (jobs, receiver) = mpsc::channel(JOBS);
         let top = Child { address: root.address, subtree: Subtree { height: MAX_HEIGHT, bytes: root.bytes } };
+        let domain = root.domain;
         let restore = Arc::new(Restore { session: Session::new(self), range });
         self.host.spawn(async move {
             tokio::select! {
                 biased;
                 () = jobs.closed() => {}
-                restored = restore.run(top, &jobs) => if let Err(error) = restored {
+                restored = restore.run(domain, top, &jobs) => if let Err(error) = restored {
                     drop(jobs.send(async { Err(error) }.boxed()).await);
                 }
             }
@@ -110,11 +111,12 @@ struct Placed {
 }
 
 impl Restore {
-    async fn run(self: &Arc<Self>, top: Child, jobs: &mpsc::Sender<Coming<Vec<Bytes>>>) -> Result<()> {
+    async fn run(self: &Arc<Self>, domain: Domain, top: Child, jobs: &mpsc::Sender<Coming<Vec<Bytes>>>) -> Result<()> {
         if self.range.is_empty() {
             return Ok(());
         }
-        let domain = self.session.domain().await?;
+        // For the gateways that it names.
+        self.session.domain().await?;
         let block = read(&self.session, domain, &[(top.address, None)]).await?.swap_remove(0);
         if !is_of_a_stream(&block) {
             return Err(Error::NotAStream);

@@ -8,7 +8,7 @@ use futures::{
     future::{BoxFuture, try_join},
     stream,
 };
-use gridvault_api::{self as api, Key, MAX_METADATA_BYTES, Retention, Retire, Root};
+use gridvault_api::{self as api, Key, Lock, MAX_METADATA_BYTES, Retention, Retire, Root, Until};
 use gridvault_block::{Domain, Origin};
 use tokio::{sync::mpsc, time::sleep};
 
@@ -26,6 +26,8 @@ use crate::{
 pub struct PutOptions {
     /// Retire the key's older versions in the same step.
     pub replace: bool,
+    /// Until then nobody can retire the new version.
+    pub lock: Option<Until>,
     /// The caller's own, returned with the root.
     pub metadata: Bytes,
     /// Use a new one for each put.
@@ -167,6 +169,7 @@ impl Put<'_> {
 
     async fn retain(&self, upload: &Upload<'_>, top: &Pending) -> Result<Root> {
         let mut receipt = upload.settle(top).await?;
+        let lock = self.options.lock.map(|until| Lock { version: None, until });
         let retire = if self.options.replace { self.older_versions().await? } else { None };
         for _ in 0..=MOST_RECOVERIES {
             self.session.client.gateways.saw_epoch(receipt.epoch);
@@ -174,7 +177,7 @@ impl Put<'_> {
                 receipt = top.need.state().receipt().unwrap_or(receipt);
                 Some(Retention { receipt, metadata: self.options.metadata.clone() })
             };
-            match roots::write(self.session, self.key, retention, retire).await {
+            match roots::write(self.session, self.key, retention, retire, lock).await {
                 Ok(Some(root)) => return Ok(root),
                 Ok(None) => return Err(Error::InDoubt(api::Error::Unavailable("the grid named no version".into()))),
                 // No attempt can have landed, so a new request cannot make a second version.

@@ -1,7 +1,9 @@
 //! Looking up, listing, writing and retiring roots.
 
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
-use gridvault_api::{self as api, Key, ListRequest, RequestId, Retention, Retire, Root, RootRequest, Version};
+use gridvault_api::{
+    self as api, Key, ListRequest, Lock, RequestId, Retention, Retire, Root, RootRequest, Until, Version,
+};
 use tokio::time::sleep;
 
 use crate::{
@@ -51,12 +53,20 @@ impl Client {
         Ok(retire)
     }
 
+    /// Locks a version, or locks it for longer.
+    pub async fn lock(&self, key: &Key, version: Version, until: Until) -> Result<Root> {
+        let session = Session::new(self);
+        session.hello().await?;
+        let locked = write(&session, key, || None, None, Some(Lock { version: Some(version), until })).await?;
+        locked.ok_or_else(|| Error::InDoubt(api::Error::Unavailable("the grid named no version".into())))
+    }
+
     /// Writes a deletion root for versions that the caller has seen.
     pub async fn retire(&self, key: &Key, retire: Retire) -> Result<()> {
         let session = Session::new(self);
         let (mut failure, mut in_doubt) = (Error::EXPIRED, false);
         for _ in 0..=MOST_RECOVERIES {
-            match session.hello().and_then(|_| write(&session, key, || None, Some(retire))).await {
+            match session.hello().and_then(|_| write(&session, key, || None, Some(retire), None)).await {
                 Ok(_) => return Ok(()),
                 Err(Error::Refused(api::Error::Expired)) => {}
                 // It names its versions, so it does no harm to retire them twice.
@@ -84,6 +94,7 @@ pub(crate) async fn write(
     key: &Key,
     mut retain: impl FnMut() -> Option<Retention>,
     retire: Option<Retire>,
+    lock: Option<Lock>,
 ) -> Result<Option<Root>> {
     let client = &session.client;
     let id = RequestId((u128::from(client.host.random()) << 64 | u128::from(client.host.random())).to_le_bytes());
@@ -91,7 +102,7 @@ pub(crate) async fn write(
     let mut attempts = 0u64;
     let writing = session.call(|gateway| {
         attempts += 1;
-        let request = RootRequest { id, epoch, key: key.clone(), retain: retain(), retire, only_if: None, lock: None };
+        let request = RootRequest { id, epoch, key: key.clone(), retain: retain(), retire, only_if: None, lock };
         async move { gateway.write_root(request).await }
     });
     // Unlike a receipt, the request's epoch cannot be renewed. Once it expires, the grid has forgotten the id.

@@ -23,7 +23,7 @@ impl Client {
 
     async fn verify_any_tree(&self, root: &Root, progress: &Progress) -> Result<()> {
         let session = Session::new(self);
-        let domain = session.domain().await?;
+        let domain = root.domain;
         let mut unread = vec![(root.address, None)];
         // A few pointer blocks that share their children can make more paths than could ever be walked.
         let mut pointers = BTreeSet::new();

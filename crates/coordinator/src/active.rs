@@ -17,8 +17,8 @@ use gridvault_protocol::{
     steering::{self, Layout, Losses, Outlook},
     trend::Trend,
 };
-use gridvault_wire::control::Submit;
 use gridvault_wire::Fault;
+use gridvault_wire::control::Submit;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, Semaphore, mpsc, oneshot, watch},
@@ -288,9 +288,13 @@ impl Active {
                     self.orders.push((at, order, reply))
                 }
                 ticket => {
- order.deed.filter(|_| ticket.is_ok()).into_iter().for_each(|deed| Arc::make_mut(&mut map.access).note(deed));
- tickets.push((reply, ticket.map_err(invalid)));
-}
+                    order
+                        .deed
+                        .filter(|_| ticket.is_ok())
+                        .into_iter()
+                        .for_each(|deed| Arc::make_mut(&mut map.access).note(deed));
+                    tickets.push((reply, ticket.map_err(invalid)));
+                }
             }
         }
 
@@ -346,9 +350,12 @@ fn obey(map: &mut Map, watch: &Watch, now_ms: u64, order: &Order) -> Result<Tick
             steering::forget(map, &watch.outlook(map), node)?;
             Ticket::Done
         }
-Order::RevokeToken { serial, .. } => { Arc::make_mut(&mut map.access).revoked.extend(*serial); Ticket::Done }
-// These never come this far.
-Order::Preview { .. } | Order::CreateToken(_) | Order::ListTokens | Order::ReadLog { .. } => Ticket::Done,
+        Order::RevokeToken { serial, .. } => {
+            Arc::make_mut(&mut map.access).revoked.extend(*serial);
+            Ticket::Done
+        }
+        // These never come this far.
+        Order::Preview { .. } | Order::CreateToken(_) | Order::ListTokens | Order::ReadLog { .. } => Ticket::Done,
         Order::SetBudget { bytes_per_second } => {
             map.settings.budget_bytes_per_second = *bytes_per_second;
             Ticket::Done

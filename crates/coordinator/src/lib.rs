@@ -22,7 +22,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
-use gridvault_api::{Order, Status, Ticket};
+use gridvault_api::{Status, Ticket};
 use gridvault_block::ReceiptKey;
 use gridvault_platform::{Platform, Registry, Service};
 use gridvault_protocol::{

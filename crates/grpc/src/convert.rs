@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::{
-    Condition, Error, ListRequest, Listing, Lock, Serial, Until, NewBlock, RequestId, Result, Retention, Retire, Root, RootRequest,
-    StoredBlock, Version, Welcome,
+    Condition, Error, ListRequest, Listing, Lock, NewBlock, RequestId, Result, Retention, Retire, Root, RootRequest,
+    Serial, StoredBlock, Until, Version, Welcome,
 };
 use gridvault_block::{Address, Codec, Domain, Epoch, Origin, Packed, Receipt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
@@ -160,7 +160,10 @@ impl Wire for Root {
             address: self.address.encode(),
             subtree_bytes: self.bytes,
             time_ms: self.time_ms,
-            metadata: self.metadata, domain: self.domain.0, token: self.token.0, locked_until_ms: self.locked_until_ms,
+            metadata: self.metadata,
+            domain: self.domain.0,
+            token: self.token.0,
+            locked_until_ms: self.locked_until_ms,
         }
     }
 
@@ -171,7 +174,10 @@ impl Wire for Root {
             address: Wire::decode(root.address)?,
             bytes: root.subtree_bytes,
             time_ms: root.time_ms,
-            metadata: root.metadata, domain: Domain(root.domain), token: Serial(root.token), locked_until_ms: root.locked_until_ms,
+            metadata: root.metadata,
+            domain: Domain(root.domain),
+            token: Serial(root.token),
+            locked_until_ms: root.locked_until_ms,
         })
     }
 }
@@ -218,7 +224,8 @@ impl Wire for RootRequest {
             id: Bytes::copy_from_slice(&self.id.0),
             epoch: self.epoch.0,
             key: self.key.to_string(),
-            retain: self.retain.encode(), lock: self.lock.encode(),
+            retain: self.retain.encode(),
+            lock: self.lock.encode(),
             retire: self.retire.map(|retire| match retire {
                 Retire::Only(version) => write_root_request::Retire::Only(version.0),
                 Retire::Through(version) => write_root_request::Retire::Through(version.0),
@@ -235,7 +242,8 @@ impl Wire for RootRequest {
             id: RequestId(exactly(&request.id, "a request's id")?),
             epoch: Epoch(request.epoch),
             key: request.key.try_into()?,
-            retain: Wire::decode(request.retain)?, lock: Wire::decode(request.lock)?,
+            retain: Wire::decode(request.retain)?,
+            lock: Wire::decode(request.lock)?,
             retire: request.retire.map(|retire| match retire {
                 write_root_request::Retire::Only(version) => Retire::Only(Version(version)),
                 write_root_request::Retire::Through(version) => Retire::Through(Version(version)),

@@ -40,7 +40,17 @@ fn receipt(address: Address) -> Receipt {
 
 fn root_telling(key: Key, question: impl std::fmt::Debug) -> Root {
     let metadata = format!("{question:?}").into();
-    Root { address: key.address(), key, version: Version(1), bytes: 2, time_ms: 3, metadata }
+    Root {
+        address: key.address(),
+        key,
+        version: Version(1),
+        bytes: 2,
+        time_ms: 3,
+        metadata,
+        domain: Domain(4),
+        token: gridvault_api::Serial(5),
+        locked_until_ms: 6,
+    }
 }
 
 fn block(bytes: usize, children: usize) -> NewBlock {
@@ -184,7 +194,11 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
         for retain in [None, Some(Retention { receipt: receipt(addresses[2]), metadata: "note".into() })] {
             for only_if in [None, Some(Condition::Absent), Some(Condition::Newest(Version(4)))] {
                 let (id, retain) = (RequestId([3; 16]), retain.clone());
-                let request = RootRequest { id, epoch: Epoch(5), key: key.clone(), retain, retire, only_if };
+                let lock = only_if.map(|_| gridvault_api::Lock {
+                    version: Some(Version(8)),
+                    until: gridvault_api::Until::At { time_ms: 9 },
+                });
+                let request = RootRequest { id, epoch: Epoch(5), key: key.clone(), retain, retire, only_if, lock };
                 same!(write_root(request));
             }
         }

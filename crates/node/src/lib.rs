@@ -33,7 +33,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
- access::KnowsRevoked,
+    access::KnowsRevoked,
     control::{Probe, Recall, Register},
 };
 use parking_lot::{Mutex, RwLock};

@@ -82,9 +82,11 @@ impl Grid {
             key: format!("backup-{backup}").parse().expect("a valid key"),
             retain: Some(Retention { receipt, metadata: Default::default() }),
             retire: Some(Retire::Through(Version(night))),
-            only_if: None, lock: None,
+            only_if: None,
+            lock: None,
         };
-        self.waiting[supernode(&request.key.address())].push(Record::Root { request: request.into(), stamp: Default::default() });
+        self.waiting[supernode(&request.key.address())]
+            .push(Record::Root { request: request.into(), stamp: Default::default() });
         self.commit();
     }
 

@@ -3,12 +3,12 @@
 //! Only the coordinator changes it, by compare-and-swap in the registry. Every node keeps the newest that it has seen
 //! on its disks, and no peer joins a term before it has saved a map that names that term.
 
-use std::{sync::Arc, collections::BTreeMap, fmt, time::Duration};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use gridvault_block::{Address, Epoch, ReceiptKey};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::{access::Access, SLOTS, prefix::Prefix};
+use crate::{SLOTS, access::Access, prefix::Prefix};
 
 /// Drawn at random when a grid is formed, so that two grids cannot be mixed up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

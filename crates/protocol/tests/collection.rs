@@ -211,10 +211,12 @@ impl<'a> Grid<'a> {
             key: self.world.keys[key].clone(),
             retain,
             retire,
-            only_if: None, lock: None,
+            only_if: None,
+            lock: None,
         });
         let home = self.home(&request.key.address());
-        if let Outcome::Rooted(made) = self.supernodes[home].record(Record::Root { request, stamp: Default::default() }) {
+        if let Outcome::Rooted(made) = self.supernodes[home].record(Record::Root { request, stamp: Default::default() })
+        {
             let live = &mut self.keys[key].live;
             live.retain(|(version, _)| !retire.is_some_and(|retire| retire.names(*version)));
             live.extend(made.zip(top).map(|(root, (top, _))| (root.version, top)));

@@ -187,7 +187,8 @@ async fn build_by_hand(user: &User, key: Key) -> api::Result<()> {
         key,
         retain: Some(Retention { receipt, metadata: user.grid.ledger.begin_backup(None) }),
         retire: None,
-        only_if: None, lock: None,
+        only_if: None,
+        lock: None,
     };
     if let Some(root) = user.call(|link| async move { link.write_root(request.clone()).await }).await? {
         drop(user.restore(&root).await);

@@ -107,8 +107,15 @@ fn a_client_that_describes_more_bytes_than_can_be_counted_harms_no_status() {
         assert_eq!(receipt.subtree.bytes, 1 << 63);
         for key in 0..16 {
             let (key, retain) = (key.to_string().try_into()?, Some(Retention { receipt, metadata: Bytes::new() }));
-            let request =
-                RootRequest { id: RequestId([0; 16]), epoch: receipt.epoch, key, retain, retire: None, only_if: None, lock: None };
+            let request = RootRequest {
+                id: RequestId([0; 16]),
+                epoch: receipt.epoch,
+                key,
+                retain,
+                retire: None,
+                only_if: None,
+                lock: None,
+            };
             gateway.write_root(request).await?;
         }
         gateway.status().await

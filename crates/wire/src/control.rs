@@ -30,9 +30,9 @@ pub struct Register(pub NodeReport);
 /// To every coordinator, from a gateway. Those that stand by answer `NotNow`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit {
- pub order: Order,
- /// Enters the map with the order, if that is obeyed.
- pub deed: Option<Deed>,
+    pub order: Order,
+    /// Enters the map with the order, if that is obeyed.
+    pub deed: Option<Deed>,
 }
 
 /// To every coordinator, from a node that shows the web page. Those that stand by answer `NotNow`.

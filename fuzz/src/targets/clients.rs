@@ -171,6 +171,7 @@ impl Enemy {
                     retain,
                     retire,
                     only_if,
+                    lock: None,
                 };
                 gateway.write_root(request).await?;
             }

@@ -110,7 +110,17 @@ impl State {
         let root = retain.map(|Retention { receipt, metadata }| {
             self.versions += 1;
             let (address, bytes) = (receipt.address, receipt.subtree.bytes);
-            Root { key, version: Version(self.versions), address, bytes, time_ms: 0, metadata }
+            Root {
+                key,
+                version: Version(self.versions),
+                address,
+                bytes,
+                time_ms: 0,
+                metadata,
+                domain: Default::default(),
+                token: Default::default(),
+                locked_until_ms: 0,
+            }
         });
         self.roots.extend(root.clone());
         self.answered.insert(id, root.clone());

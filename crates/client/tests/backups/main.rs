@@ -139,7 +139,17 @@ async fn versions_are_listed_replaced_and_removed() {
 }
 
 fn root_of(address: Address, bytes: u64) -> Root {
-    Root { key: ledger(), version: Version(1), address, bytes, time_ms: 0, metadata: Bytes::new() }
+    Root {
+        key: ledger(),
+        version: Version(1),
+        address,
+        bytes,
+        time_ms: 0,
+        metadata: Bytes::new(),
+        domain: Default::default(),
+        token: Default::default(),
+        locked_until_ms: 0,
+    }
 }
 
 /// As `docs/streams.md` lays it out.

@@ -155,7 +155,15 @@ impl Caller {
         let tag = self.fresh_name();
         let id = RequestId(std::array::from_fn(|index| blake3::hash(tag.as_bytes()).as_bytes()[index]));
         let retain = retain.map(|receipt| Retention { receipt, metadata: tag.into() });
-        RootRequest { id, epoch: self.load.epoch().max(Epoch::FIRST), key: key.clone(), retain, retire, only_if: None, lock: None }
+        RootRequest {
+            id,
+            epoch: self.load.epoch().max(Epoch::FIRST),
+            key: key.clone(),
+            retain,
+            retire,
+            only_if: None,
+            lock: None,
+        }
     }
 
     pub async fn send(&mut self, request: &RootRequest) -> Result<Option<Root>> {

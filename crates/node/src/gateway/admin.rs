@@ -9,9 +9,7 @@ use gridvault_protocol::{
     map::{Map, NodeId},
     report::NodeReport,
 };
-use gridvault_wire::{
-        control::Probe,
-};
+use gridvault_wire::control::Probe;
 
 use super::{Gateway, route::Retries};
 

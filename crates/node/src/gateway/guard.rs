@@ -24,7 +24,10 @@ impl Gate for NodeGate {
     fn authenticate(&self, token: Option<&str>) -> Result<Grant> {
         match (&self.key, token) {
             (None, _) => Ok(Grant::founder()),
-            (Some(key), Some(token)) => { let grant = key.verify(&token.parse()?)?; self.node.context.map()?.access.admits(&grant).map(|()| grant) }
+            (Some(key), Some(token)) => {
+                let grant = key.verify(&token.parse()?)?;
+                self.node.context.map()?.access.admits(&grant).map(|()| grant)
+            }
             (Some(_), None) => Err(Error::Denied("this grid needs a token; see `gridvault token create`".into())),
         }
     }

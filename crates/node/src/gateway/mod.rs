@@ -14,8 +14,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use futures::{StreamExt, stream};
 use gridvault_api::{
-    BlockApi, Error, Grant, TokenKey, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, NewBlock, Pace,
-    Result, Root, RootRequest, StoredBlock, Version, Welcome,
+    BlockApi, Error, Grant, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, NewBlock,
+    Pace, Result, Root, RootRequest, StoredBlock, TokenKey, Version, Welcome,
 };
 use gridvault_block::{Address, BadBlock, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Endpoint;
@@ -25,8 +25,8 @@ use gridvault_protocol::{
 };
 use gridvault_wire::leader::{List, LookUp, Query, Renew, Upload, Write, WriteRoot};
 
-pub use self::{guard::NodeGate, holds::Holds};
 use self::route::Retries;
+pub use self::{guard::NodeGate, holds::Holds};
 use crate::context::Context;
 
 /// A client is told of at most this many other gateways.
@@ -68,7 +68,13 @@ impl Gateway {
         children.iter().try_for_each(|receipt| self.check_receipt(map, receipt))?;
         let oldest_receipt = children.iter().map(|receipt| receipt.epoch).min();
         let children = (!children.is_empty()).then(|| children.iter().map(|receipt| receipt.address).collect());
-        Ok(Upload { address, shape: Shape { domain: self.grant.domain, subtree, children }, oldest_receipt, packed, origin })
+        Ok(Upload {
+            address,
+            shape: Shape { domain: self.grant.domain, subtree, children },
+            oldest_receipt,
+            packed,
+            origin,
+        })
     }
 
     fn hold_for<'a>(&self, receipts: impl IntoIterator<Item = &'a Receipt>) {
@@ -77,7 +83,9 @@ impl Gateway {
 
     async fn list_once(&self, request: &ListRequest) -> Result<Listing> {
         let map = self.context.map()?;
-        let list = |supernode| self.ask_leader(supernode, |leader| List { leader, by: self.grant.clone(), request: request.clone() });
+        let list = |supernode| {
+            self.ask_leader(supernode, |leader| List { leader, by: self.grant.clone(), request: request.clone() })
+        };
         let lists: Vec<_> = map.supernodes.values().map(list).collect();
         let mut lists = stream::iter(lists).buffer_unordered(LISTINGS_AT_ONCE);
         let mut merged = Listing::default();
@@ -163,10 +171,10 @@ impl BlockApi for Gateway {
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
         let map = self.context.map()?;
         match (request.lock.map(|lock| lock.version.is_some()), &request.retain, &request.retire) {
-(None, None, None) => return Err(Error::Invalid("a root request must retain, retire or lock".into())),
-(None, ..) | (Some(false), Some(_), _) | (Some(true), None, None) => {}
-_ => return Err(Error::Invalid("a lock goes with a retention, or names a version and comes alone".into())),
-}
+            (None, None, None) => return Err(Error::Invalid("a root request must retain, retire or lock".into())),
+            (None, ..) | (Some(false), Some(_), _) | (Some(true), None, None) => {}
+            _ => return Err(Error::Invalid("a lock goes with a retention, or names a version and comes alone".into())),
+        }
         match &request.retain {
             None => {}
             Some(retention) if retention.metadata.len() > MAX_METADATA_BYTES => {
@@ -180,11 +188,17 @@ _ => return Err(Error::Invalid("a lock goes with a retention, or names a version
         let (mut retries, mut in_doubt) = (Retries::new(&self.context), false);
         loop {
             match self
-                .ask_leader_of(request.key.address(), |leader| WriteRoot { leader, by: self.grant.clone(), request: request.clone() })
+                .ask_leader_of(request.key.address(), |leader| WriteRoot {
+                    leader,
+                    by: self.grant.clone(),
+                    request: request.clone(),
+                })
                 .await
             {
                 // The attempt before may have landed, and been forgotten since. The caller must not think otherwise.
-                Err(Error::Expired) if in_doubt => return Err(Error::Unavailable("a leader did not answer".into())),
+                Err(Error::Expired | Error::Denied(_)) if in_doubt => {
+                    return Err(Error::Unavailable("a leader did not answer".into()));
+                }
                 Err(error) => retries.pause(error).await?,
                 made => return made.inspect(|_| timing.succeeded([])),
             }
@@ -193,7 +207,14 @@ _ => return Err(Error::Invalid("a lock goes with a retention, or names a version
     }
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
-        let look_up = || self.ask_leader_of(key.address(), |leader| LookUp { leader, by: self.grant.clone(), key: key.clone(), version });
+        let look_up = || {
+            self.ask_leader_of(key.address(), |leader| LookUp {
+                leader,
+                by: self.grant.clone(),
+                key: key.clone(),
+                version,
+            })
+        };
         Retries::new(&self.context).run(look_up).await?.ok_or_else(|| match version {
             Some(version) => Error::NotFound(format!("there is no version {version} of {key}")),
             None => Error::NotFound(format!("there is no backup named {key}")),

@@ -68,7 +68,7 @@ impl Gateway {
 
     async fn create_token(&self, token: NewToken) -> Result<Ticket> {
         let insecure = || Error::Invalid("this grid runs with --insecure, and has no tokens".into());
- let key = self.token_key.as_ref().ok_or_else(insecure)?;
+        let key = self.token_key.as_ref().ok_or_else(insecure)?;
         token.check()?;
         let deed = self.deed(Order::CreateToken(token.clone()));
         let issue = || self.ask_leader_of(OFFICE, |leader| Issue { leader, token: token.clone(), deed: deed.clone() });

@@ -108,7 +108,8 @@ impl Gateway {
         holders.sort_by_cached_key(|holder| self.context.shunned.contains(holder.node));
         let mut answers = 0;
         for holder in holders {
-            let find = Find { holder, prefix: supernode.prefix, domain: self.grant.readable(), addresses: addresses.to_vec() };
+            let find =
+                Find { holder, prefix: supernode.prefix, domain: self.grant.readable(), addresses: addresses.to_vec() };
             match self.context.ask(holder.node, &find, FIND_PATIENCE).await {
                 Ok(found) if found.iter().all(Option::is_some) => return found.into_iter().collect(),
                 // At most three are behind, so after four answers the block is most likely not there at all.

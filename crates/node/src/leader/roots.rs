@@ -21,14 +21,16 @@ impl Leader {
     /// A retry goes through the chain like the first attempt, and the state gives it the same answer (R2).
     pub async fn write_root(self: Arc<Self>, WriteRoot { request, by, .. }: WriteRoot) -> Result<Option<Root>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
- // The gateway may have been cut off from the coordinator.
- map.access.admits(&by)?;
+        // The gateway may have been cut off from the coordinator.
+        map.access.admits(&by)?;
         if !state.prefix.contains(&request.key.address()) {
             return Err(Fault::Misdirected);
         }
         let doomed = state.roots.doomed(&by, &request);
         // A deletion always finds room, and there cannot be more of those than there are roots.
-        if let Err(refusal) = self.room_for(&by, &state) && (request.retain.is_some() || doomed.is_empty()) {
+        if let Err(refusal) = self.room_for(&by, &state)
+            && (request.retain.is_some() || doomed.is_empty())
+        {
             return Ok(state.roots.answer(&request).unwrap_or(Err(refusal))?);
         }
         let meets_a_lock = request.lock.is_some() || doomed.iter().any(|root| root.locked_until_ms > 0);
@@ -56,12 +58,12 @@ impl Leader {
     }
 
     pub async fn look_up(self: Arc<Self>, LookUp { by, key, version, .. }: LookUp) -> Result<Option<Root>, Fault> {
-self.context.map()?.access.admits(&by)?;
+        self.context.map()?.access.admits(&by)?;
         Ok(self.confirmed_state().await?.roots.look_up(&by, &key, version).cloned())
     }
 
     pub async fn list(self: Arc<Self>, List { by, request, .. }: List) -> Result<Listing, Fault> {
-self.context.map()?.access.admits(&by)?;
+        self.context.map()?.access.admits(&by)?;
         Ok(self.confirmed_state().await?.roots.list(&by, &request))
     }
 

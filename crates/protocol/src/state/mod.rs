@@ -4,12 +4,12 @@
 //! and queries, checkpoints and rounds each read the copy that they started with.
 
 mod collection;
-mod index;
 mod deeds;
+mod index;
 mod roots;
-mod tokens;
 #[cfg(test)]
 pub(crate) mod tests;
+mod tokens;
 
 use std::collections::BTreeMap;
 
@@ -20,8 +20,10 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::{
     collection::Collection,
+    deeds::Deeds,
     index::{Container, Damage, Entry, Index},
-    roots::{Burden, Roots}, deeds::Deeds, tokens::{OFFICE, Tokens},
+    roots::{Burden, Roots},
+    tokens::{OFFICE, Tokens},
 };
 use crate::{
     manifest::{Location, Manifest, Record, Shape},
@@ -90,12 +92,12 @@ impl State {
             Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
             Record::Close => self.index.close(),
             Record::Root { request, stamp } => return self.roots.apply(request, stamp, self.collection.epoch),
-Record::Issue { token, revoked, deed } => {
-  let issued = self.roots.tokens.issue(token, *revoked, deed.id.time_ms);
-  let issued = issued.inspect(|_| self.roots.deeds.add(*deed.clone()));
-  return issued.map_or_else(Outcome::Refused, |grant| Outcome::Issued(grant.into()));
-}
-Record::Deeds(deeds) => deeds.iter().for_each(|deed| self.roots.deeds.add(deed.clone())),
+            Record::Issue { token, revoked, deed } => {
+                let issued = self.roots.tokens.issue(token, *revoked, deed.id.time_ms);
+                let issued = issued.inspect(|_| self.roots.deeds.add(*deed.clone()));
+                return issued.map_or_else(Outcome::Refused, |grant| Outcome::Issued(grant.into()));
+            }
+            Record::Deeds(deeds) => deeds.iter().for_each(|deed| self.roots.deeds.add(deed.clone())),
             Record::Lost(copies) => self.index.set_damage(copies, Some(Damage::Lost)),
             Record::Whole(copies) => self.index.set_damage(copies, None),
             Record::Healed { address, location } => return self.index.heal(*address, *location),

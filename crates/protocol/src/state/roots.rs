@@ -212,9 +212,9 @@ impl Roots {
             self.count(root, -1);
             self.note_change(root, -1);
         }
-            let (first, last, versions) = (first.version, last.version, doomed.len() as u64);
-            let bytes = doomed.iter().fold(0, |sum: u64, root| sum.saturating_add(root.bytes));
-            self.log(request, stamp, Act::Retired { key, domain, first, last, versions, bytes });
+        let (first, last, versions) = (first.version, last.version, doomed.len() as u64);
+        let bytes = doomed.iter().fold(0, |sum: u64, root| sum.saturating_add(root.bytes));
+        self.log(request, stamp, Act::Retired { key, domain, first, last, versions, bytes });
         Ok(())
     }
 

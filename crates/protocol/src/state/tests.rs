@@ -67,7 +67,8 @@ impl Chain {
             key: self::key(key),
             retain,
             retire: None,
-            only_if: None, lock: None,
+            only_if: None,
+            lock: None,
         }
     }
 

@@ -53,7 +53,8 @@ pub fn form(
         supernodes: BTreeMap::new(),
         collection: Collection { epoch: Epoch::FIRST, opened_ms: now_ms, ..Collection::default() },
         scrub: Scrub { started_ms: now_ms, ..Scrub::default() },
-        loss_suspected: false, access: Default::default(),
+        loss_suspected: false,
+        access: Default::default(),
     };
     let admitted = nodes.iter().filter_map(|report| Some((admit(&mut map, report, |_| true).ok()?, report)));
     let reports: Vec<_> = admitted.collect();
