@@ -292,7 +292,7 @@ impl Active {
                         .deed
                         .filter(|_| ticket.is_ok())
                         .into_iter()
-                        .for_each(|deed| Arc::make_mut(&mut map.access).note(deed));
+                        .for_each(|deed| Arc::make_mut(&mut map.access).note(*deed));
                     tickets.push((reply, ticket.map_err(invalid)));
                 }
             }

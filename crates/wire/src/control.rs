@@ -32,7 +32,7 @@ pub struct Register(pub NodeReport);
 pub struct Submit {
     pub order: Order,
     /// Enters the map with the order, if that is obeyed.
-    pub deed: Option<Deed>,
+    pub deed: Option<Box<Deed>>,
 }
 
 /// To every coordinator, from a node that shows the web page. Those that stand by answer `NotNow`.

@@ -45,7 +45,7 @@ impl Gateway {
     async fn decree(&self, order: Order) -> Result<Ticket> {
         let deed = self.deed(order.clone());
         let earlier = self.context.map()?.access.deeds.clone();
-        let ticket = self.submit(Submit { order, deed: Some(deed.clone()) }).await?;
+        let ticket = self.submit(Submit { order, deed: Some(deed.clone().into()) }).await?;
         let deeds = earlier.into_iter().chain([deed]).collect();
         let _ = timeout(FILING_PATIENCE, self.ask_leader_of(OFFICE, |leader| FileDeeds { leader, deeds })).await;
         Ok(ticket)
