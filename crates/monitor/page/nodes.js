@@ -71,7 +71,7 @@ function racks(nodes, pointable) {
 function table(nodes, pointable, most) {
   const first = [...nodes].sort((a, b) => urgency(a) - urgency(b) || fullness(b) - fullness(a)).slice(0, most);
   const cells = node => [
-    node.name, state(node), bar(fullness(node), tone(node)), node.up ? percent(fullness(node)) : '–', space(node),
+    node.name, state(node), node.up ? percent(fullness(node)) : '–', bar(fullness(node), tone(node)), space(node),
     disks(node), node.slots, node.host, node.rack,
   ];
   const rest = `Those that need attention come first, then the fullest. Search finds the other ${number(nodes.length - most)}.`;

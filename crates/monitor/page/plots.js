@@ -44,8 +44,10 @@ function ceiling(value, step) {
   return unit * (rounds.find(round => round * unit >= value) ?? step);
 }
 
-function draw({ series, format, step, least }, { seconds, points: all }, width) {
-  const points = all.filter(point => point.age < seconds);
+function draw({ series, format, step, least }, trend, width) {
+  const points = trend.points.filter(point => point.age < trend.seconds);
+  // A short past is stretched over the whole plot.
+  const seconds = Math.min(trend.seconds, largest([120, ...points.map(point => point.age + point.seconds)]));
   const top = ceiling(largest([least, ...series.flatMap(([, , read]) => points.map(point => read(point) ?? 0))]), step);
   const x = age => Math.max(LEFT, width - (width - LEFT) * age / seconds);
   const y = value => TOP + (HEIGHT - TOP - BOTTOM) * (1 - value / top);

@@ -46,6 +46,7 @@ function showHealth(status) {
   const withCode = text => text.split('`').map((part, at) => (at % 2 ? html('code', {}, part) : part));
   const margin = (left, thing, tone) =>
     html('span', {}, html('b', { class: tone }, left), left === 1 ? thing : `${thing}s`);
+  const or = () => html('span', { class: 'faint' }, 'or');
   const fewest = SLOTS - largest(status.supernodes.map(supernode => SLOTS - supernode.fragments));
   const cell = (_, at) => html('i', { class: at < fewest && (fewest < NEEDED ? 'bad' : at < NEEDED ? 'data' : 'good') });
   const { nodes, hosts, racks } = status.margin;
@@ -59,7 +60,8 @@ function showHealth(status) {
     html('div', {},
       heading('Can still lose any'),
       html('div', { class: 'margins' },
-        margin(nodes, 'node', ['bad', 'warn', 'warn'][nodes]), margin(hosts, 'host'), margin(racks, 'rack')),
+        margin(nodes, 'node', ['bad', 'warn', 'warn'][nodes]), or(),
+        margin(hosts, 'host'), or(), margin(racks, 'rack')),
       html('p', { class: 'faint' }, 'at once, and still read every backup')),
     html('div', {},
       heading('Weakest block'),

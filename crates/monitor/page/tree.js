@@ -68,10 +68,13 @@ export function showTree(status) {
   });
   const labels = leaves.filter(leaf => span(leaf.prefix) > 7 * leaf.prefix.length + 6).map(({ prefix }) =>
     svg('text', { x: middle(prefix), y: BRANCHES_HEIGHT + LEAVES_HEIGHT + 14, 'text-anchor': 'middle' }, prefix));
+  const weights = leaves.filter(leaf => span(leaf.prefix) > 60 && leaf.packed_bytes > heaviest / 3).map(leaf =>
+    svg('text', { class: 'weight', x: middle(leaf.prefix), y: BRANCHES_HEIGHT + 14, 'text-anchor': 'middle' },
+      size(leaf.packed_bytes)));
 
   const height = BRANCHES_HEIGHT + LEAVES_HEIGHT + (labels.length ? 18 : 0);
   const tally = ([state, name]) => [state, `${name}: ${number(leaves.filter(leaf => tone(leaf) === state).length)}`];
-  show('tree', svg('svg', { width, height, role: 'img' }, branches, cells, forks, labels), legend(STATES.map(tally)));
+  show('tree', svg('svg', { width, height, role: 'img' }, branches, cells, forks, labels, weights), legend(STATES.map(tally)));
   show('tree-note', `${count(leaves.length, 'supernode')}. Each fork is a split; click one to zoom. A bar's length is its data.`);
   show('crumbs', root && [
     html('button', { onclick: zoom('') }, 'Whole tree'),

@@ -1,0 +1,112 @@
+//! A thousand nodes on a bad day, which no test could afford to run.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use gridvault_api::{Error, Health, Margin, NodeStatus, Result, Status, SupernodeStatus};
+use gridvault_monitor::{Readings, Subject};
+use gridvault_protocol::trend::{Sample, Span};
+use tokio::net::TcpListener;
+
+pub const TOKEN: &str = "the-token";
+/// Nodes choose their own names.
+pub const HOSTILE_NAME: &str = "<img src=x>\"\n";
+const TIB: u64 = 1 << 40;
+
+struct Described;
+
+pub async fn serve() -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(gridvault_monitor::serve(listener, Arc::new(Described)));
+    address
+}
+
+/// Looks random.
+fn scatter(number: u64, below: u64) -> u64 {
+    (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % below
+}
+
+fn node(number: u64) -> NodeStatus {
+    let up = ![123, 777].contains(&number);
+    NodeStatus {
+        name: if number == 123 { HOSTILE_NAME.into() } else { format!("node-{number}") },
+        up,
+        used_bytes: u64::from(up) * if number < 920 { 28 * TIB + scatter(number, 3000) * (1 << 30) } else { 6 * TIB },
+        capacity_bytes: 48 * TIB,
+        host: format!("host-{}", number / 2),
+        rack: format!("rack-{}", number / 40 + 1),
+        disks: 4,
+        failed_disks: (number == 402).into(),
+        slots: 18,
+        draining: number == 55,
+        ..NodeStatus::default()
+    }
+}
+
+fn supernode(number: u64, prefix: String, nodes: &[NodeStatus]) -> SupernodeStatus {
+    let peers: Vec<_> = (0..12).map(|slot| &nodes[(scatter(number, 1000) + 83 * slot) as usize % 1000]).collect();
+    let missing = peers.iter().filter(|peer| !peer.up).count() as u32;
+    SupernodeStatus {
+        leader: peers[0].name.clone(),
+        peers: peers.iter().map(|peer| peer.name.clone()).collect(),
+        health: if missing == 0 { Health::Healthy } else { Health::Degraded },
+        writable: true,
+        fragments: 12 - missing,
+        moving_slots: missing,
+        packed_bytes: (20 * TIB) >> (prefix.len() - 10),
+        splitting: (470..500).contains(&number),
+        prefix,
+        ..SupernodeStatus::default()
+    }
+}
+
+#[async_trait]
+impl Subject for Described {
+    fn readiness(&self) -> Result<(), &'static str> {
+        Err("it is only described")
+    }
+
+    fn admit(&self, token: &str) -> Result<()> {
+        (token == TOKEN).then_some(()).ok_or(Error::Denied("that is not the token".into()))
+    }
+
+    async fn readings(&self) -> Result<Readings> {
+        Ok(Readings::Active(Box::new(self.status().await?)))
+    }
+
+    async fn status(&self) -> Result<Status> {
+        let nodes: Vec<_> = (0..1000).map(node).collect();
+        let prefixes = (0..1024).flat_map(|number| {
+            let ends: &[&str] = if number < 500 { &["0", "1"] } else { &[""] };
+            ends.iter().map(move |end| (number, format!("{number:010b}{end}")))
+        });
+        Ok(Status {
+            health: Health::Degraded,
+            writable: true,
+            margin: Margin { nodes: 2, hosts: 2, racks: 2 },
+            blocks: 350_000_000_000,
+            logical_bytes: 310_000 * TIB,
+            packed_bytes: 20_480 * TIB,
+            stored_bytes: 27_500 * TIB,
+            pending_bytes: 41 * TIB,
+            seconds_left: 9000,
+            budget_bytes_per_second: 200 << 20,
+            coordinator: Some("coordinator-1".into()),
+            supernodes: prefixes.map(|(number, prefix)| supernode(number, prefix, &nodes)).collect(),
+            nodes,
+            ..Status::default()
+        })
+    }
+
+    async fn recall(&self, span: Span) -> Result<Vec<Sample>> {
+        let mut sample = Sample::default();
+        let next = |step| {
+            sample.at_ms += span.length_ms() / 300;
+            sample.pending_bytes = 41 * TIB;
+            sample.served.writes.note_success((60 + scatter(step, 20)) << 30, Duration::from_millis(30));
+            sample.clone()
+        };
+        Ok((0..300).map(next).collect())
+    }
+}

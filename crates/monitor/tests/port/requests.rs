@@ -1,0 +1,66 @@
+use std::net::SocketAddr;
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::described::{TOKEN, serve};
+
+/// All that comes back before the connection ends.
+async fn exchange(to: SocketAddr, request: &[u8]) -> String {
+    let (mut stream, mut reply) = (TcpStream::connect(to).await.unwrap(), Vec::new());
+    // The server may hang up in mid-request.
+    _ = stream.write_all(request).await;
+    _ = stream.read_to_end(&mut reply).await;
+    String::from_utf8_lossy(&reply).into_owned()
+}
+
+async fn ask(to: SocketAddr, line: &str, token: Option<&str>) -> (u16, String) {
+    let header = token.map(|token| format!("Authorization: Bearer {token}\r\n")).unwrap_or_default();
+    let reply = exchange(to, format!("{line} HTTP/1.1\r\nConnection: close\r\n{header}\r\n").as_bytes()).await;
+    (reply[9..12].parse().unwrap(), reply.split_once("\r\n\r\n").unwrap().1.into())
+}
+
+#[tokio::test]
+async fn nothing_about_the_grid_is_told_without_a_token_and_nothing_is_changed_with_one() {
+    let port = serve().await;
+    for path in ["/metrics", "/api/status", "/api/trend/minutes", "/api/trend/hours", "/api/trend/days"] {
+        assert_eq!(ask(port, &format!("GET {path}"), None).await.0, 401);
+        assert_eq!(ask(port, &format!("GET {path}"), Some("a-guess")).await.0, 403);
+        assert_eq!(ask(port, &format!("GET {path}"), Some(TOKEN)).await.0, 200);
+        assert_eq!(ask(port, &format!("POST {path}"), Some(TOKEN)).await.0, 405);
+    }
+    assert_eq!(ask(port, "GET /../../etc/passwd", Some(TOKEN)).await.0, 404);
+}
+
+#[tokio::test]
+async fn a_process_that_is_not_ready_is_alive_and_says_why() {
+    let port = serve().await;
+    assert_eq!(ask(port, "GET /healthz", None).await.0, 200);
+    assert_eq!(ask(port, "GET /readyz", None).await, (503, "it is only described\n".into()));
+}
+
+#[tokio::test]
+async fn metrics_grow_with_the_nodes_and_not_with_the_supernodes() {
+    let (_, metrics) = ask(serve().await, "GET /metrics", Some(TOKEN)).await;
+    assert!(metrics.lines().filter(|line| !line.starts_with('#')).count() < 2 * 1000 + 50);
+    assert!(metrics.contains(r#"gridvault_grid_node_up{node="<img src=x>\"\n"} 0.0"#), "{metrics}");
+}
+
+#[tokio::test]
+async fn garbage_and_slow_and_oversized_requests_keep_nobody_out() {
+    let port = serve().await;
+    let mut slow = Vec::new();
+    for _ in 0..300 {
+        let mut stream = TcpStream::connect(port).await.unwrap();
+        stream.write_all(b"GET /hea").await.unwrap();
+        slow.push(stream);
+    }
+    let oversized = [&b"GET /healthz HTTP/1.1\r\nX: "[..], &[b'x'; 1 << 20], b"\r\n\r\n"].concat();
+    for request in [&[0xff; 4096][..], &oversized] {
+        assert!(!exchange(port, request).await.contains("200 OK"));
+    }
+    assert_eq!(ask(port, "GET /metrics", Some(TOKEN)).await.0, 200);
+    assert!(!slow[0].read(&mut [0]).await.is_ok_and(|bytes| bytes > 0), "the oldest was hung up on");
+}
