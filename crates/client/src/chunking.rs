@@ -41,18 +41,16 @@ impl Chunking {
     /// The length of the leaf that `data` begins with, or `None` if that depends on what follows.
     fn first_leaf(self, data: &[u8], at_end: bool) -> Option<usize> {
         let (shortest, furthest) = (self.mean_leaf_bytes / 2, self.mean_leaf_bytes * 3 / 2);
-        if data.len() < furthest && !at_end {
-            return None;
-        }
-        if data.len() <= shortest {
-            return Some(data.len());
+        if data.len() < furthest {
+            // A cut within reach of the end would depend on where that is, and only make more blocks of a small stream.
+            return at_end.then_some(data.len());
         }
         // In a run of one byte every hash ties, which would give the shortest leaves for the dullest data.
         let run = run_length(&data[..data.len().min(self.longest_leaf())]);
         if run >= shortest {
             return (run < data.len() || run == self.longest_leaf() || at_end).then_some(run);
         }
-        let data = &data[..data.len().min(furthest)];
+        let data = &data[..furthest];
         let first = shortest - GRAM_BYTES + HASH.best_splitpoint(&data[shortest - GRAM_BYTES..]);
         // Data with few different grams, such as a table of numbers, has the best one all over. Taking the first would
         // cut at nearly fixed offsets, which never fall back into step after an insertion.

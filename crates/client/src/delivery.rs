@@ -18,6 +18,8 @@ use crate::{
 
 /// The data in one job of compression.
 const JOB_BYTES: usize = 2 << 20;
+/// Compressed blocks, and the messages that they are copied into, take memory beside the source's buffers.
+pub(crate) const MOST_PACKED_BYTES: usize = 5 * MAX_WRITE_BYTES;
 
 /// A block on its way, and what is let go when it has arrived.
 struct Parcel {
@@ -38,17 +40,24 @@ impl Upload<'_> {
         delivering.await.expect_err("the loads never end")
     }
 
-    pub async fn deliver(&self, Load { leaves, pointers }: Load) -> Result<()> {
-        self.progress.new.add(leaves.iter().map(|leaf| leaf.data.len() as u64).sum());
+    pub async fn deliver(&self, Load { leaves, mut pointers }: Load) -> Result<()> {
+        self.progress.new.add(data_bytes(&leaves) as u64);
+        let mut parts = evenly(leaves, 2 * MAX_WRITE_BYTES, |leaf| leaf.data.len());
+        parts.resize_with(parts.len().max(1), Vec::new);
+        let parts = parts.into_iter().map(|leaves| Load { leaves, pointers: std::mem::take(&mut pointers) });
+        try_join_all(parts.map(|part| self.pack_and_write(part))).await.map(drop)
+    }
+
+    async fn pack_and_write(&self, Load { leaves, pointers }: Load) -> Result<()> {
+        let room = self.packing_room.acquire_many((data_bytes(&leaves) / PERMIT_BYTES) as u32).await;
         let host = &self.session.client.host;
         let jobs = evenly(leaves, JOB_BYTES, |leaf| leaf.data.len()).into_iter();
         let packed = join_all(jobs.map(|leaves| host.compute(|| Vec::from_iter(leaves.into_iter().map(pack))))).await;
-        let pointers = pointers.into_iter().map(|NewPointer { block, stored }| Parcel {
-            block,
-            _share: None,
-            stored: Some(stored),
-        });
-        let parcels = pointers.chain(packed.into_iter().flatten()).collect();
+        let packed_bytes: usize = packed.iter().flatten().map(|parcel| parcel.block.packed.bytes.len()).sum();
+        let _room = room.ok().and_then(|mut room| room.split(packed_bytes / PERMIT_BYTES));
+
+        let parcel = |NewPointer { block, stored }| Parcel { block, _share: None, stored: Some(stored) };
+        let parcels = pointers.into_iter().map(parcel).chain(packed.into_iter().flatten()).collect();
         let writes = evenly(parcels, MAX_WRITE_BYTES, |parcel| parcel.block.weight());
         try_join_all(writes.into_iter().map(|parcels| self.write(parcels))).await.map(drop)
     }
@@ -89,6 +98,10 @@ impl Upload<'_> {
         }
         Ok(())
     }
+}
+
+fn data_bytes(leaves: &[NewLeaf]) -> usize {
+    leaves.iter().map(|leaf| leaf.data.len()).sum()
 }
 
 /// Divides `items` into few groups of about the same weight, none over `limit` unless one item is.

@@ -23,7 +23,7 @@ use tokio::sync::oneshot;
 use crate::{Client, Error, Options, Progress, Result, chunking::Cutter};
 
 /// Enough cores to hash as fast as one can read.
-const MOST_JOBS: usize = 4;
+const MOST_JOBS: usize = 3;
 
 pub(crate) enum Source<'a> {
     /// Read by the put itself.

@@ -17,7 +17,7 @@ use tokio::{
 /// The window is counted in these.
 pub(crate) const PERMIT_BYTES: usize = 256;
 /// With the standard window, leaves that compress by half then fill one write.
-const LOADS_IN_WINDOW: usize = 7;
+const LOADS_IN_WINDOW: usize = 6;
 /// So long may a block wait for others.
 const LINGER: Duration = Duration::from_millis(500);
 

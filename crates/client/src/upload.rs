@@ -9,10 +9,11 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use gridvault_api::{MAX_ADDRESSES, NewBlock};
 use gridvault_block::{Address, Origin, Packed, Receipt};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::{
     Error, Progress, Result,
+    delivery::MOST_PACKED_BYTES,
     ledger::{Ledger, Need, State},
     outbox::{Awaited, Load, NewLeaf, NewPointer, Outbox, PERMIT_BYTES},
     session::{Session, one_each},
@@ -50,6 +51,7 @@ pub(crate) struct Upload<'a> {
     pub session: &'a Session,
     pub ledger: Arc<Ledger>,
     pub outbox: Outbox,
+    pub packing_room: Semaphore,
     pub progress: &'a Progress,
     /// A round trip matters more to a small backup than a few addresses do.
     pub is_small: bool,
@@ -60,7 +62,15 @@ pub(crate) struct Upload<'a> {
 impl<'a> Upload<'a> {
     pub fn new(session: &'a Session, progress: &'a Progress, is_small: bool) -> Self {
         let outbox = Outbox::new(session.client.options.window_bytes);
-        Self { session, ledger: Arc::default(), outbox, progress, is_small, is_all_new: AtomicBool::new(false) }
+        Self {
+            session,
+            ledger: Arc::default(),
+            outbox,
+            packing_room: Semaphore::new(MOST_PACKED_BYTES / PERMIT_BYTES),
+            progress,
+            is_small,
+            is_all_new: AtomicBool::new(false),
+        }
     }
 
     pub async fn store(&self, Wave { mut parents, awaited }: Wave<'_>) -> Result<()> {

@@ -68,6 +68,19 @@ async fn a_later_night_sends_what_changed_and_asks_mostly_for_pointer_blocks() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn scattered_changes_are_asked_for_and_written_together() {
+    let (grid, mut data) = (Grid::default(), noise("scattered", 1_000_000));
+    let client = grid.client();
+    put(&client, &data).await.unwrap();
+    data.iter_mut().step_by(5000).for_each(|byte| *byte ^= 1);
+    grid.state().calls.clear();
+    put(&client, &data).await.unwrap();
+    let calls = |name| grid.state().calls.iter().filter(|call| **call == name).count();
+    // For 200 changes, in a tree of over a thousand pointer blocks.
+    assert!(calls("query") < 200 && calls("write") < 60, "{} and {}", calls("query"), calls("write"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_block_is_sent_twice() {
     let grid = Grid::default();
     let (near, far) = (noise("near", 3000), noise("far", 100_000));
