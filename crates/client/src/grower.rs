@@ -6,7 +6,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use gridvault_block::{Address, Domain, Origin, Subtree};
+use gridvault_block::{Domain, Origin};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::{Instant, timeout_at},
@@ -16,7 +16,7 @@ use crate::{
     Result,
     leaves::Leaf,
     outbox::PERMIT_BYTES,
-    tree::{Builder, Child, Closing, Pointer},
+    tree::{Builder, Closing, Pointer},
     upload::{Parent, Pending, Upload, Wave},
 };
 
@@ -78,13 +78,15 @@ impl<'a> Grower<'a> {
         }
     }
 
-    async fn push_leaf(&mut self, Leaf { address, data }: Leaf) {
-        let leaf = Child { address, subtree: Subtree { height: 0, bytes: data.len() as u64 } };
+    async fn push_leaf(&mut self, Leaf { child, data }: Leaf) {
         // One copy serves a whole run.
-        self.push(leaf, Some(data).filter(|_| self.builder.open_leaf() != Some(address))).await;
-    }
-
-    async fn push(&mut self, child: Child, data: Option<Bytes>) {
+        let data = data.filter(|_| self.builder.open_leaf() != Some(child.address));
+        while let Some(pointer) = self.builder.close_below(child.subtree.height) {
+            self.hand_over(Some(pointer)).await;
+        }
+        if child.subtree.height > 0 {
+            self.upload.progress.done.add(child.subtree.bytes);
+        }
         let origin = self.start.after(self.offset);
         self.offset += child.subtree.bytes;
         let completed =
@@ -102,9 +104,7 @@ impl<'a> Grower<'a> {
                     self.upload.outbox.hurry(true);
                     return top;
                 }
-                Closing::Empty => {
-                    self.push_leaf(Leaf { address: Address::of(self.domain, &[], &[]), data: Bytes::new() }).await
-                }
+                Closing::Empty => self.push_leaf(Leaf::new(self.domain, Bytes::new())).await,
             }
         }
     }

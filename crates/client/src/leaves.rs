@@ -15,15 +15,28 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, stream};
-use gridvault_block::{Address, Domain};
+use gridvault_block::{Address, Domain, Subtree};
 use gridvault_platform::Host;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{Client, Error, Options, Progress, Result, chunking::Cutter};
+use crate::{Client, Error, Options, Progress, Result, chunking::Cutter, tree::Child};
 
 /// Enough cores to hash as fast as one can read.
 const MOST_JOBS: usize = 3;
+
+/// What a source yields.
+#[derive(Clone, Debug)]
+pub enum Piece {
+    Data(Bytes),
+    /// Ends a leaf here, so that what follows is cut as if it began the stream.
+    Cut,
+    /// Part of a stream that the grid has, as [`Client::cover`] finds it. If it has gone, the put fails as expired.
+    Stored(Child),
+}
+
+/// Towards the size of a job, a piece without data counts as this much.
+const MARK_BYTES: usize = 1 << 10;
 
 pub(crate) enum Source<'a> {
     /// Read by the put itself.
@@ -72,7 +85,7 @@ fn fetch_in_job(input: &Arc<Mutex<Input<'static>>>, has_ended: &Arc<AtomicBool>)
 
 /// Pieces of any size, taken one job's worth at a time.
 pub(crate) struct Input<'a> {
-    source: Pin<Box<dyn Stream<Item = io::Result<Bytes>> + Send + 'a>>,
+    source: Pin<Box<dyn Stream<Item = io::Result<Piece>> + Send + 'a>>,
     /// What is left of a piece that was too large for one job.
     rest: Bytes,
     has_ended: bool,
@@ -82,13 +95,13 @@ pub(crate) struct Input<'a> {
 
 #[derive(Clone)]
 pub(crate) struct Portion {
-    pieces: Vec<Bytes>,
+    pieces: Vec<Piece>,
     pub is_last: bool,
 }
 
 impl<'a> Input<'a> {
     pub fn new(
-        source: impl Stream<Item = io::Result<Bytes>> + Send + 'a,
+        source: impl Stream<Item = io::Result<Piece>> + Send + 'a,
         job_bytes: usize,
         progress: Arc<Progress>,
     ) -> Self {
@@ -101,21 +114,36 @@ impl<'a> Input<'a> {
             if self.rest.is_empty() {
                 let piece = self.source.next().await;
                 self.has_ended = !matches!(piece, Some(Ok(_)));
-                self.rest = piece.transpose().map_err(Error::Input)?.unwrap_or_default();
+                match piece.transpose().map_err(Error::Input)? {
+                    Some(Piece::Data(data)) => self.rest = data,
+                    Some(mark) => {
+                        bytes += MARK_BYTES;
+                        pieces.push(mark);
+                    }
+                    None => pieces.push(Piece::Cut),
+                }
                 self.progress.read.add(self.rest.len() as u64);
                 continue;
             }
             let piece = self.rest.split_to(self.rest.len().min(self.job_bytes));
             bytes += piece.len();
-            pieces.push(piece);
+            pieces.push(Piece::Data(piece));
         }
         Ok(Portion { pieces, is_last: self.has_ended })
     }
 }
 
+/// A leaf and its data, or else a subtree that is already stored.
 pub(crate) struct Leaf {
-    pub address: Address,
-    pub data: Bytes,
+    pub child: Child,
+    pub data: Option<Bytes>,
+}
+
+impl Leaf {
+    pub fn new(domain: Domain, data: Bytes) -> Self {
+        let subtree = Subtree { height: 0, bytes: data.len() as u64 };
+        Self { child: Child { address: Address::of(domain, &[], &data), subtree }, data: Some(data) }
+    }
 }
 
 /// The leaves of `first` and of all that follows it in `source`, in order.
@@ -197,28 +225,38 @@ impl Line {
         if finish.is_closed() {
             return;
         }
-        let cut = fetch().map(|portion| {
-            let mut cut = Vec::new();
-            portion.pieces.into_iter().for_each(|piece| cutter.push(piece, &mut cut));
-            if portion.is_last {
-                cutter.finish(&mut cut);
-            }
-            cut
-        });
+        let cut = fetch().map(|portion| cut(&mut cutter, portion));
         self.pass_on(cutter);
         drop(finish.send(cut.map(|cut| hash(self.domain, cut))));
     }
 }
 
-fn hash(domain: Domain, cut: Vec<Bytes>) -> Vec<Leaf> {
+/// Returns pieces of which each is one leaf, or is stored.
+fn cut(cutter: &mut Cutter, portion: Portion) -> Vec<Piece> {
+    let (mut cut, mut leaves) = (Vec::new(), Vec::new());
+    for piece in portion.pieces {
+        match &piece {
+            Piece::Data(data) => cutter.push(data.clone(), &mut leaves),
+            Piece::Cut | Piece::Stored(_) => cutter.finish(&mut leaves),
+        }
+        cut.extend(leaves.drain(..).map(Piece::Data));
+        cut.extend(matches!(piece, Piece::Stored(_)).then_some(piece));
+    }
+    cut
+}
+
+fn hash(domain: Domain, cut: Vec<Piece>) -> Vec<Leaf> {
     let mut leaves: Vec<Leaf> = Vec::with_capacity(cut.len());
-    for data in cut {
-        let address = match leaves.last() {
+    for piece in cut {
+        leaves.push(match (piece, leaves.last()) {
             // Comparing is far cheaper than hashing, and a run of one byte gives the same leaf again and again.
-            Some(last) if last.data == data => last.address,
-            _ => Address::of(domain, &[], &data),
-        };
-        leaves.push(Leaf { address, data });
+            (Piece::Data(data), Some(last)) if last.data.as_ref() == Some(&data) => {
+                Leaf { child: last.child, data: Some(data) }
+            }
+            (Piece::Data(data), _) => Leaf::new(domain, data),
+            (Piece::Stored(child), _) => Leaf { child, data: None },
+            (Piece::Cut, _) => continue,
+        });
     }
     leaves
 }

@@ -6,6 +6,7 @@
 
 mod admin;
 mod chunking;
+mod cover;
 mod delivery;
 mod error;
 mod expiry;
@@ -31,12 +32,15 @@ use gridvault_api::Gateway;
 use gridvault_platform::Host;
 
 pub use chunking::Chunking;
+pub use cover::Part;
 pub use error::{Error, Result};
 pub use expiry::Policy;
 use gateways::Gateways;
 pub use get::Download;
+pub use leaves::Piece;
 pub use progress::Progress;
 pub use put::{PutOptions, Stored};
+pub use tree::Child;
 
 /// A way into one grid. Clones share a connection, and keep to one gateway until it fails.
 #[derive(Clone)]

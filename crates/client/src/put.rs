@@ -16,7 +16,7 @@ use crate::{
     Client, Error, Progress, Result,
     grower::Grower,
     keeper::{HOLD_EVERY, keep},
-    leaves::{Input, Portion, Source, leaves},
+    leaves::{Input, Piece, Portion, Source, leaves},
     roots,
     session::Session,
     upload::{MOST_RECOVERIES, Pending, Upload},
@@ -57,6 +57,16 @@ impl Client {
         source: impl Stream<Item = io::Result<Bytes>> + Send,
         options: PutOptions,
     ) -> Result<Stored> {
+        self.put_pieces(key, source.map_ok(Piece::Data), options).await
+    }
+
+    /// The same for a source that says where to cut, or takes over parts of other streams.
+    pub async fn put_pieces(
+        &self,
+        key: &Key,
+        source: impl Stream<Item = io::Result<Piece>> + Send,
+        options: PutOptions,
+    ) -> Result<Stored> {
         let input = Input::new(source, self.options.job_bytes(), options.progress.clone());
         self.put_from(key, Source::Stream(input), options).await
     }
@@ -69,6 +79,7 @@ impl Client {
         source: impl Iterator<Item = io::Result<Bytes>> + Send + 'static,
         options: PutOptions,
     ) -> Result<Stored> {
+        let source = source.map(|piece| piece.map(Piece::Data));
         let input = Input::new(stream::iter(source), self.options.job_bytes(), options.progress.clone());
         self.put_from(key, Source::blocking(input), options).await
     }

@@ -12,7 +12,7 @@ const ENTRY_BYTES: usize = 1 + 8;
 
 /// A block as its parent describes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Child {
+pub struct Child {
     pub address: Address,
     pub subtree: Subtree,
 }
@@ -99,6 +99,12 @@ impl<T> Builder<T> {
     /// The last leaf, unless it has a parent.
     pub fn open_leaf(&self) -> Option<Address> {
         self.edge.first()?.last().map(|(leaf, _)| leaf.address)
+    }
+
+    /// One step towards having no open block below `height`, so that one of that height may follow.
+    pub fn close_below(&mut self, height: u8) -> Option<Pointer<T>> {
+        let lowest = self.edge.iter().take(height.into()).position(|blocks| !blocks.is_empty())?;
+        Some(self.complete(lowest))
     }
 
     /// One step towards the top, once the last leaf has been pushed.

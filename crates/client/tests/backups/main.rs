@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use grid::{Grid, WINDOW_BYTES};
 use gridvault_api::{Key, Retire, Root, Version};
 use gridvault_block::{Address, Block};
-use gridvault_client::{Client, Error, Progress, PutOptions, Result, Stored};
+use gridvault_client::{Client, Error, Piece, Progress, PutOptions, Result, Stored};
 
 fn noise(seed: &str, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
@@ -149,6 +149,28 @@ async fn versions_are_listed_replaced_and_removed() {
     assert_eq!(versions().await, [6]);
     assert_eq!(client.remove(&ledger(), None).await.unwrap(), Retire::Through(Version(6)));
     assert!(client.remove(&ledger(), None).await.unwrap_err().is_not_found());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_takes_over_parts_of_another_without_sending_them() {
+    let (grid, old) = (Grid::default(), noise("old", 200_000));
+    let client = grid.client();
+    let root = put(&client, &old).await.unwrap().root;
+    let parts = client.cover(&root, &[1000..90_000, 150_000..150_001, 170_000..200_000]).await.unwrap();
+    assert!(parts.len() < 60 && parts.iter().map(|part| part.child.subtree.bytes).sum::<u64>() < 121_000);
+
+    let (mut pieces, mut expected) = (Vec::new(), Vec::new());
+    for part in parts {
+        pieces.extend([Piece::Data("new".into()), Piece::Stored(part.child)]);
+        expected.extend([b"new", &old[part.range().start as usize..part.range().end as usize]].concat());
+    }
+    let put = async || client.put_pieces(&ledger(), stream::iter(pieces.clone()).map(Ok), PutOptions::default()).await;
+    let stored = put().await.unwrap();
+    assert_eq!(stored.new_bytes, 3);
+    assert!(client.get_bytes(&stored.root).await.unwrap() == expected);
+
+    grid.state().blocks.clear();
+    assert!(put().await.unwrap_err().is_expired());
 }
 
 fn root_of(address: Address, bytes: u64) -> Root {
