@@ -223,3 +223,29 @@ fn a_write_that_eleven_nodes_acknowledged_is_rejected() {
     assert_eq!(record.broken_under("1.5 3.5 eleven are left [under twelve]"), [Rule::Twelve]);
     assert_eq!(record.broken_under("2.5 3.5 eleven are left [under twelve]"), []);
 }
+
+#[test]
+fn a_block_must_be_there_until_a_deletion_names_its_root() {
+    let sent = |retire| {
+        let mut record = Record::new();
+        record.retain(2, Ok(2)).retain(3, Ok(3)).retire(3, Ok(())).change(None, Some(retire), Err(timed_out()));
+        record.write(Id(3), &[], EPOCH + 2).read(LEAF, Err(not_found())).broken()
+    };
+    assert_eq!(sent(Retire::Only(Version(2))), [Rule::Kept]);
+    assert_eq!(sent(Retire::Through(Version(1))), [Rule::Kept]);
+    assert_eq!(sent(Retire::Through(Version(2))), []);
+    assert_eq!(sent(Retire::Through(Version(3))), []);
+}
+
+/// Several times what a busy key sees in an hour.
+#[test]
+fn one_stale_root_is_found_among_very_many_sound_ones() {
+    const VERSIONS: u64 = 100_000;
+    let mut record = Record::new();
+    for version in 2..=VERSIONS {
+        record.change(Some(version), Some(Retire::Through(Version(version - 1))), Ok(Some(version)));
+        record.begun_earlier(3).look_up(Ok(version));
+    }
+    assert_eq!(record.broken(), []);
+    assert_eq!(record.look_up(Ok(VERSIONS - 1)).broken(), [Rule::Roots]);
+}

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridvault_api::{Error, Version};
+use gridvault_api::{Error, Retire, Version};
 
 use super::{
     Report, Rule,
@@ -146,12 +146,23 @@ impl<'a> History<'a> {
     }
 
     fn lives(&self, entries: &[Entry]) -> Vec<Life<'a>> {
-        let life = |&(root, seen): &(&'a SeenRoot, usize)| {
-            let deletes = |request: &&Request| request.sent.retire.is_some_and(|retire| retire.names(root.version));
-            let deletions = self.requests.values().filter(|request| !request.is_refused).filter(deletes);
-            Life { root, from: entries[seen].end, until: deletions.map(|request| request.start).min().unwrap_or(NEVER) }
-        };
-        self.versions.values().map(life).collect()
+        // When each version was first named, alone or as the highest of many.
+        let (mut only, mut through) = (BTreeMap::new(), BTreeMap::new());
+        for request in self.requests.values().filter(|request| !request.is_refused) {
+            let first = match request.sent.retire {
+                Some(Retire::Only(version)) => only.entry(version).or_insert(NEVER),
+                Some(Retire::Through(version)) => through.entry(version).or_insert(NEVER),
+                None => continue,
+            };
+            *first = request.start.min(*first);
+        }
+        let (mut lives, mut from_above) = (Vec::new(), NEVER);
+        for (version, &(root, seen)) in self.versions.iter().rev() {
+            from_above = through.split_off(version).into_values().fold(from_above, Time::min);
+            let until = only.get(version).map_or(from_above, |&named| from_above.min(named));
+            lives.push(Life { root, from: entries[seen].end, until });
+        }
+        lives
     }
 
     fn steps(self, entries: &[Entry], report: &mut Report) -> Vec<Step> {
