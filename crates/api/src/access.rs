@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr, sync::Arc, time::Duration};
 use gridvault_block::Domain;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Gateway, Key, Result};
+use crate::{Error, Gateway, Key, RESERVED_KEYS, Result};
 
 /// Each may do all that those before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -113,11 +113,18 @@ impl Grant {
 
     pub fn may_retain(&self, key: &Key) -> Result<()> {
         self.require(Role::Append, "store backups")?;
-        self.may_name(key.as_str())
+        self.may_change(key)
     }
 
     pub fn may_retire(&self, key: &Key) -> Result<()> {
         self.require(Role::Write, "retire backups")?;
+        self.may_change(key)
+    }
+
+    fn may_change(&self, key: &Key) -> Result<()> {
+        if key.is_reserved() && !self.prefix.starts_with(RESERVED_KEYS) {
+            self.require(Role::Admin, "change reserved keys")?;
+        }
         self.may_name(key.as_str())
     }
 

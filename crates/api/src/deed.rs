@@ -56,13 +56,23 @@ pub enum Act {
         version: Version,
         until_ms: u64,
     },
+    /// A version's hold has been set, changed or lifted.
+    Held {
+        key: Key,
+        domain: Domain,
+        version: Version,
+        until_ms: u64,
+    },
     Ordered(Order),
 }
 
 impl Act {
     pub fn key(&self) -> Option<&Key> {
         match self {
-            Self::Retired { key, .. } | Self::Thwarted { key, .. } | Self::Locked { key, .. } => Some(key),
+            Self::Retired { key, .. }
+            | Self::Thwarted { key, .. }
+            | Self::Locked { key, .. }
+            | Self::Held { key, .. } => Some(key),
             Self::Ordered(_) => None,
         }
     }

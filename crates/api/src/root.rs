@@ -15,6 +15,10 @@ pub const MAX_METADATA_BYTES: usize = 8 << 10;
 /// The most roots in one page of a listing.
 pub const MAX_LISTED: usize = 1000;
 
+/// Keys that begin with this hold the records of programs that serve others, such as the S3 endpoint. To write one
+/// takes an administrator, or a token that was made for them.
+pub const RESERVED_KEYS: &str = ".gridvault/";
+
 /// The name of a backup: 1 to [`MAX_KEY_BYTES`] bytes of UTF-8, without NUL.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
@@ -23,6 +27,10 @@ pub struct Key(String);
 impl Key {
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    pub fn is_reserved(&self) -> bool {
+        self.0.starts_with(RESERVED_KEYS)
     }
 
     /// The hash that decides which supernode keeps this key's roots.
@@ -92,15 +100,20 @@ pub struct Root {
     pub token: Serial,
     /// Nobody can retire it before this time, in milliseconds since 1970. Zero if it has never been locked.
     pub locked_until_ms: u64,
+    /// The same, except that an administrator can change it with an [`Amendment`].
+    pub held_until_ms: u64,
 }
 
 impl Root {
     pub fn is_locked(&self, now_ms: u64) -> bool {
-        now_ms < self.locked_until_ms
+        now_ms < self.locked_until_ms.max(self.held_until_ms)
     }
 
     /// For whoever would retire it while it is locked.
     pub fn refusal(&self) -> Error {
+        if self.held_until_ms > self.locked_until_ms {
+            return Error::Denied(format!("version {} is under a hold", self.version));
+        }
         Error::Denied(format!("version {} is locked until {}", self.version, self.lock_ends()))
     }
 
@@ -129,6 +142,19 @@ pub struct RootRequest {
     /// Unless this holds at the request's place in the chain, nothing is done and the answer is [`Error::Conflict`].
     pub only_if: Option<Condition>,
     pub lock: Option<Lock>,
+    /// Comes alone, and only from an administrator.
+    pub amend: Option<Amendment>,
+}
+
+/// Changes what is said of a version, but never its tree or its lock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendment {
+    pub version: Version,
+    /// Unless this is its metadata, the answer is [`Error::Conflict`], so no amendment undoes another unseen.
+    pub was: Bytes,
+    pub metadata: Bytes,
+    /// See [`Root::held_until_ms`].
+    pub held_until_ms: u64,
 }
 
 /// What a key's newest live version must be.

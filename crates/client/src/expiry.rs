@@ -60,6 +60,7 @@ mod tests {
             domain: Default::default(),
             token: Default::default(),
             locked_until_ms: 0,
+            held_until_ms: 0,
             key: "ledger".parse().unwrap(),
             version: Version(hour),
             address: Address([0; 32]),

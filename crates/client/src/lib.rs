@@ -40,6 +40,7 @@ pub use get::Download;
 pub use leaves::Piece;
 pub use progress::Progress;
 pub use put::{PutOptions, Stored};
+pub use roots::Change;
 pub use tree::Child;
 
 /// A way into one grid. Clones share a connection, and keep to one gateway until it fails.

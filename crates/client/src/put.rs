@@ -13,7 +13,7 @@ use gridvault_block::{Domain, Origin};
 use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
-    Client, Error, Progress, Result,
+    Change, Client, Error, Progress, Result,
     grower::Grower,
     keeper::{HOLD_EVERY, keep},
     leaves::{Input, Piece, Portion, Source, leaves},
@@ -184,11 +184,12 @@ impl Put<'_> {
         let retire = if self.options.replace { self.older_versions().await? } else { None };
         for _ in 0..=MOST_RECOVERIES {
             self.session.client.gateways.saw_epoch(receipt.epoch);
-            let retention = || {
+            let change = || {
                 receipt = top.need.state().receipt().unwrap_or(receipt);
-                Some(Retention { receipt, metadata: self.options.metadata.clone() })
+                let retain = Some(Retention { receipt, metadata: self.options.metadata.clone() });
+                Change { retain, retire, lock, ..Change::default() }
             };
-            match roots::write(self.session, self.key, retention, retire, lock).await {
+            match roots::write(self.session, self.key, change).await {
                 Ok(Some(root)) => return Ok(root),
                 Ok(None) => return Err(Error::InDoubt(api::Error::Unavailable("the grid named no version".into()))),
                 // No attempt can have landed, so a new request cannot make a second version.

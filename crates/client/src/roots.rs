@@ -2,8 +2,10 @@
 
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
-    self as api, Key, ListRequest, Lock, RequestId, Retention, Retire, Root, RootRequest, Until, Version,
+    self as api, Amendment, Condition, Key, ListRequest, Listing, Lock, RequestId, Retention, Retire, Root,
+    RootRequest, Until, Version,
 };
+use gridvault_block::{Address, Receipt};
 use tokio::time::sleep;
 
 use crate::{
@@ -13,7 +15,40 @@ use crate::{
     upload::MOST_RECOVERIES,
 };
 
+/// What one root request does. See [`RootRequest`].
+#[derive(Clone, Debug, Default)]
+pub struct Change {
+    pub retain: Option<Retention>,
+    pub retire: Option<Retire>,
+    pub only_if: Option<Condition>,
+    pub lock: Option<Lock>,
+    pub amend: Option<Amendment>,
+}
+
 impl Client {
+    /// Makes the change once, or not at all. A receipt that has expired is asked for again, since its tree outlives it.
+    pub async fn change(&self, key: &Key, mut change: Change) -> Result<Option<Root>> {
+        let session = Session::new(self);
+        match &change.retain {
+            Some(retention) => self.gateways.saw_epoch(retention.receipt.epoch),
+            None => drop(session.hello().await?),
+        }
+        for _ in 0..MOST_RECOVERIES {
+            match write(&session, key, || change.clone()).await {
+                Err(error) if error.is_expired() => session.hello().await?,
+                outcome => return outcome,
+            };
+            if let Some(Retention { receipt, .. }) = &mut change.retain {
+                *receipt = ask_for(&session, receipt.address).await?.ok_or(Error::EXPIRED)?;
+            }
+        }
+        Err(Error::EXPIRED)
+    }
+
+    pub async fn list_page(&self, request: &ListRequest) -> Result<Listing> {
+        Session::new(self).call(|gateway| async move { gateway.list(request.clone()).await }).await
+    }
+
     /// That version of the key, or else its newest.
     pub async fn look_up(&self, key: &Key, version: Option<Version>) -> Result<Root> {
         look_up(&Session::new(self), key, version).await
@@ -55,18 +90,18 @@ impl Client {
 
     /// Locks a version, or locks it for longer.
     pub async fn lock(&self, key: &Key, version: Version, until: Until) -> Result<Root> {
-        let session = Session::new(self);
-        session.hello().await?;
-        let locked = write(&session, key, || None, None, Some(Lock { version: Some(version), until })).await?;
+        let lock = Some(Lock { version: Some(version), until });
+        let locked = self.change(key, Change { lock, ..Change::default() }).await?;
         locked.ok_or_else(|| Error::InDoubt(api::Error::Unavailable("the grid named no version".into())))
     }
 
     /// Writes a deletion root for versions that the caller has seen.
     pub async fn retire(&self, key: &Key, retire: Retire) -> Result<()> {
         let session = Session::new(self);
+        let change = || Change { retire: Some(retire), ..Change::default() };
         let (mut failure, mut in_doubt) = (Error::EXPIRED, false);
         for _ in 0..=MOST_RECOVERIES {
-            match session.hello().and_then(|_| write(&session, key, || None, Some(retire), None)).await {
+            match session.hello().and_then(|_| write(&session, key, change)).await {
                 Ok(_) => return Ok(()),
                 Err(Error::Refused(api::Error::Expired)) => {}
                 // It names its versions, so it does no harm to retire them twice.
@@ -88,21 +123,21 @@ pub(crate) async fn look_up(session: &Session, key: &Key, version: Option<Versio
     session.call(|gateway| async move { gateway.look_up(key.clone(), version).await }).await
 }
 
-/// Sends one root request until it is answered. `retain` is asked for each attempt, to pick up a renewed receipt.
-pub(crate) async fn write(
-    session: &Session,
-    key: &Key,
-    mut retain: impl FnMut() -> Option<Retention>,
-    retire: Option<Retire>,
-    lock: Option<Lock>,
-) -> Result<Option<Root>> {
+pub(crate) async fn ask_for(session: &Session, address: Address) -> Result<Option<Receipt>> {
+    let answers = session.call(|gateway| async move { gateway.query(vec![address]).await }).await?;
+    Ok(answers.into_iter().flatten().find(|receipt| receipt.address == address))
+}
+
+/// Sends one root request until it is answered. `change` is asked for each attempt, to pick up a renewed receipt.
+pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut() -> Change) -> Result<Option<Root>> {
     let client = &session.client;
     let id = RequestId((u128::from(client.host.random()) << 64 | u128::from(client.host.random())).to_le_bytes());
     let epoch = client.gateways.epoch();
     let mut attempts = 0u64;
     let writing = session.call(|gateway| {
         attempts += 1;
-        let request = RootRequest { id, epoch, key: key.clone(), retain: retain(), retire, only_if: None, lock };
+        let Change { retain, retire, only_if, lock, amend } = change();
+        let request = RootRequest { id, epoch, key: key.clone(), retain, retire, only_if, lock, amend };
         async move { gateway.write_root(request).await }
     });
     // Unlike a receipt, the request's epoch cannot be renewed. Once it expires, the grid has forgotten the id.

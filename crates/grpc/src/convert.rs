@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::{
-    Condition, Error, ListRequest, Listing, Lock, NewBlock, RequestId, Result, Retention, Retire, Root, RootRequest,
-    Serial, StoredBlock, Until, Version, Welcome,
+    Amendment, Condition, Error, ListRequest, Listing, Lock, NewBlock, RequestId, Result, Retention, Retire, Root,
+    RootRequest, Serial, StoredBlock, Until, Version, Welcome,
 };
 use gridvault_block::{Address, Codec, Domain, Epoch, Origin, Packed, Receipt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
@@ -164,6 +164,7 @@ impl Wire for Root {
             domain: self.domain.0,
             token: self.token.0,
             locked_until_ms: self.locked_until_ms,
+            held_until_ms: self.held_until_ms,
         }
     }
 
@@ -178,6 +179,7 @@ impl Wire for Root {
             domain: Domain(root.domain),
             token: Serial(root.token),
             locked_until_ms: root.locked_until_ms,
+            held_until_ms: root.held_until_ms,
         })
     }
 }
@@ -216,6 +218,19 @@ impl Wire for Lock {
     }
 }
 
+impl Wire for Amendment {
+    type Message = proto::Amendment;
+
+    fn encode(self) -> proto::Amendment {
+        let Self { version: Version(version), was, metadata, held_until_ms } = self;
+        proto::Amendment { version, was, metadata, held_until_ms }
+    }
+
+    fn decode(proto::Amendment { version, was, metadata, held_until_ms }: proto::Amendment) -> Result<Self> {
+        Ok(Self { version: Version(version), was, metadata: Bytes::copy_from_slice(&metadata), held_until_ms })
+    }
+}
+
 impl Wire for RootRequest {
     type Message = proto::WriteRootRequest;
 
@@ -226,6 +241,7 @@ impl Wire for RootRequest {
             key: self.key.to_string(),
             retain: self.retain.encode(),
             lock: self.lock.encode(),
+            amend: self.amend.encode(),
             retire: self.retire.map(|retire| match retire {
                 Retire::Only(version) => write_root_request::Retire::Only(version.0),
                 Retire::Through(version) => write_root_request::Retire::Through(version.0),
@@ -244,6 +260,7 @@ impl Wire for RootRequest {
             key: request.key.try_into()?,
             retain: Wire::decode(request.retain)?,
             lock: Wire::decode(request.lock)?,
+            amend: Wire::decode(request.amend)?,
             retire: request.retire.map(|retire| match retire {
                 write_root_request::Retire::Only(version) => Retire::Only(Version(version)),
                 write_root_request::Retire::Through(version) => Retire::Through(Version(version)),

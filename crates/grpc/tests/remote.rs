@@ -50,6 +50,7 @@ fn root_telling(key: Key, question: impl std::fmt::Debug) -> Root {
         domain: Domain(4),
         token: gridvault_api::Serial(5),
         locked_until_ms: 6,
+        held_until_ms: 7,
     }
 }
 
@@ -198,7 +199,11 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                     version: Some(Version(8)),
                     until: gridvault_api::Until::At { time_ms: 9 },
                 });
-                let request = RootRequest { id, epoch: Epoch(5), key: key.clone(), retain, retire, only_if, lock };
+                let amendment =
+                    Amendment { version: Version(2), was: "a".into(), metadata: "b".into(), held_until_ms: 3 };
+                let amend = only_if.is_none().then_some(amendment);
+                let request =
+                    RootRequest { id, epoch: Epoch(5), key: key.clone(), retain, retire, only_if, lock, amend };
                 same!(write_root(request));
             }
         }

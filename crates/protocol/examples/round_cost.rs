@@ -84,6 +84,7 @@ impl Grid {
             retire: Some(Retire::Through(Version(night))),
             only_if: None,
             lock: None,
+            amend: None,
         };
         self.waiting[supernode(&request.key.address())]
             .push(Record::Root { request: request.into(), stamp: Default::default() });

@@ -213,6 +213,7 @@ impl<'a> Grid<'a> {
             retire,
             only_if: None,
             lock: None,
+            amend: None,
         });
         let home = self.home(&request.key.address());
         if let Outcome::Rooted(made) = self.supernodes[home].record(Record::Root { request, stamp: Default::default() })

@@ -189,6 +189,7 @@ async fn build_by_hand(user: &User, key: Key) -> api::Result<()> {
         retire: None,
         only_if: None,
         lock: None,
+        amend: None,
     };
     if let Some(root) = user.call(|link| async move { link.write_root(request.clone()).await }).await? {
         drop(user.restore(&root).await);

@@ -115,6 +115,7 @@ fn a_client_that_describes_more_bytes_than_can_be_counted_harms_no_status() {
                 retire: None,
                 only_if: None,
                 lock: None,
+                amend: None,
             };
             gateway.write_root(request).await?;
         }

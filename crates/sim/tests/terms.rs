@@ -104,6 +104,7 @@ fn r1_nothing_is_taken_on_a_forged_receipt() {
         retire: None,
         only_if: None,
         lock: None,
+        amend: None,
     };
     assert!(matches!(grid.call(gateway, async |gateway| gateway.write_root(request).await), Err(Error::Invalid(_))));
     assert!(matches!(grid.call(gateway, async |gateway| gateway.renew(vec![forged]).await), Err(Error::Invalid(_))));

@@ -172,6 +172,7 @@ impl Enemy {
                     retire,
                     only_if,
                     lock: None,
+                    amend: None,
                 };
                 gateway.write_root(request).await?;
             }
@@ -180,7 +181,16 @@ impl Enemy {
                 for key in (0..keys % 8).map(key) {
                     let retain = Some(Retention { receipt, metadata: Bytes::new() });
                     gateway
-                        .write_root(RootRequest { id, epoch: receipt.epoch, key, retain, retire: None, only_if: None, lock: None })
+                        .write_root(RootRequest {
+                            id,
+                            epoch: receipt.epoch,
+                            key,
+                            retain,
+                            retire: None,
+                            only_if: None,
+                            lock: None,
+                            amend: None,
+                        })
                         .await?;
                 }
             }

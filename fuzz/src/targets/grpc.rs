@@ -119,7 +119,9 @@ pub fn run(input: &[u8]) {
                     key,
                     retain: None,
                     retire: None,
-                    only_if: None, lock: None,
+                    only_if: None,
+                    lock: None,
+                    amend: None,
                 };
                 drop(client.write_root(request).await);
             }

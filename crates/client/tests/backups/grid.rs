@@ -120,6 +120,7 @@ impl State {
                 domain: Default::default(),
                 token: Default::default(),
                 locked_until_ms: 0,
+                held_until_ms: 0,
             }
         });
         self.roots.extend(root.clone());

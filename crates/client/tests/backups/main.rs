@@ -184,6 +184,7 @@ fn root_of(address: Address, bytes: u64) -> Root {
         domain: Default::default(),
         token: Default::default(),
         locked_until_ms: 0,
+        held_until_ms: 0,
     }
 }
 

@@ -163,6 +163,7 @@ impl Caller {
             retire,
             only_if: None,
             lock: None,
+            amend: None,
         }
     }
 

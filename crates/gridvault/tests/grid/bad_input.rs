@@ -104,6 +104,7 @@ async fn a_root_needs_a_genuine_receipt_and_is_applied_once() {
         retire: None,
         only_if: None,
         lock: None,
+        amend: None,
     };
     let nothing = Receipt { address: Address([7; 32]), ..leaf };
     assert_invalid("root of nothing", gateway.write_root(request(1, nothing, vec![])).await);

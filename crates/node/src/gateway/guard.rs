@@ -92,6 +92,9 @@ impl BlockApi for Guard {
         if request.retire.is_some() {
             grant.may_retire(&request.key)?;
         }
+        if request.amend.is_some() {
+            grant.require(Role::Admin, "amend a version")?;
+        }
         grant.may_retain(&request.key)?;
         self.0.write_root(request).await
     }

@@ -171,19 +171,17 @@ impl BlockApi for Gateway {
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
         let map = self.context.map()?;
         match (request.lock.map(|lock| lock.version.is_some()), &request.retain, &request.retire) {
+            (None, None, None) if request.amend.is_some() => {}
+            _ if request.amend.is_some() => return Err(Error::Invalid("an amendment comes alone".into())),
             (None, None, None) => return Err(Error::Invalid("a root request must retain, retire or lock".into())),
             (None, ..) | (Some(false), Some(_), _) | (Some(true), None, None) => {}
             _ => return Err(Error::Invalid("a lock goes with a retention, or names a version and comes alone".into())),
         }
-        match &request.retain {
-            None => {}
-            Some(retention) if retention.metadata.len() > MAX_METADATA_BYTES => {
-                return Err(Error::Invalid(format!(
-                    "a root's metadata is over the limit of {MAX_METADATA_BYTES} bytes"
-                )));
-            }
-            Some(retention) => self.check_receipt(&map, &retention.receipt)?,
+        let amended = request.amend.iter().flat_map(|amendment| [&amendment.was, &amendment.metadata]);
+        if amended.chain(request.retain.as_ref().map(|it| &it.metadata)).any(|it| it.len() > MAX_METADATA_BYTES) {
+            return Err(Error::Invalid(format!("a root's metadata is over the limit of {MAX_METADATA_BYTES} bytes")));
         }
+        request.retain.iter().try_for_each(|retention| self.check_receipt(&map, &retention.receipt))?;
         let timing = self.context.meter.begin(|served| &mut served.roots);
         let (mut retries, mut in_doubt) = (Retries::new(&self.context), false);
         loop {

@@ -33,7 +33,7 @@ impl Leader {
         {
             return Ok(state.roots.answer(&request).unwrap_or(Err(refusal))?);
         }
-        let meets_a_lock = request.lock.is_some() || doomed.iter().any(|root| root.locked_until_ms > 0);
+        let meets_a_lock = request.lock.is_some() || doomed.iter().any(|root| root.is_locked(0));
         let witnessed_ms = if meets_a_lock { Some(self.witnessed_time_ms().await?) } else { None };
         if let Some(locked) = doomed.iter().find(|root| root.is_locked(witnessed_ms.unwrap_or(0))) {
             // Or else a locked version could be asked about without end.

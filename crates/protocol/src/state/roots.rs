@@ -6,8 +6,8 @@
 use std::ops::Bound;
 
 use gridvault_api::{
-    Act, Condition, Deed, DeedId, Error, Grant, Key, ListRequest, Listing, Lock, RequestId, Result, Retention, Retire,
-    Root, RootRequest, Serial, Until, Version,
+    Act, Amendment, Condition, Deed, DeedId, Error, Grant, Key, ListRequest, Listing, Lock, RequestId, Result,
+    Retention, Retire, Root, RootRequest, Serial, Until, Version,
 };
 use gridvault_block::{Address, Epoch};
 use imbl::OrdMap;
@@ -173,6 +173,9 @@ impl Roots {
         if request.only_if.is_some_and(|condition| condition != Condition::still(newest)) {
             return Err(Error::Conflict);
         }
+        if let Some(amendment) = &request.amend {
+            return self.amend(request, stamp, amendment).map(Some);
+        }
         let locked_until_ms = request.lock.map_or(Ok(0), |lock| end_of(lock, stamp))?;
         if let Some(version) = request.lock.and_then(|lock| lock.version) {
             return self.extend_lock(request, stamp, version, locked_until_ms).map(Some);
@@ -191,6 +194,7 @@ impl Roots {
             domain: receipt.domain,
             token: by.serial,
             locked_until_ms,
+            held_until_ms: 0,
         };
         history.live.insert(root.version, root.clone());
         self.count(&root, 1);
@@ -214,7 +218,10 @@ impl Roots {
         }
         let (first, last, versions) = (first.version, last.version, doomed.len() as u64);
         let bytes = doomed.iter().fold(0, |sum: u64, root| sum.saturating_add(root.bytes));
-        self.log(request, stamp, Act::Retired { key, domain, first, last, versions, bytes });
+        // Reserved keys come and go by the thousand, and would push the deletions of backups out of the log.
+        if !key.is_reserved() {
+            self.log(request, stamp, Act::Retired { key, domain, first, last, versions, bytes });
+        }
         Ok(())
     }
 
@@ -228,6 +235,20 @@ impl Roots {
         let root = Root { locked_until_ms: until_ms, ..root.clone() };
         self.keys.get_mut(&key).and_then(|history| history.live.insert(version, root.clone()));
         self.log(request, stamp, Act::Locked { key, domain: root.domain, version, until_ms });
+        Ok(root)
+    }
+
+    fn amend(&mut self, request: &RootRequest, stamp: &Stamp, amendment: &Amendment) -> Result<Root> {
+        let (key, Amendment { version, was, metadata, held_until_ms }) = (request.key.clone(), amendment.clone());
+        let old = self.look_up(&stamp.by, &key, Some(version)).filter(|root| root.metadata == was);
+        let old = old.ok_or(Error::Conflict)?.clone();
+        let root = Root { metadata, held_until_ms, ..old.clone() };
+        self.keys.get_mut(&key).and_then(|history| history.live.insert(version, root.clone()));
+        self.count(&old, -1);
+        self.count(&root, 1);
+        if held_until_ms != old.held_until_ms {
+            self.log(request, stamp, Act::Held { key, domain: root.domain, version, until_ms: held_until_ms });
+        }
         Ok(root)
     }
 

@@ -1,7 +1,7 @@
 //! The state, driven by manifests alone. [`Chain`] also serves the tests of checkpoints and of locating.
 
 use bytes::Bytes;
-use gridvault_api::{Condition, Key, ListRequest, RequestId, Retention, Retire, RootRequest, Version};
+use gridvault_api::{Amendment, Condition, Key, ListRequest, RequestId, Retention, Retire, RootRequest, Version};
 use gridvault_block::{Codec, Origin, ReceiptKey, Subtree};
 
 use super::*;
@@ -69,6 +69,7 @@ impl Chain {
             retire: None,
             only_if: None,
             lock: None,
+            amend: None,
         }
     }
 
@@ -195,6 +196,25 @@ fn a_conditional_root_is_judged_once_at_its_place_in_the_chain() {
     chain.advance(Vec::new());
     assert_eq!(chain.request(&rival), Outcome::Refused(Error::Conflict), "a late copy of a request that was refused");
     assert_eq!(chain.newest("lock"), None);
+}
+
+#[test]
+fn a_held_version_stays_until_an_amendment_that_has_seen_the_hold_lifts_it() {
+    let mut chain = Chain::new();
+    let version = Version(chain.retain("evidence", 1));
+    let mut send = |id, amend, retire| {
+        let request = RootRequest { retain: None, amend, retire, ..chain.retention("evidence", id) };
+        matches!(chain.request(&request), Outcome::Rooted(_))
+    };
+    let amendment = |was: &'static str, metadata: &'static str, held_until_ms| {
+        Some(Amendment { version, was: was.into(), metadata: metadata.into(), held_until_ms })
+    };
+    assert!(send(2, amendment("", "held", u64::MAX), None));
+    assert!(!send(3, amendment("", "tagged", 0), None));
+    assert!(!send(4, None, Some(Retire::Through(version))));
+    assert!(send(5, amendment("held", "free", 0), None));
+    assert!(send(6, None, Some(Retire::Through(version))));
+    assert_eq!(chain.newest("evidence"), None);
 }
 
 #[test]
