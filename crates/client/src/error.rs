@@ -19,7 +19,9 @@ pub enum Error {
     /// A block of the tree is missing or wrong, or is not what its parent says.
     #[error("the backup is not whole: {0}")]
     Broken(String),
-    #[error("the tree under this root is not a stream; read it with the program that wrote it")]
+    #[error(
+        "the tree under this root is not a stream in a format that this program knows; read it with the one that wrote it"
+    )]
     NotAStream,
     #[error("cannot read the input: {0}")]
     Input(io::Error),

@@ -2,7 +2,7 @@
 
 use std::{io::Read, sync::Arc, time::Duration};
 
-use gridvault_platform::{MAX_MESSAGE_BYTES, Registry, RegistryError, Revision};
+use gridvault_platform::{MAX_MESSAGE_BYTES, OtherVersion, Registry, RegistryError, Revision};
 use gridvault_protocol::map::Map;
 
 pub const MAP_KEY: &str = "map";
@@ -65,7 +65,8 @@ impl Store {
 
 /// What the registry holds under [`MAP_KEY`].
 pub fn decode_map(bytes: &[u8]) -> Result<Arc<Map>, StoreError> {
-    let [FORMAT, packed @ ..] = bytes else { return Err(format_error("it is of another format")) };
+    let (format, packed) = bytes.split_first().ok_or_else(|| format_error("it is empty"))?;
+    OtherVersion::check("its format", *format, FORMAT).map_err(format_error)?;
     // A longer map could not be sent to a node.
     let mut unpacker = zstd::Decoder::with_buffer(packed).map_err(format_error)?.take(MAX_MESSAGE_BYTES as u64);
     let mut unpacked = Vec::new();

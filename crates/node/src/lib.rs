@@ -52,6 +52,7 @@ use crate::{
 const FORSAKEN_AFTER: Duration = Duration::from_secs(1);
 const REGISTER_EVERY: Duration = Duration::from_millis(250);
 const RECALL_PATIENCE: Duration = Duration::from_secs(2);
+const WARN_EVERY: Duration = Duration::from_secs(30);
 const REMOUNT_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -159,11 +160,21 @@ impl Node {
     }
 
     async fn stay_registered(self: Arc<Self>) {
+        let mut warned_at: Option<Instant> = None;
         loop {
             if self.coordinator().is_none() {
                 let (network, register) = (&*self.context.network, Register(self.report()));
                 let tell = |coordinator| gridvault_wire::ask(network, coordinator, &register, FORSAKEN_AFTER);
-                join_all(self.config.coordinators.iter().map(String::as_str).map(tell)).await;
+                let answers = join_all(self.config.coordinators.iter().map(String::as_str).map(tell)).await;
+                // A wrong address, certificate or version would otherwise show nowhere.
+                if answers.iter().all(Result::is_err) && warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
+                    warned_at = Some(Instant::now());
+                    for (coordinator, fault) in
+                        self.config.coordinators.iter().zip(answers.into_iter().flat_map(Result::err))
+                    {
+                        tracing::warn!(coordinator, "cannot register: {fault}");
+                    }
+                }
             }
             tokio::time::sleep(REGISTER_EVERY).await;
         }

@@ -91,6 +91,15 @@ async fn a_damaged_register_is_an_error_and_not_an_empty_one() {
 }
 
 #[tokio::test]
+async fn a_register_of_another_format_is_not_taken_for_a_damaged_one() {
+    let (folder, checked) = (tempdir().unwrap(), [99]);
+    let file = [&b"gvreg"[..], &xxhash_rust::xxh3::xxh3_64(&checked).to_le_bytes(), &checked].concat();
+    std::fs::write(folder.path().join("map.register"), file).unwrap();
+    let error = FileRegistry::open(folder.path()).unwrap().get("map").await.unwrap_err().to_string();
+    assert!(error.contains("its format is version 99") && error.ends_with("upgrade this program"), "{error}");
+}
+
+#[tokio::test]
 async fn etcd_keeps_the_contract_with_any_one_member_frozen_or_dead() {
     let etcd = Etcd::start();
     let registry = EtcdRegistry::new(&etcd.endpoints, "/test/").unwrap();
@@ -152,7 +161,8 @@ impl Drop for Etcd {
 #[tokio::test]
 async fn a_file_at_the_last_revision_can_still_be_swapped() {
     let (folder, revision) = (tempdir().unwrap(), u64::MAX.to_le_bytes());
-    let file = [*b"gvreg v1", xxhash_rust::xxh3::xxh3_64(&revision).to_le_bytes(), revision].concat();
+    let checked = [&[1][..], &revision].concat();
+    let file = [&b"gvreg"[..], &xxhash_rust::xxh3::xxh3_64(&checked).to_le_bytes(), &checked].concat();
     std::fs::write(folder.path().join("map.register"), file).unwrap();
     let registry = FileRegistry::open(folder.path()).unwrap();
     assert_eq!(registry.swap("map", Some(Revision(u64::MAX)), Bytes::new()).await.unwrap(), Some(Revision(0)));

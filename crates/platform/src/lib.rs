@@ -7,6 +7,7 @@ mod disk;
 mod host;
 mod network;
 mod registry;
+mod version;
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ pub use disk::{Disk, Files, Space};
 pub use host::{Host, ProcessUsage};
 pub use network::{Endpoint, Lane, MAX_MESSAGE_BYTES, Network, Service, Unreachable};
 pub use registry::{Registry, RegistryError, Revision};
+pub use version::OtherVersion;
 
 /// The world of one process.
 #[derive(Clone)]

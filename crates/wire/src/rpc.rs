@@ -83,7 +83,9 @@ impl Incoming {
     pub fn parse(request: Bytes) -> Result<Self, Fault> {
         match *request {
             [VERSION, kind, ..] => Ok(Self { kind, body: request.slice(2..) }),
-            [other, _, ..] => Err(Fault::Malformed(format!("it is of protocol version {other}, not {VERSION}"))),
+            [other, _, ..] => Err(Fault::Malformed(format!(
+                "it is in version {other} of the peer protocol, and its receiver knows only version {VERSION}; upgrade the older of the two"
+            ))),
             _ => Err(Fault::Malformed("it is cut short".into())),
         }
     }

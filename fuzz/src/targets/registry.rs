@@ -15,7 +15,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Builder::new_current_thread
 
 pub fn run(input: &[u8]) {
     let [manner, checked @ ..] = input else { return };
-    let header = [*b"gvreg v1", xxh3_64(checked).to_le_bytes()].concat();
+    let header = [&b"gvreg"[..], &xxh3_64(checked).to_le_bytes()].concat();
     let folder = tempfile::tempdir().unwrap();
     // With an odd manner, the input brings the file's header too.
     fs::write(folder.path().join("map.register"), [if manner % 2 == 0 { &header[..] } else { &[] }, checked].concat())
@@ -33,5 +33,5 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let values = moments().into_iter().take(4).map(|(map, _)| pack(&encode(&map)));
     // zstd's frames may follow each other, so a few bytes of them go a long way.
     let bomb = [vec![1], zstd::bulk::compress(&vec![0; 16 << 20], 1).unwrap().repeat(5)].concat();
-    values.chain([bomb]).map(|value| [&[0][..], &1u64.to_le_bytes(), &value].concat()).collect()
+    values.chain([bomb]).map(|value| [&[0, 1][..], &1u64.to_le_bytes(), &value].concat()).collect()
 }

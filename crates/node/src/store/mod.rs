@@ -9,7 +9,7 @@ mod volume;
 
 use std::{io, sync::Arc};
 
-use gridvault_platform::{Disk, Files, Host};
+use gridvault_platform::{Disk, Files, Host, OtherVersion};
 use gridvault_protocol::{
     frame,
     map::{DiskId, Mount},
@@ -179,11 +179,11 @@ impl Store {
 }
 
 pub fn read_identity(volume: &Volume) -> io::Result<Option<DiskId>> {
-    match frame::decode_either(&volume.read_all(FileName::Identity)?) {
-        Ok(Identity { format: FORMAT, disk }) => Ok(Some(disk)),
-        Ok(Identity { format, .. }) => Err(io::Error::other(format!("it is in format {format}, not {FORMAT}"))),
-        Err(_) => Ok(None),
-    }
+    let bytes = volume.read_all(FileName::Identity)?;
+    // The number alone comes first, since in another format anything may follow it.
+    let Ok(format) = frame::decode_either::<u32>(&bytes) else { return Ok(None) };
+    OtherVersion::check("the disk's format", format, FORMAT)?;
+    Ok(frame::decode_either(&bytes).ok().map(|Identity { disk, .. }| disk))
 }
 
 /// A disk that cannot tell what it has promised must not answer under the name that it promised it in.

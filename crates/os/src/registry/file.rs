@@ -1,16 +1,18 @@
-//! Each register is a file, replaced whole by a rename: the magic, a checksum of the rest, the revision and the value.
+//! Each register is a file, replaced whole by a rename: the magic, a checksum of the rest, the format's number,
+//! the revision and the value.
 
 use std::{collections::HashMap, io, path::Path, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use gridvault_platform::{Disk, Files, Registry, RegistryError, Revision};
+use gridvault_platform::{Disk, Files, OtherVersion, Registry, RegistryError, Revision};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::OsDisk;
 
-const MAGIC: &[u8; 8] = b"gvreg v1";
+const MAGIC: &[u8; 5] = b"gvreg";
+const FORMAT: u8 = 1;
 
 type Register = Option<(Revision, Bytes)>;
 
@@ -72,7 +74,7 @@ impl Durable {
         }
         // Synced first, since whoever wrote it may have been killed before the rename was durable.
         let register = match files.sync(name) {
-            Ok(()) => Some(decode(&files.read(name, 0, usize::MAX)?).ok_or_else(damaged)?),
+            Ok(()) => Some(decode(&files.read(name, 0, usize::MAX)?)?),
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             Err(error) => return Err(error),
         };
@@ -99,15 +101,17 @@ fn file_name(key: &str) -> String {
 }
 
 fn encode(revision: Revision, value: &[u8]) -> Vec<u8> {
-    let checked = [&revision.0.to_le_bytes(), value].concat();
-    [MAGIC, &xxh3_64(&checked).to_le_bytes(), &checked[..]].concat()
+    let checked = [&[FORMAT][..], &revision.0.to_le_bytes(), value].concat();
+    [&MAGIC[..], &xxh3_64(&checked).to_le_bytes(), &checked[..]].concat()
 }
 
-fn decode(file: &[u8]) -> Option<(Revision, Bytes)> {
-    let (checksum, checked) = file.strip_prefix(MAGIC)?.split_first_chunk()?;
-    let (revision, value) = checked.split_first_chunk()?;
-    (u64::from_le_bytes(*checksum) == xxh3_64(checked))
-        .then(|| (Revision(u64::from_le_bytes(*revision)), Bytes::copy_from_slice(value)))
+fn decode(file: &[u8]) -> io::Result<(Revision, Bytes)> {
+    let parts = file.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
+    let sound = parts.filter(|(checksum, checked)| u64::from_le_bytes(**checksum) == xxh3_64(checked));
+    let (format, rest) = sound.and_then(|(_, checked)| checked.split_first()).ok_or_else(damaged)?;
+    OtherVersion::check("its format", *format, FORMAT)?;
+    let (revision, value) = rest.split_first_chunk().ok_or_else(damaged)?;
+    Ok((Revision(u64::from_le_bytes(*revision)), Bytes::copy_from_slice(value)))
 }
 
 fn damaged() -> io::Error {
