@@ -1,9 +1,15 @@
 //! Shell completions and manual pages, made from the same definitions as `--help`.
 
-use std::{io::Write, path::PathBuf};
+use std::{
+    fs::File,
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
 use clap_complete::Shell;
+
+const SECTIONS: &str = include_str!("manual.roff");
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -21,10 +27,26 @@ impl Command {
                 // Not straight to stdout, since a failed write would be a panic.
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut commands, "gridvault", &mut script);
-                Ok(std::io::stdout().write_all(&script)?)
+                Ok(io::stdout().write_all(&script)?)
             }
-            Self::Manual { folder } => clap_mangen::generate_to(commands, &folder)
-                .with_context(|| format!("cannot write to {}", folder.display())),
+            Self::Manual { folder } => {
+                write_manual(commands, &folder).with_context(|| format!("cannot write to {}", folder.display()))
+            }
         }
     }
+}
+
+/// The first page has sections of its own, which `--help` has no room for.
+fn write_manual(commands: clap::Command, folder: &Path) -> io::Result<()> {
+    clap_mangen::generate_to(commands.clone(), folder)?;
+    let first = clap_mangen::Man::new(commands.disable_help_subcommand(true));
+    let file = &mut File::create(folder.join(first.get_filename()))?;
+    first.render_title(file)?;
+    first.render_name_section(file)?;
+    first.render_synopsis_section(file)?;
+    let (description, rest) = SECTIONS.split_at(SECTIONS.find(".SH EXAMPLES").unwrap_or(0));
+    file.write_all(description.as_bytes())?;
+    first.render_subcommands_section(file)?;
+    first.render_options_section(file)?;
+    file.write_all(rest.as_bytes())
 }

@@ -7,7 +7,7 @@ mod watched;
 
 use std::{net::SocketAddr, sync::Arc};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use gridvault_monitor::Subject;
 use gridvault_os::{OsHost, TcpNetwork};
 use gridvault_platform::{Endpoint, Platform};
@@ -88,14 +88,14 @@ fn tell_systemd_of_start() {
     }
 }
 
-/// Where others are told to find `listener`. `flag` is the one by which the operator can say so.
-fn advertised(listener: &TcpListener, chosen: Option<Endpoint>, flag: &str) -> anyhow::Result<Endpoint> {
+/// Where others are told to find `listener`. By this machine's name, one file of options can serve all machines.
+fn advertised(listener: &TcpListener, chosen: Option<Endpoint>) -> anyhow::Result<Endpoint> {
     let bound = listener.local_addr()?;
-    ensure!(
-        chosen.is_some() || !bound.ip().is_unspecified(),
-        "others cannot connect to {bound}; pass {flag} HOST:PORT"
-    );
-    Ok(chosen.unwrap_or_else(|| bound.to_string()))
+    Ok(match chosen {
+        Some(chosen) => chosen,
+        None if bound.ip().is_unspecified() => format!("{}:{}", host_name()?, bound.port()),
+        None => bound.to_string(),
+    })
 }
 
 fn host_name() -> anyhow::Result<String> {

@@ -44,13 +44,13 @@ pub struct Options {
     /// Where to listen for other nodes and for coordinators [default: 127.0.0.1:7411]
     #[arg(long, value_name = "HOST:PORT")]
     pub peer_listen: Option<String>,
-    /// Where they are told to connect [default: --peer-listen]
+    /// Where they are told to connect [default: --peer-listen, with this machine's name for 0.0.0.0]
     #[arg(long, value_name = "HOST:PORT")]
     pub peer_advertise: Option<Endpoint>,
     /// Where to listen for clients [default: 127.0.0.1:7412]
     #[arg(long, value_name = "HOST:PORT")]
     pub gateway_listen: Option<String>,
-    /// Where they are told to connect [default: --gateway-listen]
+    /// Where they are told to connect [default: --gateway-listen, likewise]
     #[arg(long, value_name = "HOST:PORT")]
     pub gateway_advertise: Option<Endpoint>,
     /// Where to serve health checks, metrics and the web page, usually on port 7420 [default: nowhere]
@@ -97,8 +97,8 @@ async fn serve(options: Options, disks: Vec<Arc<dyn Disk>>) -> anyhow::Result<()
     let clients = listen(options.gateway_listen.as_deref().unwrap_or(GATEWAY_LISTEN)).await?;
     let card = Card {
         name: options.name.map_or_else(host_name, Ok)?,
-        peer_endpoint: advertised(&peers, options.peer_advertise, "--peer-advertise")?,
-        gateway_endpoint: advertised(&clients, options.gateway_advertise, "--gateway-advertise")?,
+        peer_endpoint: advertised(&peers, options.peer_advertise)?,
+        gateway_endpoint: advertised(&clients, options.gateway_advertise)?,
         host: options.host.map_or_else(host_name, Ok)?,
         rack: options.rack.unwrap_or_else(|| "default".into()),
     };
