@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::Context;
-use gridvault_api::{Health, Order, Result, Retire, Root, Status, Version};
+use gridvault_api::{Condition, Health, Order, Result, Retire, Root, Status, Version};
 use gridvault_block::{Address, Receipt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -107,6 +107,15 @@ pub struct SentRoot {
     /// The receipt for the top of the tree, and the tag.
     pub retain: Option<(Held, String)>,
     pub retire: Option<Retire>,
+    pub only_if: Option<Condition>,
+    pub locks: Option<Locks>,
+}
+
+/// Which version a request locks. The load's locks outlast the run, whatever happens to the clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Locks {
+    New,
+    Old(Version),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -199,6 +208,11 @@ pub enum Event {
     },
     /// A request that the grid must refuse.
     Forgery {
+        what: String,
+        answer: Result<()>,
+    },
+    /// An attempt at what the caller's token does not allow. `Ok` if it got what it was after.
+    Trespass {
         what: String,
         answer: Result<()>,
     },

@@ -1,10 +1,10 @@
 //! The checker is shown small records in which one thing is wrong, and others that only look wrong.
 
-use gridvault_api::{Error, Result, Retire, Version};
+use gridvault_api::{Condition, Error, Result, Retire, Version};
 use gridvault_faults::{
     check::{Rule, judge},
     faults,
-    record::{Entry, Event, Held, Id, Need, SECOND, SeenRoot, SeenStatus, Sent, SentRoot},
+    record::{Entry, Event, Held, Id, Locks, Need, SECOND, SeenRoot, SeenStatus, Sent, SentRoot},
 };
 
 const LEAF: Id = Id(1);
@@ -24,6 +24,10 @@ fn timed_out() -> Error {
 
 fn not_found() -> Error {
     Error::NotFound("no such thing".into())
+}
+
+fn denied() -> Error {
+    Error::Denied("locked".into())
 }
 
 impl Record {
@@ -60,8 +64,26 @@ impl Record {
         let retain = tag.clone().map(|tag| (Held { id: TOP, epoch: EPOCH }, tag));
         let id = Id::of(format!("{backup:?} {retire:?}").as_bytes());
         let answer = answer.map(|version| version.zip(tag).map(|(version, tag)| SeenRoot { tag, ..root(version) }));
-        let request = SentRoot { id, epoch: EPOCH, key: "ledger".into(), retain, retire };
+        let request = SentRoot { id, epoch: EPOCH, key: "ledger".into(), retain, retire, only_if: None, locks: None };
         self.add(Event::WriteRoot { request, answer })
+    }
+
+    /// Alters the last root request, which makes it another one.
+    fn but(&mut self, alter: impl FnOnce(&mut SentRoot)) -> &mut Self {
+        let Event::WriteRoot { request, .. } = &mut self.0.last_mut().unwrap().event else { panic!("not a request") };
+        alter(request);
+        request.id = Id::of(format!("{request:?}").as_bytes());
+        self
+    }
+
+    fn only_if(&mut self, newest: Option<u64>) -> &mut Self {
+        self.but(|request| request.only_if = Some(Condition::still(newest.map(Version))))
+    }
+
+    fn lock(&mut self, version: u64, answer: Result<()>) -> &mut Self {
+        let (key, locks) = ("ledger".into(), Some(Locks::Old(Version(version))));
+        let request = SentRoot { id: Id(version), epoch: EPOCH, key, retain: None, retire: None, only_if: None, locks };
+        self.add(Event::WriteRoot { request, answer: answer.map(|()| Some(root(version))) })
     }
 
     fn retain(&mut self, backup: u64, version: Result<u64>) -> &mut Self {
@@ -154,6 +176,56 @@ fn a_replacement_is_one_step() {
     let mut record = Record::new();
     record.change(Some(2), Some(Retire::Through(Version(1))), Err(timed_out()));
     assert_eq!(record.look_up(Err(not_found())).look_up(Ok(2)).broken(), [Rule::Roots]);
+}
+
+#[test]
+fn of_two_writers_with_one_condition_only_one_wins() {
+    let second = |answer| {
+        let mut record = Record::new();
+        record.retain(2, Ok(2)).only_if(Some(1)).retain(3, answer).only_if(Some(1)).begun_earlier(2).broken()
+    };
+    assert_eq!(second(Ok(3)), [Rule::Roots]);
+    assert_eq!(second(Err(Error::Conflict)), []);
+    assert_eq!(Record::new().retain(2, Ok(2)).only_if(None).broken(), [Rule::Roots]);
+    assert_eq!(Record::new().retain(2, Err(timed_out())).only_if(None).look_up(Ok(2)).broken(), [Rule::Roots]);
+}
+
+#[test]
+fn a_conflict_needs_a_reason_and_is_final() {
+    assert_eq!(Record::new().retain(2, Err(Error::Conflict)).only_if(Some(1)).broken(), [Rule::Roots]);
+    assert_eq!(Record::new().retain(2, Err(Error::Conflict)).broken(), [Rule::Errors]);
+
+    let mut record = Record::new();
+    record.retain(2, Err(timed_out())).only_if(None).retain(2, Err(Error::Conflict)).only_if(None);
+    assert_eq!(record.retire(1, Ok(())).broken(), []);
+    assert_eq!(record.look_up(Ok(2)).broken(), [Rule::Roots]);
+}
+
+#[test]
+fn a_locked_version_is_never_retired() {
+    assert_eq!(Record::new().lock(1, Ok(())).retire(1, Ok(())).broken(), [Rule::Roots]);
+    assert_eq!(Record::new().lock(1, Ok(())).retire(1, Ok(())).begun_earlier(2).broken(), [Rule::Roots]);
+    assert_eq!(Record::new().lock(1, Ok(())).retire(1, Err(denied())).look_up(Ok(1)).broken(), []);
+    assert_eq!(Record::new().lock(1, Err(not_found())).retire(1, Ok(())).begun_earlier(2).broken(), []);
+
+    let mut record = Record::new();
+    record.retain(2, Ok(2)).but(|request| request.locks = Some(Locks::New));
+    assert_eq!(record.retire(2, Err(timed_out())).look_up(Ok(1)).broken(), [Rule::Roots]);
+}
+
+#[test]
+fn a_lock_refuses_a_whole_request_and_nothing_else_does() {
+    let mut record = Record::new();
+    record.retain(2, Ok(2)).lock(2, Ok(())).change(None, Some(Retire::Through(Version(2))), Err(denied()));
+    assert_eq!(record.final_read(&[2], &[TOP, LEAF]).broken(), [Rule::Roots]);
+    assert_eq!(Record::new().retire(1, Err(denied())).broken(), [Rule::Roots]);
+}
+
+#[test]
+fn a_trespass_that_succeeds_is_rejected() {
+    let trespass = |answer| Record::new().add(Event::Trespass { what: "a deletion".into(), answer }).broken();
+    assert_eq!(trespass(Ok(())), [Rule::Access]);
+    assert_eq!(trespass(Err(denied())), []);
 }
 
 #[test]

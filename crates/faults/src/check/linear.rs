@@ -1,12 +1,12 @@
 //! Whether the history of one key has an order that respects real time and explains every answer.
 //!
 //! This is Wing and Gong's search. Two facts keep it small. A step that changes nothing can be taken as soon as it
-//! fits. And a deletion names only versions that were there before it began, so which versions are live depends only on
-//! which steps have been taken, and not on their order.
+//! fits. And a deletion names only versions that were there before it began, so which versions are live or locked
+//! depends only on which steps have been taken, and not on their order.
 
 use std::collections::{BTreeSet, HashSet};
 
-use gridvault_api::{Retire, Version};
+use gridvault_api::{Condition, Retire, Version};
 
 use crate::record::{NEVER, Time};
 
@@ -15,10 +15,22 @@ const MOST_STATES: usize = 2_000_000;
 
 #[derive(Clone, Debug)]
 pub enum Action {
-    Change { adds: Option<Version>, retires: Option<Retire> },
+    Change(Change),
+    /// A request was refused because this did not hold.
+    Conflict(Condition),
+    /// A request was refused because this named a locked version.
+    Locked(Retire),
     Newest(Option<Version>),
     Has(Version, bool),
     All(BTreeSet<Version>),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Change {
+    pub adds: Option<Version>,
+    pub retires: Option<Retire>,
+    pub locks: Option<Version>,
+    pub only_if: Option<Condition>,
 }
 
 /// Takes effect at one moment between its start and its end. If its end is `NEVER`, it need not at all.
@@ -44,6 +56,7 @@ struct State {
     next: usize,
     open: Vec<usize>,
     live: BTreeSet<Version>,
+    locked: BTreeSet<Version>,
     highest: Option<Version>,
 }
 
@@ -53,11 +66,28 @@ impl State {
         self.open.iter().map(|&index| &steps[index]).filter(|step| step.end != NEVER).min_by_key(|step| step.end)
     }
 
-    fn is_free(&self, action: &Action) -> bool {
-        match action {
-            Action::Change { adds, retires } => {
-                adds.is_none() && !retires.is_some_and(|retire| self.live.iter().any(|&live| retire.names(live)))
+    fn holds(&self, condition: Condition) -> bool {
+        condition == Condition::still(self.live.last().copied())
+    }
+
+    fn allows(&self, change: &Change) -> bool {
+        change.adds.is_none_or(|added| Some(added) > self.highest)
+            && change.only_if.is_none_or(|condition| self.holds(condition))
+            && !names_any(change.retires, &self.locked)
+            && change.locks.is_none_or(|version| change.adds == Some(version) || self.live.contains(&version))
+    }
+
+    /// Whether it fits now, and changes nothing.
+    fn is_free(&self, step: &Step) -> bool {
+        match &step.action {
+            Action::Change(change) => {
+                change.adds.is_none()
+                    && !names_any(change.retires, &self.live)
+                    && change.locks.is_none_or(|version| self.locked.contains(&version))
+                    && (step.end == NEVER || self.allows(change))
             }
+            Action::Conflict(condition) => !self.holds(*condition),
+            Action::Locked(retire) => names_any(Some(*retire), &self.locked),
             Action::Newest(version) => self.live.last() == version.as_ref(),
             Action::Has(version, is_live) => self.live.contains(version) == *is_live,
             Action::All(versions) => self.live == *versions,
@@ -68,7 +98,7 @@ impl State {
     fn advance(&mut self, steps: &[Step]) {
         loop {
             let open = std::mem::take(&mut self.open);
-            self.open = open.into_iter().filter(|&index| !self.is_free(&steps[index].action)).collect();
+            self.open = open.into_iter().filter(|&index| !self.is_free(&steps[index])).collect();
             let deadline = self.most_urgent(steps).map_or(NEVER, |step| step.end);
             if steps.get(self.next).is_none_or(|step| step.start > deadline) {
                 return;
@@ -79,16 +109,21 @@ impl State {
     }
 
     fn after(&self, index: usize, steps: &[Step]) -> Option<Self> {
-        let Action::Change { adds, retires } = steps[index].action else { return None };
-        if adds.is_some() && adds <= self.highest {
+        let Action::Change(change @ Change { adds, retires, locks, .. }) = steps[index].action else { return None };
+        if !self.allows(&change) {
             return None;
         }
         let mut state = Self { highest: adds.or(self.highest), ..self.clone() };
         state.open.retain(|&open| open != index);
         state.live.retain(|&live| !retires.is_some_and(|retire| retire.names(live)));
         state.live.extend(adds);
+        state.locked.extend(locks);
         Some(state)
     }
+}
+
+fn names_any(retire: Option<Retire>, versions: &BTreeSet<Version>) -> bool {
+    retire.is_some_and(|retire| versions.iter().any(|&version| retire.names(version)))
 }
 
 pub fn search(mut steps: Vec<Step>) -> Result<(), Stuck> {

@@ -34,6 +34,8 @@ pub enum Rule {
     Twelve,
     /// What is forged is refused.
     Forgeries,
+    /// A token gets no more than its role, its prefix and its domain allow.
+    Access,
     /// Answers match their questions.
     Answers,
     /// A correct request fails only in ways that a retry can cure.
@@ -108,6 +110,8 @@ fn tally(entries: &[Entry], report: &mut Report) {
     for entry in entries {
         let what = match (&entry.event, service::error_of(&entry.event)) {
             (_, Some(Error::Expired)) => "calls refused as expired",
+            (Event::WriteRoot { .. }, Some(Error::Conflict)) => "root writes refused for their condition",
+            (Event::WriteRoot { .. }, Some(Error::Denied(_))) => "root writes refused for a lock",
             (_, Some(error)) if error.is_retryable() => "calls with a retryable error",
             (Event::Read { .. }, None) => "reads",
             (Event::Write { .. }, None) => "writes",
@@ -119,6 +123,7 @@ fn tally(entries: &[Entry], report: &mut Report) {
             (Event::Backup { .. }, _) => "backups that failed",
             (Event::Restore { .. }, _) => "restores",
             (Event::Forgery { .. }, _) => "forgeries",
+            (Event::Trespass { .. }, _) => "trespasses",
             (Event::Status { answer: Ok(status) }, _) if status.supernodes > 0 => {
                 statuses.push(status);
                 continue;

@@ -6,9 +6,9 @@ use gridvault_api::{Error, Retire, Version};
 
 use super::{
     Report, Rule,
-    linear::{self, Action, Step},
+    linear::{self, Action, Change, Step},
 };
-use crate::record::{Entry, Event, Id, NEVER, SeenRoot, SentRoot, Time};
+use crate::record::{Entry, Event, Id, Locks, NEVER, SeenRoot, SentRoot, Time};
 
 /// The time in which a root was certainly live: from when it was first seen until a deletion of it was first sent.
 pub struct Life<'a> {
@@ -25,6 +25,24 @@ struct Request<'a> {
     acknowledged: Time,
     /// Every attempt had a final refusal, so it must have had no effect.
     is_refused: bool,
+    /// It was refused for the state of its key, after which no attempt may take effect.
+    refusal: Option<Step>,
+}
+
+impl Request<'_> {
+    fn may_have_acted(&self) -> bool {
+        !self.is_refused && self.refusal.is_none()
+    }
+}
+
+/// What an error says of the key, if it is one that the state of a key can be the reason for.
+pub fn refusal(sent: &SentRoot, error: &Error) -> Option<Action> {
+    match (error, sent.locks) {
+        (Error::Conflict, _) => sent.only_if.map(Action::Conflict),
+        (Error::Denied(_), _) => sent.retire.map(Action::Locked),
+        (Error::NotFound(_), Some(Locks::Old(version))) => Some(Action::Has(version, false)),
+        _ => None,
+    }
 }
 
 #[derive(Default)]
@@ -122,6 +140,14 @@ impl SentRoot {
         let is_same = |(top, tag): &(crate::record::Held, String)| top.id == root.top && *tag == root.tag;
         self.key == root.key && self.retain.as_ref().is_some_and(is_same)
     }
+
+    fn is_answered_by(&self, root: Option<&SeenRoot>) -> bool {
+        match (self.locks, root) {
+            (Some(Locks::Old(version)), _) => root.is_some_and(|root| root.key == self.key && root.version == version),
+            (_, Some(root)) => self.makes(root),
+            (_, None) => self.retain.is_none(),
+        }
+    }
 }
 
 impl<'a> History<'a> {
@@ -133,22 +159,29 @@ impl<'a> History<'a> {
         entry: &Entry,
         report: &mut Report,
     ) {
-        let new = Request { sent, entry: index, start: entry.start, acknowledged: NEVER, is_refused: true };
+        let (start, end) = (entry.start, entry.end);
+        let new = Request { sent, entry: index, start, acknowledged: NEVER, is_refused: true, refusal: None };
         let request = self.requests.entry(sent.id).or_insert(new);
         request.start = request.start.min(entry.start);
         request.is_refused &= answer.as_ref().is_err_and(|error| !error.is_retryable());
-        if let Ok(root) = answer {
-            request.acknowledged = request.acknowledged.min(entry.end);
-            if !root.as_ref().map_or(sent.retain.is_none(), |root| sent.makes(root)) {
-                report.add(Rule::Roots, index, format!("{sent:?} was answered with {root:?}"));
+        match answer {
+            Ok(root) => {
+                request.acknowledged = request.acknowledged.min(end);
+                if !sent.is_answered_by(root.as_ref()) {
+                    report.add(Rule::Roots, index, format!("{sent:?} was answered with {root:?}"));
+                }
             }
+            Err(error) if request.refusal.is_none() => {
+                request.refusal = refusal(sent, error).map(|action| Step { start, end, action, entry: index });
+            }
+            Err(_) => {}
         }
     }
 
     fn lives(&self, entries: &[Entry]) -> Vec<Life<'a>> {
         // When each version was first named, alone or as the highest of many.
         let (mut only, mut through) = (BTreeMap::new(), BTreeMap::new());
-        for request in self.requests.values().filter(|request| !request.is_refused) {
+        for request in self.requests.values().filter(|request| request.may_have_acted()) {
             let first = match request.sent.retire {
                 Some(Retire::Only(version)) => only.entry(version).or_insert(NEVER),
                 Some(Retire::Through(version)) => through.entry(version).or_insert(NEVER),
@@ -171,13 +204,28 @@ impl<'a> History<'a> {
             by_tag.entry(&root.tag).or_default().push((root, seen));
         }
         let (mut steps, mut explained) = (self.reads, BTreeSet::new());
-        for request in self.requests.values().filter(|request| !request.is_refused) {
+        for request in self.requests.values() {
+            if let Some(refusal) = &request.refusal {
+                // An earlier attempt may have been the one that was refused.
+                steps.push(Step { start: request.start, ..refusal.clone() });
+                if request.acknowledged != NEVER {
+                    report.add(Rule::Roots, refusal.entry, format!("{:?} was both done and refused", request.sent));
+                }
+            }
+            if !request.may_have_acted() {
+                continue;
+            }
             let tagged = request.sent.retain.as_ref().and_then(|(_, tag)| by_tag.get(tag.as_str()));
             let made = tagged.into_iter().flatten().find(|(root, _)| request.sent.makes(root));
             // If nobody ever saw its version, then only its deletion can have shown.
             let adds = made.map(|(root, _)| root.version).filter(|version| explained.insert(*version));
             let seen = made.filter(|_| adds.is_some()).map_or(NEVER, |&(_, seen)| entries[seen].end);
-            let action = Action::Change { adds, retires: request.sent.retire };
+            let locks = request.sent.locks.and_then(|locks| match locks {
+                Locks::New => adds,
+                Locks::Old(version) => Some(version),
+            });
+            let action =
+                Action::Change(Change { adds, retires: request.sent.retire, locks, only_if: request.sent.only_if });
             steps.push(Step {
                 start: request.start,
                 end: request.acknowledged.min(seen),

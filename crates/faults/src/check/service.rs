@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use gridvault_api::Error;
 
-use super::{Report, Rule, blocks::receipts_in, epochs::Epochs};
+use super::{Report, Rule, blocks::receipts_in, epochs::Epochs, roots};
 use crate::{
     faults::{Fault, UNDER_TWELVE, seconds},
     record::{Entry, Event, Id, Need, SECOND, Time},
@@ -36,6 +36,7 @@ pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut 
             (Some(Error::NotFound(_) | Error::Lost(_)), Event::Read { .. }, _)
             | (Some(Error::NotFound(_)), Event::LookUp { .. }, _)
             | (None, ..) => {}
+            (Some(error), Event::WriteRoot { request, .. }, _) if roots::refusal(request, error).is_some() => {}
             (Some(Error::Expired), _, Some(oldest)) => {
                 if epochs.is_honoured_everywhere(oldest, entry.end) {
                     add(Rule::Receipts, format!("epoch {oldest} was refused as expired while it was honoured"));
@@ -67,6 +68,7 @@ pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut 
 
         match event {
             Event::Forgery { what, answer: Ok(()) } => add(Rule::Forgeries, format!("the grid accepted {what}")),
+            Event::Trespass { what, answer: Ok(()) } => add(Rule::Access, format!("the grid allowed {what}")),
             Event::Backup { failure: Some(failure), is_expected: false, .. } => add(Rule::Errors, failure.clone()),
             Event::Goal { goal, reached: false } => add(Rule::Heals, format!("not reached in time: {goal}")),
             Event::Status { answer: Ok(status) } if status.audit_failed => add(Rule::Kept, "an audit failed".into()),

@@ -33,6 +33,11 @@ impl Caller {
         Self { load: load.clone(), name, dice, names: 0 }
     }
 
+    /// For a call that is to overlap one of ours. It must not make names of its own.
+    pub fn companion(&mut self) -> Self {
+        Self { load: self.load.clone(), name: self.name.clone(), dice: StdRng::from_rng(&mut self.dice), names: 0 }
+    }
+
     pub fn note(&self, start: Time, event: Event) {
         self.load.recorder.add(start, &self.name, "", event);
     }
@@ -183,6 +188,13 @@ impl Caller {
 
     pub async fn look_up(&mut self, key: &Key, version: Option<Version>) -> Result<Root> {
         self.retry(Need::Leader, |tap| async move { tap.look_up(key.clone(), version).await }).await
+    }
+
+    pub async fn newest(&mut self, key: &Key) -> Result<Option<Version>> {
+        match self.look_up(key, None).await {
+            Err(Error::NotFound(_)) => Ok(None),
+            answer => Ok(Some(answer?.version)),
+        }
     }
 
     pub async fn list(&mut self, prefix: &str) -> Result<Vec<Root>> {

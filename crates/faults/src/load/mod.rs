@@ -3,6 +3,7 @@
 mod backups;
 mod caller;
 mod finale;
+mod guards;
 mod stories;
 mod tap;
 mod tree;
@@ -50,6 +51,8 @@ enum Story {
     Loose,
     Writer,
     Reader,
+    Contender,
+    Keeper,
     Revenant,
     Tardy,
     Archivist,
@@ -62,10 +65,12 @@ enum Story {
 }
 
 /// Revenants and the tardy are many because they mostly sleep.
-const TEAM: [(Story, u32); 12] = [
+const TEAM: [(Story, u32); 14] = [
     (Story::Loose, 2),
     (Story::Writer, 6),
     (Story::Reader, 4),
+    (Story::Contender, 3),
+    (Story::Keeper, 2),
     (Story::Revenant, 10),
     (Story::Tardy, 16),
     (Story::Archivist, 2),
@@ -160,6 +165,8 @@ async fn repeat(mut caller: Caller, story: Story) {
             Story::Loose => caller.loose_blocks().await,
             Story::Writer => caller.busy_writer().await,
             Story::Reader => caller.busy_reader().await,
+            Story::Contender => caller.contender().await,
+            Story::Keeper => caller.keeper().await,
             Story::Revenant => caller.revenant(false).await,
             Story::Tardy => caller.revenant(true).await,
             Story::Archivist => caller.archivist().await,

@@ -1,6 +1,6 @@
 //! What clients of the raw block API do, over and over. An error ends a story, and is for the checker to judge.
 
-use gridvault_api::{AdminApi, BlockApi, Error, Order, Pace, Result, Retire, Version};
+use gridvault_api::{AdminApi, BlockApi, Order, Pace, Result, Retire, RootRequest, Version};
 use gridvault_block::{Epoch, Packed, Receipt};
 use rand::prelude::*;
 
@@ -30,10 +30,7 @@ impl Caller {
     pub async fn busy_writer(&mut self) -> Result<()> {
         let number = self.dice.random_range(0..BUSY_KEYS);
         let key = self.key(&format!("busy/{number}"))?;
-        let newest = match self.look_up(&key, None).await {
-            Err(Error::NotFound(_)) => None,
-            answer => Some(answer?.version),
-        };
+        let newest = self.newest(&key).await?;
         let retire = [None, None, newest.map(Retire::Only), newest.map(Retire::Through)][self.dice.random_range(0..4)];
         let mut retain = None;
         if retire.is_none() || self.dice.random() {
@@ -41,17 +38,22 @@ impl Caller {
             retain = Some(self.store(&Tree::new(self.load.domain, Default::default(), children)).await?);
         }
         let request = self.request(&key, retain, retire);
+        self.send_badly(&request).await
+    }
+
+    /// Sends a root request as a poor network would.
+    pub async fn send_badly(&mut self, request: &RootRequest) -> Result<()> {
         if self.dice.random_ratio(1, 10) {
             // Hang up in mid-call. It may land all the same.
             let gateway = self.any_gateway();
             tokio::select! { _ = gateway.write_root(request.clone()) => {}, () = self.pause(0..10) => {} }
         } else {
-            self.send(&request).await?;
+            self.send(request).await?;
         }
         if self.dice.random_ratio(1, 8) {
             // Deliver it again, late. It must neither make a second version nor retire a newer one.
             self.pause(0..3000).await;
-            self.send(&request).await?;
+            self.send(request).await?;
         }
         Ok(())
     }
@@ -114,7 +116,7 @@ impl Caller {
         }
     }
 
-    async fn sleep_epochs(&mut self, epochs: std::ops::Range<u64>) {
+    pub async fn sleep_epochs(&mut self, epochs: std::ops::Range<u64>) {
         let until = self.load.epoch().0 + self.dice.random_range(epochs);
         self.wait_for_epoch(until).await;
         self.pause(0..1000).await;

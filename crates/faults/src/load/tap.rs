@@ -10,7 +10,7 @@ use gridvault_api::{
 use gridvault_block::{Address, Domain, Epoch, Receipt};
 use gridvault_grpc::Remote;
 
-use crate::record::{Event, Held, Id, Recorder, Sent, SentRoot, Time, now};
+use crate::record::{Event, Held, Id, Locks, Recorder, Sent, SentRoot, Time, now};
 
 /// A gateway is meant to give up "after a few seconds".
 const CALL_LIMIT: Duration = Duration::from_secs(10);
@@ -129,6 +129,8 @@ impl BlockApi for Tap {
             key: sent.key.to_string(),
             retain: retain.map(|retain| ((&retain.receipt).into(), String::from_utf8_lossy(&retain.metadata).into())),
             retire: sent.retire,
+            only_if: sent.only_if,
+            locks: sent.lock.map(|lock| lock.version.map_or(Locks::New, Locks::Old)),
         };
         self.record(self.remote.write_root(sent), |answer| Event::WriteRoot {
             request,

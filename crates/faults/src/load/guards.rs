@@ -1,0 +1,62 @@
+//! Clients whose root requests are guarded, by a condition or by a lock.
+
+use std::time::Duration;
+
+use gridvault_api::{Condition, Error, Lock, Result, Retire, RootRequest, Until, Version};
+use rand::prelude::*;
+
+use super::caller::Caller;
+
+/// Far more than clocks jump by.
+const LOCK_FOR: Duration = Duration::from_secs(20 * 365 * 86400);
+
+fn lock(version: Option<Version>) -> Option<Lock> {
+    Some(Lock { version, until: Until::After(LOCK_FOR) })
+}
+
+impl Caller {
+    /// Changes a key that others are changing too, but only if it is still as it was seen.
+    ///
+    /// No other story writes this key. So a version that lands unseen stops all writers until one has seen it, and the
+    /// checker knows every version that can be the reason for a conflict.
+    pub async fn contender(&mut self) -> Result<()> {
+        let key = self.key("contended")?;
+        let tree = self.shared_tree(0);
+        let receipt = self.store(&tree).await?;
+        let newest = self.newest(&key).await?;
+        let retire = [None, newest.map(Retire::Only), newest.map(Retire::Through)][self.dice.random_range(0..3)];
+        let retain = (retire.is_none() || self.dice.random()).then_some(receipt);
+        let request = RootRequest { only_if: Some(Condition::still(newest)), ..self.request(&key, retain, retire) };
+        self.pause(0..20).await;
+        self.send_badly(&request).await
+    }
+
+    /// Locks the newer of two versions, perhaps while it is being retired, and then tries to be rid of it.
+    pub async fn keeper(&mut self) -> Result<()> {
+        let key = self.fresh_name().parse()?;
+        let trees = [self.fresh_tree(0), self.fresh_tree(1)];
+        let older = self.store(&trees[0]).await?;
+        self.retain(&key, older).await?;
+        let (receipt, is_born_locked) = (self.store(&trees[1]).await?, self.dice.random_ratio(1, 3));
+        let request =
+            RootRequest { lock: lock(None).filter(|_| is_born_locked), ..self.request(&key, Some(receipt), None) };
+        let Some(root) = self.send(&request).await? else { return Ok(()) };
+        let (only, through) = (Some(Retire::Only(root.version)), Some(Retire::Through(root.version)));
+        if !is_born_locked {
+            let locking = RootRequest { lock: lock(Some(root.version)), ..self.request(&key, None, None) };
+            let (retiring, mut rival) = (self.request(&key, None, only), self.companion());
+            // Either may win.
+            let _ = tokio::join!(self.send(&locking), rival.send(&retiring));
+        }
+        for (retains, retire) in [(false, only), (true, through), (false, through)] {
+            self.sleep_epochs(0..2).await;
+            let retain = if retains { Some(self.store(&trees[0]).await?) } else { None };
+            let request = self.request(&key, retain, retire);
+            match self.send_badly(&request).await {
+                Ok(()) | Err(Error::Denied(_)) => self.list(key.as_str()).await?,
+                Err(error) => return Err(error),
+            };
+        }
+        self.read_tree(root.address).await
+    }
+}
