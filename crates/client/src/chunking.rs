@@ -34,6 +34,11 @@ impl Chunking {
         self.mean_leaf_bytes
     }
 
+    /// How much of the stream, from a leaf's start, decides where a leaf of this length ends.
+    pub(crate) fn sight(self, leaf_bytes: u64) -> u64 {
+        (self.mean_leaf_bytes as u64 * 3 / 2).max(leaf_bytes + 1)
+    }
+
     fn longest_leaf(self) -> usize {
         4 * self.mean_leaf_bytes
     }

@@ -22,6 +22,7 @@ mod progress;
 mod put;
 mod roots;
 mod session;
+mod splice;
 mod tree;
 mod upload;
 mod verify;

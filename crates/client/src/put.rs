@@ -9,14 +9,14 @@ use futures::{
     stream,
 };
 use gridvault_api::{self as api, Key, Lock, MAX_METADATA_BYTES, Retention, Retire, Root, Until};
-use gridvault_block::{Domain, Origin};
+use gridvault_block::{Domain, Origin, Receipt};
 use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
     Change, Client, Error, Progress, Result,
     grower::Grower,
     keeper::{HOLD_EVERY, keep},
-    leaves::{Input, Piece, Portion, Source, leaves},
+    leaves::{Input, Leaf, Piece, Portion, Source, leaves},
     roots,
     session::Session,
     upload::{MOST_RECOVERIES, Pending, Upload},
@@ -105,6 +105,27 @@ impl Client {
         })
     }
 
+    /// A put without its root, for a caller who learns what the root is to say only at the end of the stream.
+    ///
+    /// Nothing renews the receipt, so hand it to [`Client::change`] at once. `key` only guides where blocks are laid.
+    pub async fn store(&self, key: &Key, source: impl Stream<Item = io::Result<Bytes>> + Send) -> Result<Receipt> {
+        let session = Session::new(self);
+        let domain = session.domain().await?;
+        let mut input =
+            Source::Stream(Input::new(source.map_ok(Piece::Data), self.options.job_bytes(), Arc::default()));
+        let first = input.first(self).await?;
+        if !first.is_last {
+            return store_leaves(&session, key, false, leaves(self, domain, first, &mut input)).await;
+        }
+        for _ in 0..MOST_RECOVERIES {
+            match store_leaves(&session, key, true, leaves(self, domain, first.clone(), &mut input)).await {
+                Err(error) if error.is_expired() => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Error::EXPIRED)
+    }
+
     pub async fn put_bytes(&self, key: &Key, data: impl Into<Bytes>, options: PutOptions) -> Result<Stored> {
         self.put(key, stream::iter([Ok(data.into())]), options).await
     }
@@ -132,16 +153,10 @@ impl Put<'_> {
     async fn run(&self, first: Portion, input: &mut Source<'_>) -> Result<Root> {
         let (session, is_small) = (self.session, first.is_last);
         let upload = Upload::new(session, &self.options.progress, is_small);
-        let mut keeping = pin!(async {
-            if is_small {
-                // Nearly all are over by then, and have saved the call.
-                sleep(HOLD_EVERY).await;
-            }
-            keep(&session.client, &upload.ledger).await
-        });
+        let mut keeping = pin!(keep_alive(&upload));
         let top = tokio::select! {
             biased;
-            top = self.store_tree(&upload, first, input) => top?,
+            top = store_tree(&upload, self.domain, self.key, leaves(&session.client, self.domain, first, input)) => top?,
             error = &mut keeping => return Err(error),
         };
         // A root request that is under way is never cut short, or its fate would be unknown.
@@ -154,28 +169,6 @@ impl Put<'_> {
             root = self.retain(&upload, &top) => root,
             never = keeping => never,
         }
-    }
-
-    /// Returns the top of the tree once all that lies under it is stored.
-    async fn store_tree<'u>(&self, upload: &'u Upload<'u>, first: Portion, input: &mut Source<'_>) -> Result<Pending> {
-        let (waves, mut to_store) = mpsc::unbounded_channel();
-        let mut grower = Grower::new(upload, self.domain, Origin::of_stream(self.key.address()), waves);
-        let growing = async move {
-            grower.push_leaves(leaves(&self.session.client, self.domain, first, input)).await?;
-            Ok(grower.close().await)
-        };
-        let waves = stream::poll_fn(|context| to_store.poll_recv(context)).map(Ok);
-        // In this order, room that a wave has made is taken before the outbox would hurry for the lack of it.
-        let storing = async {
-            tokio::select! {
-                biased;
-                error = upload.keep_delivering() => Err(error),
-                stored = waves.try_for_each_concurrent(None, |wave| upload.store(wave)) => stored,
-            }
-        };
-        // Behind a box, since rustc cannot otherwise prove that a put is `Send`.
-        let both: BoxFuture<'_, _> = Box::pin(try_join(growing, storing));
-        both.await.map(|(top, ())| top)
     }
 
     async fn retain(&self, upload: &Upload<'_>, top: &Pending) -> Result<Root> {
@@ -208,4 +201,56 @@ impl Put<'_> {
             Err(error) => Err(error),
         }
     }
+}
+
+/// Stores a tree that has no root yet.
+pub(crate) async fn store_leaves(
+    session: &Session,
+    key: &Key,
+    is_small: bool,
+    leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send,
+) -> Result<Receipt> {
+    let (domain, progress) = (session.domain().await?, Progress::default());
+    let upload = Upload::new(session, &progress, is_small);
+    let storing = async { upload.settle(&store_tree(&upload, domain, key, leaves).await?).await };
+    tokio::select! {
+        biased;
+        receipt = storing => receipt,
+        error = keep_alive(&upload) => Err(error),
+    }
+}
+
+async fn keep_alive(upload: &Upload<'_>) -> Error {
+    if upload.is_small {
+        // Nearly all are over by then, and have saved the call.
+        sleep(HOLD_EVERY).await;
+    }
+    keep(&upload.session.client, &upload.ledger).await
+}
+
+/// Returns the top of the tree once all that lies under it is stored.
+async fn store_tree<'u>(
+    upload: &'u Upload<'u>,
+    domain: Domain,
+    key: &Key,
+    leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send,
+) -> Result<Pending> {
+    let (waves, mut to_store) = mpsc::unbounded_channel();
+    let mut grower = Grower::new(upload, domain, Origin::of_stream(key.address()), waves);
+    let growing = async move {
+        grower.push_leaves(leaves).await?;
+        Ok(grower.close().await)
+    };
+    let waves = stream::poll_fn(|context| to_store.poll_recv(context)).map(Ok);
+    // In this order, room that a wave has made is taken before the outbox would hurry for the lack of it.
+    let storing = async {
+        tokio::select! {
+            biased;
+            error = upload.keep_delivering() => Err(error),
+            stored = waves.try_for_each_concurrent(None, |wave| upload.store(wave)) => stored,
+        }
+    };
+    // Behind a box, since rustc cannot otherwise prove that a put is `Send`.
+    let both: BoxFuture<'_, _> = Box::pin(try_join(growing, storing));
+    both.await.map(|(top, ())| top)
 }

@@ -2,6 +2,7 @@
 
 mod faults;
 mod grid;
+mod splice;
 
 use std::collections::BTreeSet;
 

@@ -1,0 +1,212 @@
+//! Joins stretches of stored streams into the tree that a put of the same bytes would make, reading only the seams.
+//!
+//! A cut depends on the one before, so a stretch that was cut on its own begins out of step with the whole. But two
+//! cutters that once meet stay together, and they meet within a few leaves. So each seam is cut again, from the last
+//! leaf before it that is sure until a cut falls on an old one, and all other leaves are taken over as they are.
+
+use std::{io, ops::Range, sync::Arc};
+
+use bytes::{Bytes, BytesMut};
+use futures::{Stream, StreamExt, TryStreamExt, future::ready, stream};
+use gridvault_api::{Key, Root};
+use gridvault_block::{Domain, Receipt};
+
+use crate::{
+    Chunking, Client, Error, Part, Result,
+    chunking::Cutter,
+    fetch::{not_as_described, read},
+    leaves::Leaf,
+    put::store_leaves,
+    roots::ask_for,
+    session::Session,
+    tree::children_of,
+};
+
+/// How far past a seam the cutters are given to meet, in mean leaves, at each try. After the last a cut is forced.
+const REACHES: [u64; 3] = [4, 12, 48];
+/// A longer stretch is taken as several, in mean leaves, which bounds the lists of leaves that are held.
+const LONGEST_STRETCH: u64 = 4096;
+const SEAMS_AT_ONCE: usize = 16;
+const POINTERS_AT_ONCE: usize = 64;
+
+impl Client {
+    /// Stores these bytes of these streams, one after another, as a tree for [`Client::change`] to retain under `key`.
+    pub async fn splice(&self, key: &Key, mut stretches: Vec<(Root, Range<u64>)>) -> Result<Receipt> {
+        stretches.iter_mut().for_each(|(root, range)| range.end = range.end.min(root.bytes));
+        stretches.retain(|(_, range)| !range.is_empty());
+        let session = Session::new(self);
+        let domain = session.domain().await?;
+        if stretches.iter().all(|(root, _)| root.domain == domain) {
+            if let [(root, range)] = &stretches[..]
+                && *range == (0..root.bytes)
+                && let Some(receipt) = ask_for(&session, root.address).await?
+            {
+                return Ok(receipt);
+            }
+            match store_leaves(&session, key, false, spliced(&session, domain, &stretches)).await {
+                // A leaf is damaged, and is healed by being sent again. Or another program cut the stream.
+                Err(error) if error.is_expired() || matches!(error, Error::NotAStream) => {}
+                outcome => return outcome,
+            }
+        }
+        let downloads = stream::iter(stretches).flat_map(|(root, range)| {
+            stream::try_unfold(self.get(&root, range), |mut download| async move {
+                Ok(download.next().await.map_err(io::Error::other)?.map(|bytes| (bytes, download)))
+            })
+        });
+        self.store(key, downloads.boxed()).await.map_err(|error| match error {
+            Error::Input(cause) => cause.downcast().unwrap_or_else(Error::Input),
+            error => error,
+        })
+    }
+}
+
+fn spliced<'a>(
+    session: &'a Session,
+    domain: Domain,
+    stretches: &'a [(Root, Range<u64>)],
+) -> impl Stream<Item = Result<Vec<Leaf>>> + Send + 'a {
+    let longest = LONGEST_STRETCH * session.client.options.chunking.mean_leaf_bytes() as u64;
+    let short = stream::iter(0..stretches.len()).flat_map(move |index| {
+        let Range { start, end } = stretches[index].1;
+        let starts = (start..end).step_by(longest as usize);
+        stream::iter(starts.map(move |start| (index, start..end.min(start.saturating_add(longest)))))
+    });
+    let laid_out = short.map(move |(index, range)| {
+        let ends_all = index + 1 == stretches.len() && range.end == stretches[index].0.bytes;
+        Stretch::lay_out(session, &stretches[index].0, range, ends_all)
+    });
+    let mut before = Arc::<Stretch>::default();
+    let with_an_end = laid_out.buffered(SEAMS_AT_ONCE).chain(stream::once(ready(Ok(Stretch::default()))));
+    let seams = with_an_end.map_ok(move |after| {
+        let after = Arc::new(after);
+        join(session, domain, std::mem::replace(&mut before, after.clone()), after)
+    });
+    seams.try_buffered(SEAMS_AT_ONCE).boxed()
+}
+
+#[derive(Default)]
+struct Stretch {
+    range: Range<u64>,
+    /// The first and the last may reach beyond the range.
+    leaves: Vec<Part>,
+    /// The leaves from here on might have ended elsewhere, had the cutter seen what will follow them now.
+    unsure_from: u64,
+    /// Nothing will follow it, and nothing did.
+    ends_all: bool,
+}
+
+impl Stretch {
+    async fn lay_out(session: &Session, root: &Root, range: Range<u64>, ends_all: bool) -> Result<Self> {
+        let chunking = session.client.options.chunking;
+        let most_leaves = 4 * LONGEST_STRETCH as usize;
+        let (mut unread, mut leaves) = (session.client.cover(root, std::slice::from_ref(&range)).await?, Vec::new());
+        loop {
+            leaves.extend(unread.extract_if(.., |part| part.child.subtree.height == 0));
+            if leaves.len() + unread.len() > most_leaves {
+                return Err(Error::NotAStream);
+            }
+            let pointers = unread.split_off(unread.len().saturating_sub(POINTERS_AT_ONCE));
+            if pointers.is_empty() {
+                break;
+            }
+            let wanted: Vec<_> = pointers.iter().map(|pointer| (pointer.child.address, None)).collect();
+            for (Part { mut offset, child }, block) in
+                pointers.into_iter().zip(read(session, root.domain, &wanted).await?)
+            {
+                for child in children_of(child, &block)? {
+                    unread.push(Part { offset, child });
+                    offset += child.subtree.bytes;
+                }
+            }
+        }
+        leaves.sort_by_key(|leaf| leaf.offset);
+        let is_unsure = |leaf: &&Part| leaf.offset.saturating_add(chunking.sight(leaf.child.subtree.bytes)) > range.end;
+        let unsure = leaves.iter().find(is_unsure).filter(|_| !ends_all);
+        Ok(Self { unsure_from: unsure.map_or(range.end, |leaf| leaf.offset.max(range.start)), range, leaves, ends_all })
+    }
+
+    /// Whether the old leaves can be taken over from here.
+    fn resumes_at(&self, offset: u64) -> bool {
+        let is_a_cut = self.leaves.binary_search_by_key(&offset, |leaf| leaf.offset).is_ok();
+        (self.range.start..=self.unsure_from).contains(&offset)
+            && (is_a_cut || self.ends_all && offset == self.range.end)
+    }
+
+    /// The first place where they can, or else where they become unsure.
+    fn first_cut(&self) -> u64 {
+        self.leaves.iter().map(|leaf| leaf.offset).find(|&offset| self.resumes_at(offset)).unwrap_or(self.unsure_from)
+    }
+
+    async fn read(&self, session: &Session, domain: Domain, range: Range<u64>) -> Result<Bytes> {
+        let within = |leaf: &&Part| leaf.offset.max(range.start) < leaf.range().end.min(range.end);
+        let leaves: Vec<_> = self.leaves.iter().filter(within).collect();
+        let wanted: Vec<_> = leaves.iter().map(|leaf| (leaf.child.address, Some(leaf.child.subtree.bytes))).collect();
+        let mut bytes = BytesMut::new();
+        for (leaf, block) in leaves.into_iter().zip(read(session, domain, &wanted).await?) {
+            let length = leaf.child.subtree.bytes;
+            if !block.children.is_empty() || block.data.len() as u64 != length {
+                return Err(not_as_described(leaf.child.address));
+            }
+            let [start, end] = [range.start, range.end].map(|at| at.saturating_sub(leaf.offset).min(length) as usize);
+            bytes.extend_from_slice(&block.data[start..end]);
+        }
+        Ok(bytes.freeze())
+    }
+}
+
+/// The leaves from where those of `before` become unsure to where those of `after` do.
+async fn join(session: &Session, domain: Domain, before: Arc<Stretch>, after: Arc<Stretch>) -> Result<Vec<Leaf>> {
+    let (host, chunking) = (&session.client.host, session.client.options.chunking);
+    let start = after.range.start;
+    let (seam, resumed) = if before.unsure_from == before.range.end && after.resumes_at(start) {
+        (Vec::new(), start)
+    } else {
+        recut(session, domain, chunking, &before, &after).await?
+    };
+    let hash = move || seam.into_iter().map(|data| Leaf::new(domain, data)).collect::<Vec<_>>();
+    let mut leaves = host.compute(hash).await;
+    let kept = after.leaves.iter().filter(|leaf| (resumed..after.unsure_from).contains(&leaf.offset));
+    leaves.extend(kept.map(|leaf| Leaf { child: leaf.child, data: None }));
+    Ok(leaves)
+}
+
+/// The seam's new leaves, and where in `after` they end.
+async fn recut(
+    session: &Session,
+    domain: Domain,
+    chunking: Chunking,
+    before: &Stretch,
+    after: &Stretch,
+) -> Result<(Vec<Bytes>, u64)> {
+    let Range { start, end } = after.range;
+    let reaches = REACHES.map(|leaves| end.min(start.saturating_add(leaves * chunking.mean_leaf_bytes() as u64)));
+    let tail = before.read(session, domain, before.unsure_from..before.range.end);
+    let (tail, head) = futures::future::try_join(tail, after.read(session, domain, start..reaches[0])).await?;
+    let (mut cutter, mut leaves, mut read_to) = (Cutter::new(chunking), Vec::new(), reaches[0]);
+    [tail.clone(), head].into_iter().for_each(|piece| cutter.push(piece, &mut leaves));
+    for reach in reaches {
+        cutter.push(after.read(session, domain, read_to..reach).await?, &mut leaves);
+        read_to = reach;
+        if after.ends_all && read_to == end {
+            cutter.finish(&mut leaves);
+        }
+        let mut cut_bytes = 0;
+        for (index, leaf) in leaves.iter().enumerate() {
+            cut_bytes += leaf.len() as u64;
+            if let Some(offset) = cut_bytes.checked_sub(tail.len() as u64).map(|past| start + past)
+                && after.resumes_at(offset)
+            {
+                leaves.truncate(index + 1);
+                return Ok((leaves, offset));
+            }
+        }
+    }
+    // Data that repeats can keep two cutters apart for ever. The stream is as good, and only shares less.
+    let forced = after.first_cut();
+    let head = after.read(session, domain, start..forced).await?;
+    let (mut cutter, mut leaves) = (Cutter::new(chunking), Vec::new());
+    [tail, head].into_iter().for_each(|piece| cutter.push(piece, &mut leaves));
+    cutter.finish(&mut leaves);
+    Ok((leaves, forced))
+}
