@@ -26,17 +26,28 @@ struct Account {
     debt_bytes: f64,
     as_of: Instant,
     busy_until: Instant,
+    last_client: Instant,
 }
 
 impl Budget {
     pub fn new(map: watch::Receiver<Option<Arc<Map>>>) -> Self {
         let now = Instant::now();
-        Self { map, account: Mutex::new(Account { debt_bytes: 0.0, as_of: now, busy_until: now }) }
+        Self { map, account: Mutex::new(Account { debt_bytes: 0.0, as_of: now, busy_until: now, last_client: now }) }
     }
 
     /// Notes that a client is being served.
     pub fn yield_to_clients(&self) {
-        self.account.lock().busy_until = Instant::now() + BUSY_FOR;
+        let (mut account, now) = (self.account.lock(), Instant::now());
+        (account.busy_until, account.last_client) = (now + BUSY_FOR, now);
+    }
+
+    /// A restore holds back only the work that can wait for a quiet time. A repair is in its own interest.
+    pub fn note_a_reader(&self) {
+        self.account.lock().last_client = Instant::now();
+    }
+
+    pub fn quiet_for(&self) -> Duration {
+        self.account.lock().last_client.elapsed()
     }
 
     pub fn is_busy(&self) -> bool {

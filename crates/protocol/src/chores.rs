@@ -1,6 +1,6 @@
 //! What a leader should do next about its survey's findings, most pressing first (R13).
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +8,7 @@ use crate::{
     QUORUM, SLOTS,
     manifest::ContainerId,
     map::{Scrub, Settings, Supernode},
+    regroup,
     state::{Container, State},
     survey::{Finding, Holdings, Standing},
 };
@@ -17,6 +18,8 @@ pub const MAX_CONTAINER_BLOCKS: u32 = 1 << 16;
 /// An inherited container is deleted only when all its heirs have rewritten it. So that a nearly full grid can split,
 /// no heir gets more than this many containers ahead of the others.
 const MAX_CONTAINERS_AHEAD: usize = 16;
+/// A grid that is never quiet regroups all the same, once this many groups are waiting: nearly two of the design's nights.
+const MAX_GROUPS_WAITING: usize = 16;
 
 /// How much of a node's budget some background work may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,6 +45,8 @@ pub enum Chore {
     Reexamine(ContainerId),
     /// Copy the sound blocks of these containers into a new one.
     Rewrite(Vec<ContainerId>),
+    /// The same into several, each with its own range of origins.
+    Regroup(Vec<ContainerId>),
     /// Close the open container, since only closed ones are checked or rewritten.
     Close,
     CheckLog(u8),
@@ -65,6 +70,8 @@ pub struct Situation<'a> {
     pub thorough: bool,
     /// Backups are coming in.
     pub busy: bool,
+    /// Since this node last served a backup or a restore.
+    pub quiet_for: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -97,7 +104,9 @@ impl Situation<'_> {
             holdings.answering().is_some_and(|owner| owner.joined && owner.log_checked.is_none())
         });
         let logs = logs.into_iter().map(Chore::CheckLog).collect();
-        let lists = [urgent, reexaminations, logs, checkpoint.into_iter().collect(), repairs, rewrites, scrubbing];
+        let regrouping = compacted.then(|| self.regrouping()).flatten().into_iter().collect();
+        let lists =
+            [urgent, reexaminations, logs, checkpoint.into_iter().collect(), repairs, rewrites, scrubbing, regrouping];
         Chores {
             list: lists.into_iter().flatten().filter(|chore| writable || *chore != Chore::Close).collect(),
             scrubbed,
@@ -210,13 +219,18 @@ impl Situation<'_> {
         let (mut wasteful, tidy): (Vec<_>, Vec<_>) =
             own.partition(|finding| garbage_percent(&finding.container) >= worth_percent);
         wasteful.sort_by_key(|finding| std::cmp::Reverse(garbage_percent(&finding.container)));
+        if !full {
+            // Neighbours are packed together, which keeps what regrouping has gained.
+            wasteful.sort_by_key(|finding| regroup::by_span(&finding.container));
+        }
         let is_small = |finding: &&Finding| {
             let Container { length, blocks, .. } = finding.container;
             length < container_length(self.settings) / 4
                 && blocks < MAX_CONTAINER_BLOCKS / 4
                 && !self.is_open(finding.id)
         };
-        let small: Vec<_> = tidy.into_iter().filter(is_small).collect();
+        let mut small: Vec<_> = tidy.into_iter().filter(is_small).collect();
+        small.sort_by_key(|finding| regroup::by_span(&finding.container));
 
         let open = self.state.index.open().filter(|(_, open)| garbage_percent(open) >= worth_percent);
         let mut chores: Vec<_> = open.map(|_| Chore::Close).into_iter().collect();
@@ -227,6 +241,21 @@ impl Situation<'_> {
                 .extend(self.pack(small).filter(|chore| matches!(chore, Chore::Rewrite(sources) if sources.len() > 1)));
         }
         chores
+    }
+
+    /// It makes nothing safer and frees nothing, so it waits for all that does, and for the clients.
+    fn regrouping(&self) -> Option<Chore> {
+        let full = self.holdings.iter().filter_map(Holdings::answering).any(|owner| owner.full);
+        let settled = |finding: &Finding| !finding.owners.contains(&Standing::Lacks) && !self.is_inherited(finding.id);
+        if full || self.thorough || !self.findings.iter().all(settled) {
+            return None;
+        }
+        // A damaged block would stay behind, and its container would be chosen again and again.
+        let damaged: BTreeSet<_> = self.state.index.damaged().map(|(_, _, entry)| entry.location.container).collect();
+        let movable = self.in_reach().filter(|finding| !self.is_open(finding.id) && !damaged.contains(&finding.id));
+        let groups = regroup::groups(movable.map(|finding| (finding.id, finding.container)).collect());
+        let due = self.quiet_for >= self.settings.regroup_after || groups.len() >= MAX_GROUPS_WAITING;
+        groups.into_iter().next().filter(|_| due).map(Chore::Regroup)
     }
 
     /// Those that this heir may rewrite now.

@@ -9,6 +9,7 @@ pub mod locate;
 pub mod manifest;
 pub mod map;
 pub mod prefix;
+pub mod regroup;
 pub mod report;
 pub mod round;
 pub mod served;

@@ -6,7 +6,7 @@ use gridvault_sim::{GROWTH_SEEDS, Marks, growth_steps, run_seed, run_seeds};
 use tracing::level_filters::LevelFilter;
 
 /// A run that never came near these would prove nothing about them.
-const RACES: [&str; 9] = [
+const RACES: [&str; 10] = [
     "a hit in the condemning epoch",
     "a revived subtree",
     "a spared block",
@@ -16,6 +16,7 @@ const RACES: [&str; 9] = [
     "a retried root",
     "an unconfirmed batch",
     "a healed block",
+    "a hedged read",
 ];
 
 fn weather<'a>(seeds: Range<u64>, races: impl IntoIterator<Item = &'a str>) {

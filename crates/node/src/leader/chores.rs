@@ -16,8 +16,9 @@ use gridvault_block::Address;
 use gridvault_protocol::{
     SLOTS,
     checkpoint::Writer,
-    chores::{Chore, Urgency},
+    chores::{Chore, Urgency, container_length},
     manifest::{ContainerId, Location, Record, rewritten},
+    regroup::lay_out,
     state::{Damage, State},
 };
 use gridvault_wire::{
@@ -92,13 +93,23 @@ impl Leader {
 
     /// Returns the slots in which rot was found.
     async fn do_chore(&self, state: &Arc<State>, contents: &Contents, chore: &Chore) -> Result<Vec<u8>, Fault> {
-        let blocks: Vec<_> = containers_of(chore).iter().filter_map(|id| contents.get(id)).flatten().copied().collect();
+        let mut blocks: Vec<_> =
+            containers_of(chore).iter().filter_map(|id| contents.get(id)).flatten().copied().collect();
         match chore {
             Chore::Fill { container, slots, urgency } => {
                 return Ok(self.fill_in_place(state, *container, &blocks, slots, *urgency).await?.rotten_slots);
             }
             Chore::Reexamine(container) => return self.reexamine(state, *container, &blocks).await,
-            Chore::Rewrite(_) => self.rewrite(state, blocks).await?,
+            Chore::Rewrite(_) => {
+                blocks.sort_by_key(|(_, location)| location.origin);
+                self.rewrite(state, blocks).await?;
+            }
+            Chore::Regroup(sources) => {
+                for part in lay_out(blocks, sources.len(), container_length(&self.context.map()?.settings)) {
+                    self.rewrite(state, part).await?;
+                }
+                gridvault_protocol::mark("regrouped containers");
+            }
             Chore::Close => drop(self.record(Record::Close).await?),
             // A peer drops a log that it cannot read. No more are put at risk until a new term has replaced that one.
             Chore::CheckLog(_) if self.peers.is_broken() => return Err(Fault::Fenced),
@@ -256,7 +267,7 @@ impl Leader {
 fn containers_of(chore: &Chore) -> &[ContainerId] {
     match chore {
         Chore::Fill { container, .. } | Chore::Reexamine(container) => std::slice::from_ref(container),
-        Chore::Rewrite(sources) => sources,
+        Chore::Rewrite(sources) | Chore::Regroup(sources) => sources,
         Chore::Close | Chore::CheckLog(_) | Chore::Checkpoint => &[],
     }
 }

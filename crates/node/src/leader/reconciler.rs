@@ -168,6 +168,7 @@ impl Leader {
             reexamine,
             thorough,
             busy: self.context.budget.is_busy(),
+            quiet_for: self.context.budget.quiet_for(),
         };
         let chores = situation.chores();
 

@@ -94,6 +94,9 @@ impl Peer {
         if total_bytes(&pieces) > MAX_MESSAGE_BYTES / 2 {
             return Err(Fault::Malformed("it asks for more fragments than a reply can hold".into()));
         }
+        if reach == Reach::Around {
+            self.context.budget.note_a_reader();
+        }
         self.read(move |volume| Ok(read_pieces(volume, &pieces, reach))).await
     }
 
