@@ -107,6 +107,15 @@ mod tests {
     }
 
     #[test]
+    fn the_packaged_examples_name_real_options_and_true_defaults() {
+        let uncommented = |example: &str| example.replace("\n# ", "\n## ").replace("\n#", "\n");
+        let node = uncommented(include_str!("../../../../packaging/examples/node.toml"));
+        let coordinator = uncommented(include_str!("../../../../packaging/examples/coordinator.toml"));
+        toml::from_str::<crate::daemon::node::Options>(&node).unwrap();
+        assert_eq!(toml::from_str::<Options>(&coordinator).unwrap().settings.settings(), Settings::default());
+    }
+
+    #[test]
     fn a_misspelt_option_is_refused() {
         assert!(toml::from_str::<Options>("form = 3").is_err());
         assert!(toml::from_str::<Options>("[settings]\nsplit = '1MiB'").is_err());

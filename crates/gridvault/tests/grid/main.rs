@@ -8,4 +8,5 @@ mod growth;
 mod harness;
 mod interface;
 mod nights;
+mod packaging;
 mod returning;
