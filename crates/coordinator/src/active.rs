@@ -27,7 +27,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Coordinator, REBUILD_ADVICE, probe,
+    Coordinator, REBUILD_ADVICE,
+    delivery::History,
+    probe,
     round::{self, Outcome},
     schedule::Schedule,
     store::{StoreError, Stored},
@@ -36,6 +38,10 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(100);
+/// A step looks at every slot, and in a calm grid it can find only that some time has come, or some size is reached.
+const CALM_TICK: Duration = Duration::from_secs(1);
+/// Each new map is sent to every node. With this much time between two for each node, that takes a part of a core.
+const REST_PER_NODE: Duration = Duration::from_micros(150);
 const REREAD_EVERY: Duration = Duration::from_secs(2);
 const MAX_EVENTS: usize = 1024;
 const MAX_DELIVERIES: usize = 64;
@@ -57,10 +63,12 @@ pub struct Shared {
     pub coordinator: Arc<Coordinator>,
     /// Committed maps only.
     pub maps: watch::Sender<Arc<Map>>,
+    pub history: Mutex<History>,
     pub watch: Mutex<Watch>,
     pub trend: Mutex<Trend>,
     /// Has the loop look again at once.
     pub wake: Notify,
+    /// Of whole maps.
     pub deliveries: Semaphore,
     events: mpsc::Sender<Event>,
     over: CancellationToken,
@@ -126,6 +134,7 @@ impl Active {
         let shared = Arc::new(Shared {
             coordinator,
             maps: watch::Sender::new(stored.map.clone()),
+            history: Mutex::default(),
             watch: Mutex::new(Watch::new()),
             trend: Mutex::default(),
             wake: Notify::new(),
@@ -154,16 +163,32 @@ impl Active {
             losses: Losses::new(&stored.map),
             stored,
         };
-        while active.step().await.is_ok() {
+        loop {
+            let (began, version) = (Instant::now(), active.stored.map.version);
+            if active.step().await.is_err() {
+                return;
+            }
+            // What happens meanwhile goes into one step, and one map.
+            let told = if active.stored.map.version == version { 0 } else { active.stored.map.nodes.len() as u32 };
+            sleep((REST_PER_NODE * told).max(began.elapsed().min(TICK))).await;
             tokio::select! {
                 biased;
                 Some(event) = inbox.recv() => active.note(event),
                 () = shared.wake.notified() => {}
-                () = sleep(TICK) => {}
+                () = active.next_tick() => {}
             }
             while let Ok(event) = inbox.try_recv() {
                 active.note(event);
             }
+        }
+    }
+
+    async fn next_tick(&self) {
+        let is_calm = || self.shared.watch.lock().is_calm() && self.shared.coordinator.registrations.lock().is_empty();
+        let began = Instant::now();
+        sleep(TICK).await;
+        while self.orders.is_empty() && began.elapsed() < CALM_TICK && is_calm() {
+            sleep(TICK).await;
         }
     }
 
@@ -205,7 +230,7 @@ impl Active {
 
         let (mut draft, tickets) = self.draft();
         if draft != *self.stored.map {
-            draft.version = draft.version.saturating_add(1);
+            (draft.version, draft.stamp) = (draft.version.saturating_add(1), shared.coordinator.platform.host.random());
             match shared.coordinator.store.swap(Some(self.stored.revision), draft).await {
                 Ok(Some(stored)) => self.adopt(stored),
                 outcome => {
@@ -256,6 +281,7 @@ impl Active {
             self.terms.members_changed();
         }
         if stored.map.version != self.stored.map.version {
+            self.shared.history.lock().note(&self.stored.map, &stored.map);
             self.shared.maps.send_replace(stored.map.clone());
         }
         (self.stored, self.read_at) = (stored, Some(Instant::now()));

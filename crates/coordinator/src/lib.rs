@@ -5,6 +5,7 @@
 //! other's way, since every change is a compare-and-swap of the whole map, and only committed maps are sent out.
 
 mod active;
+mod delivery;
 mod lease;
 mod probe;
 mod rebuild;

@@ -1,6 +1,6 @@
-//! The heartbeat of one node, and the delivery of maps to it.
+//! The heartbeat of one node.
 //!
-//! The two are separate calls, so that a large map on a busy network is not mistaken for a dead node.
+//! Maps go in calls of their own, so that a large map on a busy network is not mistaken for a dead node.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,15 +14,16 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::active::Shared;
+use crate::{active::Shared, delivery};
 
 const PROBE_EVERY: Duration = Duration::from_millis(200);
+/// While no backup could be kept waiting. It is still within what a node, and [`crate::watch`], take for prompt.
+const PROBE_IDLY_EVERY: Duration = Duration::from_millis(500);
 const SILENCE: Duration = Duration::from_secs(1);
-const DELIVERY_PATIENCE: Duration = Duration::from_secs(10);
 
 pub async fn tend(shared: Arc<Shared>, node: NodeId) {
     let outdated = Notify::new();
-    futures::future::join(probe(&shared, node, &outdated), deliver(&shared, node, &outdated)).await;
+    futures::future::join(probe(&shared, node, &outdated), delivery::keep_current(&shared, node, &outdated)).await;
 }
 
 async fn probe(shared: &Shared, node: NodeId, outdated: &Notify) {
@@ -53,30 +54,19 @@ async fn probe(shared: &Shared, node: NodeId, outdated: &Notify) {
             }
         }
         if std::mem::replace(&mut was_up, is_up) == is_up {
-            sleep(PROBE_EVERY).await;
+            let is_idle = shared.watch.lock().is_idle();
+            sleep(if is_idle { PROBE_IDLY_EVERY } else { PROBE_EVERY }).await;
         }
     }
 }
 
-async fn deliver(shared: &Shared, node: NodeId, outdated: &Notify) {
-    let mut maps = shared.maps.subscribe();
-    loop {
-        tokio::select! {
-            biased;
-            _ = maps.changed() => {}
-            () = outdated.notified() => {}
-        }
-        let _turn = shared.deliveries.acquire().await;
-        let map = maps.borrow_and_update().clone();
-        if shared.watch.lock().reports.get(&node).is_some_and(|report| version(report) < map.version) {
-            let probe = Probe { coordinator: Some(shared.coordinator.config.name.clone()), map: Some(map.clone()) };
-            // If it fails, the next heartbeat shows it.
-            _ = shared.unless_down(node, call(shared, &map, node, probe, DELIVERY_PATIENCE)).await;
-        }
-    }
-}
-
-async fn call(shared: &Shared, map: &Map, node: NodeId, probe: Probe, patience: Duration) -> Result<NodeReport, Fault> {
+pub async fn call(
+    shared: &Shared,
+    map: &Map,
+    node: NodeId,
+    probe: Probe,
+    patience: Duration,
+) -> Result<NodeReport, Fault> {
     let member = map.nodes.get(&node).filter(|member| member.standing != Standing::Forgotten);
     let card = &member.ok_or_else(|| Fault::Unreachable("it is forgotten".into()))?.card;
     let report = ask(shared.network(), &card.peer_endpoint, &probe, patience).await?;
@@ -86,6 +76,6 @@ async fn call(shared: &Shared, map: &Map, node: NodeId, probe: Probe, patience: 
     Ok(report)
 }
 
-fn version(report: &NodeReport) -> u64 {
+pub fn version(report: &NodeReport) -> u64 {
     report.map.map_or(0, |(_, version)| version)
 }

@@ -71,7 +71,7 @@ pub async fn rebuild(
                 return Err(RebuildError::MixedGrids);
             }
             if newest.as_ref().is_none_or(|newest| newest.version < version) {
-                let Ok(Some(map)) = ask(network, endpoint, &SavedMap, PATIENCE).await else { continue };
+                let Ok(Some(map)) = ask(network, endpoint, &SavedMap::default(), PATIENCE).await else { continue };
                 newest = newest.filter(|newest| newest.version > map.version).or(Some(map));
             }
             answered.insert(name, endpoint.clone());
@@ -107,6 +107,7 @@ pub async fn rebuild(
         return Err(RebuildError::Overtaken);
     }
     map.version = (map.version / GENERATION + 1).saturating_mul(GENERATION);
+    map.stamp = platform.host.random();
     // The lost map may have known of a loss. Fresh surveys will tell.
     map.loss_suspected = true;
     let stored = store.swap(Some(revision), map).await?;

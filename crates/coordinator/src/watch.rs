@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use gridvault_block::Epoch;
 use gridvault_protocol::{
-    map::{Holder, Map, Mount, NodeId, Standing},
+    map::{Holder, Map, Mount, NodeId, Slot, Standing, Supernode},
     report::NodeReport,
     steering::Outlook,
 };
@@ -22,6 +22,10 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(120);
 /// Long enough for a client to move from a dead gateway to another.
 const HOLD_OUTLIVES_GATEWAY: Duration = Duration::from_secs(6);
 
+/// Longer than that, and than most of the patience with which terms are ended.
+const CALM_AFTER: Duration = Duration::from_secs(8);
+const IDLE_AFTER: Duration = Duration::from_secs(20);
+
 pub struct Watch {
     /// Of the nodes that are up.
     pub reports: BTreeMap<NodeId, NodeReport>,
@@ -32,6 +36,10 @@ pub struct Watch {
     orphaned_holds: BTreeMap<NodeId, (Epoch, Instant)>,
     /// The highest version of this grid's map that any node has shown.
     pub newest_version: u64,
+    /// When something last happened that may call for a new map.
+    news: Instant,
+    /// When a gateway last served a client.
+    used: Instant,
     pulse: Instant,
     stumbled: Option<Instant>,
 }
@@ -51,6 +59,8 @@ impl Watch {
             records: BTreeMap::new(),
             orphaned_holds: BTreeMap::new(),
             newest_version: 0,
+            news: Instant::now(),
+            used: Instant::now(),
             pulse: Instant::now(),
             stumbled: None,
         }
@@ -77,6 +87,11 @@ impl Watch {
             }
         }
         self.newest_version = self.newest_version.max(report.map.map_or(0, |(_, version)| version));
+        match self.reports.get(&node) {
+            Some(before) if !report.is_news_since(before) && report.served == before.served => {}
+            Some(before) if !report.is_news_since(before) => self.used = now,
+            _ => self.news = now,
+        }
         self.heard.insert(node, now);
         self.reports.insert(node, report);
     }
@@ -91,6 +106,7 @@ impl Watch {
             self.orphaned_holds.insert(node, (Epoch::default(), Instant::now()));
         }
         self.orphan_hold(node);
+        self.news = Instant::now();
         self.reports.remove(&node);
         self.down_since.insert(node, Instant::now());
         true
@@ -121,6 +137,22 @@ impl Watch {
         let doubtful = self.records.iter().filter(|(_, record)| now < record.probation_ends);
         outlook.on_probation = doubtful.map(|(holder, _)| *holder).collect();
         outlook
+    }
+
+    /// The same, as far as it concerns one supernode.
+    pub fn outlook_on(&self, map: &Map, supernode: &Supernode) -> Outlook {
+        let holders = supernode.slots.iter().flat_map(Slot::holders);
+        Outlook::new(map, holders.filter_map(|holder| self.reports.get_key_value(&holder.node)))
+    }
+
+    /// Nothing has happened for a while that could call for a new map.
+    pub fn is_calm(&self) -> bool {
+        self.news.elapsed() > CALM_AFTER
+    }
+
+    /// Nor has any client used the grid.
+    pub fn is_idle(&self) -> bool {
+        self.news.max(self.used).elapsed() > IDLE_AFTER
     }
 
     /// Whether every node has either answered or been found down.

@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use gridvault_platform::{Host, Network, Platform};
-use gridvault_protocol::map::{Map, NodeId};
+use gridvault_protocol::{
+    amendment::Amendment,
+    map::{Map, NodeId},
+};
 use gridvault_wire::{Fault, Request};
 use tokio::sync::watch;
 
@@ -63,6 +66,16 @@ impl Context {
             }
             newer
         });
+    }
+
+    /// Takes those that are news, if they fit, and returns the version of the map.
+    pub fn amend_map(&self, amendments: &[Arc<Amendment>]) -> u64 {
+        let Ok(map) = self.map() else { return 0 };
+        let news = || amendments.iter().map(Arc::as_ref).skip_while(|amendment| amendment.base() < map.version);
+        if let Some(amended) = news().next().and_then(|_| Map::clone(&map).amended(news())) {
+            self.offer_map(Arc::new(amended));
+        }
+        self.map().map_or(0, |map| map.version)
     }
 
     pub async fn ask<R: Request>(&self, node: NodeId, request: &R, patience: Duration) -> Result<R::Reply, Fault> {

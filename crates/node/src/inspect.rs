@@ -4,7 +4,6 @@ use std::{io, sync::Arc};
 
 use gridvault_platform::Files;
 use gridvault_protocol::{
-    frame,
     manifest::{ContainerId, Location},
     map::{DiskId, Map, Position, Term},
     prefix::Prefix,
@@ -38,7 +37,7 @@ impl Inspector {
     }
 
     pub fn saved_map(&self) -> Option<Map> {
-        frame::decode(&self.0.read_all(FileName::Map).ok()?).ok()
+        Map::from_saved(&self.0.read_all(FileName::Map).ok()?).ok()
     }
 
     /// The chains that the disk has any file of.

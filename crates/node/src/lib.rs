@@ -27,14 +27,14 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::{Gate, Grant, TokenKey, Usage};
 use gridvault_platform::{Disk, Endpoint, Platform};
 use gridvault_protocol::{
-    map::{Card, Holder},
+    map::{Card, Holder, NodeId},
     report::NodeReport,
     trend::{Sample, Span},
 };
 use gridvault_wire::{
     Fault,
     access::KnowsRevoked,
-    control::{Probe, Recall, Register},
+    control::{Probe, Recall, Register, SavedMap},
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
@@ -53,6 +53,7 @@ const FORSAKEN_AFTER: Duration = Duration::from_secs(1);
 const REGISTER_EVERY: Duration = Duration::from_millis(250);
 const RECALL_PATIENCE: Duration = Duration::from_secs(2);
 const WARN_EVERY: Duration = Duration::from_secs(30);
+const GOSSIP_WITH: usize = 2;
 const REMOUNT_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -100,6 +101,7 @@ impl Node {
         }
         node.context.host.spawn(node.clone().follow_map());
         node.context.host.spawn(node.clone().stay_registered());
+        node.context.host.spawn(node.clone().gossip());
         node.context.host.spawn(node.clone().remount_when_there_is_room(too_full));
         Ok(node)
     }
@@ -162,22 +164,51 @@ impl Node {
     async fn stay_registered(self: Arc<Self>) {
         let mut warned_at: Option<Instant> = None;
         loop {
-            if self.coordinator().is_none() {
-                let (network, register) = (&*self.context.network, Register(self.report()));
-                let tell = |coordinator| gridvault_wire::ask(network, coordinator, &register, FORSAKEN_AFTER);
-                let answers = join_all(self.config.coordinators.iter().map(String::as_str).map(tell)).await;
-                // A wrong address, certificate or version would otherwise show nowhere.
-                if answers.iter().all(Result::is_err) && warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
-                    warned_at = Some(Instant::now());
-                    for (coordinator, fault) in
-                        self.config.coordinators.iter().zip(answers.into_iter().flat_map(Result::err))
-                    {
-                        tracing::warn!(coordinator, "cannot register: {fault}");
-                    }
+            self.until_forsaken().await;
+            let (network, register) = (&*self.context.network, Register(self.report()));
+            let tell = |coordinator| gridvault_wire::ask(network, coordinator, &register, FORSAKEN_AFTER);
+            let answers = join_all(self.config.coordinators.iter().map(String::as_str).map(tell)).await;
+            // A wrong address, certificate or version would otherwise show nowhere.
+            if answers.iter().all(Result::is_err) && warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
+                warned_at = Some(Instant::now());
+                for (coordinator, fault) in
+                    self.config.coordinators.iter().zip(answers.into_iter().flat_map(Result::err))
+                {
+                    tracing::warn!(coordinator, "cannot register: {fault}");
                 }
             }
             tokio::time::sleep(REGISTER_EVERY).await;
         }
+    }
+
+    /// Without a coordinator, nodes ask each other for the newest map. The last one may have died when it had told only
+    /// some of them of a new term, and the supernode would wait for the rest.
+    async fn gossip(self: Arc<Self>) {
+        loop {
+            self.context.map_after(0).await;
+            self.until_forsaken().await;
+            let map = self.context.map_after(0).await;
+            let pick = |_| map.nodes.keys().nth(self.context.host.random() as usize % map.nodes.len().max(1));
+            let request = SavedMap { after: map.version };
+            let ask = async |node: &NodeId| {
+                if let Ok(Some(newer)) = self.context.ask(*node, &request, FORSAKEN_AFTER).await {
+                    gridvault_protocol::mark("a map that came from another node");
+                    self.context.offer_map(newer);
+                }
+            };
+            let asked: Vec<_> = (0..GOSSIP_WITH).filter_map(pick).map(ask).collect();
+            futures::future::join(join_all(asked), tokio::time::sleep(REGISTER_EVERY)).await;
+        }
+    }
+
+    async fn until_forsaken(&self) {
+        while let Some(until) = self.probed_until().filter(|until| Instant::now() < *until) {
+            tokio::time::sleep_until(until).await;
+        }
+    }
+
+    fn probed_until(&self) -> Option<Instant> {
+        self.last_probed.lock().as_ref().map(|(_, when)| *when + FORSAKEN_AFTER)
     }
 
     /// A disk that ran out of space recovers as it would after a crash, under a new mount.

@@ -9,7 +9,7 @@ use gridvault_platform::Service;
 use gridvault_wire::{
     Incoming, Request,
     access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadTokens},
-    control::{Adopt, Fence, Probe, SavedMap},
+    control::{Adopt, Amend, Fence, Probe, SavedMap},
     leader::{AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
         Append, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping, ReadCheckpoint,
@@ -42,7 +42,8 @@ impl Service for Node {
             Ping => |_ping| Ok(()),
             ReadClock => |_request| Ok(self.context.host.wall_clock_ms()),
             KnowsRevoked => |request| self.until_revoked(request).await,
-            SavedMap => |_request| Ok(self.context.map().ok()),
+            Amend => |request| Ok(self.context.amend_map(&request.0)),
+            SavedMap => |request| Ok(self.context.map().ok().filter(|map| map.version > request.after)),
 
             Fence => |request| self.peer(request.holder)?.fence(request).await,
             Adopt => |request| self.peer(request.holder)?.adopt(request).await,
@@ -76,7 +77,7 @@ impl Service for Node {
             AskRelease => |request| self.roster.get(request.leader)?.release(request).await,
             Step => |request| self.roster.get(request.leader)?.step(request).await,
             Conclude => |request| self.roster.get(request.0.leader)?.conclude(request).await,
-            Pull => |request| self.roster.get(request.leader)?.pull(request).await,
+            Pull => |request| self.roster.pull(request),
         }
     }
 }

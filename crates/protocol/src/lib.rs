@@ -1,6 +1,7 @@
 //! The grid's decisions, as pure functions and state machines with no clock, socket or disk.
 
 pub mod access;
+pub mod amendment;
 pub mod checkpoint;
 pub mod chores;
 pub mod coding;
@@ -9,6 +10,7 @@ pub mod locate;
 pub mod manifest;
 pub mod map;
 pub mod prefix;
+pub mod region;
 pub mod regroup;
 pub mod report;
 pub mod round;

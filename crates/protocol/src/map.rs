@@ -6,7 +6,8 @@
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use gridvault_block::{Address, Epoch, ReceiptKey};
-use serde::{Deserialize, Deserializer, Serialize, de};
+use imbl::OrdMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{SLOTS, access::Access, prefix::Prefix};
 
@@ -59,16 +60,19 @@ pub struct Position {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Map {
     pub grid: GridId,
     /// Rises with every change.
     pub version: u64,
+    /// Drawn anew with every change. A registry that has gone back in time can give one version to two maps.
+    pub stamp: u64,
     pub receipt_key: ReceiptKey,
     pub settings: Settings,
-    pub nodes: BTreeMap<NodeId, Member>,
+    /// These two share with earlier maps what has not changed, so a copy or a comparison costs only what has.
+    pub nodes: OrdMap<NodeId, Member>,
     /// Their prefixes cover every address once.
-    #[serde(deserialize_with = "read_supernodes")]
-    pub supernodes: BTreeMap<Prefix, Supernode>,
+    pub supernodes: OrdMap<Prefix, Supernode>,
     pub collection: Collection,
     pub scrub: Scrub,
     /// R10: some block may be lost, so no pointer block is offered to writers.
@@ -76,28 +80,61 @@ pub struct Map {
     pub access: Arc<Access>,
 }
 
+impl Serialize for Map {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Map {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let map = Some(Self::deserialize(from)?).filter(|map| covers_once(&map.supernodes));
+        map.ok_or_else(|| de::Error::custom("the supernodes do not cover every address once"))
+    }
+}
+
 /// All that routes or plans relies on this, so a map of which it is not true cannot be read.
-fn read_supernodes<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<Prefix, Supernode>, D::Error> {
-    let supernodes = BTreeMap::<Prefix, Supernode>::deserialize(from)?;
+pub(crate) fn covers_once(supernodes: &OrdMap<Prefix, Supernode>) -> bool {
     let prefixes = || supernodes.keys().copied();
     let apart = prefixes().zip(prefixes().skip(1)).all(|(one, next)| !one.covers(next));
     let named = supernodes.iter().all(|(prefix, own)| own.prefix == *prefix && usize::from(own.leader) < SLOTS);
     // Shares are powers of two, so their sum is exact.
-    match named && apart && prefixes().map(Prefix::share).sum::<f64>() == 1.0 {
-        true => Ok(supernodes),
-        false => Err(de::Error::custom("the supernodes do not cover every address once")),
-    }
+    named && apart && prefixes().map(Prefix::share).sum::<f64>() == 1.0
 }
 
 impl Map {
     pub fn supernode_of(&self, address: &Address) -> Option<&Supernode> {
-        let (_, supernode) = self.supernodes.range(..=Prefix::of(address)).next_back()?;
+        let (_, supernode) = self.supernodes.get_prev(&Prefix::of(address))?;
         supernode.prefix.contains(address).then_some(supernode)
     }
 
     /// The supernodes that share addresses with `prefix`: itself, or what it has split into.
     pub fn heirs(&self, prefix: Prefix) -> impl Iterator<Item = &Supernode> {
         self.supernodes.range(prefix..).map(|(_, heir)| heir).take_while(move |heir| prefix.covers(heir.prefix))
+    }
+
+    /// The same, or else the one that it is a part of.
+    pub fn overlapping(&self, prefix: Prefix) -> impl Iterator<Item = &Supernode> {
+        let before = self.supernodes.get_prev(&prefix).map(|(_, before)| before);
+        before
+            .filter(|before| before.prefix != prefix && before.prefix.covers(prefix))
+            .into_iter()
+            .chain(self.heirs(prefix))
+    }
+
+    /// This map with other nodes and supernodes.
+    pub(crate) fn with(&self, nodes: OrdMap<NodeId, Member>, supernodes: OrdMap<Prefix, Supernode>) -> Self {
+        let (settings, collection, scrub) = (self.settings.clone(), self.collection.clone(), self.scrub.clone());
+        Self {
+            nodes,
+            supernodes,
+            settings,
+            collection,
+            scrub,
+            access: self.access.clone(),
+            receipt_key: self.receipt_key.clone(),
+            ..*self
+        }
     }
 
     /// Where this term is to end, if it is being handed over.

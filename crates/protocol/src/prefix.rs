@@ -66,7 +66,7 @@ impl Prefix {
         address(self.bits, 0)..=address(self.bits | u32::MAX >> self.length, 0xff)
     }
 
-    fn shortened(self, length: u8) -> Self {
+    pub(crate) fn shortened(self, length: u8) -> Self {
         Self { bits: self.bits & !(u32::MAX >> length), length }
     }
 }

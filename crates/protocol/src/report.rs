@@ -29,6 +29,21 @@ pub struct NodeReport {
     pub served: Served,
 }
 
+impl NodeReport {
+    /// Whether anything but sizes and counters has changed.
+    pub fn is_news_since(&self, before: &Self) -> bool {
+        let disk = |disk: &DiskReport| (disk.id, disk.mount, disk.full, disk.failed);
+        let same_chain = |(now, before): (&ChainReport, &ChainReport)| {
+            let progress = |it: &ChainReport| it.contents.map(|it| (it.epoch, it.inherited_bytes > 0));
+            let standing = |it: &ChainReport| (it.prefix, it.term, it.condition, it.isolated, progress(it));
+            (standing(now), &now.laggards, &now.survey) == (standing(before), &before.laggards, &before.survey)
+        };
+        (&self.card, self.map, self.leading.len()) != (&before.card, before.map, before.leading.len())
+            || !self.disks.iter().map(disk).eq(before.disks.iter().map(disk))
+            || !self.leading.iter().zip(&before.leading).all(same_chain)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskReport {
     pub id: DiskId,

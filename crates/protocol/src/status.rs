@@ -17,7 +17,7 @@ use crate::{
 pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
     // Whoever answers at a dead node's address is not that node.
     let genuine = reports.iter().filter(|(node, report)| {
-        let member = map.nodes.get(node).filter(|member| member.standing != Standing::Forgotten);
+        let member = map.nodes.get(*node).filter(|member| member.standing != Standing::Forgotten);
         member.is_some_and(|member| member.card.name == report.card.name)
             && report.map.is_none_or(|(grid, _)| grid == map.grid)
     });

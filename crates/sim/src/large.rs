@@ -2,7 +2,7 @@
 //!
 //! Storms find races, and are small so that there can be many. This finds what grows with the square of the size.
 
-use std::{fmt::Write, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -112,8 +112,7 @@ impl std::fmt::Display for Stage {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         writeln!(f, "{}: {:.1?}, {} maps", self.name, self.virtual_time, self.maps)?;
         for (&kind, (calls, bytes)) in &self.traffic {
-            write!(f, "  {:<14}{calls:>10} calls {:>10} kB", name_of(kind), bytes / 1000)?;
-            f.write_char('\n')?;
+            writeln!(f, "  {:<14}{calls:>10} calls {:>10} kB", name_of(kind), bytes / 1000)?;
         }
         Ok(())
     }
@@ -123,6 +122,6 @@ fn name_of(kind: u8) -> String {
     macro_rules! among {
         ($($request:ident)*) => { [$(($request::KIND, stringify!($request))),*] };
     }
-    let names = among!(Register Submit Probe SavedMap Fence Adopt Step Conclude Pull Join Confirm TakeInventory Fill Sweep Ping List AskRelease);
+    let names = among!(Register Submit Probe Amend SavedMap Fence Adopt Step Conclude Pull Join Confirm TakeInventory Fill Sweep Ping List AskRelease);
     names.iter().find(|(known, _)| *known == kind).map_or(format!("kind {kind}"), |(_, name)| name.to_string())
 }

@@ -12,7 +12,7 @@ use gridvault_node::inspect::Inspector;
 use gridvault_protocol::map::{Map, Supernode};
 use gridvault_wire::{
     Fault, Request, ask,
-    control::{Fence, Probe},
+    control::{Amend, Fence, Probe},
 };
 use tokio::{task::JoinHandle, time::sleep};
 use tracing::level_filters::LevelFilter;
@@ -106,6 +106,13 @@ impl SimGrid {
             [_version, kind, body @ ..] if *kind == R::KIND => postcard::from_bytes(body).is_ok_and(|it| picks(to, it)),
             _ => false,
         });
+    }
+
+    /// Keeps back the coordinator's maps, whole or as amendments. Of an amendment, `picks` sees only what changes.
+    pub fn hold_maps(&self, picks: impl Fn(&str, &Map) -> bool + Clone + Send + 'static) {
+        let picks_whole = picks.clone();
+        self.hold(Leg::Request, move |to, probe: Probe| probe.map.is_some_and(|map| picks_whole(to, &map)));
+        self.hold(Leg::Request, move |to, Amend(amendments)| amendments.iter().any(|it| picks(to, it.changed())));
     }
 
     pub fn let_go(&self) {

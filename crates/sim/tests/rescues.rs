@@ -6,17 +6,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::Order;
+use gridvault_api::{Gateway, Order};
 use gridvault_protocol::{
     frame,
     manifest::Link,
     map::{Map, Position},
 };
 use gridvault_sim::{Blow, Leg, Shape, SimGrid};
-use gridvault_wire::{
-    control::Probe,
-    peer::{Append, Join},
-};
+use gridvault_wire::peer::{Append, Join};
 
 #[derive(Clone, Copy, Debug)]
 enum Change {
@@ -120,7 +117,7 @@ fn a_rescue_keeps_what_the_old_leader_acknowledged_after_the_handover_was_record
         let scene = Scene::new();
         let Scene { grid, peers, .. } = &scene;
         let past = grid.snapshot(&peers[1..3]);
-        grid.hold(Leg::Request, |_, probe: Probe| probe.map.is_some_and(|map| is_handing_over(&map)));
+        grid.hold_maps(|_, map| is_handing_over(map));
         scene.begin(change);
         grid.strike(&grid.coordinators(), Blow::Kill);
         let late = grid.data(1_000);
@@ -192,7 +189,7 @@ fn hand_over_while_messages_are_lost(seed: u64) {
     let scene = Scene::with_seed(seed);
     let Scene { grid, peers, .. } = &scene;
     let leader = peers[0].clone();
-    grid.hold(Leg::Request, move |to, probe: Probe| to == leader && probe.map.is_some_and(|map| is_handing_over(&map)));
+    grid.hold_maps(move |to, map| to == leader && is_handing_over(map));
     scene.begin(Change::Move);
     grid.wait(Duration::from_millis(50));
     grid.strike(&grid.coordinators(), Blow::Kill);
@@ -207,4 +204,25 @@ fn hand_over_while_messages_are_lost(seed: u64) {
     grid.strike(&grid.coordinators(), Blow::Kill);
     grid.back_up("tuesday", &grid.data(100));
     assert!(is_handing_over(&grid.map()));
+}
+
+#[test]
+fn a_handover_that_the_last_coordinator_told_to_few_is_finished_without_it() {
+    for change in CHANGES {
+        for told in [0..1, 4..5, 1..12] {
+            let scene = Scene::new();
+            let (grid, told) = (&scene.grid, scene.peers[told].to_vec());
+            grid.hold_maps(move |to, map| is_handing_over(map) && !told.iter().any(|node| node == to));
+            scene.begin(change);
+            grid.wait(Duration::from_millis(50));
+            grid.strike(&grid.coordinators(), Blow::Kill);
+            grid.wait(Duration::from_secs(5));
+            grid.assert_reached("a map that came from another node");
+            for node in grid.nodes() {
+                let look_up = async |gateway: &dyn Gateway| gateway.look_up("monday".parse().unwrap(), None).await;
+                grid.call(&node, look_up).unwrap();
+            }
+            grid.back_up("tuesday", &grid.data(100));
+        }
+    }
 }

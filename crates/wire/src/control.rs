@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use gridvault_api::{Deed, Order, Ticket};
 use gridvault_protocol::{
+    amendment::Amendment,
     map::{Holder, Map, Position, Term},
     prefix::Prefix,
     report::NodeReport,
@@ -20,7 +21,8 @@ requests! {
     4: SavedMap => Option<Arc<Map>>, on Control;
     5: Fence => Position, on Control;
     6: Adopt => (), on Append;
-    100: Recall => Vec<Sample>, on Background;
+    7: Amend => u64, on Control;
+    8: Recall => Vec<Sample>, on Background;
 }
 
 /// To every coordinator, from a node that has not been probed lately. Those that stand by may ignore it.
@@ -39,7 +41,7 @@ pub struct Submit {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recall(pub Span);
 
-/// The heartbeat, which also carries changes of the map. It never waits for a disk.
+/// The heartbeat, which can also carry a whole map. It never waits for a disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Probe {
     /// The active coordinator's name, or `None` from a gateway that only wants the report.
@@ -48,9 +50,16 @@ pub struct Probe {
     pub map: Option<Arc<Map>>,
 }
 
-/// The newest map that a node has, for rebuilding a lost registry.
+/// The changes of the map since one that the node is thought to have. The reply is the version that it then has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SavedMap;
+pub struct Amend(pub Vec<Arc<Amendment>>);
+
+/// The newest map that a node has: for rebuilding a lost registry, and for a node that no coordinator reaches.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SavedMap {
+    /// Only if its version is higher than this.
+    pub after: u64,
+}
 
 /// R5: has a disk durably refuse all further batches of a term. The reply is where its log ends.
 ///

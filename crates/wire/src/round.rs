@@ -6,13 +6,13 @@
 
 use gridvault_block::{Address, Epoch};
 pub use gridvault_protocol::round::Phase;
-use gridvault_protocol::{map::Leader, prefix::Prefix};
+use gridvault_protocol::{map::Leader, prefix::Prefix, region::Region};
 use serde::{Deserialize, Serialize};
 
 use crate::rpc::requests;
 
 requests! {
-    10: Step => bool, on Background;
+    10: Step => Region, on Background;
     11: Conclude => Conclusion, on Background;
     12: Pull => Pulled, on Copy;
 }
@@ -21,14 +21,14 @@ requests! {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Level {
     pub phase: Phase,
-    /// The supernodes that sent something in the level before. They may have split since.
-    pub senders: Vec<Prefix>,
+    /// Holds every supernode that sent this one something in the level before.
+    pub senders: Region,
 }
 
-/// Has a leader work through `levels`, as far as it has not yet. The reply is whether it sends anything in the last.
+/// Has a leader work through `levels`, as far as it has not yet. The reply holds all that it sends to in the last.
 ///
 /// The first step may be sent only once every supernode has entered `epoch`. `NotNow` means that some sender has a
-/// new leader, which has yet to replay its part: send the step to all leaders again.
+/// new leader, which has yet to be sent the step and replay its part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Step {
     pub leader: Leader,
@@ -46,14 +46,14 @@ pub struct Conclusion {
     pub audit_agrees: bool,
 }
 
-/// Asks a leader what it sent, in one level, to the blocks under `prefix`.
+/// Asks a node what some of its leaders sent, in one level, to the blocks under `prefix`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pull {
-    pub leader: Leader,
+    pub leaders: Vec<Leader>,
     pub epoch: Epoch,
     pub level: u32,
     pub prefix: Prefix,
-    /// How many have been pulled already.
+    /// How many have been pulled already, of those leaders' changes laid end to end.
     pub skip: u64,
 }
 

@@ -30,7 +30,7 @@ pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Option<
     let supernode = predecessor.as_ref().unwrap_or(supernode);
     let map = shared.map();
     let (ending, prefix, term) = (Ending::of(&map, supernode), supernode.prefix, supernode.term);
-    let outlook = shared.watch.lock().outlook(&map);
+    let outlook = shared.watch.lock().outlook_on(&map, supernode);
     let owner = |index: usize| supernode.slots[index].owner;
 
     let mut unheard: Vec<usize> = (0..SLOTS).filter(|index| outlook.disk(owner(*index)).is_some()).collect();

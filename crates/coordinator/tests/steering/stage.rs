@@ -16,7 +16,7 @@ use gridvault_api::{Order, Ticket};
 use gridvault_block::Epoch;
 use gridvault_coordinator::{Coordinator, CoordinatorConfig};
 use gridvault_platform::*;
-use gridvault_protocol::{map::*, report::*};
+use gridvault_protocol::{map::*, prefix::Prefix, region::Region, report::*};
 use gridvault_wire::{Fault, Incoming, Request, ask, control::*, round::*};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -171,6 +171,12 @@ impl Script {
         }
     }
 
+    fn amended(&mut self, name: &str, Amend(amendments): Amend) -> u64 {
+        let map =
+            self.nodes[name].map.as_deref().cloned().and_then(|map| map.amended(amendments.iter().map(Arc::as_ref)));
+        self.probed(name, Probe { coordinator: None, map: map.map(Arc::new) }).map.map_or(0, |(_, version)| version)
+    }
+
     fn probed(&mut self, name: &str, Probe { coordinator, map }: Probe) -> NodeReport {
         let node = self.nodes.get_mut(name).unwrap();
         node.coordinator = coordinator.or(node.coordinator.take());
@@ -209,10 +215,17 @@ impl Network for Process {
         };
         Ok(match request.kind {
             Probe::KIND => request.serve(|probe: Probe| ready(Ok(script.lock().probed(to, probe)))).await,
-            SavedMap::KIND => request.serve(|SavedMap| ready(Ok(script.lock().nodes[to].map.clone()))).await,
+            Amend::KIND => request.serve(|amend: Amend| ready(Ok(script.lock().amended(to, amend)))).await,
+            SavedMap::KIND => request.serve(|_: SavedMap| ready(Ok(script.lock().nodes[to].map.clone()))).await,
             Fence::KIND => request.serve(|_: Fence| ready(Ok(Position::default()))).await,
             Adopt::KIND => request.serve(|_: Adopt| ready(Ok(()))).await,
-            Step::KIND => request.serve(|step: Step| ready(Ok(!step.levels.len().is_multiple_of(3)))).await,
+            Step::KIND => {
+                request
+                    .serve(|step: Step| {
+                        ready(Ok(Region::around((!step.levels.len().is_multiple_of(3)).then_some(Prefix::ALL))))
+                    })
+                    .await
+            }
             Conclude::KIND => request.serve(conclusion).await,
             _ => request.unknown(),
         })

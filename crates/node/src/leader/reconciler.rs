@@ -35,6 +35,8 @@ const INVENTORY_PATIENCE: Duration = Duration::from_secs(2);
 /// Between surveys, while something is amiss that this leader cannot mend by itself.
 const SHORT_REST: Duration = Duration::from_millis(300);
 const LONG_REST: Duration = Duration::from_secs(5);
+/// Added to that, for as long as nothing is written.
+const IDLE_REST: Duration = Duration::from_secs(25);
 const REEXAMINE_EVERY: Duration = Duration::from_secs(20);
 const MAX_SUSPECTS: usize = 1024;
 
@@ -103,6 +105,7 @@ impl Leader {
         loop {
             let chain = self.chain_where(|_| true).await;
             let (Ok(map), Ok(supernode)) = (self.context.map(), self.in_map()) else { return };
+            let position = chain.state.position;
             let rest = match self.survey(&mut memory, chain, &map, &supernode).await {
                 Next::Rest(rest) => rest,
                 Next::Work(state, chores) => {
@@ -119,11 +122,17 @@ impl Leader {
                 newer.supernodes.get(&supernode.prefix) != Some(&supernode)
                     || (&newer.scrub, newer.collection.ordered) != (&map.scrub, map.collection.ordered)
             };
+            let rested = async {
+                tokio::time::sleep(rest).await;
+                if rest >= LONG_REST {
+                    drop(tokio::time::timeout(IDLE_REST, self.chain_where(|now| now.state.position != position)).await);
+                }
+            };
             tokio::select! {
                 biased;
                 () = self.reconciler.woken.notified() => {}
                 _ = self.context.map_where(concerns_us) => {}
-                () = tokio::time::sleep(rest) => {}
+                () = rested => {}
             }
         }
     }

@@ -1,13 +1,14 @@
 //! A leader's part in collection: entering epochs, and working through the levels of a round.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_block::{Address, Epoch};
 use gridvault_protocol::{
     manifest::Record,
-    map::Supernode,
+    map::{self, NodeId},
     prefix::Prefix,
+    region::Region,
     round::{Changes, Phase, Round, add},
     state::State,
 };
@@ -18,7 +19,7 @@ use gridvault_wire::{
 };
 use parking_lot::Mutex;
 
-use super::Leader;
+use super::{Leader, Roster};
 use crate::context::within;
 
 const CHANGES_PER_MESSAGE: usize = 1 << 15;
@@ -67,10 +68,11 @@ impl Leader {
         }
     }
 
-    pub async fn step(self: Arc<Self>, Step { epoch, levels, .. }: Step) -> Result<bool, Fault> {
+    pub async fn step(self: Arc<Self>, Step { epoch, levels, .. }: Step) -> Result<Region, Fault> {
         drop(self.work_through(epoch, &levels).await?);
         let last = levels.len().checked_sub(1).and_then(|last| self.rounds.sent(epoch, last));
-        Ok(!last.ok_or_else(|| Fault::NotNow("the round has moved on".into()))?.is_empty())
+        let last = last.ok_or_else(|| Fault::NotNow("the round has moved on".into()))?;
+        Ok(self.context.host.compute(move || Region::around(last.iter().map(|(address, _)| Prefix::of(address)))).await)
     }
 
     pub async fn conclude(
@@ -139,14 +141,19 @@ impl Leader {
     }
 
     /// All that `senders` sent to this supernode in `level`.
-    async fn receive(&self, epoch: Epoch, level: u32, senders: &[Prefix]) -> Result<Changes, Fault> {
-        let map = self.context.map()?;
-        if senders.iter().any(|sender| map.heirs(*sender).next().is_none()) {
-            return Err(Fault::NotNow("the leader's map is older than the coordinator's".into()));
+    async fn receive(&self, epoch: Epoch, level: u32, senders: &Region) -> Result<Changes, Fault> {
+        let mut by_node = BTreeMap::<NodeId, Vec<map::Leader>>::new();
+        for sender in senders.supernodes(&*self.context.map()?) {
+            let (node, leader) = sender.leader().ok_or(Fault::Misdirected)?;
+            by_node.entry(node).or_default().push(leader);
         }
-        let heirs = senders.iter().flat_map(|sender| map.heirs(*sender));
-        let pulls: Vec<_> = heirs.map(|heir| self.pull_from(heir, epoch, level)).collect();
-        let mut pulls = stream::iter(pulls).buffer_unordered(PULLS_AT_ONCE);
+        let mut pulls: Vec<_> = by_node.into_iter().collect();
+        // Or every leader in the grid would begin with the same few nodes.
+        let first = self.context.host.random() as usize % pulls.len().max(1);
+        pulls.rotate_left(first);
+        let prefix = self.supernode.prefix;
+        let pull = |(node, leaders)| self.pull_from(node, Pull { leaders, epoch, level, prefix, skip: 0 });
+        let mut pulls = stream::iter(pulls).map(pull).buffer_unordered(PULLS_AT_ONCE);
         let mut received = Changes::new();
         while let Some(changes) = pulls.try_next().await? {
             changes.into_iter().for_each(|(address, change)| add(&mut received, address, change));
@@ -154,11 +161,9 @@ impl Leader {
         Ok(received)
     }
 
-    async fn pull_from(&self, sender: &Supernode, epoch: Epoch, level: u32) -> Result<Vec<(Address, u64)>, Fault> {
-        let (node, leader) = sender.leader().ok_or(Fault::Misdirected)?;
+    async fn pull_from(&self, node: NodeId, mut pull: Pull) -> Result<Vec<(Address, u64)>, Fault> {
         let mut changes = Vec::new();
         loop {
-            let pull = Pull { leader, epoch, level, prefix: self.supernode.prefix, skip: changes.len() as u64 };
             let pulled = self.context.ask(node, &pull, PATIENCE).await?;
             if pulled.more && pulled.changes.is_empty() {
                 return Err(Fault::Malformed("it promises more changes, and has none".into()));
@@ -167,15 +172,23 @@ impl Leader {
             if !pulled.more {
                 return Ok(changes);
             }
+            pull.skip = changes.len() as u64;
         }
     }
+}
 
-    pub async fn pull(self: Arc<Self>, Pull { epoch, level, prefix, skip, .. }: Pull) -> Result<Pulled, Fault> {
-        let sent = self.rounds.sent(epoch, level as usize);
-        let sent = sent.ok_or_else(|| Fault::NotNow("a new leader has yet to replay its part of the round".into()))?;
-        let first = sent.partition_point(|(address, _)| address < prefix.addresses().start());
-        let rest = sent.get(first.saturating_add(skip as usize)..).unwrap_or_default();
-        let mut theirs = rest.iter().copied().take_while(|(address, _)| prefix.contains(address));
+impl Roster {
+    pub fn pull(&self, Pull { leaders, epoch, level, prefix, skip }: Pull) -> Result<Pulled, Fault> {
+        let sent_by = |leader| {
+            let sent = self.get(leader)?.rounds.sent(epoch, level as usize);
+            sent.ok_or_else(|| Fault::NotNow("a new leader has yet to replay its part of the round".into()))
+        };
+        let sent = leaders.into_iter().map(sent_by).collect::<Result<Vec<_>, _>>()?;
+        let shares = sent.iter().flat_map(|sent| {
+            let rest = &sent[sent.partition_point(|(address, _)| address < prefix.addresses().start())..];
+            &rest[..rest.partition_point(|(address, _)| prefix.contains(address))]
+        });
+        let mut theirs = shares.skip(skip as usize).copied();
         Ok(Pulled { changes: theirs.by_ref().take(CHANGES_PER_MESSAGE).collect(), more: theirs.next().is_some() })
     }
 }

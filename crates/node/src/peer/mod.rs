@@ -9,6 +9,7 @@ mod fill;
 pub mod log;
 pub mod pieces;
 pub mod replica;
+mod saved_map;
 mod sweep;
 mod terms;
 
@@ -16,7 +17,6 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use gridvault_platform::Disk;
 use gridvault_protocol::{
-    frame,
     map::{Map, Supernode},
     prefix::Prefix,
 };
@@ -32,7 +32,7 @@ use self::{
 };
 use crate::{
     context::{Context, within},
-    store::{Counters, Edit, FileName, Store, Volume},
+    store::{Counters, FileName, Store, Volume},
     tasks::Tasks,
 };
 
@@ -70,7 +70,7 @@ impl Peer {
         let store = Store::open(&tasks, disk, capacity_bytes, counters).await?;
         let load = |volume: &Volume| {
             let replica = |chain| (chain, Arc::new(Replica::load(volume, chain)));
-            let map = volume.read_all(FileName::Map).ok().and_then(|bytes| frame::decode::<Arc<Map>>(&bytes).ok());
+            let map = volume.read_all(FileName::Map).ok().and_then(|bytes| Map::from_saved(&bytes).ok()).map(Arc::new);
             Ok((volume.chains().into_iter().map(replica).collect(), map))
         };
         let (replicas, map) = store.run(load).await.map_err(io::Error::other)?;
@@ -96,17 +96,6 @@ impl Peer {
     pub async fn unmount(&self) {
         self.tasks.end();
         self.store.quiesce().await;
-    }
-
-    async fn keep_map_saved(self: Arc<Self>) {
-        loop {
-            let saved = self.saved_map.borrow().as_ref().map_or(0, |map| map.version);
-            let map = self.context.map_after(saved).await;
-            if self.store.commit(Edit::replace(FileName::Map, frame::encode(&map))).await.is_err() {
-                return;
-            }
-            self.saved_map.send_replace(Some(map));
-        }
     }
 
     /// Each scrub writes again, from memory, the files that no other disk could mend. Otherwise rot would gather in

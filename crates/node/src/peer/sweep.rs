@@ -72,9 +72,12 @@ impl Peer {
             swept.retain(|chain, heirs| {
                 map.heirs(*chain).eq(heirs.iter()) && !nudges.iter().any(|nudge| nudge.overlaps(*chain))
             });
+            // A disk that has been forgotten keeps all that it has, until it is let in again.
+            let node = map.nodes.iter().find(|(_, member)| member.disks.contains_key(&self.store.id));
+            let holder = node.map(|(&node, _)| Holder { node, disk: self.store.id });
             let due: Vec<_> =
                 self.store.volume.chains().into_iter().filter(|chain| !swept.contains_key(chain)).collect();
-            let outcomes = join_all(due.iter().map(|chain| self.sweep(&map, *chain))).await;
+            let outcomes = join_all(due.iter().filter_map(|chain| Some(self.sweep(&map, holder?, *chain)))).await;
             for (chain, _) in due.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok()) {
                 swept.insert(*chain, map.heirs(*chain).cloned().collect());
             }
@@ -96,12 +99,8 @@ impl Peer {
     }
 
     /// Succeeds if nothing more will be released until the map changes or a leader says so.
-    async fn sweep(&self, map: &Map, chain: Prefix) -> Result<(), Fault> {
+    async fn sweep(&self, map: &Map, holder: Holder, chain: Prefix) -> Result<(), Fault> {
         let not_now = |why: &str| Fault::NotNow(why.into());
-        let node = map.nodes.iter().find(|(_, member)| member.disks.contains_key(&self.store.id));
-        let Some((&node, _)) = node else { return Ok(()) };
-        let holder = Holder { node, disk: self.store.id };
-
         // Lets a late batch finish, of a term that this map has ended. No other will be taken.
         drop(self.replica(chain).pen.lock().await);
         let container = |(file, _)| if let ChainFile::Container(id, slot) = file { Some((id, slot)) } else { None };

@@ -142,7 +142,7 @@ struct Planner<'a> {
     outlook: &'a Outlook,
     /// These two are as the plan so far would leave them.
     layout: Layout,
-    supernodes: BTreeMap<Prefix, Supernode>,
+    supernodes: imbl::OrdMap<Prefix, Supernode>,
     /// The slots that each disk could give away. None is moved twice.
     seats: BTreeMap<Holder, Vec<(Prefix, usize)>>,
     plan: Plan,

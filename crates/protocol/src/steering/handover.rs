@@ -37,28 +37,30 @@ pub fn hand_over(map: &mut Map, outlook: &Outlook, layout: &mut Layout, ending: 
     let Supernode { prefix, term, start, leader, slots, .. } = ending.clone();
     end_term(map, outlook, layout, (prefix, term), closing_position(term, start), cause);
     let predecessor = Predecessor { prefix, term, start, leader, slots };
-    for heir in map.supernodes.values_mut().filter(|heir| prefix.covers(heir.prefix)) {
-        heir.predecessor = Some(Box::new(predecessor.clone()));
-    }
+    let heirs = map.heirs(prefix).map(|heir| heir.prefix).collect();
+    change(map, heirs, |heir| heir.predecessor = Some(Box::new(predecessor.clone())));
 }
 
 /// A term that is open has its start on all 12 disks, and no more need of its predecessor.
 pub fn finish_handovers(map: &mut Map, outlook: &Outlook) {
-    for supernode in map.supernodes.values_mut() {
-        if outlook.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open) {
-            supernode.predecessor = None;
-        }
-    }
+    let is_open = |it: &&Supernode| outlook.chain(it).is_some_and(|chain| chain.condition == Condition::Open);
+    let finished = map.supernodes.values().filter(|it| it.predecessor.is_some()).filter(is_open);
+    change(map, finished.map(|it| it.prefix).collect(), |supernode| supernode.predecessor = None);
 }
 
 /// Records the `end` that R5 has found for a term that was being handed over, for both children of a split at once.
 ///
 /// If some disk has the closing batch all the same, `end` is the batch before it, and the state is no different.
 pub fn rescue_handover(map: &mut Map, (prefix, term): (Prefix, Term), end: Position) {
-    for heir in map.supernodes.values_mut() {
-        if heir.predecessor.take_if(|before| (before.prefix, before.term) == (prefix, term)).is_some() {
-            crate::mark("a rescued handover");
-            heir.start = end;
-        }
+    let follows = |it: &&Supernode| it.predecessor.as_ref().is_some_and(|it| (it.prefix, it.term) == (prefix, term));
+    change(map, map.heirs(prefix).filter(follows).map(|heir| heir.prefix).collect(), |heir| {
+        crate::mark("a rescued handover");
+        (heir.predecessor, heir.start) = (None, end);
+    });
+}
+
+fn change(map: &mut Map, prefixes: Vec<Prefix>, change: impl Fn(&mut Supernode)) {
+    for prefix in prefixes {
+        map.supernodes.get_mut(&prefix).into_iter().for_each(&change);
     }
 }

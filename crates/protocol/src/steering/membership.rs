@@ -47,10 +47,11 @@ pub fn form(
     let mut map = Map {
         grid,
         version: 1,
+        stamp: 0,
         receipt_key,
         settings,
-        nodes: BTreeMap::new(),
-        supernodes: BTreeMap::new(),
+        nodes: Default::default(),
+        supernodes: Default::default(),
         collection: Collection { epoch: Epoch::FIRST, opened_ms: now_ms, ..Collection::default() },
         scrub: Scrub { started_ms: now_ms, ..Scrub::default() },
         loss_suspected: false,
@@ -94,8 +95,7 @@ pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool)
     if let Some(owner) = others.find(|member| report.disks.iter().any(|disk| member.disks.contains_key(&disk.id))) {
         return Err(Refusal::DiskInUse { name: name.clone(), owner: owner.card.name.clone() });
     }
-    let node =
-        named(map, name).unwrap_or(NodeId(map.nodes.last_key_value().map_or(0, |(last, _)| last.0.saturating_add(1))));
+    let node = named(map, name).unwrap_or(NodeId(map.nodes.get_max().map_or(0, |(last, _)| last.0.saturating_add(1))));
     let card = report.card.clone();
     let member = map.nodes.entry(node).or_insert(Member { card, disks: BTreeMap::new(), standing: Standing::Active });
     if member.standing == Standing::Forgotten {
@@ -114,11 +114,15 @@ pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool)
 pub fn refresh<'a>(map: &mut Map, reports: impl IntoIterator<Item = (&'a NodeId, &'a NodeReport)>) {
     let mut missing = BTreeSet::new();
     for (&node, report) in reports {
-        let Some(member) = map.nodes.get_mut(&node).filter(|member| member.standing != Standing::Forgotten) else {
+        let Some(known) = map.nodes.get(&node).filter(|member| member.standing != Standing::Forgotten) else {
             continue;
         };
-        describe(member, report);
+        let mut member = known.clone();
+        describe(&mut member, report);
         missing.extend(member.disks.keys().map(|&disk| Holder { node, disk }).filter(|holder| !has(report, *holder)));
+        if member != *known {
+            map.nodes.insert(node, member);
+        }
     }
     if !missing.is_empty() {
         for holder in map.supernodes.values().flat_map(|supernode| &supernode.slots).flat_map(Slot::holders) {
@@ -126,7 +130,7 @@ pub fn refresh<'a>(map: &mut Map, reports: impl IntoIterator<Item = (&'a NodeId,
         }
     }
     for holder in missing {
-        map.nodes.entry(holder.node).and_modify(|member| _ = member.disks.remove(&holder.disk));
+        _ = map.nodes.entry(holder.node).and_modify(|member| _ = member.disks.remove(&holder.disk));
     }
 }
 

@@ -82,13 +82,13 @@ pub(super) fn settle_at_once(map: &mut Map, outlook: &Outlook) {
         }
         // What was planned for a supernode that has just split is planned again for its children.
         for step in &plan.moves {
-            map.supernodes.entry(step.prefix).and_modify(|supernode| {
+            _ = map.supernodes.entry(step.prefix).and_modify(|supernode| {
                 let slot = &mut supernode.slots[usize::from(step.slot)];
                 (slot.owner, slot.mount) = (step.to, outlook.mount(step.to));
             });
         }
         for (&prefix, &leader) in &plan.leaders {
-            map.supernodes.entry(prefix).and_modify(|supernode| supernode.leader = leader);
+            _ = map.supernodes.entry(prefix).and_modify(|supernode| supernode.leader = leader);
         }
     }
 }

@@ -96,11 +96,11 @@ pub fn release_formers(map: &mut Map, outlook: &Outlook, layout: &Layout, overdu
                 let needless = |former: Holder| whole || (told && map.is_forgotten(former));
                 next.formers.retain(|&former| Some(former) == next.home || !needless(former));
             }
-            changed.push((supernode.prefix, index, next));
+            changed.extend((next != *slot).then_some((supernode.prefix, index, next)));
         }
     }
     for (prefix, index, slot) in changed {
-        map.supernodes.entry(prefix).and_modify(|supernode| supernode.slots[index] = slot);
+        _ = map.supernodes.entry(prefix).and_modify(|supernode| supernode.slots[index] = slot);
     }
 }
 

@@ -20,9 +20,9 @@ fn a_status_holds_sizes_that_add_up_to_more_than_64_bits() {
 #[test]
 fn a_map_is_read_only_if_its_supernodes_cover_every_address_once() {
     let sound = Grid::new(alike(0..12)).map;
-    let is_read = |change: fn(&mut BTreeMap<Prefix, Supernode>, Supernode)| {
+    let is_read = |change: fn(&mut imbl::OrdMap<Prefix, Supernode>, Supernode)| {
         let mut map = sound.clone();
-        let (_, first) = map.supernodes.pop_first().unwrap();
+        let first = map.supernodes.remove(&map.supernodes.keys().copied().next().unwrap()).unwrap();
         change(&mut map.supernodes, first);
         frame::decode::<Map>(&frame::encode(&map)).is_ok()
     };

@@ -1,0 +1,45 @@
+//! The map on a disk (R8): a whole one, and then amendments until they are as long as it is.
+
+use std::sync::Arc;
+
+use gridvault_protocol::{amendment::Amendment, frame, map::Map};
+
+use super::Peer;
+use crate::store::{Edit, FileName};
+
+/// What this mount has written.
+struct File {
+    map: Arc<Map>,
+    whole_bytes: u64,
+    bytes: u64,
+}
+
+impl File {
+    /// A new scrub pass has the file written afresh, like the others that no other disk could mend.
+    fn amendment_to(&self, map: &Map) -> Option<Vec<u8>> {
+        let frame = frame::encode(&Amendment::between(&self.map, map)?);
+        let fits = self.bytes + frame.len() as u64 <= 2 * self.whole_bytes;
+        (fits && map.scrub.pass == self.map.scrub.pass).then_some(frame)
+    }
+}
+
+impl Peer {
+    pub(super) async fn keep_map_saved(self: Arc<Self>) {
+        let mut file: Option<File> = None;
+        loop {
+            let saved = self.saved_map.borrow().as_ref().map_or(0, |map| map.version);
+            let map = self.context.map_after(saved).await;
+            let amended = file.and_then(|file| Some((file.bytes, file.amendment_to(&map)?, file.whole_bytes)));
+            let (offset, frame, whole_bytes) = amended.unwrap_or_else(|| {
+                let frame = frame::encode(&map);
+                let whole_bytes = frame.len() as u64;
+                (0, frame, whole_bytes)
+            });
+            file = Some(File { map: map.clone(), whole_bytes, bytes: offset + frame.len() as u64 });
+            if self.store.commit(Edit::replace_from(FileName::Map, offset, frame)).await.is_err() {
+                return;
+            }
+            self.saved_map.send_replace(Some(map));
+        }
+    }
+}
