@@ -321,3 +321,14 @@ fn one_stale_root_is_found_among_very_many_sound_ones() {
     assert_eq!(record.broken(), []);
     assert_eq!(record.look_up(Ok(VERSIONS - 1)).broken(), [Rule::Roots]);
 }
+
+/// As after a stall. A search that tried the versions in any order but their own would not end.
+#[test]
+fn writes_may_be_answered_in_the_opposite_order_to_that_of_their_versions() {
+    let mut record = Record::new();
+    for (waited, version) in (2..50).rev().enumerate() {
+        record.retain(version, Ok(version)).begun_earlier(2 * waited as u64);
+    }
+    assert_eq!(record.look_up(Ok(49)).broken(), []);
+    assert_eq!(record.look_up(Ok(48)).broken(), [Rule::Roots]);
+}

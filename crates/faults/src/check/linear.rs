@@ -1,8 +1,9 @@
 //! Whether the history of one key has an order that respects real time and explains every answer.
 //!
-//! This is Wing and Gong's search. Two facts keep it small. A step that changes nothing can be taken as soon as it
-//! fits. And a deletion names only versions that were there before it began, so which versions are live or locked
-//! depends only on which steps have been taken, and not on their order.
+//! This is Wing and Gong's search. Three facts keep it small. A step that changes nothing can be taken as soon as it
+//! fits. Versions only rise, so the steps that add them have only one order. And a deletion names only versions that
+//! were there before it began, so which versions are live or locked depends only on which steps have been taken, and
+//! not on their order.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -27,6 +28,7 @@ pub enum Action {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Change {
+    /// Known only if somebody saw it, so such a step has an end.
     pub adds: Option<Version>,
     pub retires: Option<Retire>,
     pub locks: Option<Version>,
@@ -57,7 +59,8 @@ struct State {
     open: Vec<usize>,
     live: BTreeSet<Version>,
     locked: BTreeSet<Version>,
-    highest: Option<Version>,
+    /// The lowest version that has yet to be added.
+    due: Option<Version>,
 }
 
 impl State {
@@ -71,7 +74,7 @@ impl State {
     }
 
     fn allows(&self, change: &Change) -> bool {
-        change.adds.is_none_or(|added| Some(added) > self.highest)
+        change.adds.is_none_or(|added| Some(added) == self.due)
             && change.only_if.is_none_or(|condition| self.holds(condition))
             && !names_any(change.retires, &self.locked)
             && change.locks.is_none_or(|version| change.adds == Some(version) || self.live.contains(&version))
@@ -108,12 +111,13 @@ impl State {
         }
     }
 
-    fn after(&self, index: usize, steps: &[Step]) -> Option<Self> {
+    fn after(&self, index: usize, steps: &[Step], versions: &BTreeSet<Version>) -> Option<Self> {
         let Action::Change(change @ Change { adds, retires, locks, .. }) = steps[index].action else { return None };
         if !self.allows(&change) {
             return None;
         }
-        let mut state = Self { highest: adds.or(self.highest), ..self.clone() };
+        let due = adds.map_or(self.due, |added| versions.range(added..).nth(1).copied());
+        let mut state = Self { due, ..self.clone() };
         state.open.retain(|&open| open != index);
         state.live.retain(|&live| !retires.is_some_and(|retire| retire.names(live)));
         state.live.extend(adds);
@@ -128,7 +132,9 @@ fn names_any(retire: Option<Retire>, versions: &BTreeSet<Version>) -> bool {
 
 pub fn search(mut steps: Vec<Step>) -> Result<(), Stuck> {
     steps.sort_by_key(|step| step.start);
-    let (mut stack, mut seen) = (vec![State::default()], HashSet::new());
+    let added = |step: &Step| if let Action::Change(change) = step.action { change.adds } else { None };
+    let versions: BTreeSet<_> = steps.iter().filter_map(added).collect();
+    let (mut stack, mut seen) = (vec![State { due: versions.first().copied(), ..State::default() }], HashSet::new());
     let mut furthest: Option<Stuck> = None;
     while let Some(mut state) = stack.pop() {
         state.advance(&steps);
@@ -136,7 +142,7 @@ pub fn search(mut steps: Vec<Step>) -> Result<(), Stuck> {
         if !seen.insert((state.next, state.open.clone())) {
             continue;
         }
-        let gave_up = seen.len() > MOST_STATES;
+        let gave_up = seen.len() > steps.len() + MOST_STATES;
         if furthest.as_ref().is_none_or(|stuck| stuck.step.end < urgent.end) {
             furthest = Some(Stuck { step: urgent.clone(), live: state.live.clone(), gave_up });
         }
@@ -146,7 +152,82 @@ pub fn search(mut steps: Vec<Step>) -> Result<(), Stuck> {
         // The most urgent is tried first.
         let mut choices = state.open.clone();
         choices.sort_by_key(|&index| std::cmp::Reverse(steps[index].end));
-        stack.extend(choices.into_iter().filter_map(|index| state.after(index, &steps)));
+        stack.extend(choices.into_iter().filter_map(|index| state.after(index, &steps, &versions)));
     }
     furthest.map_or(Ok(()), Err)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    /// The definition, with no short cuts: tries every step that real time lets come next.
+    fn has_order(steps: &[Step], live: &BTreeSet<Version>, locked: &BTreeSet<Version>, highest: Version) -> bool {
+        let Some(deadline) = steps.iter().map(|step| step.end).filter(|&end| end != NEVER).min() else { return true };
+        let newest = Condition::still(live.last().copied());
+        steps.iter().enumerate().filter(|(_, step)| step.start <= deadline).any(|(index, step)| {
+            let (mut live, mut locked, mut highest) = (live.clone(), locked.clone(), highest);
+            let fits = match step.action.clone() {
+                Action::Change(Change { adds, retires, locks, only_if }) => {
+                    let may = adds.is_none_or(|added| added > highest) && !names_any(retires, &locked);
+                    live.retain(|&version| retires.is_none_or(|retire| !retire.names(version)));
+                    live.extend(adds);
+                    locked.extend(locks);
+                    highest = adds.unwrap_or(highest);
+                    may && only_if.is_none_or(|condition| condition == newest) && locked.is_subset(&live)
+                }
+                Action::Conflict(condition) => condition != newest,
+                Action::Locked(retire) => names_any(Some(retire), &locked),
+                Action::Newest(version) => Condition::still(version) == newest,
+                Action::Has(version, is_live) => live.contains(&version) == is_live,
+                Action::All(versions) => versions == live,
+            };
+            fits && has_order(&[&steps[..index], &steps[index + 1..]].concat(), &live, &locked, highest)
+        })
+    }
+
+    /// Steps that overlap at random, and name only versions that had been seen when they began.
+    fn history(dice: &mut StdRng) -> Vec<Step> {
+        let (mut steps, mut made) = (Vec::new(), Vec::<(Version, Time)>::new());
+        for entry in 0..dice.random_range(3..9) {
+            let start = 2 * entry as Time + dice.random_range(0..3);
+            let mut end = start + dice.random_range(0..7);
+            let seen = made.iter().filter(|&&(_, at)| at < start).map(|&(version, _)| version).choose(dice);
+            let any = made.choose(dice).map(|&(version, _)| version);
+            let retire = seen.map(if dice.random() { Retire::Only } else { Retire::Through });
+            let action = match (dice.random_range(0..14), retire) {
+                (0, _) => Action::Conflict(Condition::still(any)),
+                (1, Some(retire)) => Action::Locked(retire),
+                (2 | 3, _) => Action::Newest(any),
+                (4, _) => Action::Has(any.unwrap_or_default(), dice.random()),
+                (5, _) => Action::All(made.iter().map(|made| made.0).filter(|_| dice.random_ratio(3, 4)).collect()),
+                (roll, _) => {
+                    let adds =
+                        (roll < 10).then(|| Version(100 * (entry as u64 + dice.random_range(1..4)) + entry as u64));
+                    made.extend(adds.map(|version| (version, end)));
+                    end = if adds.is_none() && dice.random_ratio(1, 3) { NEVER } else { end };
+                    let locks = adds.or(seen).filter(|_| dice.random_ratio(1, 4));
+                    let retires = retire.filter(|_| dice.random() && (adds.is_some() || locks.is_none()));
+                    let only_if = dice.random_ratio(1, 4).then(|| Condition::still(any));
+                    Action::Change(Change { adds, retires, locks, only_if })
+                }
+            };
+            steps.push(Step { start, end, action, entry });
+        }
+        steps
+    }
+
+    #[test]
+    fn the_short_cuts_change_no_verdict() {
+        let (mut dice, mut verdicts) = (StdRng::seed_from_u64(1), [0, 0]);
+        for _ in 0..200_000 {
+            let steps = history(&mut dice);
+            let is_sound = has_order(&steps, &BTreeSet::new(), &BTreeSet::new(), Version(0));
+            assert_eq!(search(steps.clone()).is_ok(), is_sound, "{steps:#?}");
+            verdicts[usize::from(is_sound)] += 1;
+        }
+        assert!(verdicts.iter().all(|&count| count > 40_000), "{verdicts:?}");
+    }
 }
