@@ -2,10 +2,12 @@
 //!
 //! It asks no process and believes no report: only the saved maps, the logs and the checksums.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use gridvault_block::Address;
 use gridvault_protocol::{
     SLOTS,
+    checkpoint::Children,
     manifest::Location,
     map::{DiskId, Map, Supernode},
     prefix::Prefix,
@@ -45,13 +47,13 @@ impl Census {
             return census;
         };
         let disks: Vec<_> = disks.iter().filter_map(|disk| Some((disk.id()?, disk))).collect();
-        let mut states = Vec::new();
+        let (mut states, mut children) = (Vec::new(), BTreeMap::new());
         for supernode in map.supernodes.values() {
             let find = |slot: usize| disks.iter().find(|(id, _)| *id == supernode.slots[slot].owner.disk);
             let owners = std::array::from_fn(|slot| find(slot).map(|(_, disk)| *disk));
-            states.extend(census.count(supernode, owners));
+            states.extend(census.count(supernode, owners, &mut children));
         }
-        census.count_dangling(&map, &states);
+        census.count_dangling(&map, &states, &children);
         census.leftover_files = disks.iter().map(|(id, disk)| leftovers(&map, &states, *id, disk)).sum();
         census
     }
@@ -62,13 +64,23 @@ impl Census {
         whole && self.dangling_pointers == 0 && self.leftover_files == 0 && self.complaints.is_empty()
     }
 
-    fn count(&mut self, supernode: &Supernode, owners: [Option<&Inspector>; SLOTS]) -> Option<State> {
+    fn count(
+        &mut self,
+        supernode: &Supernode,
+        owners: [Option<&Inspector>; SLOTS],
+        children: &mut BTreeMap<Address, Children>,
+    ) -> Option<State> {
         let prefix = supernode.prefix;
         self.supernodes += 1;
         if supernode.slots.iter().map(|slot| slot.owner.node).collect::<BTreeSet<_>>().len() < SLOTS {
             self.complaints.push(format!("supernode {prefix:?} has two slots on one node"));
         }
-        let mut logs: Vec<_> = owners.iter().flatten().filter_map(|disk| disk.state(prefix).ok()?).collect();
+        let load = |disk: &&Inspector| {
+            let state = disk.state(prefix).ok()??;
+            children.extend(disk.children(prefix, &state).ok()?);
+            Some(state)
+        };
+        let mut logs: Vec<_> = owners.iter().flatten().filter_map(load).collect();
         logs.retain(|state| state.position.term == supernode.term);
         if logs.len() < SLOTS {
             self.complaints.push(format!("only {} owners have the log of supernode {prefix:?}", logs.len()));
@@ -97,7 +109,7 @@ impl Census {
     }
 
     /// Walks every live tree.
-    fn count_dangling(&mut self, map: &Map, states: &[State]) {
+    fn count_dangling(&mut self, map: &Map, states: &[State], children: &BTreeMap<Address, Children>) {
         let mut waiting: Vec<_> = states.iter().flat_map(|state| state.roots.live()).map(|root| root.address).collect();
         let mut seen = BTreeSet::new();
         while let Some(address) = waiting.pop() {
@@ -105,7 +117,7 @@ impl Census {
             let state = states.binary_search_by_key(&prefix, |state| Some(state.prefix)).ok().map(|at| &states[at]);
             match state.and_then(|state| state.index.get(&address)) {
                 _ if !seen.insert(address) => {}
-                Some(entry) => waiting.extend(entry.shape.children()),
+                Some(_) => waiting.extend(children.get(&address).into_iter().flat_map(|children| &children[..])),
                 None => self.dangling_pointers += 1,
             }
         }

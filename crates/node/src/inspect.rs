@@ -1,9 +1,11 @@
 //! Reading a disk's files without a node, for checks that trust no status.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
+use gridvault_block::Address;
 use gridvault_platform::Files;
 use gridvault_protocol::{
+    checkpoint::Children,
     manifest::{ContainerId, Location},
     map::{DiskId, Map, Position, Term},
     prefix::Prefix,
@@ -11,7 +13,11 @@ use gridvault_protocol::{
 };
 
 use crate::{
-    peer::{log::Log, pieces::read_fragments, replica::Replica},
+    peer::{
+        log::{Log, run_reader},
+        pieces::read_fragments,
+        replica::Replica,
+    },
     store::{ChainFile, FileName, Volume, read_identity, replay},
 };
 
@@ -58,7 +64,21 @@ impl Inspector {
     /// The state at the end of the disk's log of `chain`, if it has one.
     pub fn state(&self, chain: Prefix) -> io::Result<Option<State>> {
         let log = Log::load(&self.0, chain);
-        log.exists().then(|| log.replay(&self.0, chain, None)).transpose()
+        let base = log.base.as_ref().map(|base| base.load(&run_reader(&self.0, chain))).transpose()?;
+        log.exists().then(|| log.replay(&self.0, chain, base.unwrap_or_default())).transpose()
+    }
+
+    /// Of every pointer block in `state`, which must have come from this disk's log of `chain`.
+    pub fn children(&self, chain: Prefix, state: &State) -> io::Result<BTreeMap<Address, Children>> {
+        let pointers = state.index.range(..).filter(|(_, entry)| !entry.shape.is_leaf());
+        let pointers: Vec<_> = pointers.map(|(address, _)| address).collect();
+        let children = Replica::load(&self.0, chain).children(&self.0, &pointers)?;
+        let missing = |address| io::Error::other(format!("the children of block {address} are missing"));
+        pointers
+            .into_iter()
+            .zip(children)
+            .map(|(it, children)| Ok((it, children.ok_or_else(|| missing(it))?)))
+            .collect()
     }
 
     /// Each container that is kept under `chain`, with its slot.

@@ -248,6 +248,12 @@ impl Files for Folder {
         Ok(())
     }
 
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        let (source, target, _names) = (self.path(from)?, self.path(to)?, self.names.read());
+        self.make_folders(&target)?;
+        fs::hard_link(source, target)
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.path(name)?;
         let names = self.names.write();

@@ -59,6 +59,16 @@ pub trait Files: Send + Sync {
     /// Atomic, replaces `to`, and is durable on return.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
+    /// Makes a new file with the bytes of one that will never change again, if possible without copying them.
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut offset = 0;
+        while let piece @ [_, ..] = &self.read(from, offset, 1 << 20)?[..] {
+            self.write(to, offset, piece)?;
+            offset += piece.len() as u64;
+        }
+        Ok(())
+    }
+
     /// Durable on return. Removing what is not there is no error.
     fn remove(&self, name: &str) -> io::Result<()>;
 

@@ -6,7 +6,7 @@
 //! collection does in an epoch: the levels, the verdicts and the advance. Each backup is a tree of 64 pointer blocks
 //! with 64 leaves each. Every night the same number of them are replaced by versions in which 5% of the leaves are new.
 
-use std::{sync::Arc, time::Instant};
+use std::{collections::HashMap, sync::Arc, time::Instant};
 
 use gridvault_api::{RequestId, Retention, Retire, RootRequest, Version};
 use gridvault_block::{Address, Codec, Domain, Origin, ReceiptKey, Subtree};
@@ -14,7 +14,7 @@ use gridvault_protocol::{
     coding::Payload,
     manifest::{ContainerId, Link, Location, Manifest, Record, Shape},
     map::{Position, Term},
-    round::{Changes, Phase, Round},
+    round::{Changes, Phase, Round, Sending, add_children},
     state::State,
 };
 
@@ -27,6 +27,8 @@ struct Grid {
     states: Vec<State>,
     waiting: Vec<Vec<Record>>,
     stored: [u32; SUPERNODES],
+    /// What leaders read from their disks.
+    children: HashMap<Address, Arc<[Address]>>,
 }
 
 fn supernode(address: &Address) -> usize {
@@ -58,6 +60,7 @@ impl Grid {
                 origin: Origin::default(),
             };
             let children = (height > 0).then(|| Arc::from(children));
+            self.children.extend(children.clone().map(|children| (address, children)));
             let shape = Shape { domain: Domain::SHARED, subtree: Subtree { height, bytes: 0 }, children };
             self.waiting[at].push(Record::Block { address, shape, location, oldest_receipt: None });
         }
@@ -99,7 +102,10 @@ impl Grid {
             loop {
                 let mut next = vec![Changes::new(); SUPERNODES];
                 for ((round, state), inbox) in rounds.iter_mut().zip(&self.states).zip(&inboxes) {
-                    for (address, change) in round.level(state, phase, inbox).expect("the counts are right") {
+                    let Sending { mut changes, parents } =
+                        round.level(state, phase, inbox).expect("the counts are right");
+                    parents.iter().for_each(|parent| add_children(&mut changes, &self.children[parent]));
+                    for (address, change) in changes {
                         *next[supernode(&address)].entry(address).or_default() += change;
                         messages += 1;
                     }
@@ -122,8 +128,12 @@ impl Grid {
 fn main() {
     for blocks in std::env::args().skip(1) {
         let backups = blocks.parse::<u64>().expect("a number of blocks").div_ceil(FAN_OUT * (FAN_OUT + 1) + 1);
-        let mut grid =
-            Grid { states: vec![State::default(); SUPERNODES], waiting: vec![Vec::new(); SUPERNODES], stored: [0; _] };
+        let mut grid = Grid {
+            states: vec![State::default(); SUPERNODES],
+            waiting: vec![Vec::new(); SUPERNODES],
+            stored: [0; _],
+            children: HashMap::new(),
+        };
         for backup in 0..backups {
             grid.back_up(backup, 0);
             if backup % CHANGED_BACKUPS == 0 {

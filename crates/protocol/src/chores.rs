@@ -50,7 +50,9 @@ pub enum Chore {
     /// Close the open container, since only closed ones are checked or rewritten.
     Close,
     CheckLog(u8),
-    Checkpoint,
+    Checkpoint {
+        thorough: bool,
+    },
 }
 
 pub struct Situation<'a> {
@@ -93,7 +95,7 @@ impl Situation<'_> {
         let writable = self.open && self.holdings.iter().all(|holdings| holdings.answering().is_some());
         let rewrites = if writable { self.rewrites() } else { Vec::new() };
         let scrubbing = self.scrubbing();
-        let checkpoint = (writable && self.wants_checkpoint()).then_some(Chore::Checkpoint);
+        let checkpoint = (writable && self.wants_checkpoint()).then_some(Chore::Checkpoint { thorough: self.thorough });
         let (scrubbed, compacted) = (scrubbing.is_empty(), writable && rewrites.is_empty() && checkpoint.is_none());
 
         let (urgent, repairs): (Vec<_>, Vec<_>) = self
@@ -103,6 +105,8 @@ impl Situation<'_> {
         let logs = self.owners_where(|_, holdings| {
             holdings.answering().is_some_and(|owner| owner.joined && owner.log_checked.is_none())
         });
+        // An owner that is still fetching the last checkpoint could not seal the next.
+        let checkpoint = checkpoint.filter(|_| logs.is_empty());
         let logs = logs.into_iter().map(Chore::CheckLog).collect();
         let regrouping = compacted.then(|| self.regrouping()).flatten().into_iter().collect();
         let lists =
@@ -292,11 +296,10 @@ impl Situation<'_> {
         groups.into_iter().map(Chore::Rewrite)
     }
 
-    /// A checkpoint costs as much as the whole state, so it waits until the log is a fair part of that.
     fn wants_checkpoint(&self) -> bool {
-        self.holdings.iter().filter_map(Holdings::answering).any(|owner| match self.thorough {
-            true => owner.log_bytes > (owner.checkpoint_bytes / 16).max(1024),
-            false => owner.log_bytes > (owner.checkpoint_bytes / 2).max(self.settings.checkpoint_after_bytes),
+        self.holdings.iter().filter_map(Holdings::answering).any(|owner| {
+            let least_bytes = if self.thorough { 1024 } else { self.settings.checkpoint_after_bytes };
+            owner.checkpoint.is_due(owner.log_bytes, self.state, least_bytes, self.thorough)
         })
     }
 }

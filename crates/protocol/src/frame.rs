@@ -17,9 +17,16 @@ impl From<Corrupt> for std::io::Error {
 }
 
 pub fn append(to: &mut Vec<u8>, value: &impl Serialize) {
+    append_with(to, |to| {
+        postcard::to_io(value, to).expect("our own types serialize, and a vector takes any write");
+    });
+}
+
+/// Appends a frame around whatever `write` appends.
+pub fn append_with(to: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
     let start = to.len();
     to.extend([0; HEADER_BYTES]);
-    postcard::to_io(value, &mut *to).expect("our own types serialize, and a vector takes any write");
+    write(to);
     let (header, body) = to[start..].split_at_mut(HEADER_BYTES);
     let length = body.len() as u64;
     header[..8].copy_from_slice(&length.to_le_bytes());
@@ -34,6 +41,14 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// Decodes the frame at the front of `bytes`, or only its leading fields, and moves `bytes` past all of it.
 pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Corrupt> {
+    let mut rest = *bytes;
+    let value = postcard::from_bytes(take_body(&mut rest)?).map_err(|_| Corrupt)?;
+    *bytes = rest;
+    Ok(value)
+}
+
+/// Checks the frame at the front of `bytes`, and moves `bytes` past it.
+pub fn take_body<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Corrupt> {
     let (length, rest) = bytes.split_first_chunk().ok_or(Corrupt)?;
     let (checksum, rest) = rest.split_first_chunk().ok_or(Corrupt)?;
     let length = u64::from_le_bytes(*length);
@@ -41,9 +56,8 @@ pub fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Corrupt> {
     if xxh3_64_with_seed(body, length) != u64::from_le_bytes(*checksum) {
         return Err(Corrupt);
     }
-    let value = postcard::from_bytes(body).map_err(|_| Corrupt)?;
     *bytes = rest;
-    Ok(value)
+    Ok(body)
 }
 
 pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, Corrupt> {

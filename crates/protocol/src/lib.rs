@@ -14,12 +14,14 @@ pub mod region;
 pub mod regroup;
 pub mod report;
 pub mod round;
+mod rows;
 pub mod served;
 pub mod state;
 pub mod status;
 pub mod steering;
 pub mod survey;
 pub mod trend;
+mod varint;
 
 /// The peers of a supernode, and the fragments of a block.
 pub const SLOTS: usize = 12;

@@ -1,11 +1,12 @@
-//! Finding blocks from a peer's own files, when there is no leader to ask (R7).
+//! Finding blocks in a peer's own files: when there is no leader to ask (R7), and for the children of pointer blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_block::{Address, Domain};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    checkpoint::Children,
     manifest::{Location, Manifest, Record, Shape, rewritten},
     state::Entry,
 };
@@ -18,10 +19,67 @@ pub struct Whereabouts {
     pub copies: Vec<Location>,
 }
 
-impl From<&Entry> for Whereabouts {
-    fn from(entry: &Entry) -> Self {
-        Self { shape: entry.shape.clone(), copies: vec![entry.location] }
+impl Whereabouts {
+    /// Takes the children of [`pointers_among`] the entries. A pointer block that has none is left out.
+    pub fn of_all(entries: &[Option<Entry>], children: Vec<Option<Children>>) -> Vec<Option<Self>> {
+        let mut children = children.into_iter();
+        let of = |entry: &Option<Entry>| {
+            let Entry { shape, location, .. } = (*entry)?;
+            let children = if shape.is_leaf() { None } else { Some(children.next()??) };
+            Some(Self {
+                shape: Shape { domain: shape.domain, subtree: shape.subtree, children },
+                copies: vec![location],
+            })
+        };
+        entries.iter().map(of).collect()
     }
+}
+
+pub fn pointers_among(addresses: &[Address], entries: &[Option<Entry>]) -> Vec<Address> {
+    let pointers = addresses.iter().zip(entries).filter(|(_, entry)| entry.is_some_and(|it| !it.shape.is_leaf()));
+    pointers.map(|(address, _)| *address).collect()
+}
+
+/// Which batches of a log may speak of a block's place, so that a search need not read the others.
+#[derive(Default)]
+pub struct Mentions {
+    /// Four bytes of an address, and the batch's place in the log.
+    all: BTreeSet<(u32, u32)>,
+    /// The same for the batches that store pointer blocks.
+    pointers: BTreeSet<(u32, u32)>,
+}
+
+impl Mentions {
+    pub fn scan(&mut self, batch: u32, manifest: &Manifest) {
+        for record in &manifest.records {
+            match record {
+                Record::Block { address, shape, .. } => {
+                    self.all.insert((tag(address), batch));
+                    self.pointers.extend((!shape.is_leaf()).then_some((tag(address), batch)));
+                }
+                Record::Healed { address, .. } => drop(self.all.insert((tag(address), batch))),
+                Record::Rewrite { copies, .. } => self.all.extend(copies.iter().map(|(it, _)| (tag(it), batch))),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn of_copies(&self, addresses: &[Address]) -> BTreeSet<u32> {
+        batches(&self.all, addresses)
+    }
+
+    pub fn of_children(&self, addresses: &[Address]) -> BTreeSet<u32> {
+        batches(&self.pointers, addresses)
+    }
+}
+
+fn tag(address: &Address) -> u32 {
+    address.0.last_chunk().copied().map_or(0, u32::from_le_bytes)
+}
+
+fn batches(mentions: &BTreeSet<(u32, u32)>, addresses: &[Address]) -> BTreeSet<u32> {
+    let tags = addresses.iter().map(tag);
+    tags.flat_map(|tag| mentions.range((tag, 0)..=(tag, u32::MAX))).map(|(_, batch)| *batch).collect()
 }
 
 /// Gathers every copy that a checkpoint and the log after it mention.
@@ -34,8 +92,8 @@ pub struct Search {
 
 impl Search {
     /// Starts from what the checkpoint has for each address.
-    pub fn new(entries: impl Iterator<Item = (Address, Option<Entry>)>) -> Self {
-        Self { found: entries.map(|(address, entry)| (address, entry.as_ref().map(Whereabouts::from))).collect() }
+    pub fn new(found: impl Iterator<Item = (Address, Option<Whereabouts>)>) -> Self {
+        Self { found: found.collect() }
     }
 
     pub fn scan(&mut self, manifest: &Manifest) {
@@ -60,6 +118,10 @@ impl Search {
         if let Some(Some(found)) = self.found.get_mut(address) {
             found.copies.push(copy);
         }
+    }
+
+    pub fn children(&self, address: &Address) -> Option<Children> {
+        self.found.get(address)?.as_ref()?.shape.children.clone()
     }
 
     pub fn result(&self, domain: Domain, address: &Address) -> Option<Whereabouts> {
@@ -88,12 +150,16 @@ mod tests {
 
         let mut checkpoint = crate::state::State::default();
         for (trimmed, manifest) in chain.log.iter().enumerate() {
-            let mut search = Search::new((0..4).map(address).map(|it| (it, checkpoint.index.get(&it).cloned())));
-            chain.log[trimmed..].iter().for_each(|manifest| search.scan(manifest));
+            let known = |address| Whereabouts::of_all(&[checkpoint.index.get(&address)], Vec::new()).remove(0);
+            let addresses: Vec<_> = (0..4).map(address).collect();
+            let mut search = Search::new(addresses.iter().map(|it| (*it, known(*it))));
+            let mut mentions = Mentions::default();
+            (trimmed..chain.log.len()).for_each(|batch| mentions.scan(batch as u32, &chain.log[batch]));
+            mentions.of_copies(&addresses).into_iter().for_each(|batch| search.scan(&chain.log[batch as usize]));
             for (address, entry) in chain.state.index.range(..) {
-                let found = search.result(Domain::SHARED, address).unwrap();
-                assert!(found.shape == entry.shape && found.copies.contains(&entry.location));
-                assert_eq!(search.result(Domain(1), address), None);
+                let found = search.result(Domain::SHARED, &address).unwrap();
+                assert!(entry.shape == (&found.shape).into() && found.copies.contains(&entry.location));
+                assert_eq!(search.result(Domain(1), &address), None);
             }
             assert_eq!(search.result(Domain::SHARED, &address(1)).unwrap().copies.last(), Some(&at(into, 0)));
             assert_eq!(search.result(Domain::SHARED, &address(3)), None);

@@ -4,14 +4,14 @@
 //! of what it was sent before, so the result is the same whoever computes it, however often, and however the
 //! addresses are divided among supernodes at the time (R18).
 
-use std::collections::{BTreeMap, BTreeSet, btree_map};
+use std::collections::{BTreeMap, btree_map};
 
 use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    manifest::{Shape, Tally},
-    state::State,
+    manifest::Tally,
+    state::{Entry, State},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,22 @@ pub type Changes = BTreeMap<Address, u64>;
 pub fn add(changes: &mut Changes, address: Address, change: u64) {
     let sum = changes.entry(address).or_default();
     *sum = sum.saturating_add(change);
+}
+
+/// What a supernode sends in one level.
+#[derive(Debug, Default)]
+pub struct Sending {
+    pub changes: Changes,
+    /// The children of these are still to be added, since they are on disk.
+    pub parents: Vec<Address>,
+}
+
+/// A parent counts once for each distinct child.
+pub fn add_children(changes: &mut Changes, children: &[Address]) {
+    let mut children = children.to_vec();
+    children.sort_unstable();
+    children.dedup();
+    children.into_iter().for_each(|child| add(changes, child, 1));
 }
 
 /// The counts are wrong. The round cannot finish, so the epoch stays open and nothing more is killed.
@@ -54,23 +70,30 @@ pub struct Round {
 struct Visited {
     frozen: Tally,
     tally: Tally,
-    shape: Shape,
+    leaf: bool,
+    /// In the epoch before, which makes it wanted.
+    touched: bool,
 }
 
 impl Round {
+    pub fn has_begun(&self) -> bool {
+        self.phase.is_some()
+    }
+
     /// Applies what was sent to this supernode in the level before, and returns what it sends in this one.
-    pub fn level(&mut self, state: &State, phase: Phase, received: &Changes) -> Result<Changes, Abort> {
-        let mut sent = Changes::new();
+    pub fn level(&mut self, state: &State, phase: Phase, received: &Changes) -> Result<Sending, Abort> {
+        let mut sent = Sending::default();
         if self.phase.replace(phase) != Some(phase) {
-            sent = from_roots(state, phase);
+            sent.changes = from_roots(state, phase);
             // Blocks touched two epochs ago were kept by that touch alone, unless something has come to point at them.
-            for address in state.collection.touched(if phase == Phase::Down { 2 } else { 1 }) {
-                self.visit(state, phase, *address, 0, &mut sent)?;
+            for (address, entry) in state.index.touched(if phase == Phase::Down { 2 } else { 1 }) {
+                self.visit(state, phase, (address, Some(entry)), 0, &mut sent.parents)?;
             }
         }
         for (address, change) in received {
-            self.visit(state, phase, *address, *change, &mut sent)?;
+            self.visit(state, phase, (*address, None), *change, &mut sent.parents)?;
         }
+        sent.parents.sort_unstable();
         Ok(sent)
     }
 
@@ -78,35 +101,36 @@ impl Round {
         &mut self,
         state: &State,
         phase: Phase,
-        address: Address,
+        (address, known): (Address, Option<Entry>),
         change: u64,
-        sent: &mut Changes,
+        parents: &mut Vec<Address>,
     ) -> Result<(), Abort> {
         let visited = if phase == Phase::Audit { &mut self.recount } else { &mut self.tallies };
         let entry = match visited.entry(address) {
             btree_map::Entry::Occupied(visited) => visited.into_mut(),
             btree_map::Entry::Vacant(unvisited) => {
-                let stored = state.index.get(&address).ok_or(Abort::UnknownChild(address))?;
+                let stored = known.or_else(|| state.index.get(&address)).ok_or(Abort::UnknownChild(address))?;
                 let tally = if phase == Phase::Audit { Tally::default() } else { stored.tally };
-                unvisited.insert(Visited { frozen: stored.tally, tally, shape: stored.shape.clone() })
+                let (leaf, touched) = (stored.shape.is_leaf(), stored.touched[1]);
+                unvisited.insert(Visited { frozen: stored.tally, tally, leaf, touched })
             }
         };
         let tally = &mut entry.tally;
         if phase == Phase::Down {
             tally.count = tally.count.checked_sub(change).ok_or(Abort::NegativeCount(address))?;
-            let wanted = tally.count > 0 || state.collection.touched(1).contains(&address);
+            let wanted = tally.count > 0 || entry.touched;
             if tally.counted && !wanted {
                 *tally = Tally { count: 0, counted: false, condemned: Some(state.epoch()) };
-                send_to_children(entry, sent);
+                parents.extend((!entry.leaf).then_some(address));
             }
         } else {
             tally.count = tally.count.saturating_add(change);
             if !tally.counted {
-                if tally.condemned.is_some() && !entry.shape.is_leaf() {
+                if tally.condemned.is_some() && !entry.leaf {
                     crate::mark("a revived subtree");
                 }
                 *tally = Tally { counted: true, condemned: None, ..*tally };
-                send_to_children(entry, sent);
+                parents.extend((!entry.leaf).then_some(address));
             }
         }
         Ok(())
@@ -122,12 +146,12 @@ impl Round {
     pub fn disputed(&self, state: &State) -> Option<Address> {
         let mut entries = state.index.range(..).take_while(|_| self.phase == Some(Phase::Audit));
         let disputed = entries.find(|(address, entry)| {
-            let judged = state.collection.verdict_on(address).unwrap_or(entry.tally);
+            let judged = entry.judged();
             let recounted = self.recount.get(address).map(|visited| visited.tally).unwrap_or_default();
             let wrongly_condemned = recounted.counted && judged.condemned.is_some();
             (judged.count, judged.counted) != (recounted.count, recounted.counted) || wrongly_condemned
         });
-        disputed.map(|(address, _)| *address)
+        disputed.map(|(address, _)| address)
     }
 }
 
@@ -148,10 +172,4 @@ fn from_roots(state: &State, phase: Phase) -> Changes {
         }
     }
     sent
-}
-
-fn send_to_children(parent: &Visited, sent: &mut Changes) {
-    for child in parent.shape.children().iter().collect::<BTreeSet<_>>() {
-        add(sent, *child, 1);
-    }
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     QUORUM, SLOTS,
+    checkpoint::Weight,
     manifest::ContainerId,
     map::{Holder, Mount, Supernode},
     report::{Spread, Survey},
@@ -27,16 +28,17 @@ pub struct Inventory {
     pub joined: bool,
     pub full: bool,
     pub containers: BTreeMap<ContainerId, Held>,
-    /// As [`Held::checked`], for the log and its checkpoint.
+    /// As [`Held::checked`], for the log and its checkpoint. `None` while the disk lacks any run of that.
     pub log_checked: Option<u64>,
     pub log_bytes: u64,
-    pub checkpoint_bytes: u64,
+    /// Of the checkpoint that the log follows.
+    pub checkpoint: Weight,
 }
 
 impl Inventory {
     pub fn empty(mount: Mount) -> Self {
-        let containers = BTreeMap::new();
-        Self { mount, joined: false, full: false, containers, log_checked: None, log_bytes: 0, checkpoint_bytes: 0 }
+        let (containers, checkpoint) = Default::default();
+        Self { mount, joined: false, full: false, containers, log_checked: None, log_bytes: 0, checkpoint }
     }
 
     fn whole(&self, id: ContainerId, container: &Container) -> Option<Held> {

@@ -13,12 +13,12 @@ use std::{
 use gridvault_api::{Key, RequestId, Retention, Retire, RootRequest, Version};
 use gridvault_block::{Address, Codec, Domain, Epoch, Origin, Receipt, Subtree};
 use gridvault_protocol::{
-    checkpoint::Writer,
+    checkpoint::{Delta, Reader, Run, Writer},
     coding::Payload,
     manifest::{ContainerId, Link, Location, Manifest, Record, Shape, Tally},
     map::{DiskId, Holder, NodeId, Position},
     prefix::Prefix,
-    round::{Changes, Phase, Round},
+    round::{Changes, Phase, Round, Sending, add_children},
     state::{Offer, Outcome, State},
 };
 
@@ -270,7 +270,13 @@ impl Grid<'_> {
                     sent.range(addresses.clone()).for_each(|(to, change)| *received.entry(*to).or_default() += change);
                 }
                 let Supernode { state, round, sent } = &mut self.supernodes[index];
-                sent.push(round.level(state, phase, &received).expect("a round is never aborted"));
+                let Sending { mut changes, parents } =
+                    round.level(state, phase, &received).expect("no round is aborted");
+                let World { addresses, children, .. } = self.world;
+                for (_, children) in addresses.iter().zip(children).filter(|(address, _)| parents.contains(address)) {
+                    add_children(&mut changes, &children.iter().map(|child| addresses[*child]).collect::<Vec<_>>());
+                }
+                sent.push(changes);
             }
         }
     }
@@ -329,7 +335,7 @@ impl Grid<'_> {
         let marked = self.world.reach(touched.chain(roots.iter().copied()));
         for block in blocks.clone().filter(|&block| self.is_stored(block)) {
             let (state, address) = (self.state_of(block), &self.world.addresses[block]);
-            let tally = state.collection.verdict_on(address).unwrap_or(state.index.get(address).unwrap().tally);
+            let tally = state.index.get(address).unwrap().judged();
             let parents = blocks.clone().filter(|&other| marked[other] && self.world.children[other].contains(&block));
             let count = (parents.count() + roots.iter().filter(|top| **top == block).count()) as u64;
             let too_new = self.blocks[block].touched_now && tally == Tally::default();
@@ -367,8 +373,7 @@ fn fingerprint(grid: &Grid, index: usize) -> u64 {
     (index, grid.epoch.0 - state.epoch().0).hash(&mut hasher);
     if let Some(address) = grid.world.addresses.get(index) {
         state.index.get(address).map(|entry| aged(entry.tally)).hash(&mut hasher);
-        state.collection.verdict_on(address).map(aged).hash(&mut hasher);
-        [0, 1, 2].map(|ago| state.collection.touched(ago).contains(address)).hash(&mut hasher);
+        state.index.get(address).map(|entry| (entry.verdict.map(aged), entry.touched)).hash(&mut hasher);
     } else {
         // Once a round is over, the changes that it read are of no further use.
         let changes = state.roots.frozen_changes().filter(|(_, change)| *change != 0 && state.epoch() == grid.epoch);
@@ -459,8 +464,10 @@ fn random_world(dice: &mut Dice) -> World {
 }
 
 fn through_checkpoint(state: &State) -> State {
-    let (file, checkpoint) = Writer::new(state.clone()).piece();
-    let loaded = checkpoint.unwrap().load(|offset, length| Ok(file[offset as usize..][..length].to_vec())).unwrap();
+    let mut writer = Writer::new(0, state.clone(), Reader::default(), 0, Delta::default());
+    let (file, checkpoint) = writer.piece(&|_: &Run, _, _| unreachable!("there are no older runs")).unwrap();
+    let read = |_: &Run, offset: u64, length| Ok(file[offset as usize..][..length].to_vec());
+    let loaded = checkpoint.unwrap().load(&read).unwrap();
     assert_eq!(loaded, *state, "a checkpoint carries the whole state");
     loaded
 }
@@ -496,7 +503,10 @@ fn run(seed: u64, reached: &mut BTreeSet<&'static str>) -> Result<(), &'static s
             match dice.below(40) {
                 0 if grid.supernodes.len() < 5 => {
                     note("a split in a round", has_levels);
-                    let judged = world.addresses.iter().any(|address| state.collection.verdict_on(address).is_some());
+                    let judged = world
+                        .addresses
+                        .iter()
+                        .any(|address| state.index.get(address).is_some_and(|it| it.verdict.is_some()));
                     note("a split in a verdict", judged && !state.collection.has_verdict());
                     note("a split after a verdict", judged && state.collection.has_verdict());
                     let children = state.prefix.children().unwrap();
@@ -506,7 +516,7 @@ fn run(seed: u64, reached: &mut BTreeSet<&'static str>) -> Result<(), &'static s
                 1 => grid.supernodes[index] = Supernode::open(through_checkpoint(&state), state.prefix),
                 2 => {
                     grid.supernodes[index].record(Record::Close);
-                    let copies: Vec<_> = state.index.range(..).map(|(at, entry)| (*at, entry.location)).collect();
+                    let copies: Vec<_> = state.index.range(..).map(|(at, entry)| (at, entry.location)).collect();
                     rewrites.entry((state.prefix, state.position.term)).or_insert((grid.new_container(index), copies));
                 }
                 3 => {

@@ -63,7 +63,7 @@ pub fn check_nothing_else(grid: &Grid, blocks: &BTreeSet<Address>) -> Check {
     let mut needed = BTreeSet::new();
     for supernode in map.supernodes.values() {
         let (prefix, state) = (supernode.prefix, platters.state(supernode).ok_or("a supernode has no log")?);
-        if !state.index.range(..).map(|(address, _)| address).eq(blocks.range(prefix.addresses())) {
+        if !state.index.range(..).map(|(address, _)| address).eq(blocks.range(prefix.addresses()).copied()) {
             return Err(format!("P3: after collection, {prefix:?} has other blocks than its roots reach"));
         }
         for (slot, owner) in (0..).zip(supernode.slots.iter().map(|slot| platters.name(slot.owner))) {

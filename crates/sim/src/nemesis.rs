@@ -12,7 +12,7 @@ use gridvault_protocol::{QUORUM, SLOTS};
 use gridvault_wire::{
     Request,
     leader::AskRelease,
-    peer::{Append, Compare, CopyFragments, Fill, Join, ReadCheckpoint, ReadLog, Sweep},
+    peer::{Append, Compare, CopyFragments, Fill, Join, ReadLog, ReadRun, Sweep},
 };
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -97,7 +97,7 @@ pub fn growth_steps() -> Vec<Step> {
         Join::KIND,
         Compare::KIND,
         ReadLog::KIND,
-        ReadCheckpoint::KIND,
+        ReadRun::KIND,
         Append::KIND,
         Fill::KIND,
         CopyFragments::KIND,

@@ -11,6 +11,7 @@ use std::{
 use gridvault_block::{Address, Epoch};
 use gridvault_node::inspect::Inspector;
 use gridvault_protocol::{
+    checkpoint::Children,
     manifest::Tally,
     map::{Map, Supernode},
     state::State,
@@ -45,7 +46,7 @@ impl Oracle {
 
         for parent in before.supernodes.values().filter(|parent| map.heirs(parent.prefix).count() > 1) {
             let state = state_where(grid, &before, parent, |state| state.position.term == parent.term);
-            if state.is_some_and(|state| state.contents().inherited_bytes > 0) {
+            if state.is_some_and(|(state, _)| state.contents().inherited_bytes > 0) {
                 grid.world.mark("a split of an unfinished child");
             }
         }
@@ -56,20 +57,20 @@ impl Oracle {
         let (mut blocks, mut counts, mut edge) = (BTreeMap::new(), BTreeMap::<Address, i64>::new(), Vec::new());
         for supernode in map.supernodes.values() {
             let (prefix, judged) = (supernode.prefix, |it: &State| it.epoch() == epoch && it.collection.has_verdict());
-            let mut state = state_where(grid, map, supernode, judged)
+            let (mut state, children) = state_where(grid, map, supernode, judged)
                 .ok_or_else(|| format!("R17: epoch {epoch} has ended, and no disk has the verdict of {prefix:?}"))?;
             // It is its parent's, if the supernode has written nothing yet.
             state.roots.narrow(prefix);
             state.roots.frozen().for_each(|(top, change)| *counts.entry(top).or_default() += change);
-            edge.extend(state.collection.touched(1).range(prefix.addresses()));
             for (address, entry) in state.index.range(prefix.addresses()) {
+                edge.extend(entry.touched[1].then_some(address));
                 let block = Block {
-                    children: entry.shape.children().iter().copied().collect(),
+                    children: children.get(&address).into_iter().flat_map(|it| it.iter().copied()).collect(),
                     before: entry.tally,
-                    judged: state.collection.verdict_on(address).unwrap_or(entry.tally),
-                    touched_since: state.collection.touched(0).contains(address),
+                    judged: entry.judged(),
+                    touched_since: entry.touched[0],
                 };
-                blocks.insert(*address, block);
+                blocks.insert(address, block);
             }
         }
         edge.extend(counts.iter().filter(|(_, count)| **count > 0).map(|(top, _)| *top));
@@ -102,11 +103,19 @@ impl Oracle {
     }
 }
 
-/// From the first disk on which the supernode's log, or an ancestor's, leads to such a state.
-fn state_where(grid: &Grid, map: &Map, supernode: &Supernode, test: impl Fn(&State) -> bool) -> Option<State> {
+/// From the first disk on which the supernode's log, or an ancestor's, leads to such a state. With its children.
+fn state_where(
+    grid: &Grid,
+    map: &Map,
+    supernode: &Supernode,
+    test: impl Fn(&State) -> bool,
+) -> Option<(State, BTreeMap<Address, Children>)> {
     let holders = supernode.slots.iter().flat_map(|slot| slot.holders());
     let disks = holders.filter_map(|holder| map.nodes.get(&holder.node)).flat_map(|node| grid.disks(&node.card.name));
     disks.filter_map(|disk| Inspector::recover(disk.platter()).ok()).find_map(|disk| {
-        supernode.prefix.lineage().filter_map(|chain| disk.state(chain).ok()?).find(|state| test(state))
+        supernode.prefix.lineage().find_map(|chain| {
+            let state = disk.state(chain).ok()?.filter(&test)?;
+            disk.children(chain, &state).ok().map(|children| (state, children))
+        })
     })
 }

@@ -27,7 +27,7 @@ requests! {
 
     24: Compare => Comparison, on Read;
     25: ReadLog => Bytes, on Read;
-    26: ReadCheckpoint => Bytes, on Read;
+    26: ReadRun => Bytes, on Copy;
     27: Find => Vec<Option<Whereabouts>>, on Read;
     28: ReadFragments => Pieces, on Read;
     29: CopyFragments => Pieces, on Copy;
@@ -37,6 +37,7 @@ requests! {
     32: CheckLog => (), on Background;
     33: Sweep => (), on Control;
     34: Ping => (), on Control;
+    39: AskBases => Vec<(Prefix, Option<Checkpoint>)>, on Read;
 }
 
 /// One slot of one supernode on one disk, in the sender's term.
@@ -94,12 +95,9 @@ pub struct Checkpointing(pub Seat, pub CheckpointStep);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CheckpointStep {
-    Write {
-        position: Position,
-        offset: u64,
-        bytes: Bytes,
-    },
-    /// Makes the file durable, and checks it.
+    /// A piece of the run that the next checkpoint adds.
+    Write { run: u64, offset: u64, bytes: Bytes },
+    /// Makes all its runs durable, and checks those that are new to the disk.
     Seal(Checkpoint),
     /// Drops the log up to the checkpoint, which all 12 peers have sealed (R3).
     Trim(Checkpoint),
@@ -133,13 +131,22 @@ pub struct ReadLog {
     pub end: Position,
 }
 
-/// One piece of a checkpoint's file.
+/// Asks which checkpoints a disk has all the runs of: that of `prefix`, and those of its ancestors.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadCheckpoint {
+pub struct AskBases {
     pub holder: Holder,
     pub prefix: Prefix,
-    pub position: Position,
+}
+
+/// One piece of a checkpoint's run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRun {
+    pub holder: Holder,
+    pub prefix: Prefix,
+    pub run: u64,
     pub offset: u64,
+    /// `None` if a term cannot open without it, and then no budget holds it back.
+    pub urgency: Option<Urgency>,
 }
 
 /// Locates blocks from the disk's own checkpoint and log, which may be behind.
@@ -244,7 +251,8 @@ pub struct Filled {
     pub in_doubt: bool,
 }
 
-/// Has an owner read its log and checkpoint through. If they have rotted it drops them, and leaves the term.
+/// Has an owner fetch what it lacks of its checkpoint, and read that and its log through. If they have rotted it drops
+/// them, and leaves the term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckLog(pub Seat);
 

@@ -1,63 +1,93 @@
 //! A checkpoint and the manifests after it, as a leader loads them and then works with them.
 //!
-//! The parts of the input are a page of entries, the rest of the state, and the records of each batch.
+//! The parts of the input are a page of entries, a page of children, the rest of the state, a directory, and
+//! the records of each batch.
 
 use gridvault_api::ListRequest;
-use gridvault_block::{Address, Domain};
+use gridvault_block::Domain;
 use gridvault_protocol::{
-    checkpoint::{Checkpoint, Writer},
-    locate::Search,
+    checkpoint::{Checkpoint, Delta, Reader, Run, Writer},
+    frame,
+    locate::{Mentions, Search},
     manifest::{Link, Manifest},
     map::Position,
     round::{Changes, Phase, Round},
-    state::{Entry, State},
+    state::State,
     survey,
 };
 use gridvault_wire::{Request, peer::Append};
 
 use crate::input::{decode, encode, join, seal, split};
 
+/// The runs' files, by their ids.
+type Files = Vec<Vec<u8>>;
+
 pub fn run(input: &[u8]) {
-    let [page, rest, batches @ ..] = &split(input)[..] else { return };
-    let mut state = load(page, rest).unwrap_or_default();
-    let mut search = Search::new(state.index.range(..).map(|(address, entry)| (*address, Some(entry.clone()))));
+    let [entries, children, rest, directory, batches @ ..] = &split(input)[..] else { return };
+    let mut files = vec![[entries, children, rest, directory].map(|part| seal(part)).concat()];
+    let loaded = open(&files, rest, seal(directory).len());
+    let kept = usize::from(loaded.is_some());
+    let (mut state, last) = loaded.unwrap_or_default();
+    let addresses: Vec<_> = state.index.range(..).map(|(address, _)| address).collect();
+    let found = last.whereabouts(&reader(&files), &addresses).unwrap_or_default();
+    let mut search = Search::new(addresses.into_iter().zip(found));
+    let (mut delta, mut mentions, prefix) = (Delta::default(), Mentions::default(), state.prefix);
     for records in batches.iter().filter_map(|batch| decode(batch)) {
         let position = Position { number: state.position.number.wrapping_add(1), ..state.position };
         let manifest = Manifest { link: Link { position, previous: state.position }, records };
         state.apply(&manifest);
         search.scan(&manifest);
+        mentions.scan(0, &manifest);
+        delta.scan(&manifest);
     }
     examine(&state);
 
-    let (mut writer, mut file) = (Writer::new(state.clone()), Vec::new());
-    let checkpoint = loop {
-        let (piece, checkpoint) = writer.piece();
+    // No leader widens its prefix, or stores a block that lies outside it.
+    let is_sane = prefix.covers(state.prefix) && state.index.range(..).all(|(it, _)| state.prefix.contains(&it));
+    let kept = if prefix == state.prefix { kept } else { 0 };
+    let writer = Writer::new(1, state.clone(), last, kept, delta);
+    if let Some(checkpoint) = write(writer, &mut files).filter(|_| is_sane) {
+        assert!(checkpoint.load(&reader(&files)).unwrap() == state, "R3: a checkpoint carries the whole state");
+    }
+}
+
+fn reader(files: &Files) -> impl Fn(&Run, u64, usize) -> std::io::Result<Vec<u8>> {
+    |run, offset, length| Ok(files[run.id as usize].iter().skip(offset as usize).take(length).copied().collect())
+}
+
+fn open(files: &Files, rest: &[u8], directory_bytes: usize) -> Option<(State, Reader)> {
+    let run = [[0, files[0].len(), 0, files[0].len() - directory_bytes, 0]];
+    let checkpoint: Checkpoint = decode(&encode(&(decode::<State>(rest)?.position, &run[..], 0u64)))?;
+    Some((checkpoint.load(&reader(files)).ok()?, checkpoint.open(&reader(files)).ok()?))
+}
+
+fn write(mut writer: Writer, files: &mut Files) -> Option<Checkpoint> {
+    let mut file = Vec::new();
+    loop {
+        let (piece, checkpoint) = writer.piece(&reader(files)).ok()?;
         file.extend(piece);
-        if let Some(checkpoint) = checkpoint {
-            break checkpoint;
+        if checkpoint.is_some() {
+            files.push(file);
+            return checkpoint;
         }
-    };
-    assert!(checkpoint.load(reader(&file)).unwrap() == state, "R3: a checkpoint carries the whole state");
+    }
 }
 
-fn reader(file: &[u8]) -> impl Fn(u64, usize) -> std::io::Result<Vec<u8>> {
-    |offset, length| Ok(file[offset as usize..][..length].into())
-}
-
-fn load(page: &[u8], rest: &[u8]) -> Option<State> {
-    let position = decode::<State>(rest)?.position;
-    let (page, rest) = (seal(page), seal(rest));
-    let directory = seal(&encode(&(vec![Address([0; 32])], vec![page.len() as u64])));
-    let file = [&page[..], &rest, &directory].concat();
-    let checkpoint: Checkpoint = decode(&encode(&(position, file.len(), page.len() + rest.len(), 0)))?;
-    checkpoint.load(reader(&file)).ok()
+/// The bodies of the frames of a run, if it has one page of each kind.
+fn parts_of(state: &State, log: &[&Manifest]) -> Option<Vec<Vec<u8>>> {
+    let (mut delta, mut files) = (Delta::default(), Files::new());
+    log.iter().for_each(|manifest| delta.scan(manifest));
+    write(Writer::new(0, state.clone(), Reader::default(), 0, delta), &mut files)?;
+    let mut file = &files[0][..];
+    let bodies: Vec<_> = std::iter::from_fn(|| Some(frame::take_body(&mut file).ok()?.to_vec())).collect();
+    (bodies.len() == 4).then_some(bodies)
 }
 
 /// All that a leader works out from a state.
 pub fn examine(state: &State) {
     state.contents();
     state.roots.list(&gridvault_api::Grant::founder(), &ListRequest { all_versions: true, ..ListRequest::default() });
-    state.index.range(..).for_each(|(address, _)| _ = state.offer(Domain::SHARED, address));
+    state.index.range(..).for_each(|(address, _)| _ = state.offer(Domain::SHARED, &address));
     let (supernode, holdings) = (super::map::any_supernode(), Default::default());
     survey::summarize(state, &supernode, &holdings, &survey::compare(state, &supernode, &holdings));
 
@@ -66,7 +96,7 @@ pub fn examine(state: &State) {
         let mut changes = Changes::new();
         while let Ok(sent) = round.level(state, phase, &changes) {
             // The others would go to other supernodes.
-            changes = sent.into_iter().filter(|(address, _)| state.index.get(address).is_some()).collect();
+            changes = sent.changes.into_iter().filter(|(address, _)| state.index.get(address).is_some()).collect();
             if changes.is_empty() {
                 break;
             }
@@ -80,13 +110,14 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let requests = super::node::requests_to(3).into_iter().filter(|request| request[1] == Append::KIND);
     let appends = requests.filter_map(|request| decode::<Append>(&request[2..]));
     let batches: Vec<Manifest> = appends.filter_map(|append| decode(&append.manifest)).collect();
-    let (mut state, mut seeds) = (State::default(), Vec::new());
+    let (mut state, mut log, mut seeds) = (State::default(), Vec::new(), Vec::new());
     for (index, manifest) in batches.iter().enumerate() {
-        let page: Vec<(&Address, &Entry)> = state.index.range(..).collect();
+        let parts = parts_of(&state, &log).unwrap_or(vec![Vec::new(); 4]);
         let next = batches[index..].iter().take(4).map(|manifest| encode(&manifest.records));
-        seeds.push(join([encode(&page), encode(&state)].into_iter().chain(next)));
+        seeds.push(join(parts.into_iter().chain(next)));
         if manifest.link.previous == state.position {
             state.apply(manifest);
+            log.push(manifest);
         }
     }
     seeds

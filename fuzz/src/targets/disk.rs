@@ -55,7 +55,7 @@ fn questions(inspector: &Inspector, prefix: Prefix) -> Vec<Vec<u8>> {
     let (holder, end) = (Holder { node: NodeId(0), disk }, inspector.last(prefix));
     let mut addresses = vec![Address([0; 32]), Address([0xff; 32])];
     if let Ok(Some(state)) = inspector.state(prefix) {
-        addresses.extend(state.index.range(..).take(2).map(|(address, _)| *address));
+        addresses.extend(state.index.range(..).take(2).map(|(address, _)| address));
         inspector.has_fragments(prefix, 3, &state.index.range(..).map(|(_, entry)| entry.location).collect::<Vec<_>>());
         super::chain::examine(&state);
     }

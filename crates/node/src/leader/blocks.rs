@@ -1,14 +1,15 @@
 //! Queries, writes, renewals and locating. A hit on a live block reads one snapshot, and writes nothing.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridvault_api::Error;
 use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
 use gridvault_protocol::{
     coding::Coded,
-    manifest::{Location, Record, Shape},
+    locate::{Whereabouts, pointers_among},
+    manifest::{Location, Record},
     map::Map,
-    state::{Entry, Offer, Outcome, State},
+    state::{Entry, Offer, Outcome, Outline, State},
 };
 use gridvault_wire::{
     Fault,
@@ -17,6 +18,9 @@ use gridvault_wire::{
 
 use super::{Leader, OPENING_PATIENCE, not_writable, sequencer::Item};
 use crate::context::within;
+
+/// After this long, a reader does better to ask the other peers.
+const DISK_PATIENCE: Duration = Duration::from_millis(700);
 
 impl Leader {
     pub async fn query(self: Arc<Self>, Query { domain, addresses, .. }: Query) -> Result<Vec<Option<Receipt>>, Fault> {
@@ -28,15 +32,15 @@ impl Leader {
             match self.offer(&state, domain, address) {
                 // R10: it might stand for a block that is lost. The client will ask for its children instead.
                 Offer::Hit(entry) if loss_suspected && !entry.shape.is_leaf() => {}
-                Offer::Hit(entry) => receipts[index] = Some(sign(&map, *address, &entry.shape, state.epoch())),
-                Offer::AfterTouch(entry) => condemned.push((index, *address, &entry.shape)),
+                Offer::Hit(entry) => receipts[index] = Some(sign(&map, *address, entry.shape, state.epoch())),
+                Offer::AfterTouch(entry) => condemned.push((index, *address, entry.shape)),
                 Offer::Missing => {}
             }
         }
         let touches = condemned.iter().map(|(_, address, _)| touch(*address, None)).collect();
         for ((index, address, shape), (outcome, _)) in condemned.iter().zip(self.propose(touches).await?) {
             if let Outcome::Touched(epoch) = outcome {
-                receipts[*index] = Some(sign(&map, *address, shape, epoch));
+                receipts[*index] = Some(sign(&map, *address, *shape, epoch));
             }
         }
         Ok(receipts)
@@ -57,7 +61,7 @@ impl Leader {
             return Err(Error::Full.into());
         }
 
-        let sign_as_hit = |(_, upload): &(_, Upload)| sign(&map, upload.address, &upload.shape, state.epoch());
+        let sign_as_hit = |(_, upload): &(_, Upload)| sign(&map, upload.address, (&upload.shape).into(), state.epoch());
         let mut receipts: Vec<_> = uploads.iter().map(sign_as_hit).collect();
         let new: Vec<_> = (0..uploads.len()).filter(|&index| !uploads[index].0).collect();
         let items = self.context.host.compute(|| verify_and_code(uploads)).await.map_err(Error::from)?;
@@ -105,8 +109,14 @@ impl Leader {
 
     pub async fn locate(self: Arc<Self>, request: Locate) -> Result<Vec<Option<Located>>, Fault> {
         let (state, term) = (self.state().await?, self.supernode.term);
-        let locate = |address| Some(Located { term, whereabouts: state.entry(request.domain, address)?.into() });
-        let located: Vec<_> = request.addresses.iter().map(locate).collect();
+        let entries: Vec<_> = request.addresses.iter().map(|address| state.entry(request.domain, address)).collect();
+        let pointers = pointers_among(&request.addresses, &entries);
+        let children = within(DISK_PATIENCE, "the leader's disk", self.children(&pointers)).await??;
+        if children.contains(&None) {
+            return Err(Fault::NotNow("a block was collected while it was being located".into()));
+        }
+        let found = Whereabouts::of_all(&entries, children).into_iter();
+        let located: Vec<_> = found.map(|whereabouts| Some(Located { term, whereabouts: whereabouts? })).collect();
         if request.confirm || located.contains(&None) {
             self.peers.confirm().await?;
         }
@@ -124,16 +134,16 @@ impl Leader {
         Ok((self.context.map()?, chain.map_err(|_| not_writable())?.state))
     }
 
-    fn offer<'a>(&self, state: &'a State, domain: Domain, address: &Address) -> Offer<'a> {
+    fn offer(&self, state: &State, domain: Domain, address: &Address) -> Offer {
         match state.offer(domain, address) {
-            Offer::Hit(entry) | Offer::AfterTouch(entry) if !self.is_in_reach(entry) => Offer::Missing,
+            Offer::Hit(entry) | Offer::AfterTouch(entry) if !self.is_in_reach(&entry) => Offer::Missing,
             offer => offer,
         }
     }
 
     /// Whether the block is stored, and no new copy of it is needed.
     pub(super) fn is_sound(&self, state: &State, address: &Address) -> bool {
-        state.index.get(address).is_some_and(|entry| self.is_in_reach(entry)) && state.index.damage(address).is_none()
+        state.index.get(address).is_some_and(|entry| self.is_in_reach(&entry)) && state.index.damage(address).is_none()
     }
 
     fn is_in_reach(&self, entry: &Entry) -> bool {
@@ -156,7 +166,7 @@ fn verify_and_code(uploads: Vec<(bool, Upload)>) -> Result<Vec<Item>, BadBlock> 
     Ok(items)
 }
 
-fn sign(map: &Map, address: Address, shape: &Shape, epoch: Epoch) -> Receipt {
+fn sign(map: &Map, address: Address, shape: Outline, epoch: Epoch) -> Receipt {
     map.receipt_key.sign(address, shape.domain, shape.subtree, epoch)
 }
 

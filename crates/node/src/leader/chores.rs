@@ -15,7 +15,6 @@ use futures::{
 use gridvault_block::Address;
 use gridvault_protocol::{
     SLOTS,
-    checkpoint::Writer,
     chores::{Chore, Urgency, container_length},
     manifest::{ContainerId, Location, Record, rewritten},
     regroup::lay_out,
@@ -121,7 +120,7 @@ impl Leader {
                 }
                 checked?;
             }
-            Chore::Checkpoint => self.checkpoint().await?,
+            Chore::Checkpoint { thorough } => self.checkpoint(*thorough).await?,
         }
         Ok(Vec::new())
     }
@@ -239,25 +238,26 @@ impl Leader {
     }
 
     /// R3: no peer trims its log before all 12 have the checkpoint.
-    async fn checkpoint(&self) -> Result<(), Fault> {
+    async fn checkpoint(&self, thorough: bool) -> Result<(), Fault> {
         let state = self.chain_where(|chain| chain.open).await.state;
-        let (position, mut writer, mut offset) = (state.position, Writer::new(State::clone(&state)), 0);
+        let draft = self.disk.begin_checkpoint(self.own_seat(), Arc::unwrap_or_clone(state), thorough).await;
+        let (mut draft, mut offset) = (draft.map_err(|fault| self.failed_to_read(fault))?, 0);
         let tell_all = async |step: CheckpointStep| {
             let tell = async |request: Checkpointing| self.context.ask(request.0.holder.node, &request, PATIENCE).await;
             try_join_all(self.peers.seats.map(|seat| tell(Checkpointing(seat, step.clone())))).await
         };
         let checkpoint = loop {
-            let (piece, finished);
-            ((piece, finished), writer) = self.context.host.compute(move || (writer.piece(), writer)).await;
+            let next = self.disk.next_piece(self.own_seat(), &mut draft).await;
+            let (piece, finished) = next.map_err(|fault| self.failed_to_read(fault))?;
             let bytes = Bytes::from(piece);
             self.context.budget.spend(bytes.len() * SLOTS, Urgency::High).await;
-            tell_all(CheckpointStep::Write { position, offset, bytes: bytes.clone() }).await?;
+            tell_all(CheckpointStep::Write { run: draft.run, offset, bytes: bytes.clone() }).await?;
             offset += bytes.len() as u64;
             if let Some(checkpoint) = finished {
                 break checkpoint;
             }
         };
-        tell_all(CheckpointStep::Seal(checkpoint)).await?;
+        tell_all(CheckpointStep::Seal(checkpoint.clone())).await?;
         tell_all(CheckpointStep::Trim(checkpoint)).await?;
         gridvault_protocol::mark("a checkpoint");
         Ok(())
@@ -268,7 +268,7 @@ fn containers_of(chore: &Chore) -> &[ContainerId] {
     match chore {
         Chore::Fill { container, .. } | Chore::Reexamine(container) => std::slice::from_ref(container),
         Chore::Rewrite(sources) | Chore::Regroup(sources) => sources,
-        Chore::Close | Chore::CheckLog(_) | Chore::Checkpoint => &[],
+        Chore::Close | Chore::CheckLog(_) | Chore::Checkpoint { .. } => &[],
     }
 }
 
@@ -276,7 +276,7 @@ fn list_contents(state: &State, containers: BTreeSet<ContainerId>) -> Contents {
     let mut contents = Contents::new();
     for (address, entry) in state.index.range(..).take_while(|_| !containers.is_empty()) {
         if containers.contains(&entry.location.container) {
-            contents.entry(entry.location.container).or_default().push((*address, entry.location));
+            contents.entry(entry.location.container).or_default().push((address, entry.location));
         }
     }
     contents.values_mut().for_each(|blocks| blocks.sort_unstable_by_key(|(_, location)| location.offset));

@@ -15,14 +15,16 @@ mod sequencer;
 
 use std::{sync::Arc, time::Duration};
 
+use gridvault_block::Address;
 use gridvault_protocol::{
     SLOTS,
+    checkpoint::Children,
     manifest::{Link, Manifest, Record},
     map::{Position, Supernode},
     report::{ChainReport, Condition},
     state::State,
 };
-use gridvault_wire::Fault;
+use gridvault_wire::{Fault, peer::Seat};
 use tokio::sync::{mpsc, watch};
 
 pub use self::roster::Roster;
@@ -46,6 +48,8 @@ pub struct Leader {
     tasks: Tasks,
     /// As it was when the term began. Only `formers` and `home` may have changed in the map since.
     supernode: Supernode,
+    /// The one that it leads from, which has the children of pointer blocks.
+    disk: Arc<Peer>,
     peers: Peers,
     chain: watch::Sender<Option<Chain>>,
     sequencer: Sequencer,
@@ -74,15 +78,15 @@ impl Leader {
         let (sequencer, proposals) = Sequencer::new();
         let peers = Peers::new(context.clone(), &supernode);
         let (chain, reconciler, rounds) = (watch::Sender::new(None), Reconciler::default(), Rounds::default());
-        let leader = Arc::new(Self { context, tasks, supernode, peers, chain, sequencer, reconciler, rounds });
-        leader.tasks.spawn(leader.clone().lead(disk, before, proposals));
+        let leader = Arc::new(Self { context, tasks, supernode, disk, peers, chain, sequencer, reconciler, rounds });
+        leader.tasks.spawn(leader.clone().lead(before, proposals));
         leader.tasks.spawn(leader.clone().reconcile());
         leader.tasks.spawn(leader.clone().follow_epochs());
         leader
     }
 
-    async fn lead(self: Arc<Self>, disk: Arc<Peer>, before: Option<Chain>, proposals: mpsc::Receiver<Proposal>) {
-        let (joined, loaded) = tokio::join!(biased; self.peers.join_all(), self.load(&disk, before));
+    async fn lead(self: Arc<Self>, before: Option<Chain>, proposals: mpsc::Receiver<Proposal>) {
+        let (joined, loaded) = tokio::join!(biased; self.peers.join_all(), self.load(before));
         let open = async {
             let (state, first) = loaded?;
             joined?;
@@ -97,12 +101,13 @@ impl Leader {
     }
 
     /// Publishes the state with which the term begins, and returns it with the term's first batch.
-    async fn load(&self, disk: &Peer, before: Option<Chain>) -> Result<(Arc<State>, Manifest), Fault> {
+    async fn load(&self, before: Option<Chain>) -> Result<(Arc<State>, Manifest), Fault> {
         let Supernode { prefix, term, start, leader, ref slots, .. } = self.supernode;
         let seat = self.peers.joined(leader).await?;
         let previous_acknowledged = before.as_ref().is_some_and(|chain| chain.open && chain.state.position == start);
         let known = before.map(|chain| Arc::unwrap_or_clone(chain.state));
-        let mut state = disk.load_state(seat, start, known).await.inspect_err(|fault| self.peers.give_up(fault))?;
+        let mut state =
+            self.disk.load_state(seat, start, known).await.inspect_err(|fault| self.peers.give_up(fault))?;
 
         let peers = Box::new(slots.each_ref().map(|slot| slot.owner));
         let link = Link { position: Position { term, number: start.number + 1 }, previous: start };
@@ -114,6 +119,28 @@ impl Leader {
         let (state, first) = self.context.host.compute(apply).await;
         self.chain.send_replace(Some(Chain { state: state.clone(), open: false }));
         Ok((state, first))
+    }
+
+    fn own_seat(&self) -> Seat {
+        self.peers.seats[usize::from(self.supernode.leader) % SLOTS]
+    }
+
+    /// Of pointer blocks, from this leader's own disk.
+    async fn children(&self, addresses: &[Address]) -> Result<Vec<Option<Children>>, Fault> {
+        match addresses {
+            [] => Ok(Vec::new()),
+            _ => {
+                self.disk.children(self.own_seat(), addresses.into()).await.map_err(|fault| self.failed_to_read(fault))
+            }
+        }
+    }
+
+    /// A disk that cannot read its log has dropped it, and left the term. Others can still answer.
+    fn failed_to_read(&self, fault: Fault) -> Fault {
+        if let Fault::Disk(_) = fault {
+            self.peers.give_up(&fault);
+        }
+        Fault::NotNow(format!("the leader cannot read its own disk: {fault}"))
     }
 
     fn chain(&self) -> Option<Chain> {

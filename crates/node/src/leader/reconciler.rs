@@ -2,7 +2,14 @@
 //!
 //! It also answers holders that ask what they may delete, since that rests on the same knowledge (R11).
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::future::join_all;
 use gridvault_protocol::{
@@ -46,6 +53,8 @@ pub struct Reconciler {
     /// Containers with fewer than 9 holders in reach. `None` until every owner has been heard.
     out_of_reach: watch::Sender<Option<BTreeSet<ContainerId>>>,
     pub(super) suspects: Mutex<BTreeSet<(ContainerId, u8)>>,
+    /// All 12 owners have been seen with this term's log, and all of the checkpoint that it follows.
+    logs_whole: AtomicBool,
     woken: Notify,
 }
 
@@ -149,6 +158,8 @@ impl Leader {
         };
         memory.note_formers();
         let holdings = &memory.holdings;
+        let has_log = |slot: &Holdings| slot.owner.as_ref().is_some_and(|it| it.joined && it.log_checked.is_some());
+        self.reconciler.logs_whole.store(holdings.iter().all(has_log), Relaxed);
         let suspects = {
             let mut suspects = self.reconciler.suspects.lock();
             let held = |id, slot: u8| {
@@ -326,8 +337,9 @@ impl Leader {
             replaced
         };
         let files = files.iter().map(release).collect();
-        // Once the term is open all 12 owners have the log, under this very prefix.
+        // Once the term is open all 12 owners have the log, under this very prefix, but perhaps not its checkpoint.
+        let safe = open && self.reconciler.logs_whole.load(Relaxed);
         let spare_log = chain != supernode.prefix || supernode.slots.iter().all(|slot| slot.owner != holder);
-        Ok(Release { files, log: spare_log && open, ask_again: ask_again || (spare_log && !open) })
+        Ok(Release { files, log: spare_log && safe, ask_again: ask_again || (spare_log && !safe) })
     }
 }

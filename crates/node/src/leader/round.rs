@@ -9,7 +9,7 @@ use gridvault_protocol::{
     map::{self, NodeId},
     prefix::Prefix,
     region::Region,
-    round::{Changes, Phase, Round, add},
+    round::{Changes, Phase, Round, Sending, add, add_children},
     state::State,
 };
 use gridvault_wire::{
@@ -23,6 +23,7 @@ use super::{Leader, Roster};
 use crate::context::within;
 
 const CHANGES_PER_MESSAGE: usize = 1 << 15;
+const PARENTS_AT_ONCE: usize = 2048;
 const PULLS_AT_ONCE: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -106,7 +107,7 @@ impl Leader {
     async fn work_through(&self, epoch: Epoch, levels: &[Level]) -> Result<tokio::sync::MutexGuard<'_, Round>, Fault> {
         let mut round = within(PATIENCE, "the level before", self.rounds.round.lock()).await?;
         let state = self.frozen(epoch).await?;
-        if self.rounds.sent.lock().0 != epoch {
+        if self.rounds.sent.lock().0 != epoch || !round.has_begun() {
             (*round, *self.rounds.sent.lock()) = (Round::default(), (epoch, Vec::new()));
         }
         let done = self.rounds.sent.lock().1.len();
@@ -118,7 +119,13 @@ impl Leader {
             self.context.budget.spend(size_of::<Address>() * received.len(), Urgency::High).await;
             let (state, phase) = (state.clone(), *phase);
             match self.compute_with(&mut round, move |round| round.level(&state, phase, &received)).await {
-                Ok(sent) => self.rounds.sent.lock().1.push(sent.into_iter().collect()),
+                Ok(sending) => {
+                    // If this fails or is dropped, the round is a level ahead of what it has sent, and begins anew.
+                    let ahead = std::mem::take(&mut *round);
+                    let sent = self.add_children(sending).await?;
+                    *round = ahead;
+                    self.rounds.sent.lock().1.push(sent.into_iter().collect());
+                }
                 Err(abort) => {
                     tracing::error!(%abort, %epoch, "the round is aborted, and nothing more will be collected");
                     *self.rounds.sent.lock() = Default::default();
@@ -127,6 +134,20 @@ impl Leader {
             }
         }
         Ok(round)
+    }
+
+    async fn add_children(&self, Sending { mut changes, parents }: Sending) -> Result<Changes, Fault> {
+        for parents in parents.chunks(PARENTS_AT_ONCE) {
+            let children: Option<Vec<_>> = self.children(parents).await?.into_iter().collect();
+            let children = children.ok_or_else(|| Fault::NotNow("the round has moved on".into()))?;
+            self.context.budget.spend(children.iter().map(|it| size_of_val(&**it)).sum(), Urgency::High).await;
+            let add = move || {
+                children.iter().for_each(|children| add_children(&mut changes, children));
+                changes
+            };
+            changes = self.context.host.compute(add).await;
+        }
+        Ok(changes)
     }
 
     async fn compute_with<T: Send + 'static>(

@@ -1,4 +1,6 @@
 //! Copying a log from another peer: for a stand-in, a peer that missed a batch, or the child of a split.
+//!
+//! Writers wait for this, so it leaves the checkpoint for later, unless that is on the same disk and can be shared.
 
 use std::{sync::Arc, time::Duration};
 
@@ -13,17 +15,17 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault, Request,
-    peer::{Compare, Comparison, ReadCheckpoint, ReadLog},
+    peer::{Compare, Comparison, ReadLog},
 };
 
 use super::{
     Peer,
-    log::{Log, checkpoint_file, log_file},
+    log::{Log, log_file, run_file},
     replica::Replica,
 };
 use crate::store::Edit;
 
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// How far back two logs are compared before one is copied whole. A void tail is one batch long.
 const COMPARED_POSITIONS: usize = 4;
 
@@ -32,6 +34,7 @@ struct Source<'a> {
     holder: Holder,
     endpoint: &'a str,
     prefix: Prefix,
+    local: bool,
 }
 
 impl Peer {
@@ -63,7 +66,7 @@ impl Peer {
             }
             while let Some(((holder, endpoint), answer)) = answers.next().await {
                 let Ok(comparison) = answer else { continue };
-                let source = Source { holder: *holder, endpoint, prefix: comparison.prefix };
+                let source = Source { holder: *holder, endpoint, prefix: comparison.prefix, local };
                 match self.copy_log(replica, &source, comparison, end).await {
                     Ok(()) => return Ok(()),
                     Err(failed) if self.store.volume.failure().is_some() => return Err(failed),
@@ -84,8 +87,8 @@ impl Peer {
         let mut log = match shared.and_then(|shared| replica.log().through(shared)) {
             Some(log) => log,
             None => {
-                if let Some(base) = base {
-                    self.copy_checkpoint(replica, source, base).await?;
+                if let Some(base) = base.as_ref().filter(|_| source.local && !replica.notes.lock().has_rotted) {
+                    self.share_runs(source.prefix, replica.chain, base).await?;
                 }
                 self.restart_log(replica, base).await?;
                 replica.log()
@@ -104,38 +107,30 @@ impl Peer {
         Ok(())
     }
 
-    async fn copy_checkpoint(&self, replica: &Replica, source: &Source<'_>, base: Checkpoint) -> Result<(), Fault> {
-        let draft = self.store.draft();
-        let copy = async {
-            for offset in (0..base.bytes).step_by(PIECE_BYTES) {
-                let Source { holder, prefix, endpoint } = *source;
-                let piece =
-                    self.ask(endpoint, &ReadCheckpoint { holder, prefix, position: base.position, offset }).await?;
-                if piece.is_empty() {
-                    return Err(Fault::NotNow(Corrupt.to_string()));
-                }
-                replica.notes.lock().copied_bytes += piece.len() as u64;
-                self.store.run(move |volume| volume.write(draft, offset, &piece)).await?;
+    /// Gives a child of a split its ancestor's runs. What cannot be shared is fetched later, as a stand-in's is.
+    async fn share_runs(&self, ancestor: Prefix, chain: Prefix, base: &Checkpoint) -> Result<(), Fault> {
+        for run in base.runs.iter().filter(|_| ancestor != chain) {
+            let (file, draft) = (run_file(ancestor, run.id), self.store.draft());
+            match self.store.run(move |volume| volume.link(file, draft)).await {
+                Ok(()) => self.store.install(draft, run_file(chain, run.id)).await?,
+                Err(_) => self.store.remove(draft).await?,
             }
-            self.store.run(move |volume| base.verify(|offset, length| volume.read(draft, offset, length))).await?;
-            self.store.install(draft, checkpoint_file(replica.chain, base.position)).await
-        };
-        let copied = copy.await;
-        if copied.is_err() {
-            self.store.remove(draft).await?;
+            gridvault_protocol::mark("a run shared with a child");
         }
-        copied
+        Ok(())
     }
 
-    /// Empties the log, leaving only a checkpoint that is already here, or none.
+    /// Empties the log, and has it follow a checkpoint that need not be here yet, or none.
     pub(super) async fn restart_log(&self, replica: &Replica, base: Option<Checkpoint>) -> Result<(), Fault> {
+        let checked = base.is_none().then(|| self.scrub_pass());
         let (log, bytes) = Log::after(base);
         self.store.commit(Edit::replace(log_file(replica.chain), bytes)).await?;
         {
             let mut notes = replica.notes.lock();
-            (notes.log, notes.joined, notes.sealed, notes.checked) = (log, None, None, Some(self.scrub_pass()));
+            (notes.log, notes.joined, notes.sealed, notes.checked) = (log, None, None, checked);
         }
-        self.remove_other_checkpoints(replica).await
+        replica.forget_finds();
+        self.remove_other_runs(replica, None).await
     }
 
     async fn ask<R: Request>(&self, endpoint: &str, request: &R) -> Result<R::Reply, Fault> {
@@ -146,7 +141,7 @@ impl Peer {
         let comparison = |replica: Arc<Replica>| {
             let log = &replica.notes.lock().log;
             let shared = mine.iter().copied().find(|position| *position <= end && log.contains(*position));
-            log.contains(end).then_some(Comparison { prefix: replica.chain, base: log.base, shared })
+            log.contains(end).then(|| Comparison { prefix: replica.chain, base: log.base.clone(), shared })
         };
         self.lineage(prefix).into_iter().find_map(comparison).ok_or(Fault::Misdirected)
     }
@@ -156,10 +151,5 @@ impl Peer {
         let span = span.ok_or(Fault::Misdirected)?;
         let length = (span.end - span.start) as usize;
         self.read(move |volume| volume.read(log_file(prefix), span.start, length).map(Bytes::from)).await
-    }
-
-    pub async fn read_checkpoint(self: Arc<Self>, request: ReadCheckpoint) -> Result<Bytes, Fault> {
-        let name = checkpoint_file(request.prefix, request.position);
-        self.read(move |volume| volume.read(name, request.offset, PIECE_BYTES).map(Bytes::from)).await
     }
 }

@@ -1,66 +1,245 @@
-//! A log and its checkpoint at rest: trimming them, checking them, and reading state or blocks out of them.
+//! A log's checkpoint: taking a new one from the leader, fetching one that the log came without, and trimming.
+//!
+//! A disk may join a term with the log alone. Until it has all the runs of a checkpoint that its log follows, its log
+//! does not pass its check: so the disk counts as behind, and no former holder may delete its own (R8, R11).
 
 use std::sync::Arc;
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_protocol::{
-    checkpoint::Checkpoint,
+    checkpoint::{Checkpoint, PIECE_BYTES, Run},
     frame::Corrupt,
-    locate::{Search, Whereabouts},
-    map::Position,
-    state::State,
+    map::Holder,
+    prefix::Prefix,
 };
 use gridvault_wire::{
     Fault,
-    peer::{CheckLog, CheckpointStep, Checkpointing, Find, Seat, Urgency},
+    peer::{AskBases, CheckLog, CheckpointStep, Checkpointing, ReadLog, ReadRun, Seat, Urgency},
 };
 
 use super::{
     Peer,
-    log::{Log, checkpoint_file, checkpoint_reader, log_file},
+    catch_up::PATIENCE,
+    log::{Log, log_file, run_file, run_reader},
     replica::Replica,
+    supernode_of,
 };
-use crate::store::{ChainFile, Edit, FileName, Volume};
+use crate::{
+    gather::seats,
+    store::{ChainFile, Edit, FileName, Volume},
+};
+
+/// A large file is synced as it grows. One sync at its end would hold up the journal's for seconds.
+const SYNC_EVERY_BYTES: u64 = 16 << 20;
+
+/// A disk that has a checkpoint, and the chain under which it keeps that.
+type Source = (Holder, Prefix);
 
 impl Peer {
     pub async fn checkpoint(self: Arc<Self>, Checkpointing(seat, step): Checkpointing) -> Result<(), Fault> {
-        let (chain, replica) = (seat.prefix, self.known_replica(seat.prefix)?);
+        let replica = self.known_replica(seat.prefix)?;
         replica.check_joined(seat.term)?;
         match step {
-            // A piece that comes twice, or late, has the same bytes: the file is a function of its position.
-            CheckpointStep::Write { position, offset, bytes } => {
-                self.store.run(move |volume| volume.write(checkpoint_file(chain, position), offset, &bytes)).await
+            // A piece that comes twice, or late, has the same bytes.
+            CheckpointStep::Write { run, offset, bytes } => {
+                if let Some(_shelf) = replica.shelf.try_lock().ok().filter(|_| offset == 0) {
+                    self.remove_other_runs(&replica, Some(run)).await?;
+                }
+                self.write_piece(run_file(seat.prefix, run), offset, bytes).await
             }
+            // It has all the older runs too, unless it missed the last trim.
             CheckpointStep::Seal(checkpoint) => {
-                let seal = move |volume: &Volume| {
-                    volume.set_length(checkpoint_file(chain, checkpoint.position), checkpoint.bytes)?;
-                    volume.sync(checkpoint_file(chain, checkpoint.position))?;
-                    checkpoint.verify(checkpoint_reader(volume, chain, checkpoint))
-                };
-                self.store.run(seal).await?;
+                let _shelf = replica.shelf.lock().await;
+                let leader = supernode_of(&*self.context.map()?, &seat)?.leading_slot().owner;
+                self.obtain(&replica, &checkpoint, (leader, seat.prefix), Some(Urgency::High)).await?;
                 replica.notes.lock().sealed = Some(checkpoint);
                 Ok(())
             }
             CheckpointStep::Trim(checkpoint) => {
-                self.trim(&replica, seat, checkpoint).await?;
+                let _shelf = replica.shelf.lock().await;
+                if replica.log().base.as_ref() != Some(&checkpoint) {
+                    if replica.notes.lock().sealed.as_ref() != Some(&checkpoint) {
+                        return Err(Fault::Misdirected);
+                    }
+                    self.rebase(&replica, seat, Log::after(Some(checkpoint))).await?;
+                }
                 // The space is not free while the journal has a copy of what was trimmed.
-                self.store.settle(log_file(chain)).await
+                self.store.settle(log_file(seat.prefix)).await
             }
         }
     }
 
-    async fn trim(&self, replica: &Replica, seat: Seat, checkpoint: Checkpoint) -> Result<(), Fault> {
-        let _pen = replica.pen.lock().await;
+    pub async fn check_log(self: Arc<Self>, CheckLog(seat): CheckLog) -> Result<(), Fault> {
+        let host = self.context.host.clone();
+        // Fetching a large checkpoint may outlast the request.
+        let check = async move {
+            let (replica, pass) = (self.known_replica(seat.prefix)?, self.scrub_pass());
+            self.complete_base(&replica, seat, Some(Urgency::High)).await?;
+            let log = replica.log();
+            for run in log.runs() {
+                let mut checking = run.check();
+                while !checking.is_done() {
+                    self.context.budget.spend(checking.next_bytes(), Urgency::Normal).await;
+                    let check = move |_: &Log, volume: &Volume| checking.step(&run_reader(volume, seat.prefix));
+                    checking = self.read_or_drop(&replica, seat, &log, check).await?;
+                }
+            }
+            self.context.budget.spend(log.bytes() as usize, Urgency::Normal).await;
+            self.read_or_drop(&replica, seat, &log, move |log, volume| log.verify(volume, seat.prefix)).await?;
+            replica.check_joined(seat.term)?;
+            replica.notes.lock().checked = Some(pass);
+            Ok(())
+        };
+        host.detach(check).await
+    }
+
+    /// Sees to it that the log follows a checkpoint which is all here. Batches are taken meanwhile.
+    ///
+    /// That need not be the one that it came with, which the others may have replaced, or never have been told to use.
+    pub(super) async fn complete_base(
+        &self,
+        replica: &Replica,
+        seat: Seat,
+        urgency: Option<Urgency>,
+    ) -> Result<(), Fault> {
+        let _shelf = replica.shelf.lock().await;
         replica.check_joined(seat.term)?;
-        let (old, file) = (replica.log(), checkpoint_file(seat.prefix, checkpoint.position));
-        if old.base.is_some_and(|base| base.position >= checkpoint.position) {
+        if replica.has_base(&self.store.volume) {
             return Ok(());
         }
-        let sealed = replica.notes.lock().sealed == Some(checkpoint) && self.store.volume.length(file).is_some();
-        let span = old.span(checkpoint.position, old.last(), u64::MAX).filter(|_| sealed).ok_or(Fault::Misdirected)?;
+        let ask = async |Seat { holder, prefix, .. }| {
+            (holder, self.context.ask(holder.node, &AskBases { holder, prefix }, PATIENCE).await)
+        };
+        let mut answers: FuturesUnordered<_> = seats(supernode_of(&*self.context.map()?, &seat)?).map(ask).collect();
+        let mut fault = Fault::NotNow("no peer in reach has the checkpoint".into());
+        while let Some((holder, bases)) = answers.next().await {
+            for (chain, base) in bases.unwrap_or_default() {
+                let Err(failed) = self.take_base(replica, seat, (holder, chain), base, urgency).await else {
+                    gridvault_protocol::mark("a checkpoint fetched after joining");
+                    return Ok(());
+                };
+                if self.store.volume.failure().is_some() || replica.check_joined(seat.term).is_err() {
+                    return Err(failed);
+                }
+                fault = Fault::NotNow(format!("fetching the checkpoint: {failed}"));
+            }
+        }
+        Err(fault)
+    }
+
+    /// The checkpoints that this disk has all of, for `prefix` and its ancestors. `None` is a log never trimmed.
+    pub async fn bases(self: Arc<Self>, request: AskBases) -> Result<Vec<(Prefix, Option<Checkpoint>)>, Fault> {
+        let logs = self.lineage(request.prefix).into_iter().map(|replica| (replica.chain, replica.log()));
+        let whole = logs.filter(|(chain, log)| log.exists() && log.has_base(&self.store.volume, *chain));
+        Ok(whole.map(|(chain, log)| (chain, log.base)).collect())
+    }
+
+    async fn take_base(
+        &self,
+        replica: &Replica,
+        seat: Seat,
+        source @ (holder, prefix): Source,
+        base: Option<Checkpoint>,
+        urgency: Option<Urgency>,
+    ) -> Result<(), Fault> {
+        let (own, (mut log, mut bytes)) = (replica.log(), Log::after(base.clone()));
+        while log.last() < own.start() {
+            let request = ReadLog { holder, prefix, after: log.last(), end: own.start() };
+            let frames = self.context.ask(holder.node, &request, PATIENCE).await?;
+            if frames.is_empty() || log.extend(&frames).is_err() {
+                return Err(Fault::NotNow(Corrupt.to_string()));
+            }
+            bytes.extend(frames);
+        }
+        if !own.contains(log.last()) {
+            return Err(Fault::Misdirected);
+        }
+        if let Some(base) = &base {
+            self.obtain(replica, base, source, urgency).await?;
+        }
+        if base == own.base { Ok(()) } else { self.rebase(replica, seat, (log, bytes)).await }
+    }
+
+    /// Makes every run of a checkpoint durable here. The caller holds the shelf.
+    async fn obtain(
+        &self,
+        replica: &Replica,
+        checkpoint: &Checkpoint,
+        source: Source,
+        urgency: Option<Urgency>,
+    ) -> Result<(), Fault> {
+        for &run in &checkpoint.runs {
+            let file = run_file(replica.chain, run.id);
+            let is_here = self.store.volume.length(file) == Some(run.bytes);
+            if is_here && (replica.log().runs().contains(&run) || self.sync_and_verify(file, run).await.is_ok()) {
+                continue;
+            }
+            let draft = self.store.draft();
+            let fetch = async {
+                self.fetch(run, source, draft, urgency).await?;
+                // The sweep that removes a log holds the pen, and will not come back for a late run.
+                let _pen = replica.pen.lock().await;
+                if replica.log().exists() { self.store.install(draft, file).await } else { Err(Fault::Misdirected) }
+            };
+            if let Err(fault) = fetch.await {
+                self.store.remove(draft).await?;
+                return Err(fault);
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch(&self, run: Run, source: Source, into: FileName, urgency: Option<Urgency>) -> Result<(), Fault> {
+        let (holder, prefix) = source;
+        for offset in (0..run.bytes).step_by(PIECE_BYTES) {
+            let request = ReadRun { holder, prefix, run: run.id, offset, urgency };
+            let piece = self.context.ask(holder.node, &request, 10 * PATIENCE).await?;
+            if piece.len() as u64 != (run.bytes - offset).min(PIECE_BYTES as u64) {
+                return Err(Fault::NotNow(Corrupt.to_string()));
+            }
+            if let Some(urgency) = urgency {
+                self.context.budget.spend(piece.len(), urgency).await;
+            }
+            self.write_piece(into, offset, piece).await?;
+        }
+        self.sync_and_verify(into, run).await.map_err(|fault| Fault::NotNow(fault.to_string()))
+    }
+
+    pub async fn read_run(self: Arc<Self>, request: ReadRun) -> Result<bytes::Bytes, Fault> {
+        let ReadRun { prefix, run, offset, urgency, .. } = request;
+        let piece = self.read(move |volume| volume.read(run_file(prefix, run), offset, PIECE_BYTES)).await?;
+        if let Some(urgency) = urgency {
+            self.context.budget.spend(piece.len(), urgency).await;
+        }
+        Ok(piece.into())
+    }
+
+    async fn write_piece(&self, file: FileName, offset: u64, piece: bytes::Bytes) -> Result<(), Fault> {
+        let write = move |volume: &Volume| {
+            volume.write(file, offset, &piece)?;
+            if offset > 0 && offset.is_multiple_of(SYNC_EVERY_BYTES) { volume.sync(file) } else { Ok(()) }
+        };
+        self.store.run(write).await
+    }
+
+    async fn sync_and_verify(&self, file: FileName, run: Run) -> Result<(), Fault> {
+        let verify = move |volume: &Volume| {
+            volume.sync(file)?;
+            run.verify(&|_: &Run, offset, length| volume.read(file, offset, length))
+        };
+        self.store.run(verify).await
+    }
+
+    /// Gives the log another beginning, which must end at one of its positions. The caller holds the shelf.
+    async fn rebase(&self, replica: &Replica, seat: Seat, (mut log, mut bytes): (Log, Vec<u8>)) -> Result<(), Fault> {
+        let pen = replica.pen.lock().await;
+        replica.check_joined(seat.term)?;
+        let old = replica.log();
+        let span = old.span(log.last(), old.last(), u64::MAX).filter(|_| log.has_base(&self.store.volume, seat.prefix));
+        let span = span.ok_or(Fault::Misdirected)?;
         let read =
             move |volume: &Volume| volume.read(log_file(seat.prefix), span.start, (span.end - span.start) as usize);
         let tail = self.store.run(read).await?;
-        let (mut log, mut bytes) = Log::after(Some(checkpoint));
         if log.extend(&tail).is_err() || log.last() != old.last() {
             return Err(self.drop_rotten_log(replica).await);
         }
@@ -68,92 +247,29 @@ impl Peer {
         self.store.commit(Edit::replace(log_file(seat.prefix), bytes)).await?;
         {
             let mut notes = replica.notes.lock();
-            (notes.log, notes.sealed, notes.checked) = (log, None, Some(self.scrub_pass()));
+            if !log.runs().iter().any(|run| old.runs().contains(run)) {
+                notes.checked = Some(self.scrub_pass());
+            }
+            (notes.log, notes.sealed) = (log, None);
         }
-        self.remove_other_checkpoints(replica).await
+        // Deleting a large file takes a while, and batches need not wait for that.
+        drop(pen);
+        replica.forget_finds();
+        self.remove_other_runs(replica, None).await
     }
 
-    /// Deletes all but the log's base. The caller holds the pen.
-    pub(super) async fn remove_other_checkpoints(&self, replica: &Replica) -> Result<(), Fault> {
-        let base = replica.notes.lock().log.base.map(|base| ChainFile::Checkpoint(base.position.number));
+    /// Deletes all but those of the log's base, of a checkpoint that has been sealed, and the one being `written`.
+    pub(super) async fn remove_other_runs(&self, replica: &Replica, written: Option<u64>) -> Result<(), Fault> {
         for (file, _) in self.store.volume.files_of(replica.chain) {
-            if matches!(file, ChainFile::Checkpoint(_)) && Some(file) != base {
+            let ChainFile::Run(id) = file else { continue };
+            let is_needed = {
+                let notes = replica.notes.lock();
+                notes.log.base.iter().chain(&notes.sealed).flat_map(|it| &it.runs).any(|run| run.id == id)
+            };
+            if !is_needed && written != Some(id) {
                 self.store.remove(FileName::Chain(replica.chain, file)).await?;
             }
         }
         Ok(())
     }
-
-    pub async fn check_log(self: Arc<Self>, CheckLog(seat): CheckLog) -> Result<(), Fault> {
-        let (replica, pass) = (self.known_replica(seat.prefix)?, self.scrub_pass());
-        let log = replica.log();
-        let bytes = log.bytes() + log.base.map_or(0, |base| base.bytes);
-        self.context.budget.spend(bytes as usize, Urgency::Normal).await;
-        self.read_or_drop(&replica, seat, log, move |log, volume| log.verify(volume, seat.prefix)).await?;
-        replica.notes.lock().checked = Some(pass);
-        Ok(())
-    }
-
-    /// For the leader on this disk, once the disk has joined its term: the state at the term's start.
-    pub async fn load_state(&self, seat: Seat, start: Position, known: Option<State>) -> Result<State, Fault> {
-        let replica = self.known_replica(seat.prefix)?;
-        // A rebuilt map can name again a term that this node has led. Its start would not know that term's containers.
-        let log = Some(replica.log()).filter(|log| log.exists() && log.last() == start).ok_or(Fault::Misdirected)?;
-        self.read_or_drop(&replica, seat, log, move |log, volume| log.replay(volume, seat.prefix, known)).await
-    }
-
-    /// Reads a log without holding its pen. If that fails though nobody has rewritten the file, it has rotted.
-    async fn read_or_drop<T: Send + 'static>(
-        &self,
-        replica: &Replica,
-        seat: Seat,
-        log: Log,
-        read: impl FnOnce(&Log, &Volume) -> std::io::Result<T> + Send + 'static,
-    ) -> Result<T, Fault> {
-        replica.check_joined(seat.term)?;
-        let base = log.base;
-        match self.store.run(move |volume| Ok(read(&log, volume))).await? {
-            Ok(value) => return Ok(value),
-            Err(error) if is_for_want_of_resources(&error) => return Err(Fault::NotNow(error.to_string())),
-            Err(_) => {}
-        }
-        let _pen = replica.pen.lock().await;
-        replica.check_joined(seat.term)?;
-        if replica.notes.lock().log.base != base {
-            return Err(Fault::NotNow("the log was trimmed while it was being read".into()));
-        }
-        Err(self.drop_rotten_log(replica).await)
-    }
-
-    /// Leaves the term. On joining the next, the disk copies the log from another peer.
-    async fn drop_rotten_log(&self, replica: &Replica) -> Fault {
-        tracing::warn!(chain = ?replica.chain, disk = self.store.disk.label(), "dropping a log that has rotted");
-        gridvault_protocol::mark("a rotten log");
-        self.restart_log(replica, None).await.err().unwrap_or_else(|| Fault::Disk(Corrupt.to_string()))
-    }
-
-    /// R7: locates blocks from disk, with no leader and no index in memory.
-    pub async fn find(self: Arc<Self>, request: Find) -> Result<Vec<Option<Whereabouts>>, Fault> {
-        let Find { prefix, domain, addresses, .. } = request;
-        let replica = self.lineage(prefix).into_iter().max_by_key(|replica| replica.last());
-        let (chain, log) = replica.map(|replica| (replica.chain, replica.log())).ok_or(Fault::Misdirected)?;
-        let find = move |volume: &Volume| {
-            let entries = match log.base {
-                Some(base) => base.find(checkpoint_reader(volume, chain, base), &addresses)?,
-                None => vec![None; addresses.len()],
-            };
-            let mut search = Search::new(addresses.iter().copied().zip(entries));
-            let start = log.base.map(|base| base.position).unwrap_or_default();
-            log.scan(volume, chain, start, |manifest| search.scan(manifest))?;
-            Ok(addresses.iter().map(|address| search.result(domain, address)).collect())
-        };
-        self.read(find).await
-    }
-}
-
-/// Such an error says nothing about the file, and may strike all twelve peers at once.
-fn is_for_want_of_resources(error: &std::io::Error) -> bool {
-    const TOO_MANY_OPEN_FILES: [i32; 2] = [23, 24];
-    error.kind() == std::io::ErrorKind::OutOfMemory
-        || error.raw_os_error().is_some_and(|code| TOO_MANY_OPEN_FILES.contains(&code))
 }

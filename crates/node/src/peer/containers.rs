@@ -79,9 +79,11 @@ impl Peer {
         }
         if let Ok(replica) = self.known_replica(seat.prefix) {
             inventory.joined = replica.check_joined(seat.term).is_ok();
-            let notes = replica.notes.lock();
-            (inventory.log_checked, inventory.log_bytes) = (notes.checked, notes.log.bytes());
-            inventory.checkpoint_bytes = notes.log.base.map_or(0, |base| base.bytes);
+            let log = replica.log();
+            let checked = replica.notes.lock().checked;
+            inventory.log_checked = checked.filter(|_| log.has_base(&self.store.volume, seat.prefix));
+            inventory.log_bytes = log.bytes();
+            inventory.checkpoint = log.base.map(|base| base.weight()).unwrap_or_default();
         }
         Ok(inventory)
     }

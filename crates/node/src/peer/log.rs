@@ -1,10 +1,10 @@
 //! One disk's copy of a chain's manifests: a frame that names the checkpoint it follows, if any, then one per batch.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, sync::Arc};
 
 use gridvault_platform::MAX_MESSAGE_BYTES;
 use gridvault_protocol::{
-    checkpoint::{Checkpoint, PIECE_BYTES},
+    checkpoint::{Checkpoint, MAX_RUNS, PIECE_BYTES, ReadAt, Run},
     frame::{self, Corrupt},
     manifest::{Link, Manifest},
     map::Position,
@@ -14,30 +14,34 @@ use gridvault_protocol::{
 
 use crate::store::{ChainFile, FileName, Volume};
 
-const MAX_HEADER_BYTES: usize = 256;
+const MAX_HEADER_BYTES: usize = 64 * (MAX_RUNS + 1);
 
 /// Where each batch lies in the file. The default is a log whose file is yet to be written.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Log {
     pub base: Option<Checkpoint>,
     /// Each position that the log passes through, from that of its base, with the offset at which its frame ends.
-    ends: Vec<(Position, u64)>,
+    ends: Arc<Vec<(Position, u64)>>,
 }
 
 pub fn log_file(chain: Prefix) -> FileName {
     FileName::Chain(chain, ChainFile::Log)
 }
 
-pub fn checkpoint_file(chain: Prefix, position: Position) -> FileName {
-    FileName::Chain(chain, ChainFile::Checkpoint(position.number))
+pub fn run_file(chain: Prefix, id: u64) -> FileName {
+    FileName::Chain(chain, ChainFile::Run(id))
+}
+
+pub fn run_reader(volume: &Volume, chain: Prefix) -> impl ReadAt {
+    move |run: &Run, offset, length| volume.read(run_file(chain, run.id), offset, length)
 }
 
 impl Log {
     /// A log with no batches, and its file's bytes.
     pub fn after(base: Option<Checkpoint>) -> (Self, Vec<u8>) {
         let header = frame::encode(&base);
-        let start = base.map(|base| base.position).unwrap_or_default();
-        (Self { base, ends: vec![(start, header.len() as u64)] }, header)
+        let start = base.as_ref().map(|base| base.position).unwrap_or_default();
+        (Self { base, ends: vec![(start, header.len() as u64)].into() }, header)
     }
 
     /// Reads as much of the file as is whole. A log that has rotted is taken for one that is behind.
@@ -49,9 +53,6 @@ impl Log {
                 .unwrap_or_default()
         };
         let Ok(base) = frame::decode::<Option<Checkpoint>>(&read(0, MAX_HEADER_BYTES)) else { return Self::default() };
-        if base.is_some_and(|base| volume.length(checkpoint_file(chain, base.position)) != Some(base.bytes)) {
-            return Self::default();
-        }
         let (mut log, _) = Self::after(base);
         let mut piece_bytes = PIECE_BYTES;
         while log.bytes() < length && piece_bytes <= MAX_MESSAGE_BYTES {
@@ -79,11 +80,25 @@ impl Log {
     }
 
     pub fn push(&mut self, position: Position, end_offset: u64) {
-        self.ends.push((position, end_offset));
+        Arc::make_mut(&mut self.ends).push((position, end_offset));
     }
 
     pub fn exists(&self) -> bool {
         !self.ends.is_empty()
+    }
+
+    /// Of the checkpoint that it follows.
+    pub fn runs(&self) -> &[Run] {
+        self.base.as_ref().map_or(&[], |base| &base.runs)
+    }
+
+    /// Whether the disk has all of those. A stand-in takes batches before it has.
+    pub fn has_base(&self, volume: &Volume, chain: Prefix) -> bool {
+        self.runs().iter().all(|run| volume.length(run_file(chain, run.id)) == Some(run.bytes))
+    }
+
+    pub fn start(&self) -> Position {
+        self.base.as_ref().map(|base| base.position).unwrap_or_default()
     }
 
     pub fn last(&self) -> Position {
@@ -105,7 +120,7 @@ impl Log {
 
     /// The same log, ending at `position`.
     pub fn through(&self, position: Position) -> Option<Self> {
-        Some(Self { base: self.base, ends: self.ends[..=self.index_of(position)?].to_vec() })
+        Some(Self { base: self.base.clone(), ends: self.ends[..=self.index_of(position)?].to_vec().into() })
     }
 
     /// The frames after one position and through another, or those of them that begin within `most_bytes`.
@@ -116,20 +131,21 @@ impl Log {
         Some(start..*end)
     }
 
-    fn index_of(&self, position: Position) -> Option<usize> {
+    pub fn index_of(&self, position: Position) -> Option<usize> {
         self.ends.binary_search_by_key(&position, |(position, _)| *position).ok()
     }
 
-    /// Hands each manifest after `after` to `visit`, having checked that it is the one that this log expects.
+    /// Hands each manifest between two positions to `visit`, having checked that it is the one that this log expects.
     pub fn scan(
         &self,
         volume: &Volume,
         chain: Prefix,
         mut after: Position,
+        through: Position,
         mut visit: impl FnMut(&Manifest),
     ) -> io::Result<()> {
-        while after != self.last() {
-            let span = self.span(after, self.last(), 1 << 20).ok_or(Corrupt)?;
+        while after != through {
+            let span = self.span(after, through, 1 << 20).ok_or(Corrupt)?;
             let bytes = volume.read(log_file(chain), span.start, (span.end - span.start) as usize)?;
             let mut frames = &bytes[..];
             loop {
@@ -147,29 +163,24 @@ impl Log {
         Ok(())
     }
 
-    /// The state at the end of the log. One that is `known` to have been reached on the way saves loading it all.
-    pub fn replay(&self, volume: &Volume, chain: Prefix, known: Option<State>) -> io::Result<State> {
-        let mut state = match (known.filter(|known| self.contains(known.position)), self.base) {
-            (Some(known), _) => known,
-            (None, Some(base)) => base.load(checkpoint_reader(volume, chain, base))?,
-            (None, None) => State::default(),
-        };
-        self.scan(volume, chain, state.position, |manifest| drop(state.apply(manifest)))?;
+    /// The same for the one batch at `index`.
+    pub fn scan_one(&self, volume: &Volume, chain: Prefix, index: u32, visit: impl FnMut(&Manifest)) -> io::Result<()> {
+        match self.ends.get((index as usize).saturating_sub(1)..) {
+            Some([(after, _), (through, _), ..]) => self.scan(volume, chain, *after, *through, visit),
+            _ => Err(Corrupt.into()),
+        }
+    }
+
+    /// Brings a state that the log passes through to the log's end.
+    pub fn replay(&self, volume: &Volume, chain: Prefix, mut state: State) -> io::Result<State> {
+        self.scan(volume, chain, state.position, self.last(), |manifest| drop(state.apply(manifest)))?;
         Ok(state)
     }
 
+    /// The log alone, without its base.
     pub fn verify(&self, volume: &Volume, chain: Prefix) -> io::Result<()> {
-        self.base.map_or(Ok(()), |base| base.verify(checkpoint_reader(volume, chain, base)))?;
         // Batches may have been appended since this copy of the log was taken.
         let whole = Self::load(volume, chain).through(self.last()).is_some_and(|on_disk| on_disk == *self);
         if whole { Ok(()) } else { Err(Corrupt.into()) }
     }
-}
-
-pub fn checkpoint_reader(
-    volume: &Volume,
-    chain: Prefix,
-    checkpoint: Checkpoint,
-) -> impl Fn(u64, usize) -> io::Result<Vec<u8>> {
-    move |offset, length| volume.read(checkpoint_file(chain, checkpoint.position), offset, length)
 }

@@ -6,10 +6,12 @@ mod catch_up;
 mod checkpoints;
 pub mod containers;
 mod fill;
+mod find;
 pub mod log;
 pub mod pieces;
 pub mod replica;
 mod saved_map;
+mod states;
 mod sweep;
 mod terms;
 

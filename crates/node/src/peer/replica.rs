@@ -12,7 +12,7 @@ use gridvault_wire::Fault;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::log::Log;
+use super::{find::Finder, log::Log};
 use crate::store::{ChainFile, Edit, FileName, Volume};
 
 /// The latest term that a disk has joined or been fenced for. It only ever rises (R5).
@@ -39,6 +39,10 @@ pub struct Replica {
     pub chain: Prefix,
     /// Held by whoever changes the files, for as long as that takes. Readers do without, and verify what they read.
     pub pen: Arc<tokio::sync::Mutex<()>>,
+    /// Held by whoever adds runs or changes the base, which takes too long for the pen. It is taken first.
+    pub shelf: tokio::sync::Mutex<()>,
+    /// Only for use inside a job of the disk.
+    pub finder: Mutex<Finder>,
     /// Follows the files: nothing is noted here before it is durable.
     pub notes: Mutex<Notes>,
 }
@@ -53,13 +57,16 @@ pub struct Notes {
     pub checked: Option<u64>,
     /// A checkpoint that is durable and verified here, and not yet the log's base.
     pub sealed: Option<Checkpoint>,
+    /// Under this mount. Runs are then no longer shared with an ancestor, since they may be what rotted.
+    pub has_rotted: bool,
     /// Copied from other peers under this mount.
     pub copied_bytes: u64,
 }
 
 impl Replica {
     pub fn new(chain: Prefix) -> Self {
-        Self { chain, pen: Arc::default(), notes: Mutex::default() }
+        let (pen, shelf, finder, notes) = Default::default();
+        Self { chain, pen, shelf, finder, notes }
     }
 
     pub fn load(volume: &Volume, chain: Prefix) -> Self {
@@ -75,6 +82,10 @@ impl Replica {
 
     pub fn log(&self) -> Log {
         self.notes.lock().log.clone()
+    }
+
+    pub fn has_base(&self, volume: &Volume) -> bool {
+        self.log().has_base(volume, self.chain)
     }
 
     pub fn last(&self) -> Position {

@@ -153,6 +153,7 @@ impl Peer {
             return Err(Fault::NotNow("a newer map is on its way".into()));
         }
         *replica.notes.lock() = Default::default();
+        replica.forget_finds();
         for (file, _) in self.store.volume.files_of(chain) {
             if !matches!(file, ChainFile::Container(..)) {
                 self.store.remove(FileName::Chain(chain, file)).await?;

@@ -19,8 +19,8 @@ pub enum FileName {
 pub enum ChainFile {
     Promise,
     Log,
-    /// By the number of its last batch.
-    Checkpoint(u64),
+    /// Part of a checkpoint.
+    Run(u64),
     /// One slot's fragments. The file serves the chain that it is kept under, and all that chain's descendants.
     Container(ContainerId, u8),
 }
@@ -45,7 +45,7 @@ impl ChainFile {
         Some(match file.split(['-', '.']).collect::<Vec<_>>()[..] {
             ["promise"] => Self::Promise,
             ["log"] => Self::Log,
-            ["checkpoint", number] => Self::Checkpoint(number.parse().ok()?),
+            ["run", id] => Self::Run(id.parse().ok()?),
             ["container", term, number, slot] => {
                 let id = ContainerId { term: Term(term.parse().ok()?), number: number.parse().ok()? };
                 Self::Container(id, slot.parse().ok()?)
@@ -64,7 +64,7 @@ impl fmt::Display for FileName {
             Self::Draft(number) => write!(f, "drafts/{number}"),
             Self::Chain(chain, ChainFile::Promise) => write!(f, "chains/p{chain}/promise"),
             Self::Chain(chain, ChainFile::Log) => write!(f, "chains/p{chain}/log"),
-            Self::Chain(chain, ChainFile::Checkpoint(number)) => write!(f, "chains/p{chain}/checkpoint-{number}"),
+            Self::Chain(chain, ChainFile::Run(id)) => write!(f, "chains/p{chain}/run-{id}"),
             Self::Chain(chain, ChainFile::Container(id, slot)) => {
                 write!(f, "chains/p{chain}/container-{}-{}.{slot}", id.term, id.number)
             }

@@ -167,6 +167,15 @@ impl Volume {
         Ok(())
     }
 
+    /// Gives a file that never changes a second name, as a draft. It is counted twice, though it may take no room.
+    pub fn link(&self, name: FileName, draft: FileName) -> io::Result<()> {
+        // A file that cannot be read, or has just been deleted, is no reason to give the disk up.
+        let length = self.length(name).filter(|_| self.failure().is_none()).ok_or(io::ErrorKind::NotFound)?;
+        let linked = self.files.link(&name.to_string(), &draft.to_string());
+        self.ledger.lock().resize(draft, |_| Some(length));
+        linked
+    }
+
     pub fn remove(&self, name: FileName) -> io::Result<()> {
         self.change(|files| files.remove(&name.to_string()))?;
         self.ledger.lock().resize(name, |_| None);
@@ -186,7 +195,7 @@ impl Volume {
 }
 
 fn is_state(name: FileName) -> bool {
-    matches!(name, FileName::Chain(_, ChainFile::Log | ChainFile::Checkpoint(_)))
+    matches!(name, FileName::Chain(_, ChainFile::Log | ChainFile::Run(_)))
 }
 
 fn check_length(name: FileName, length: u64) -> io::Result<()> {

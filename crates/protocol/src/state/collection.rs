@@ -1,116 +1,74 @@
-//! A supernode's part in collection: its epoch, what has been touched, and the verdict that is waiting (R14 to R17).
+//! A supernode's part in collection: its epoch, the verdict that is waiting, and who dies when (R14 to R17).
 //!
-//! Tallies change only at an advance, and a touch only goes into the present epoch's set. So all that a round reads
-//! stays frozen, with no copy, for as long as the epoch lasts.
+//! Tallies change only at an advance, and a touch only counts for the present epoch. So all that a round reads stays
+//! frozen, with no copy, for as long as the epoch lasts.
 
 use gridvault_block::{Address, Epoch};
-use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use super::{Index, filtered};
-use crate::{manifest::Tally, prefix::Prefix};
+use super::{Entry, Index};
+use crate::manifest::Tally;
 
 /// A block is killed by the round this many epochs after the one that condemned it. Until then a receipt for it may
 /// still be honoured, or a parent written with one may not have been counted.
 const EPOCHS_CONDEMNED: u64 = 2;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Collection {
+/// All that it takes to tell what has become of an entry since it was written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Calendar {
     pub epoch: Epoch,
-    /// In this epoch, in the one before, and in the one before that.
-    touched: [OrdSet<Address>; 3],
-    /// Repeats the tallies, so that an advance need not look at every block.
-    #[serde(deserialize_with = "super::read_map")]
-    condemned: OrdMap<Address, Epoch>,
-    #[serde(deserialize_with = "super::read_map")]
-    verdict: OrdMap<Address, Tally>,
+    /// The last epoch at whose end blocks were killed.
+    pub(super) last_kill: Option<Epoch>,
+}
+
+impl Default for Calendar {
+    fn default() -> Self {
+        Self { epoch: Epoch::FIRST, last_kill: None }
+    }
+}
+
+impl Calendar {
+    /// Whether an entry that has stayed as it was `written` is dead. Whatever one kill takes, every later one would.
+    pub(super) fn has_killed(&self, entry: &Entry, written: Epoch) -> bool {
+        let (Some(since), Some(kill)) = (entry.judged().condemned, self.last_kill) else { return false };
+        if written > kill || since.0.saturating_add(EPOCHS_CONDEMNED) > kill.0 {
+            return false;
+        }
+        // R17: the round did not see this touch, and the next will.
+        if written == kill && entry.touched[0] {
+            crate::mark("a spared block");
+            return false;
+        }
+        true
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Collection {
     verdict_complete: bool,
 }
 
-impl Default for Collection {
-    fn default() -> Self {
-        let (touched, condemned, verdict) = Default::default();
-        Self { epoch: Epoch::FIRST, touched, condemned, verdict, verdict_complete: false }
-    }
-}
-
 impl Collection {
-    /// The blocks that were touched so many epochs ago: 0, 1 or 2.
-    pub fn touched(&self, epochs_ago: usize) -> &OrdSet<Address> {
-        &self.touched[epochs_ago]
-    }
-
-    pub fn touched_lately(&self, address: &Address) -> bool {
-        self.touched[0].contains(address) || self.touched[1].contains(address)
-    }
-
     pub fn has_verdict(&self) -> bool {
         self.verdict_complete
     }
 
-    /// The tally that the waiting verdict gives a block, if it changes.
-    pub fn verdict_on(&self, address: &Address) -> Option<Tally> {
-        self.verdict.get(address).copied()
-    }
-
-    pub(super) fn is_being_condemned(&self, address: &Address) -> bool {
-        self.verdict_on(address).is_some_and(|tally| tally.condemned.is_some())
-    }
-
-    pub(super) fn touch(&mut self, address: Address) {
-        self.touched[0].insert(address);
-    }
-
     /// Every run of a round gives the same absolute values, so parts from different leaders simply add up (R18).
-    pub(super) fn add_to_verdict(&mut self, epoch: Epoch, tallies: &[(Address, Tally)], last: bool) {
-        if epoch == self.epoch && !self.verdict_complete {
-            self.verdict.extend(tallies.iter().copied());
+    pub(super) fn add_to_verdict(&mut self, epoch: Epoch, tallies: &[(Address, Tally)], last: bool, index: &mut Index) {
+        if epoch == index.calendar().epoch && !self.verdict_complete {
+            index.judge(tallies);
             self.verdict_complete = last;
         }
     }
 
     /// Returns false, and does nothing, unless `epoch` is the next and the present one has its verdict.
     pub(super) fn advance(&mut self, epoch: Epoch, kill: bool, index: &mut Index) -> bool {
-        if epoch != self.epoch.next() || !self.verdict_complete {
+        let Calendar { epoch: ending, last_kill } = index.calendar();
+        if epoch != ending.next() || epoch == ending || !self.verdict_complete {
             return false;
         }
-        for (address, tally) in std::mem::take(&mut self.verdict) {
-            index.set_tally(address, tally);
-            match tally.condemned {
-                Some(since) => self.condemned.insert(address, since),
-                None => self.condemned.remove(&address),
-            };
-        }
-        if kill {
-            self.kill(index);
-        }
-        self.touched.rotate_right(1);
-        self.touched[0].clear();
-        (self.epoch, self.verdict_complete) = (epoch, false);
+        index.advance(Calendar { epoch, last_kill: if kill { Some(ending) } else { last_kill } });
+        self.verdict_complete = false;
         true
-    }
-
-    fn kill(&mut self, index: &mut Index) {
-        for (address, since) in self.condemned.clone() {
-            if since.0.saturating_add(EPOCHS_CONDEMNED) > self.epoch.0 {
-                continue;
-            }
-            // R17: the round did not see this touch, and the next will.
-            if self.touched[0].contains(&address) {
-                crate::mark("a spared block");
-                continue;
-            }
-            self.condemned.remove(&address);
-            index.kill(&address);
-        }
-    }
-
-    pub(super) fn narrow(&mut self, prefix: Prefix) {
-        if !self.verdict.is_empty() {
-            crate::mark("a split that meets a verdict");
-        }
-        self.touched = self.touched.each_ref().map(|touched| touched.range(prefix.addresses()).copied().collect());
-        self.condemned = filtered(&self.condemned, |address, _| prefix.contains(address));
-        self.verdict = filtered(&self.verdict, |address, _| prefix.contains(address));
     }
 }

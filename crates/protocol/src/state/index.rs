@@ -1,23 +1,16 @@
 //! Which blocks a supernode has, where they lie, and which of them cannot be counted on.
 
-use std::ops::RangeBounds;
+use std::{collections::BTreeMap, ops::RangeBounds};
 
 use gridvault_block::{Address, Origin};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Outcome, filtered};
+use super::{Calendar, Entry, Outcome, Shards, filtered, table::Table};
 use crate::{
     manifest::{ContainerId, Location, Shape, Tally, rewritten},
     prefix::Prefix,
 };
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Entry {
-    pub shape: Shape,
-    pub location: Location,
-    pub tally: Tally,
-}
 
 /// Sizes are those of one peer's file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,12 +25,13 @@ pub struct Container {
 }
 
 impl Container {
-    /// Before the block is counted.
-    fn admit(&mut self, origin: Origin) {
+    fn admit(&mut self, Location { payload, origin, .. }: Location) {
         (self.first_origin, self.last_origin) = match self.blocks {
             0 => (origin, origin),
             _ => (self.first_origin.min(origin), self.last_origin.max(origin)),
         };
+        self.blocks = self.blocks.saturating_add(1);
+        self.live_bytes = self.live_bytes.saturating_add(payload.fragment_bytes());
     }
 
     pub fn garbage_bytes(&self) -> u32 {
@@ -56,9 +50,7 @@ pub enum Damage {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Index {
-    /// A checkpoint keeps these apart, in pages that a peer can search.
-    #[serde(skip)]
-    pub(crate) entries: OrdMap<Address, Entry>,
+    entries: Table,
     /// One leaves this table with its last block, unless it is open, and never comes back.
     #[serde(deserialize_with = "super::read_map")]
     containers: OrdMap<ContainerId, Container>,
@@ -67,7 +59,9 @@ pub struct Index {
     damaged: OrdMap<Address, Damage>,
     tail: Option<Tail>,
     packed_bytes: u64,
-    condemned_bytes: u64,
+    /// Now, and once the waiting verdict has taken effect.
+    condemned_bytes: [u64; 2],
+    blocks: u64,
 }
 
 /// What the last batch added, which is in doubt until another batch follows it.
@@ -79,20 +73,40 @@ struct Tail {
 }
 
 impl Index {
-    pub fn get(&self, address: &Address) -> Option<&Entry> {
+    #[inline]
+    pub fn get(&self, address: &Address) -> Option<Entry> {
         self.entries.get(address)
     }
 
-    pub fn range(&self, addresses: impl RangeBounds<Address>) -> impl Iterator<Item = (&Address, &Entry)> {
+    pub fn range(&self, addresses: impl RangeBounds<Address>) -> impl Iterator<Item = (Address, Entry)> {
         self.entries.range(addresses)
     }
 
+    /// The blocks that were touched so many epochs ago: 0, 1 or 2.
+    pub fn touched(&self, epochs_ago: usize) -> impl Iterator<Item = (Address, Entry)> {
+        self.entries.marked().filter(move |(_, entry)| entry.touched[epochs_ago])
+    }
+
     pub fn len(&self) -> usize {
-        self.entries.len()
+        self.blocks as usize
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.blocks == 0
+    }
+
+    /// What the entries take.
+    pub fn memory_bytes(&self) -> usize {
+        self.entries.memory_bytes()
+    }
+
+    pub fn calendar(&self) -> Calendar {
+        self.entries.calendar()
+    }
+
+    /// Gives the state that a checkpoint ends with some of its entries back.
+    pub fn restore(&mut self, shards: Shards) {
+        self.entries.add(shards);
     }
 
     pub fn containers(&self) -> &OrdMap<ContainerId, Container> {
@@ -108,7 +122,7 @@ impl Index {
         self.damaged.get(address).copied()
     }
 
-    pub fn damaged(&self) -> impl Iterator<Item = (Address, Damage, &Entry)> {
+    pub fn damaged(&self) -> impl Iterator<Item = (Address, Damage, Entry)> {
         self.damaged.iter().filter_map(|(address, damage)| Some((*address, *damage, self.get(address)?)))
     }
 
@@ -122,7 +136,7 @@ impl Index {
     }
 
     pub fn condemned_bytes(&self) -> u64 {
-        self.condemned_bytes
+        self.condemned_bytes[0]
     }
 
     pub(super) fn begin_batch(&mut self, previous_in_doubt: bool) {
@@ -146,11 +160,23 @@ impl Index {
         self.reach(location);
     }
 
-    pub(super) fn insert(&mut self, address: Address, shape: Shape, location: Location) {
+    pub(super) fn insert(&mut self, address: Address, shape: &Shape, location: Location) {
         if let Some(tail) = &mut self.tail {
             tail.blocks.push_back(address);
         }
-        self.put(address, Entry { shape, location, tally: Tally::default() });
+        let (tally, touched) = (Tally::default(), [true, false, false]);
+        let entry = Entry { shape: shape.into(), location, tally, verdict: None, touched };
+        self.add(&entry);
+        self.entries.put(&[(address, entry)]);
+    }
+
+    /// False if there is no such block.
+    pub(super) fn touch(&mut self, address: Address) -> bool {
+        let Some(mut entry) = self.get(&address) else { return false };
+        if !std::mem::replace(&mut entry.touched[0], true) {
+            self.entries.put(&[(address, entry)]);
+        }
+        true
     }
 
     pub(super) fn close(&mut self) {
@@ -159,23 +185,27 @@ impl Index {
         }
     }
 
-    pub(super) fn set_tally(&mut self, address: Address, tally: Tally) {
-        if let Some(entry) = self.entries.get_mut(&address) {
-            let condemned_bytes =
-                |tally: Tally| tally.condemned.map_or(0, |_| entry.location.payload.packed_bytes.into());
-            self.condemned_bytes = self
-                .condemned_bytes
-                .saturating_sub(condemned_bytes(entry.tally))
-                .saturating_add(condemned_bytes(tally));
-            entry.tally = tally;
+    /// Notes tallies that take effect at the next advance.
+    pub(super) fn judge(&mut self, tallies: &[(Address, Tally)]) {
+        let mut judged = Vec::with_capacity(tallies.len());
+        for (address, tally) in tallies.iter().copied().collect::<BTreeMap<_, _>>() {
+            let Some(old) = self.get(&address) else { continue };
+            let new = Entry { verdict: Some(tally), ..old };
+            let [_, next] = &mut self.condemned_bytes;
+            *next = next.saturating_sub(condemned_bytes(&old)[1]).saturating_add(condemned_bytes(&new)[1]);
+            judged.push((address, new));
         }
+        self.entries.put(&judged);
     }
 
-    pub(super) fn kill(&mut self, address: &Address) {
-        self.damaged.remove(address);
-        if let Some(entry) = self.entries.remove(address) {
-            self.subtract(&entry);
-        }
+    pub(super) fn advance(&mut self, calendar: Calendar) {
+        self.condemned_bytes[0] = self.condemned_bytes[1];
+        let mut entries = std::mem::take(&mut self.entries);
+        entries.advance(calendar, |address, killed| {
+            self.damaged.remove(&address);
+            self.subtract(&killed);
+        });
+        self.entries = entries;
     }
 
     /// Only for copies that are still in use: a block may have been killed, or healed, since it was looked at.
@@ -219,12 +249,19 @@ impl Index {
     pub(super) fn narrow(&mut self, prefix: Prefix) {
         let whole = std::mem::take(self);
         self.damaged = filtered(&whole.damaged, |address, _| prefix.contains(address));
-        for (address, entry) in whole.range(prefix.addresses()) {
-            let id = entry.location.container;
-            let length = whole.containers.get(&id).map_or(0, |container| container.length);
-            self.containers.entry(id).or_default().length = length;
-            self.put(*address, entry.clone());
+        self.entries = whole.entries.narrowed(prefix);
+        // This is the one step of a split that looks at every block, and a plain map takes half the time.
+        let (mut containers, mut judged) = (BTreeMap::<ContainerId, Container>::new(), false);
+        for (_, entry) in self.entries.clone().range(..) {
+            judged |= entry.verdict.is_some();
+            containers.entry(entry.location.container).or_default().admit(entry.location);
+            self.add_to_sums(&entry);
         }
+        if judged {
+            crate::mark("a split that meets a verdict");
+        }
+        let length = |id| whole.containers.get(&id).map_or(0, |container| container.length);
+        self.containers = containers.into_iter().map(|(id, it)| (id, Container { length: length(id), ..it })).collect();
     }
 
     fn lies_at(&self, address: &Address, location: Location) -> bool {
@@ -233,8 +270,11 @@ impl Index {
 
     /// Only ever to a copy that is on all 12 peers.
     fn relocate(&mut self, address: Address, location: Location) {
-        if let Some(entry) = self.get(&address) {
-            self.put(address, Entry { location, ..entry.clone() });
+        if let Some(old) = self.get(&address) {
+            let new = Entry { location, ..old };
+            self.add(&new);
+            self.subtract(&old);
+            self.entries.put(&[(address, new)]);
             self.damaged.remove(&address);
         }
     }
@@ -244,17 +284,16 @@ impl Index {
         container.length = container.length.max(location.end());
     }
 
-    fn put(&mut self, address: Address, entry: Entry) {
-        let payload = entry.location.payload;
-        let container = self.containers.entry(entry.location.container).or_default();
-        container.admit(entry.location.origin);
-        container.blocks = container.blocks.saturating_add(1);
-        container.live_bytes = container.live_bytes.saturating_add(payload.fragment_bytes());
-        self.packed_bytes = self.packed_bytes.saturating_add(u64::from(payload.packed_bytes));
-        self.condemned_bytes =
-            self.condemned_bytes.saturating_add(entry.tally.condemned.map_or(0, |_| u64::from(payload.packed_bytes)));
-        if let Some(replaced) = self.entries.insert(address, entry) {
-            self.subtract(&replaced);
+    fn add(&mut self, entry: &Entry) {
+        self.containers.entry(entry.location.container).or_default().admit(entry.location);
+        self.add_to_sums(entry);
+    }
+
+    fn add_to_sums(&mut self, entry: &Entry) {
+        self.blocks = self.blocks.saturating_add(1);
+        self.packed_bytes = self.packed_bytes.saturating_add(entry.location.payload.packed_bytes.into());
+        for (sum, bytes) in self.condemned_bytes.iter_mut().zip(condemned_bytes(entry)) {
+            *sum = sum.saturating_add(bytes);
         }
     }
 
@@ -264,8 +303,10 @@ impl Index {
         container.blocks = container.blocks.saturating_sub(1);
         container.live_bytes = container.live_bytes.saturating_sub(payload.fragment_bytes());
         self.packed_bytes = self.packed_bytes.saturating_sub(u64::from(payload.packed_bytes));
-        self.condemned_bytes =
-            self.condemned_bytes.saturating_sub(entry.tally.condemned.map_or(0, |_| u64::from(payload.packed_bytes)));
+        self.blocks = self.blocks.saturating_sub(1);
+        for (sum, bytes) in self.condemned_bytes.iter_mut().zip(condemned_bytes(entry)) {
+            *sum = sum.saturating_sub(bytes);
+        }
         self.drop_if_empty(entry.location.container);
     }
 
@@ -274,4 +315,9 @@ impl Index {
             self.containers.remove(&id);
         }
     }
+}
+
+/// What a block adds to the condemned bytes: now, and in the next epoch.
+fn condemned_bytes(entry: &Entry) -> [u64; 2] {
+    [entry.tally, entry.judged()].map(|tally| tally.condemned.map_or(0, |_| entry.location.payload.packed_bytes.into()))
 }

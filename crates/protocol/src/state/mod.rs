@@ -1,12 +1,16 @@
 //! A supernode's state: a pure function of its manifests in order (R3).
 //!
 //! Its maps are persistent, so a copy costs nothing. A leader publishes a new state with each acknowledged batch,
-//! and queries, checkpoints and rounds each read the copy that they started with.
+//! and queries, checkpoints and rounds each read the copy that they started with. Only the children of pointer blocks
+//! are not here: they stay in the log and the checkpoint, where [`crate::locate`] finds them.
 
 mod collection;
 mod deeds;
+mod entry;
 mod index;
+mod page;
 mod roots;
+mod table;
 #[cfg(test)]
 pub(crate) mod tests;
 mod tokens;
@@ -19,10 +23,12 @@ use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::{
-    collection::Collection,
+    collection::{Calendar, Collection},
     deeds::Deeds,
-    index::{Container, Damage, Entry, Index},
+    entry::{Entry, Outline},
+    index::{Container, Damage, Index},
     roots::{Burden, Roots},
+    table::Shards,
     tokens::{OFFICE, Tokens},
 };
 use crate::{
@@ -63,16 +69,16 @@ pub enum Outcome {
 
 /// R15: what a query for a block may be told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Offer<'a> {
-    Hit(&'a Entry),
+pub enum Offer {
+    Hit(Entry),
     /// A condemned leaf: a hit once a touch has been acknowledged.
-    AfterTouch(&'a Entry),
+    AfterTouch(Entry),
     Missing,
 }
 
 impl State {
     pub fn epoch(&self) -> Epoch {
-        self.collection.epoch
+        self.index.calendar().epoch
     }
 
     /// Applies the next batch of the chain, and returns an outcome for each record.
@@ -91,7 +97,7 @@ impl State {
             }
             Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
             Record::Close => self.index.close(),
-            Record::Root { request, stamp } => return self.roots.apply(request, stamp, self.collection.epoch),
+            Record::Root { request, stamp } => return self.roots.apply(request, stamp, self.epoch()),
             Record::Issue { token, revoked, deed } => {
                 let issued = self.roots.tokens.issue(token, *revoked, deed.id.time_ms);
                 let issued = issued.inspect(|_| self.roots.deeds.add(*deed.clone()));
@@ -102,7 +108,9 @@ impl State {
             Record::Whole(copies) => self.index.set_damage(copies, None),
             Record::Healed { address, location } => return self.index.heal(*address, *location),
             Record::Rewrite { into, copies } => self.index.rewrite(*into, copies),
-            Record::Verdict { epoch, tallies, last } => self.collection.add_to_verdict(*epoch, tallies, *last),
+            Record::Verdict { epoch, tallies, last } => {
+                self.collection.add_to_verdict(*epoch, tallies, *last, &mut self.index)
+            }
             Record::Advance { epoch, kill } => {
                 if self.collection.advance(*epoch, *kill, &mut self.index) {
                     self.roots.advance(*epoch);
@@ -118,14 +126,13 @@ impl State {
             (self.prefix, self.born) = (prefix, self.position.term);
             self.index.narrow(prefix);
             self.roots.narrow(prefix);
-            self.collection.narrow(prefix);
         }
     }
 
     fn store(&mut self, address: Address, shape: &Shape, location: Location, receipt: Option<Epoch>) -> Outcome {
         self.index.extend(location);
         if self.honours(receipt) && self.index.get(&address).is_none() {
-            self.index.insert(address, shape.clone(), location);
+            self.index.insert(address, shape, location);
         }
         self.touch(address, receipt)
     }
@@ -134,11 +141,7 @@ impl State {
         if !self.honours(receipt) {
             return Outcome::Expired;
         }
-        if self.index.get(&address).is_none() {
-            return Outcome::Missing;
-        }
-        self.collection.touch(address);
-        Outcome::Touched(self.epoch())
+        if self.index.touch(address) { Outcome::Touched(self.epoch()) } else { Outcome::Missing }
     }
 
     pub fn honours(&self, oldest_receipt: Option<Epoch>) -> bool {
@@ -146,21 +149,21 @@ impl State {
     }
 
     /// A block as `domain` sees it.
-    pub fn entry(&self, domain: Domain, address: &Address) -> Option<&Entry> {
+    pub fn entry(&self, domain: Domain, address: &Address) -> Option<Entry> {
         self.index.get(address).filter(|entry| domain.sees(entry.shape.domain))
     }
 
-    pub fn offer(&self, domain: Domain, address: &Address) -> Offer<'_> {
+    pub fn offer(&self, domain: Domain, address: &Address) -> Offer {
         match self.entry(domain, address) {
             None => Offer::Missing,
             Some(_) if self.index.damage(address).is_some() => Offer::Missing,
             Some(entry) if entry.tally.condemned.is_none() => {
-                if self.collection.is_being_condemned(address) {
+                if entry.judged().condemned.is_some() {
                     crate::mark("a hit in the condemning epoch");
                 }
                 Offer::Hit(entry)
             }
-            Some(entry) if self.collection.touched_lately(address) => Offer::Hit(entry),
+            Some(entry) if entry.touched_lately() => Offer::Hit(entry),
             Some(entry) if entry.shape.is_leaf() => Offer::AfterTouch(entry),
             // Its children may have been killed already. Only their receipts can show otherwise.
             Some(_) => Offer::Missing,

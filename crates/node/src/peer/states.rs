@@ -1,0 +1,147 @@
+//! What the leader on a disk reads from it: the state at a term's start, and the makings of the next checkpoint.
+//!
+//! A file that cannot be read has rotted. The disk then drops the log and leaves the term, and copies the log anew.
+
+use std::{io, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use gridvault_protocol::{
+    checkpoint::{Checkpoint, Delta, Reader, Writer},
+    frame::Corrupt,
+    map::Position,
+    state::State,
+};
+use gridvault_wire::{Fault, peer::Seat};
+
+use super::{
+    Peer,
+    log::{Log, run_reader},
+    replica::Replica,
+};
+use crate::store::Volume;
+
+/// Half of a disk's threads. From the kernel's cache, loading is bound by the faults of fresh memory.
+const PARTS_AT_ONCE: usize = 8;
+
+/// The run that a leader is writing, and the log from which it began.
+pub struct Draft {
+    pub run: u64,
+    log: Log,
+    writer: Option<Writer>,
+}
+
+impl Peer {
+    /// Once the disk has joined the term. A state that is `known` to have been reached on the way saves loading it.
+    pub async fn load_state(&self, seat: Seat, start: Position, known: Option<State>) -> Result<State, Fault> {
+        let replica = self.known_replica(seat.prefix)?;
+        self.complete_base(&replica, seat, None).await?;
+        // A rebuilt map can name again a term that this node has led. Its start would not know that term's containers.
+        let log = Some(replica.log()).filter(|log| log.exists() && log.last() == start).ok_or(Fault::Misdirected)?;
+        let state = match (known.filter(|known| log.contains(known.position)), log.base.clone()) {
+            (Some(known), _) => known,
+            (None, Some(base)) => self.load_checkpoint(&replica, seat, &log, base).await?,
+            (None, None) => State::default(),
+        };
+        self.read_or_drop(&replica, seat, &log, move |log, volume| log.replay(volume, seat.prefix, state)).await
+    }
+
+    async fn load_checkpoint(
+        &self,
+        replica: &Replica,
+        seat: Seat,
+        log: &Log,
+        base: Checkpoint,
+    ) -> Result<State, Fault> {
+        let open = move |_: &Log, volume: &Volume| {
+            let read = run_reader(volume, seat.prefix);
+            base.open(&read).and_then(|reader| Ok((base.rest(&reader, &read)?, Arc::new(reader))))
+        };
+        let (mut state, reader) = self.read_or_drop(replica, seat, log, open).await?;
+        let calendar = state.index.calendar();
+        let load = |part| {
+            let reader = reader.clone();
+            self.store.run(move |volume| Ok(reader.load(&run_reader(volume, seat.prefix), part, calendar)))
+        };
+        let mut parts = stream::iter(reader.parts(state.prefix).collect::<Vec<_>>()).map(load).buffered(PARTS_AT_ONCE);
+        while let Some(shards) = parts.try_next().await? {
+            state.index.restore(self.unless_rotten(replica, seat, log, shards).await?);
+        }
+        Ok(state)
+    }
+
+    pub async fn begin_checkpoint(&self, seat: Seat, state: State, thorough: bool) -> Result<Draft, Fault> {
+        let (replica, run) = (self.known_replica(seat.prefix)?, self.context.host.random());
+        let log = replica.log().through(state.position).ok_or(Fault::Misdirected)?;
+        let begin = move |log: &Log, volume: &Volume| {
+            let mut delta = Delta::default();
+            log.scan(volume, seat.prefix, log.start(), log.last(), |manifest| delta.scan(manifest))?;
+            let (last, kept) = match &log.base {
+                Some(base) => {
+                    (base.open(&run_reader(volume, seat.prefix))?, base.runs_to_keep(log.bytes(), &state, thorough))
+                }
+                None => (Reader::default(), 0),
+            };
+            Ok(Writer::new(run, state, last, kept, delta))
+        };
+        let writer = Some(self.read_or_drop(&replica, seat, &log, begin).await?);
+        Ok(Draft { run, log, writer })
+    }
+
+    pub async fn next_piece(&self, seat: Seat, draft: &mut Draft) -> Result<(Vec<u8>, Option<Checkpoint>), Fault> {
+        let (replica, mut writer) = (self.known_replica(seat.prefix)?, draft.writer.take().ok_or(Fault::Misdirected)?);
+        let write = move |_: &Log, volume: &Volume| Ok((writer.piece(&run_reader(volume, seat.prefix))?, Some(writer)));
+        let piece;
+        (piece, draft.writer) = self.read_or_drop(&replica, seat, &draft.log, write).await?;
+        Ok(piece)
+    }
+
+    /// Reads a log without holding its pen.
+    pub(super) async fn read_or_drop<T: Send + 'static>(
+        &self,
+        replica: &Replica,
+        seat: Seat,
+        log: &Log,
+        read: impl FnOnce(&Log, &Volume) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Fault> {
+        replica.check_joined(seat.term)?;
+        let copy = log.clone();
+        let outcome = self.store.run(move |volume| Ok(read(&copy, volume))).await?;
+        self.unless_rotten(replica, seat, log, outcome).await
+    }
+
+    /// If reading `log` has failed though nobody has rewritten the file, it has rotted.
+    pub(super) async fn unless_rotten<T>(
+        &self,
+        replica: &Replica,
+        seat: Seat,
+        log: &Log,
+        outcome: io::Result<T>,
+    ) -> Result<T, Fault> {
+        match outcome {
+            Ok(value) => return Ok(value),
+            Err(error) if is_for_want_of_resources(&error) => return Err(Fault::NotNow(error.to_string())),
+            Err(_) => {}
+        }
+        let _pen = replica.pen.lock().await;
+        replica.check_joined(seat.term)?;
+        if replica.notes.lock().log.base != log.base {
+            return Err(Fault::NotNow("the log was trimmed while it was being read".into()));
+        }
+        Err(self.drop_rotten_log(replica).await)
+    }
+
+    /// Leaves the term. On joining the next, the disk copies the log from another peer.
+    pub(super) async fn drop_rotten_log(&self, replica: &Replica) -> Fault {
+        tracing::warn!(chain = ?replica.chain, disk = self.store.disk.label(), "dropping a log that has rotted");
+        gridvault_protocol::mark("a rotten log");
+        replica.notes.lock().has_rotted = true;
+        self.restart_log(replica, None).await.err().unwrap_or_else(|| Fault::Disk(Corrupt.to_string()))
+    }
+}
+
+/// Such an error says nothing about the file, and may strike all twelve peers at once.
+fn is_for_want_of_resources(error: &io::Error) -> bool {
+    const TOO_MANY_OPEN_FILES: [i32; 2] = [23, 24];
+    error.kind() == io::ErrorKind::OutOfMemory
+        || error.raw_os_error().is_some_and(|code| TOO_MANY_OPEN_FILES.contains(&code))
+}

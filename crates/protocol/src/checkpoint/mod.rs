@@ -1,0 +1,80 @@
+//! A supernode's whole state on disk, behind which its log can be trimmed (R3).
+//!
+//! A checkpoint is a short stack of *runs*: files that never change, each sorted by address. A new checkpoint keeps the
+//! older runs of the last, and writes one more, with what has changed since them. So it costs in proportion to the
+//! change, the log can be kept short, and the children of a split begin by sharing their parent's files.
+
+mod reader;
+mod run;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    reader::{Children, Part, Reader},
+    run::{Checking, ReadAt, Run},
+    writer::{Delta, Writer},
+};
+use crate::{map::Position, state::State};
+
+/// A run is written, sent and checked in pieces of this size.
+pub const PIECE_BYTES: usize = 1 << 20;
+pub const MAX_RUNS: usize = 12;
+/// A new leader replays the log, and a stand-in copies it, while writers wait. So it is kept to this part of the runs.
+const RUNS_PER_LOG: u64 = 128;
+
+/// Names a state and its exact bytes. A log that has been trimmed begins with one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub position: Position,
+    /// Oldest first.
+    pub runs: Vec<Run>,
+    /// The state without its entries: mostly roots and containers. Every new run has all of it.
+    rest_bytes: u64,
+}
+
+/// What decides when a checkpoint is followed by the next.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Weight {
+    pub bytes: u64,
+    rest_bytes: u64,
+    rows: u64,
+}
+
+impl Checkpoint {
+    pub fn weight(&self) -> Weight {
+        let sum = |of: fn(&Run) -> u64| self.runs.iter().map(of).fold(0, u64::saturating_add);
+        Weight { bytes: sum(|run| run.bytes), rest_bytes: self.rest_bytes, rows: sum(|run| run.rows) }
+    }
+
+    /// How many of its runs the next checkpoint keeps. Each is over twice the size of all that is written after it, so
+    /// an entry is written again only a few times in its life.
+    pub fn runs_to_keep(&self, log_bytes: u64, state: &State, thorough: bool) -> usize {
+        if thorough || self.weight().is_stale(state, false) {
+            return 0;
+        }
+        let (mut kept, mut newer_bytes) = (&self.runs[..], log_bytes.saturating_add(self.rest_bytes));
+        while let [older @ .., newest] = kept
+            && (newest.bytes / 2 <= newer_bytes || kept.len() >= MAX_RUNS)
+        {
+            (kept, newer_bytes) = (older, newer_bytes.saturating_add(newest.bytes));
+        }
+        kept.len()
+    }
+}
+
+impl Weight {
+    /// Nothing smaller than `least_bytes` is worth the trouble. `thorough` is for an operator who is waiting for space.
+    pub fn is_due(&self, log_bytes: u64, state: &State, least_bytes: u64, thorough: bool) -> bool {
+        let tolerated = if thorough { self.bytes / 16 } else { (self.bytes / RUNS_PER_LOG).max(self.rest_bytes / 2) };
+        log_bytes > tolerated.max(least_bytes) || (self.bytes > least_bytes && self.is_stale(state, thorough))
+    }
+
+    /// Whether too many of its rows are dead, have been superseded, or belong to the other child of a split.
+    fn is_stale(&self, state: &State, thorough: bool) -> bool {
+        let live = state.index.len() as u64;
+        self.rows.saturating_sub(live) > live / if thorough { 16 } else { 2 }
+    }
+}

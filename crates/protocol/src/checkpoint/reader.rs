@@ -1,0 +1,159 @@
+//! Reading a checkpoint: all of it, in parts that can be read side by side, or a page for each block (R7).
+
+use std::{io, ops::Range, sync::Arc};
+
+use gridvault_block::Address;
+
+use super::{
+    Checkpoint, ReadAt, Run,
+    run::{Directory, Section, rows_of},
+};
+use crate::{
+    frame::{self, Corrupt},
+    locate::{Whereabouts, pointers_among},
+    prefix::Prefix,
+    rows::{Row, leading, overlay},
+    state::{Calendar, Entry, Shards, State},
+};
+
+/// Enough that a hard disk spends most of its time reading, and little enough that several can be in memory.
+const PART_BYTES: u64 = 4 << 20;
+
+pub type Children = Arc<[Address]>;
+
+/// A range of addresses, by their leading bits.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    pub(super) first: u64,
+    pub(super) last: u64,
+}
+
+impl Part {
+    pub(super) const ALL: Self = Self { first: 0, last: u64::MAX };
+
+    /// Cuts a prefix that has so many bytes evenly.
+    pub(super) fn cut(prefix: Prefix, bytes: u64) -> impl Iterator<Item = Self> + use<> {
+        let (first, last) = (leading(prefix.addresses().start()), leading(prefix.addresses().end()));
+        let width = (last - first) / bytes.div_ceil(PART_BYTES).clamp(1, 1 << 16);
+        let from = move |first: u64| Self { first, last: first.saturating_add(width).min(last) };
+        std::iter::successors(Some(from(first)), move |part| (part.last < last).then(|| from(part.last + 1)))
+    }
+
+    pub(super) fn contains(self, address: &Address) -> bool {
+        (self.first..=self.last).contains(&leading(address))
+    }
+
+    pub(super) fn addresses(self) -> std::ops::RangeInclusive<Address> {
+        let address = |leading: u64, rest: u8| {
+            let mut bytes = [rest; 32];
+            bytes[..8].copy_from_slice(&leading.to_be_bytes());
+            Address(bytes)
+        };
+        address(self.first, 0)..=address(self.last, 0xff)
+    }
+}
+
+/// Has the directories of a checkpoint's runs, which are about a five-hundredth of them. The default has no runs.
+#[derive(Default)]
+pub struct Reader {
+    pub(super) runs: Vec<(Run, Directory)>,
+}
+
+pub(super) type Which = fn(&Directory) -> &Section;
+pub(super) const ENTRIES: Which = |directory| &directory.entries;
+pub(super) const CHILDREN: Which = |directory| &directory.children;
+
+impl Checkpoint {
+    pub fn open(&self, read: &impl ReadAt) -> io::Result<Reader> {
+        let open = |run: &Run| Ok((*run, frame::decode(&run.read(read, run.directory_offset..run.bytes)?)?));
+        Ok(Reader { runs: self.runs.iter().map(open).collect::<io::Result<_>>()? })
+    }
+
+    /// The state without its entries, which [`Reader::load`] adds.
+    pub fn rest(&self, reader: &Reader, read: &impl ReadAt) -> io::Result<State> {
+        let (run, directory) = reader.runs.last().ok_or(Corrupt)?;
+        let state: State = frame::decode(&run.read(read, directory.rest_offset..run.directory_offset)?)?;
+        if state.position == self.position { Ok(state) } else { Err(Corrupt.into()) }
+    }
+
+    /// The whole state, on one thread.
+    pub fn load(&self, read: &impl ReadAt) -> io::Result<State> {
+        let reader = self.open(read)?;
+        let mut state = self.rest(&reader, read)?;
+        for part in reader.parts(state.prefix) {
+            state.index.restore(reader.load(read, part, state.index.calendar())?);
+        }
+        Ok(state)
+    }
+}
+
+impl Reader {
+    pub fn parts(&self, prefix: Prefix) -> impl Iterator<Item = Part> + use<> {
+        Part::cut(prefix, self.bytes(0, ENTRIES))
+    }
+
+    /// Entries have the same bytes here as in memory, so this is little more than a copy.
+    pub fn load(&self, read: &impl ReadAt, part: Part, calendar: Calendar) -> io::Result<Shards> {
+        Ok(Shards::pack(merge(&self.pages(read, 0, ENTRIES, part)?, part)?, calendar))
+    }
+
+    /// Where each block lay when its entry was last written. It may have been killed since.
+    pub fn whereabouts(&self, read: &impl ReadAt, addresses: &[Address]) -> io::Result<Vec<Option<Whereabouts>>> {
+        let entries = self.find(read, ENTRIES, addresses, |bytes| Entry::as_written(bytes).map(|(entry, _)| entry))?;
+        let entries: Vec<_> = entries.into_iter().map(Option::flatten).collect();
+        Ok(Whereabouts::of_all(&entries, self.children(read, &pointers_among(addresses, &entries))?))
+    }
+
+    pub fn children(&self, read: &impl ReadAt, addresses: &[Address]) -> io::Result<Vec<Option<Children>>> {
+        self.find(read, CHILDREN, addresses, |bytes| bytes.as_chunks().0.iter().copied().map(Address).collect())
+    }
+
+    /// Reads no page twice, and each run's pages in order.
+    fn find<T: Clone>(
+        &self,
+        read: &impl ReadAt,
+        which: Which,
+        addresses: &[Address],
+        parse: impl Fn(&[u8]) -> T,
+    ) -> io::Result<Vec<Option<T>>> {
+        let mut found = vec![None; addresses.len()];
+        for (run, directory) in self.runs.iter().rev() {
+            let open = (0..addresses.len()).filter(|index| found[*index].is_none());
+            let mut wanted: Vec<(Range<u64>, usize)> =
+                open.filter_map(|index| Some((which(directory).page_of(&addresses[index])?, index))).collect();
+            wanted.sort_unstable_by_key(|(page, _)| page.start);
+            for on_page in wanted.chunk_by(|(one, _), (other, _)| one == other) {
+                let page = run.read(read, on_page[0].0.clone())?;
+                let rows = rows_of(&page, Part::ALL)?;
+                for &(_, index) in on_page {
+                    let row = rows.binary_search_by_key(&addresses[index], |(address, _)| *address);
+                    found[index] = row.ok().map(|row| parse(rows[row].1));
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// Of one section of the runs from the `first` on.
+    pub(super) fn bytes(&self, first: usize, which: Which) -> u64 {
+        self.runs.iter().skip(first).map(|(_, directory)| which(directory).bytes()).fold(0, u64::saturating_add)
+    }
+
+    /// For each run from the `first` on, the pages of one section that cover `part`.
+    pub(super) fn pages(&self, read: &impl ReadAt, first: usize, which: Which, part: Part) -> io::Result<Vec<Vec<u8>>> {
+        self.runs.iter().skip(first).map(|(run, directory)| run.read(read, which(directory).span_of(part))).collect()
+    }
+}
+
+/// The newest row for each address in `part`, given pages of several runs, the oldest first.
+pub(super) fn merge(pages: &[Vec<u8>], part: Part) -> Result<Vec<Row<'_>>, Corrupt> {
+    pages.iter().rev().try_fold(Vec::new(), |newer, pages| {
+        let older = rows_of(pages, part)?;
+        if newer.is_empty() {
+            return Ok(older);
+        }
+        let mut rows = Vec::with_capacity(older.len() + newer.len());
+        rows.extend(overlay(older, newer));
+        Ok(rows)
+    })
+}

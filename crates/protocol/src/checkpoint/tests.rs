@@ -1,0 +1,170 @@
+use std::{collections::BTreeMap, io};
+
+use gridvault_api::MAX_METADATA_BYTES;
+use gridvault_block::{Address, Epoch};
+
+use super::*;
+use crate::{
+    manifest::{Record, Tally},
+    prefix::Prefix,
+    state::tests::{Chain, address, at, condemned, container, leaf, pointer},
+};
+
+/// A peer's runs, and the checkpoint that its log follows.
+#[derive(Clone, Default)]
+struct Shelf {
+    files: BTreeMap<u64, Vec<u8>>,
+    base: Option<Checkpoint>,
+}
+
+impl Shelf {
+    fn read(&self) -> impl ReadAt {
+        |run: &Run, offset, length| {
+            let rest = self.files[&run.id].get(offset as usize..).unwrap_or_default();
+            Ok(rest[..rest.len().min(length)].to_vec())
+        }
+    }
+
+    fn reader(&self) -> io::Result<Reader> {
+        self.base.as_ref().map_or(Ok(Reader::default()), |base| base.open(&self.read()))
+    }
+
+    fn load(&self) -> io::Result<State> {
+        self.base.as_ref().unwrap().load(&self.read())
+    }
+
+    /// Writes a checkpoint, checks that it has the whole state, and returns the length of its new run.
+    fn write(&mut self, chain: &Chain, kept: usize) -> usize {
+        let (mut delta, since) = (Delta::default(), self.base.as_ref().map(|base| base.position).unwrap_or_default());
+        chain.log.iter().filter(|batch| batch.link.position > since).for_each(|batch| delta.scan(batch));
+        let (id, mut file) = (self.files.len() as u64, Vec::new());
+        let mut writer = Writer::new(id, chain.state.clone(), self.reader().unwrap(), kept, delta);
+        self.base = loop {
+            let (piece, checkpoint) = writer.piece(&self.read()).unwrap();
+            assert!(piece.len() <= PIECE_BYTES, "a piece has to fit into a message");
+            file.extend(piece);
+            if checkpoint.is_some() {
+                break checkpoint;
+            }
+        };
+        self.files.insert(id, file);
+        self.base.iter().flat_map(|base| &base.runs).for_each(|run| run.verify(&self.read()).unwrap());
+        assert!(self.load().unwrap() == chain.state, "a checkpoint carries the whole state");
+        self.files[&id].len()
+    }
+
+    fn children(&self, block: u32) -> Option<Children> {
+        self.reader().unwrap().children(&self.read(), &[address(block)]).unwrap().remove(0)
+    }
+}
+
+/// A child of a split, with something in every part of its state, and even blocks below `2 * blocks`.
+fn busy_chain(blocks: u32) -> Chain {
+    let mut chain = Chain::new();
+    chain.append((0..2 * blocks).map(|block| leaf(block, at(container(1, 0), block))));
+    chain.append([leaf(2 * blocks, at(container(1, 0), 2 * blocks))]);
+    chain.open("0".parse::<Prefix>().unwrap(), false);
+    chain.retain("monday", 0);
+    chain.advance(vec![condemned(2, 1)]);
+    chain.retain("tuesday", 4);
+    let verdict = Record::Verdict { epoch: Epoch(2), tallies: vec![condemned(6, 2)], last: false };
+    chain.append([verdict, pointer(2 * blocks + 2, 0, at(container(2, 0), 0), 2)]);
+    chain
+}
+
+#[test]
+fn the_whole_state_comes_back() {
+    let mut many_roots = Chain::new();
+    for id in 0..300 {
+        let mut request = many_roots.retention("ledger", id);
+        request.retain.as_mut().unwrap().metadata = vec![7; MAX_METADATA_BYTES].into();
+        many_roots.request(&request);
+    }
+    for chain in [Chain::new(), busy_chain(4), busy_chain(90_000), many_roots] {
+        Shelf::default().write(&chain, 0);
+    }
+}
+
+#[test]
+fn a_checkpoint_costs_what_has_changed_and_not_what_is_stored() {
+    let (mut chain, mut shelf) = (busy_chain(20_000), Shelf::default());
+    let whole = shelf.write(&chain, 0);
+    let mut written = 0;
+    for block in (50_000..50_200).step_by(2) {
+        chain.append([leaf(block, at(container(2, 0), block))]);
+        written += shelf.write(&chain, shelf.base.as_ref().unwrap().runs_to_keep(100, &chain.state, false));
+        assert!(shelf.base.as_ref().unwrap().runs.len() <= 5);
+    }
+    assert!(written < whole / 4, "a hundred checkpoints took {written} bytes, and the first {whole}");
+}
+
+#[test]
+fn no_older_run_brings_a_killed_block_back() {
+    // Each digit says how many runs the checkpoint after one of the steps keeps.
+    for plan in ["01234567", "01111111", "01222222", "01232121", "01201201", "0-1-2-3-", "0------1", "-0---1-1"] {
+        let (mut chain, mut shelf) = (Chain::new(), Shelf::default());
+        let spared = Record::Touch { address: address(2), oldest_receipt: None };
+        let counted = (address(2), Tally { count: 0, counted: true, condemned: None });
+        for (step, kept) in plan.chars().enumerate() {
+            match step {
+                0 => drop(chain.append((0..4).map(|block| pointer(block, 9, at(container(1, 0), block), 1)))),
+                1 => chain.advance((1..4).map(|block| condemned(block, 1)).collect()),
+                3 => drop(chain.append([spared.clone()])),
+                5 => drop(chain.append([pointer(3, 9, at(container(1, 1), 0), 4)])),
+                6 => chain.advance(vec![counted]),
+                _ => chain.advance(Vec::new()),
+            }
+            kept.to_digit(10).map(|kept| shelf.write(&chain, kept as usize));
+        }
+        let left: Vec<_> = (0..4).filter(|block| chain.state.index.get(&address(*block)).is_some()).collect();
+        assert_eq!(left, [0, 2, 3]);
+        assert!(left.iter().all(|block| shelf.children(*block).as_deref() == Some(&[address(9)])), "{plan}");
+    }
+}
+
+#[test]
+fn a_child_of_a_split_builds_on_its_parents_runs_until_it_has_written_its_own() {
+    let (mut parent, mut shelf) = (Chain::new(), Shelf::default());
+    parent.append((0..100).map(|block| pointer(block, block + 1, at(container(1, 0), block), 1)));
+    let whole = shelf.write(&parent, 0);
+    for (prefix, bit) in Prefix::ALL.children().unwrap().into_iter().zip(0..) {
+        let (mut child, mut shelf) = (parent.clone(), shelf.clone());
+        child.open(prefix, true);
+        let base = shelf.base.clone().unwrap();
+        assert!(base.weight().is_due(0, &child.state, 1024, false) && base.runs_to_keep(0, &child.state, false) == 0);
+        shelf.write(&child, 1);
+        assert!(shelf.write(&child, 0) < whole * 6 / 10);
+        assert!(shelf.children(bit).is_some() && shelf.children(1 - bit).is_none());
+    }
+}
+
+#[test]
+fn blocks_are_found_in_every_run_and_on_every_page_without_loading_the_index() {
+    let (mut chain, mut shelf) = (busy_chain(1100), Shelf::default());
+    shelf.write(&chain, 0);
+    let copies = (0..600).step_by(6).map(|block| (address(block), at(container(1, 0), block))).collect();
+    chain.append([Record::Rewrite { into: container(2, 1), copies }]);
+    shelf.write(&chain, 1);
+    let addresses: Vec<_> = (0..2300).map(address).chain([Address([0xff; 32])]).collect();
+    let found = shelf.reader().unwrap().whereabouts(&shelf.read(), &addresses).unwrap();
+    for (address, found) in addresses.iter().zip(found) {
+        let expected = chain.state.index.get(address).map(|entry| (entry.shape, vec![entry.location]));
+        assert_eq!(found.map(|found| ((&found.shape).into(), found.copies)), expected);
+    }
+}
+
+#[test]
+fn no_rotten_or_torn_run_is_believed() {
+    let mut shelf = Shelf::default();
+    shelf.write(&busy_chain(4), 0);
+    let (run, file) = (shelf.base.as_ref().unwrap().runs[0], shelf.files[&0].clone());
+    for at in 0..file.len() {
+        let mut rotten = file.clone();
+        rotten[at] ^= 1;
+        for bad in [rotten, file[..at].to_vec()] {
+            shelf.files.insert(0, bad);
+            let children = shelf.reader().and_then(|reader| reader.children(&shelf.read(), &[address(10)]));
+            assert!(run.verify(&shelf.read()).is_err() && (shelf.load().is_err() || children.is_err()));
+        }
+    }
+}

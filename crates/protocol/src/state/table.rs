@@ -1,0 +1,346 @@
+//! All of a supernode's entries, in about 56 bytes each, of which a copy costs nothing.
+//!
+//! Addresses are cut into shards of a thousand or two. A shard is a large packed page, and a small one with its recent
+//! changes. A change replaces the small page, and now and then both, so older copies of the table keep what they had,
+//! and share the rest. No step takes longer, or more memory, in a larger table.
+
+use std::{
+    fmt,
+    ops::{Bound, RangeBounds},
+};
+
+use gridvault_block::Address;
+use imbl::OrdMap;
+
+use super::{Calendar, Entry, page::Page};
+use crate::{
+    prefix::Prefix,
+    rows::{Row, leading, overlay},
+};
+
+const MAX_SHARD_ROWS: usize = 2048;
+const MAX_RECENT_ROWS: usize = 48;
+/// An advance repacks a shard in which one row in this many is dead, or bears a mark that has lapsed.
+const WASTE_WORTH_REPACKING: usize = 16;
+/// But each shard only in one of so many advances, since readers of the epoch before still hold the old pages.
+const REPACKING_TURNS: u64 = 4;
+
+#[derive(Clone, Default)]
+pub struct Table {
+    /// By the least leading bits that each is for. The first is for all below it too.
+    shards: OrdMap<u64, Shard>,
+    calendar: Calendar,
+}
+
+#[derive(Clone, Default)]
+struct Shard {
+    base: Page,
+    recent: Page,
+}
+
+/// The entries of some range of addresses, ready to be part of a table.
+#[derive(Default)]
+pub struct Shards(Vec<(u64, Shard)>);
+
+impl Shards {
+    /// Packs rows that are in order, leaving out the dead and the marks that have lapsed.
+    pub(crate) fn pack(mut rows: Vec<Row>, calendar: Calendar) -> Self {
+        let (mut rewritten, mut places) = (Vec::new(), Vec::new());
+        for (index, (_, bytes)) in rows.iter_mut().enumerate().filter(|(_, (_, bytes))| Entry::is_marked(bytes)) {
+            match Entry::read(bytes, calendar) {
+                None => *bytes = &[],
+                Some(entry) if entry.needs_mark() => {}
+                Some(entry) => {
+                    let start = rewritten.len();
+                    entry.write(calendar.epoch, &mut rewritten);
+                    places.push((index, start..rewritten.len()));
+                }
+            }
+        }
+        let mut rows: Vec<Row> = rows;
+        places.into_iter().for_each(|(index, place)| rows[index].1 = &rewritten[place]);
+        rows.retain(|(_, bytes)| (1..=u8::MAX.into()).contains(&bytes.len()));
+
+        let (mut shards, mut rest) = (Vec::new(), &rows[..]);
+        let each = rows.len().div_ceil(rows.len().div_ceil(MAX_SHARD_ROWS).max(1));
+        while let Some((first, _)) = rest.first() {
+            let last = leading(&rest[each.min(rest.len()) - 1].0);
+            let own;
+            (own, rest) = rest.split_at(rest.partition_point(|(address, _)| leading(address) <= last));
+            shards.push((leading(first), Shard { base: Page::new(own), recent: Page::default() }));
+        }
+        Self(shards)
+    }
+}
+
+impl Shard {
+    fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        overlay(self.base.rows(), self.recent.rows())
+    }
+
+    fn marked(&self) -> impl Iterator<Item = Row<'_>> {
+        overlay(self.base.marked(), self.recent.rows()).filter(|(_, bytes)| Entry::is_marked(bytes))
+    }
+}
+
+impl Table {
+    pub fn calendar(&self) -> Calendar {
+        self.calendar
+    }
+
+    /// For a table that is being loaded.
+    pub fn add(&mut self, Shards(shards): Shards) {
+        self.shards.extend(shards);
+    }
+
+    #[inline]
+    pub fn get(&self, address: &Address) -> Option<Entry> {
+        let (_, shard) = self.shard_of(leading(address))?;
+        Entry::read(shard.recent.get(address).or_else(|| shard.base.get(address))?, self.calendar)
+    }
+
+    pub fn range(&self, addresses: impl RangeBounds<Address>) -> impl Iterator<Item = (Address, Entry)> {
+        let bounds = (addresses.start_bound().cloned(), addresses.end_bound().cloned());
+        let rows = self.shards_of(bounds).flat_map(|(_, shard)| shard.rows());
+        self.read(rows.filter(move |(address, _)| bounds.contains(address)))
+    }
+
+    /// All that have been touched lately, have a verdict waiting or are condemned, and some that were.
+    pub fn marked(&self) -> impl Iterator<Item = (Address, Entry)> {
+        self.read(self.shards.values().flat_map(Shard::marked))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.shards.values().map(|shard| shard.base.memory_bytes() + shard.recent.memory_bytes()).sum()
+    }
+
+    /// The entries must be in the order of their addresses, with none twice.
+    pub fn put(&mut self, mut entries: &[(Address, Entry)]) {
+        while let [(first, _), others @ ..] = entries {
+            let key = self.shard_of(leading(first)).map_or(0, |(key, _)| *key);
+            let next = others.first().and_then(|_| self.shards.range((Bound::Excluded(key), Bound::Unbounded)).next());
+            let own;
+            (own, entries) = entries.split_at(match next {
+                Some((next, _)) => entries.partition_point(|(address, _)| leading(address) < *next),
+                None => entries.len(),
+            });
+            self.put_into(key, own);
+        }
+    }
+
+    fn put_into(&mut self, key: u64, entries: &[(Address, Entry)]) {
+        let (mut bytes, mut ends) = (Vec::with_capacity(32 * entries.len()), Vec::with_capacity(entries.len()));
+        for (_, entry) in entries {
+            let start = bytes.len();
+            entry.write(self.calendar.epoch, &mut bytes);
+            ends.push(start..bytes.len());
+        }
+        let shard = self.shards.entry(key).or_default();
+        let mut recent = Vec::with_capacity(shard.recent.len() + entries.len());
+        let new = entries.iter().zip(ends).map(|((address, _), place)| (*address, &bytes[place]));
+        recent.extend(overlay(shard.recent.rows(), new));
+        if recent.len() <= MAX_RECENT_ROWS {
+            shard.recent = Page::new(&recent);
+        } else {
+            let mut rows = Vec::with_capacity(shard.base.len() + recent.len());
+            rows.extend(overlay(shard.base.rows(), recent));
+            let packed = Shards::pack(rows, self.calendar);
+            self.replace(key, packed);
+        }
+    }
+
+    /// Turns to a later calendar, and shows each entry that dies of it as it would have been.
+    pub fn advance(&mut self, calendar: Calendar, mut killed: impl FnMut(Address, Entry)) {
+        let spared = Calendar { epoch: calendar.epoch, ..self.calendar };
+        self.calendar = calendar;
+        for (turn, (key, shard)) in (calendar.epoch.0 % REPACKING_TURNS..).zip(self.shards.clone().iter()) {
+            let mut waste = 0;
+            for (address, bytes) in shard.marked() {
+                let entry = Entry::read(bytes, calendar);
+                waste += usize::from(entry.is_none_or(|entry| !entry.needs_mark()));
+                if let Some(dead) = entry.map_or_else(|| Entry::read(bytes, spared), |_| None) {
+                    killed(address, dead);
+                }
+            }
+            if turn % REPACKING_TURNS == 0 && waste * WASTE_WORTH_REPACKING > shard.base.len() {
+                self.replace(*key, Shards::pack(shard.rows().collect(), calendar));
+            }
+        }
+    }
+
+    /// Those of its entries that lie under `prefix`.
+    pub fn narrowed(&self, prefix: Prefix) -> Self {
+        let (first, last) = prefix.addresses().into_inner();
+        let shards = self.shards_of((Bound::Included(first), Bound::Included(last)));
+        let mut narrowed = Self { shards: shards.map(|(key, shard)| (*key, shard.clone())).collect(), ..*self };
+        let edges = [narrowed.shards.get_min(), narrowed.shards.get_max().filter(|_| narrowed.shards.len() > 1)];
+        for (key, shard) in edges.map(Option::<&_>::cloned).into_iter().flatten() {
+            let rows = shard.rows().filter(|(address, _)| prefix.contains(address));
+            narrowed.replace(key, Shards::pack(rows.collect(), self.calendar));
+        }
+        narrowed
+    }
+
+    /// A shard's key may rise to its first row, or it may go: the one before has no rows in the gap, and takes it on.
+    fn replace(&mut self, key: u64, shards: Shards) {
+        self.shards.remove(&key);
+        self.add(shards);
+    }
+
+    #[inline]
+    fn shard_of(&self, leading: u64) -> Option<(&u64, &Shard)> {
+        self.shards.get_prev(&leading).or_else(|| self.shards.get_min().map(|(key, shard)| (key, shard)))
+    }
+
+    fn shards_of(&self, (first, last): (Bound<Address>, Bound<Address>)) -> impl Iterator<Item = (&u64, &Shard)> {
+        let key = |bound| match bound {
+            Bound::Included(address) | Bound::Excluded(address) => {
+                Some(self.shard_of(leading(&address)).map_or(0, |(key, _)| *key))
+            }
+            Bound::Unbounded => None,
+        };
+        let last = key(last).unwrap_or(u64::MAX);
+        self.shards.range(key(first).unwrap_or(0)..).take_while(move |(key, _)| **key <= last)
+    }
+
+    fn read<'a>(&self, rows: impl Iterator<Item = Row<'a>>) -> impl Iterator<Item = (Address, Entry)> {
+        let calendar = self.calendar;
+        rows.filter_map(move |(address, bytes)| Some((address, Entry::read(bytes, calendar)?)))
+    }
+}
+
+/// The rest of a state keeps only the calendar. A checkpoint keeps the entries apart.
+impl From<Calendar> for Table {
+    fn from(calendar: Calendar) -> Self {
+        Self { shards: OrdMap::new(), calendar }
+    }
+}
+
+impl serde::Serialize for Table {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.calendar.serialize(to)
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for Table {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Calendar::deserialize(from).map(Self::from)
+    }
+}
+
+/// However the entries happen to be packed.
+impl PartialEq for Table {
+    fn eq(&self, other: &Self) -> bool {
+        self.calendar == other.calendar && self.range(..).eq(other.range(..))
+    }
+}
+
+impl fmt::Debug for Table {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_map().entry(&"calendar", &self.calendar).entries(self.range(..)).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use gridvault_block::{Domain, Epoch, Subtree};
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+    use crate::{
+        manifest::{Shape, Tally},
+        state::tests::{at, container},
+    };
+
+    struct Dice(u64);
+
+    impl Dice {
+        /// Of any magnitude.
+        fn number(&mut self) -> u64 {
+            self.0 += 1;
+            let bits = xxh3_64(&self.0.to_le_bytes());
+            bits >> (bits % 64)
+        }
+
+        fn tally(&mut self) -> Tally {
+            let condemned = self.number().is_multiple_of(7).then(|| Epoch(self.number() % 20));
+            Tally { count: self.number(), counted: self.number().is_multiple_of(2), condemned }
+        }
+
+        /// Some share their first 8 bytes, or all but their last.
+        fn address(&mut self) -> Address {
+            let number = self.number() % 30_000;
+            let mut address = Address::of(Domain::SHARED, &[], &(number / 2).to_le_bytes());
+            address.0[31] ^= (number % 2) as u8;
+            if number % 200 < 2 {
+                address.0[..8].fill(0x40);
+            }
+            address
+        }
+
+        fn entry(&mut self) -> Entry {
+            let mut location = at(container(self.number(), self.number() as u32), 0);
+            (location.offset, location.payload.digest) = (self.number() as u32, self.number());
+            (location.payload.data_bytes, location.payload.packed_bytes) =
+                (self.number() as u32, self.number() as u32 >> 12);
+            let subtree = Subtree { height: self.number() as u8, bytes: self.number() };
+            let children = self.number().is_multiple_of(2).then(|| [].into());
+            let shape = (&Shape { domain: Domain(self.number() as u32), subtree, children }).into();
+            let verdict = self.number().is_multiple_of(3).then(|| self.tally());
+            Entry {
+                shape,
+                location,
+                tally: self.tally(),
+                verdict,
+                touched: [(); 3].map(|()| self.number().is_multiple_of(9)),
+            }
+        }
+    }
+
+    /// What an advance comes to, done to each entry at once.
+    fn advance(model: &mut BTreeMap<Address, Entry>, ending: u64, kill: bool) -> Vec<Address> {
+        let dies = |_: &Address, entry: &mut Entry| {
+            let dies = kill && !entry.touched[0] && entry.judged().condemned.is_some_and(|since| since.0 + 2 <= ending);
+            let touched = [false, entry.touched[0], entry.touched[1]];
+            *entry = Entry { tally: entry.judged(), verdict: None, touched, ..*entry };
+            dies
+        };
+        model.extract_if(.., dies).map(|(address, _)| address).collect()
+    }
+
+    #[test]
+    fn a_table_and_its_older_copies_agree_with_plain_maps() {
+        let (mut dice, mut table, mut model) = (Dice(0), Table::default(), BTreeMap::new());
+        let mut copies = Vec::new();
+        for epoch in 1..20 {
+            for batch in 0..150 {
+                let count = if batch == 0 { 1500 } else { dice.number() % 5 };
+                let entries: BTreeMap<_, _> = (0..count).map(|_| (dice.address(), dice.entry())).collect();
+                table.put(&Vec::from_iter(entries.clone()));
+                model.extend(entries);
+            }
+            copies.push((table.clone(), model.clone()));
+            let (kill, mut killed) = (epoch % 5 != 0, Vec::new());
+            let last_kill = if kill { Some(Epoch(epoch)) } else { table.calendar.last_kill };
+            table.advance(Calendar { epoch: Epoch(epoch + 1), last_kill }, |address, _| killed.push(address));
+            assert_eq!(killed, advance(&mut model, epoch, kill));
+            if epoch == 16 {
+                let prefix: Prefix = "01".parse().unwrap();
+                assert!(table.narrowed(prefix).range(..).eq(table.range(prefix.addresses())));
+                table = table.narrowed(prefix);
+                model.retain(|address, _| prefix.contains(address));
+            }
+        }
+        assert!(copies.iter().any(|(table, _)| table.shards.len() > 3));
+        for (table, model) in copies {
+            assert!(table.range(..).eq(model.clone()));
+            let needs_mark = |(_, entry): &(Address, Entry)| entry.needs_mark();
+            assert!(table.marked().filter(needs_mark).eq(table.range(..).filter(needs_mark)));
+            for address in (0..2000).map(|_| dice.address()) {
+                assert_eq!(table.get(&address), model.get(&address).copied());
+            }
+        }
+    }
+}
