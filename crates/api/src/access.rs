@@ -1,6 +1,6 @@
 //! Who may do what.
 
-use std::{fmt, str::FromStr, sync::Arc, time::Duration};
+use std::{fmt, pin::Pin, str::FromStr, sync::Arc, time::Duration};
 
 use gridvault_block::Domain;
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,8 @@ use crate::{Error, Gateway, Key, RESERVED_KEYS, Result};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
+    /// See the status and the metrics, and no key.
+    Watch,
     /// Look up, list and read.
     Read,
     /// Add versions, and lock them.
@@ -22,10 +24,11 @@ pub enum Role {
 }
 
 impl Role {
-    pub const ALL: [Self; 4] = [Self::Read, Self::Append, Self::Write, Self::Admin];
+    pub const ALL: [Self; 5] = [Self::Watch, Self::Read, Self::Append, Self::Write, Self::Admin];
 
     pub fn name(self) -> &'static str {
         match self {
+            Self::Watch => "watch",
             Self::Read => "read",
             Self::Append => "append",
             Self::Write => "write",
@@ -45,7 +48,7 @@ impl FromStr for Role {
 
     fn from_str(name: &str) -> Result<Self> {
         let role = Self::ALL.into_iter().find(|role| role.name() == name);
-        role.ok_or_else(|| Error::Invalid("the roles are read, append, write and admin".into()))
+        role.ok_or_else(|| Error::Invalid("the roles are watch, read, append, write and admin".into()))
     }
 }
 
@@ -146,8 +149,25 @@ pub trait Gate: Send + Sync + 'static {
     fn authenticate(&self, token: Option<&str>) -> Result<Grant>;
 
     /// Ends once the token has been revoked.
-    fn revocation(&self, serial: Serial) -> std::pin::Pin<Box<dyn Future<Output = ()> + Send>>;
+    fn revocation(&self, serial: Serial) -> Pin<Box<dyn Future<Output = ()> + Send>>;
 
     /// Refuses all that `grant` does not allow, and everything once it has been revoked. Cheap to make.
     fn gateway(&self, grant: Grant) -> Arc<dyn Gateway>;
+}
+
+/// Lets everybody through to one gateway.
+pub struct OpenGate(pub Arc<dyn Gateway>);
+
+impl Gate for OpenGate {
+    fn authenticate(&self, _: Option<&str>) -> Result<Grant> {
+        Ok(Grant::founder())
+    }
+
+    fn revocation(&self, _: Serial) -> Pin<Box<dyn Future<Output = ()> + Send>> {
+        Box::pin(std::future::pending())
+    }
+
+    fn gateway(&self, _: Grant) -> Arc<dyn Gateway> {
+        self.0.clone()
+    }
 }

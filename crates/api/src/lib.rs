@@ -12,7 +12,7 @@ mod root;
 mod status;
 mod token;
 
-pub use access::{Gate, Grant, Role, Serial};
+pub use access::{Gate, Grant, OpenGate, Role, Serial};
 pub use admin::{AdminApi, Order, Preview, Ticket};
 pub use blocks::{BlockApi, MAX_ADDRESSES, MAX_READ_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, StoredBlock, Welcome};
 pub use deed::{Act, Deed, DeedId, MAX_DEEDS};

@@ -141,6 +141,8 @@ impl NewToken {
             format!("a prefix has at most {MAX_KEY_BYTES} bytes")
         } else if self.role == Role::Admin && (!self.prefix.is_empty() || self.domain.is_some()) {
             "an administrator can make any token, and so cannot be confined; use the role write".into()
+        } else if self.role == Role::Watch && (!self.prefix.is_empty() || self.domain.is_some()) {
+            "the status is of the whole grid, so the role watch takes no prefix or domain".into()
         } else {
             return Ok(());
         };

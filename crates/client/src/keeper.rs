@@ -24,7 +24,9 @@ pub(crate) async fn keep(client: &Client, ledger: &Ledger) -> Error {
             let recorded = ledger.next_record();
             match ledger.oldest() {
                 Some(oldest) => {
-                    hold(&session, oldest).await;
+                    if let Err(revoked) = hold(&session, oldest).await {
+                        return revoked;
+                    }
                     held.notify_one();
                     sleep(HOLD_EVERY).await;
                 }
@@ -49,11 +51,14 @@ pub(crate) async fn keep(client: &Client, ledger: &Ledger) -> Error {
     }
 }
 
-/// Holding is a courtesy of the grid's, so its failure ends nothing.
-pub(crate) async fn hold(session: &Session, oldest: Epoch) {
-    if let Ok(epoch) = session.call(|gateway| async move { gateway.hold(oldest).await }).await {
-        session.client.gateways.saw_epoch(epoch);
+/// Holding is a courtesy of the grid's, so its failure ends nothing, unless the token has been revoked.
+pub(crate) async fn hold(session: &Session, oldest: Epoch) -> Result<()> {
+    match session.call(|gateway| async move { gateway.hold(oldest).await }).await {
+        Ok(epoch) => session.client.gateways.saw_epoch(epoch),
+        Err(revoked @ Error::Refused(gridvault_api::Error::Denied(_))) => return Err(revoked),
+        Err(_) => {}
     }
+    Ok(())
 }
 
 async fn renew_all(session: &Session, ledger: &Ledger) -> Result<()> {

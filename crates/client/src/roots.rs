@@ -145,7 +145,7 @@ pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut()
         let session = Session::new(client);
         loop {
             sleep(HOLD_EVERY).await;
-            hold(&session, epoch).await;
+            let _ = hold(&session, epoch).await;
         }
     };
     let outcome = tokio::select! {

@@ -9,9 +9,9 @@ use gridvault_faults::{check, load, record::Recorder, run};
 enum Command {
     /// Use a grid for a while, then read all that must be there, and record every request and answer
     Load {
-        /// Where gateways listen. Give all of them
-        #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
-        gateways: Vec<String>,
+        /// An administrator's `client.toml`, which names all the gateways
+        #[arg(long, env = "GRIDVAULT_CONFIG")]
+        config: PathBuf,
         /// The file to write
         #[arg(long)]
         record: PathBuf,
@@ -48,10 +48,15 @@ fn main() -> ExitCode {
 
 fn execute(command: Command) -> Result<bool> {
     match command {
-        Command::Load { gateways, record, options } => {
+        Command::Load { config, record, options } => {
             let recorder = Recorder::create(&record)?;
             let until = async { tokio::time::sleep(Duration::from_secs(options.seconds)).await };
-            load::runtime()?.block_on(load::run(gateways, recorder, options, until))?;
+            load::runtime()?.block_on(load::run(
+                gridvault_grpc::ClientConfig::read(&config)?,
+                recorder,
+                options,
+                until,
+            ))?;
             Ok(true)
         }
         Command::Check { record, faults, timeline } => {

@@ -11,12 +11,12 @@ use anyhow::Result;
 use clap::{Args, Subcommand, builder::TypedValueParser, value_parser};
 use gridvault_bench::{Connector, Recipe, Run, Settings, Shard, Workload};
 use gridvault_client::{Client, Options};
-use gridvault_grpc::Traffic;
+use gridvault_grpc::{ClientConfig, Pass, Traffic};
 use gridvault_os::OsHost;
 
 use crate::{
     block_on,
-    connect::{self, ClientConfig, GridArgs},
+    connect::{self, GridArgs},
     units::{parse_duration, parse_size},
 };
 
@@ -203,6 +203,7 @@ impl RunArgs {
         let outcome = block_on(async {
             let connector = Arc::new(Clients {
                 host: OsHost::current(),
+                pass: grid.config()?.pass()?,
                 config: grid.config()?,
                 timeout: grid.timeout,
                 traffic: Arc::default(),
@@ -225,14 +226,21 @@ impl RunArgs {
 struct Clients {
     host: Arc<OsHost>,
     config: ClientConfig,
+    pass: Pass,
     timeout: Duration,
     traffic: Arc<Traffic>,
 }
 
 impl Clients {
     fn connect(&self, options: Options, traffic: Arc<Traffic>) -> Client {
-        let ClientConfig { gateways, discover } = self.config.clone();
-        connect::client(self.host.clone(), gateways, Options { timeout: self.timeout, discover, ..options }, traffic)
+        let ClientConfig { gateways, discover, .. } = self.config.clone();
+        connect::client(
+            self.host.clone(),
+            gateways,
+            self.pass.clone(),
+            Options { timeout: self.timeout, discover, ..options },
+            traffic,
+        )
     }
 }
 

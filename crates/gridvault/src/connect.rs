@@ -1,12 +1,11 @@
 //! How a command finds its grid.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use gridvault_client::{Client, Options};
-use gridvault_grpc::{Remote, Traffic};
+use gridvault_grpc::{ClientConfig, Pass, Remote, Traffic};
 use gridvault_os::OsHost;
-use serde::Deserialize;
 
 use crate::{folders, units::parse_duration};
 
@@ -22,20 +21,6 @@ pub struct GridArgs {
     pub timeout: Duration,
 }
 
-/// What `client.toml` holds.
-#[derive(Clone, Debug, Deserialize)]
-pub struct ClientConfig {
-    /// Any nodes, as `host:port`.
-    pub gateways: Vec<String>,
-    /// Turn it off where the nodes' own addresses are out of reach, as behind a load balancer.
-    #[serde(default = "on")]
-    pub discover: bool,
-}
-
-fn on() -> bool {
-    true
-}
-
 impl GridArgs {
     pub fn config(&self) -> anyhow::Result<ClientConfig> {
         let (path, advice) = match &self.config {
@@ -45,11 +30,7 @@ impl GridArgs {
                 " (start a grid with `gridvault local up`, or name one with --config)",
             ),
         };
-        let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}{advice}", path.display()))?;
-        let config: ClientConfig =
-            toml::from_str(&text).with_context(|| format!("{} is not a client's configuration", path.display()))?;
-        ensure!(!config.gateways.is_empty(), "{} names no gateways", path.display());
-        Ok(config)
+        ClientConfig::read(&path).with_context(|| format!("cannot read {}{advice}", path.display()))
     }
 
     pub fn client(&self) -> anyhow::Result<Client> {
@@ -58,16 +39,16 @@ impl GridArgs {
 
     /// A client whose bytes on the wire are added to `traffic`.
     pub fn counted_client(&self, traffic: Arc<Traffic>) -> anyhow::Result<Client> {
-        let ClientConfig { gateways, discover } = self.config()?;
-        Ok(client(
-            OsHost::current(),
-            gateways,
-            Options { timeout: self.timeout, discover, ..Options::default() },
-            traffic,
-        ))
+        self.client_with(&self.config()?, traffic)
+    }
+
+    pub fn client_with(&self, config: &ClientConfig, traffic: Arc<Traffic>) -> anyhow::Result<Client> {
+        let options = Options { timeout: self.timeout, discover: config.discover, ..Options::default() };
+        let pass = config.pass().context("cannot use the client's configuration")?;
+        Ok(client(OsHost::current(), config.gateways.clone(), pass, options, traffic))
     }
 }
 
-pub fn client(host: Arc<OsHost>, gateways: Vec<String>, options: Options, traffic: Arc<Traffic>) -> Client {
-    Client::new(host, gateways, move |to| Ok(Arc::new(Remote::new(to, traffic.clone())?)), options)
+pub fn client(host: Arc<OsHost>, gateways: Vec<String>, pass: Pass, options: Options, traffic: Arc<Traffic>) -> Client {
+    Client::new(host, gateways, move |to| Ok(Arc::new(Remote::new(to, &pass, traffic.clone())?)), options)
 }

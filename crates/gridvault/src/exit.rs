@@ -27,7 +27,7 @@ pub fn report(error: &anyhow::Error, as_event: bool) -> ExitCode {
 fn code(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
     use gridvault_client::Error::{Broken, InDoubt, Input, NotAStream, Refused, TimedOut};
     let refusal = match cause.downcast_ref() {
-        Some(Refused(refusal)) => refusal,
+        Some(Refused(refusal) | InDoubt(refusal @ Error::Denied(_))) => refusal,
         Some(TimedOut(_) | InDoubt(_)) => return Some(75),
         Some(Broken(_) | NotAStream | Input(_)) => return Some(1),
         None => cause.downcast_ref()?,

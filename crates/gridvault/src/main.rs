@@ -1,6 +1,7 @@
 //! The `gridvault` command. Each group of commands is a module; results go to stdout and all else to stderr.
 
 mod allocator;
+mod authority;
 mod bench;
 mod commands;
 mod connect;
@@ -43,6 +44,9 @@ enum Command {
     /// Run a coordinator, or rebuild its registry
     #[command(subcommand)]
     Coordinator(daemon::coordinator::Command),
+    /// Make a grid's authority, and credentials for its machines
+    #[command(subcommand)]
+    Authority(authority::Command),
     /// Run a whole grid on this machine
     Local(local::Args),
     /// Count every block's fragments on the disks of a stopped grid, and print the census as JSON
@@ -76,6 +80,7 @@ impl Command {
             Self::Node(NodeCommand::Run(node)) => node.run(),
             Self::Coordinator(command) => command.run(),
             Self::Inspect(command) => command.run(),
+            Self::Authority(command) => command.run(),
             Self::Local(command) => command.run(),
             Self::Manual(command) => command.run(Cli::command()),
         }

@@ -70,9 +70,9 @@ async fn measure<F: Future<Output = ()> + Send>(callers: usize, call: impl Fn() 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (grpc, tcp) = (TcpListener::bind("127.0.0.1:0").await?, TcpListener::bind("127.0.0.1:0").await?);
-    let remote = Arc::new(Remote::new(&grpc.local_addr()?.to_string(), Arc::default())?);
+    let remote = Arc::new(Remote::new(&grpc.local_addr()?.to_string(), &Default::default(), Arc::default())?);
     let (network, peer) = (TcpNetwork::new(), Arc::new(tcp.local_addr()?.to_string()));
-    tokio::spawn(gridvault_grpc::serve(grpc, Arc::new(Sink)));
+    tokio::spawn(gridvault_grpc::serve(grpc, Arc::new(gridvault_api::OpenGate(Arc::new(Sink))), Default::default()));
     tokio::spawn(async { TcpNetwork::new().serve(tcp, "peer".into(), Arc::new(Sink)).await });
 
     println!("   bytes callers  gRPC calls/s    CPU µs   TCP calls/s    CPU µs");

@@ -1,85 +1,146 @@
-//! Bounds the memory that clients can make a gateway use.
+//! Bounds what clients can make a gateway use.
 //!
 //! A request waits here before its body is read, so HTTP/2's flow control passes the wait on to the client. Writes,
-//! reads and all else each have their own room, and one connection can fill only a part of it: a client that freezes
-//! in mid-request does not hold up the others.
+//! reads and all else each have their own room. One connection can fill only a part of it, and so can all those of one
+//! token: a client that freezes in mid-request, or means harm, does not hold up the others.
 
-use std::sync::Arc;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
 use bytes::Bytes;
-use gridvault_api::MAX_READ_BYTES;
+use gridvault_api::{Grant, MAX_READ_BYTES, Role, Serial};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::Status;
 
 use crate::MAX_REQUEST_BYTES;
 
+pub const MOST_CONNECTIONS: usize = 16_384;
 const ROOM_BYTES: usize = 192 << 20;
 const SHARE_BYTES: usize = 32 << 20;
 /// The least that a request is charged, which makes the bound on bytes one on count as well.
 const LEAST_BYTES: usize = 32 << 10;
+const LISTING_BYTES: usize = 1 << 20;
 /// Each may have a stream's window of bytes buffered. Those beyond are told to try again.
 const MOST_WAITING: usize = 512;
+/// For replies that turn out larger than what their requests were charged, until they have been sent.
+const OVERDRAFT_BYTES: usize = 512 << 20;
+const MOST_CALLS: usize = 65_536;
+/// One token's part of each of those. An administrator's has all, since it could do worse than keep others waiting.
+const PARTS: usize = 4;
 
 #[derive(Clone, Copy)]
 pub enum Kind {
     Write,
     Read,
     Other,
+    List,
 }
 
 impl Kind {
-    /// What a request is charged, going by the length that its first bytes declare.
-    fn charge(self, start: &[u8]) -> usize {
-        let declared = match *start {
-            [_compressed, a, b, c, d, ..] => MAX_REQUEST_BYTES.min(u32::from_be_bytes([a, b, c, d]) as usize),
-            _ => MAX_REQUEST_BYTES,
-        };
+    /// What a request with a body of this length is charged.
+    fn charge(self, declared: usize) -> usize {
         LEAST_BYTES.max(match self {
             // The reply's size is not known yet. An address takes 34 bytes, and its block 64 KiB on average.
-            Self::Read => MAX_READ_BYTES.min(declared / 34 * (64 << 10)),
+            Self::Read => MAX_READ_BYTES.min(declared / 34 * (64 << 10)).max(declared),
+            Self::List => LISTING_BYTES.max(declared),
             Self::Write | Self::Other => declared,
         })
     }
 }
 
+/// The length of a request's body, going by its first bytes.
+pub fn declared_bytes(start: &[u8]) -> usize {
+    match *start {
+        [_compressed, a, b, c, d, ..] => MAX_REQUEST_BYTES.min(5 + u32::from_be_bytes([a, b, c, d]) as usize),
+        _ => MAX_REQUEST_BYTES,
+    }
+}
+
+type Rooms = [Arc<Semaphore>; 4];
+
+fn rooms(size: usize) -> Rooms {
+    std::array::from_fn(|_| Arc::new(Semaphore::new(size)))
+}
+
 /// A gateway's room for each kind of request.
 pub struct Admission {
-    room: [Arc<Semaphore>; 3],
-    waiting: [Semaphore; 3],
+    room: Rooms,
+    waiting: Rooms,
+    allowances: Mutex<BTreeMap<Serial, Weak<Allowance>>>,
+}
+
+/// One token's part of it.
+pub struct Allowance {
+    whole: Arc<Admission>,
+    room: Rooms,
+    waiting: Rooms,
+    overdraft: Arc<Semaphore>,
+    connections: Arc<Semaphore>,
+    calls: Arc<Semaphore>,
 }
 
 /// One connection's part of it.
-pub struct Share {
-    whole: Arc<Admission>,
-    room: [Arc<Semaphore>; 3],
-}
+pub struct Share(Rooms);
 
 /// Room that has been given to a request.
 pub struct Admitted {
-    _permits: [OwnedSemaphorePermit; 2],
+    permits: [OwnedSemaphorePermit; 3],
+    allowance: Arc<Allowance>,
 }
 
 impl Admission {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { room: rooms(ROOM_BYTES), waiting: std::array::from_fn(|_| Semaphore::new(MOST_WAITING)) })
+        Arc::new(Self { room: rooms(ROOM_BYTES), waiting: rooms(MOST_WAITING), allowances: Mutex::default() })
     }
 
-    pub fn share(self: &Arc<Self>) -> Share {
-        Share { whole: self.clone(), room: rooms(SHARE_BYTES) }
+    pub fn allowance(self: &Arc<Self>, grant: &Grant) -> Arc<Allowance> {
+        let mut allowances = self.allowances.lock();
+        if let Some(allowance) = allowances.get(&grant.serial).and_then(Weak::upgrade) {
+            return allowance;
+        }
+        allowances.retain(|_, allowance| allowance.strong_count() > 0);
+        let parts = if grant.role == Role::Admin { 1 } else { PARTS };
+        let part = |whole: usize| Arc::new(Semaphore::new(whole / parts));
+        let allowance = Arc::new(Allowance {
+            whole: self.clone(),
+            room: rooms(ROOM_BYTES / parts),
+            waiting: rooms(MOST_WAITING / parts),
+            overdraft: part(OVERDRAFT_BYTES),
+            connections: part(MOST_CONNECTIONS),
+            calls: part(MOST_CALLS),
+        });
+        allowances.insert(grant.serial, Arc::downgrade(&allowance));
+        allowance
     }
 }
 
-fn rooms(bytes: usize) -> [Arc<Semaphore>; 3] {
-    std::array::from_fn(|_| Arc::new(Semaphore::new(bytes)))
+impl Default for Share {
+    fn default() -> Self {
+        Self(rooms(SHARE_BYTES))
+    }
 }
 
-impl Share {
-    pub async fn admit(&self, kind: Kind, start: &[u8]) -> Result<Admitted, Status> {
-        let (bytes, kind) = (kind.charge(start) as u32, kind as usize);
+impl Allowance {
+    pub fn connect(&self) -> Result<OwnedSemaphorePermit, Status> {
+        let refusal = |_| Status::unavailable("this token has too many connections to the gateway");
+        self.connections.clone().try_acquire_owned().map_err(refusal)
+    }
+
+    /// From a call's first byte, whether or not any more follow.
+    pub fn call(&self) -> Result<OwnedSemaphorePermit, Status> {
+        self.calls.clone().try_acquire_owned().map_err(overloaded)
+    }
+
+    pub async fn admit(self: &Arc<Self>, share: &Share, kind: Kind, declared: usize) -> Result<Admitted, Status> {
+        let (bytes, kind) = (kind.charge(declared) as u32, kind as usize);
+        let _own_place = self.waiting[kind].try_acquire().map_err(overloaded)?;
         let _place = self.whole.waiting[kind].try_acquire().map_err(overloaded)?;
-        let own = self.room[kind].clone().acquire_many_owned(bytes).await.map_err(overloaded)?;
-        let common = self.whole.room[kind].clone().acquire_many_owned(bytes).await.map_err(overloaded)?;
-        Ok(Admitted { _permits: [own, common] })
+        let take = async |rooms: &Rooms| rooms[kind].clone().acquire_many_owned(bytes).await.map_err(overloaded);
+        let permits = [take(&share.0).await?, take(&self.room).await?, take(&self.whole.room).await?];
+        Ok(Admitted { permits, allowance: self.clone() })
     }
 }
 
@@ -89,14 +150,16 @@ fn overloaded<E>(_: E) -> Status {
 
 impl Admitted {
     /// Keeps the room taken until these bytes of the reply have been sent, however slowly the client reads.
-    pub fn cover(self: &Arc<Self>, bytes: Bytes) -> Bytes {
-        Bytes::from_owner(Covered { bytes, _room: self.clone() })
+    pub fn cover(self: &Arc<Self>, bytes: Bytes) -> Result<Bytes, Status> {
+        let excess = bytes.len().saturating_sub(self.permits[0].num_permits()) as u32;
+        let overdraft = self.allowance.overdraft.clone().try_acquire_many_owned(excess).map_err(overloaded)?;
+        Ok(Bytes::from_owner(Covered { bytes, _room: (self.clone(), overdraft) }))
     }
 }
 
 struct Covered {
     bytes: Bytes,
-    _room: Arc<Admitted>,
+    _room: (Arc<Admitted>, OwnedSemaphorePermit),
 }
 
 impl AsRef<[u8]> for Covered {

@@ -1,22 +1,23 @@
 use std::{
-    io,
     sync::Arc,
     task::{Context, Poll},
 };
 
 use futures::future::BoxFuture;
+use gridvault_api::{Error, Result};
 use hyper::{
     Request, Response, Uri,
     body::Incoming,
     client::conn::http2::{Builder, SendRequest},
+    header::{AUTHORIZATION, HeaderValue},
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::body::Body;
 
 use crate::{
-    FRAME_BYTES, Traffic,
-    errors::root_cause,
+    FRAME_BYTES, Pass, Traffic,
+    errors::{from_status, unreachable},
     proto::{PulseRequest, blocks_client::BlocksClient},
     socket::Socket,
 };
@@ -29,12 +30,14 @@ const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 #[derive(Clone)]
 pub struct Connection {
     sender: SendRequest<Body>,
+    authorization: Option<HeaderValue>,
     pulse: Option<Arc<AbortOnDropHandle<()>>>,
 }
 
 impl Connection {
-    pub async fn open(endpoint: &str, origin: Uri, traffic: Arc<Traffic>) -> io::Result<Self> {
-        let socket = Socket::connect(endpoint, traffic).await?;
+    pub async fn open(endpoint: &str, origin: Uri, pass: &Pass, traffic: Arc<Traffic>) -> Result<Self> {
+        let connect = async { pass.tls.connect(Socket::connect(endpoint, traffic).await?).await };
+        let socket = connect.await.map_err(|error| unreachable(endpoint, error))?;
         let (sender, driver) = Builder::new(TokioExecutor::new())
             .max_frame_size(FRAME_BYTES)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
@@ -43,15 +46,22 @@ impl Connection {
             .max_header_list_size(256 << 10)
             .handshake(TokioIo::new(socket))
             .await
-            .map_err(io::Error::other)?;
+            .map_err(|error| unreachable(endpoint, error))?;
         tokio::spawn(driver);
 
         // The pulse is awaited before any other call is made, or it could be queued behind megabytes of writes.
-        let mut client = BlocksClient::with_origin(Self { sender: sender.clone(), pulse: None }, origin);
-        let mut beats =
-            client.pulse(PulseRequest {}).await.map_err(|status| io::Error::other(root_cause(&status)))?.into_inner();
+        let bare = Self { sender, authorization: pass.authorization.clone(), pulse: None };
+        let mut client = BlocksClient::with_origin(bare.clone(), origin);
+        let mut beats = client
+            .pulse(PulseRequest {})
+            .await
+            .map_err(|status| match from_status(status, endpoint) {
+                refused @ (Error::Denied(_) | Error::Unavailable(_)) => refused,
+                other => unreachable(endpoint, other),
+            })?
+            .into_inner();
         let pulse = tokio::spawn(async move { while let Ok(Some(_)) = beats.message().await {} });
-        Ok(Self { sender, pulse: Some(Arc::new(AbortOnDropHandle::new(pulse))) })
+        Ok(Self { pulse: Some(Arc::new(AbortOnDropHandle::new(pulse))), ..bare })
     }
 
     pub fn is_closed(&self) -> bool {
@@ -69,7 +79,8 @@ impl tower::Service<Request<Body>> for Connection {
         Poll::Ready(Ok(()))
     }
 
-    fn call(&mut self, request: Request<Body>) -> Self::Future {
+    fn call(&mut self, mut request: Request<Body>) -> Self::Future {
+        request.headers_mut().extend(self.authorization.clone().map(|token| (AUTHORIZATION, token)));
         Box::pin(self.sender.send_request(request))
     }
 }

@@ -42,7 +42,7 @@ pub fn unreachable(gateway: &str, why: impl std::fmt::Display) -> Error {
     Error::Unavailable(format!("cannot reach the gateway at {gateway}: {why}"))
 }
 
-pub fn root_cause(status: &Status) -> String {
+fn root_cause(status: &Status) -> String {
     let cause = std::iter::successors(status.source(), |&cause| cause.source()).last();
     cause.map_or_else(|| status.message().to_owned(), ToString::to_string)
 }

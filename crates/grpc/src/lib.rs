@@ -5,6 +5,7 @@
 
 mod admission;
 mod codec;
+mod config;
 mod connection;
 mod convert;
 mod errors;
@@ -15,6 +16,7 @@ mod socket;
 
 use std::time::Duration;
 
+pub use config::{ClientConfig, Pass};
 pub use remote::Remote;
 pub use server::serve;
 pub use socket::Traffic;

@@ -11,10 +11,10 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::{
-    MAX_REPLY_BYTES, Traffic,
+    MAX_REPLY_BYTES, Pass, Traffic,
     connection::Connection,
     convert::{Wire, from_document, to_document},
-    errors::{from_status, unreachable},
+    errors::from_status,
     proto::{self, blocks_client::BlocksClient, operator_client::OperatorClient},
 };
 
@@ -24,6 +24,7 @@ use crate::{
 pub struct Remote {
     endpoint: String,
     origin: Uri,
+    pass: Pass,
     traffic: Arc<Traffic>,
     /// The latest attempt to connect. All who call while it is under way share its outcome.
     attempt: Mutex<Arc<OnceCell<Result<Connection>>>>,
@@ -31,11 +32,11 @@ pub struct Remote {
 
 impl Remote {
     /// `endpoint` is `host:port`.
-    pub fn new(endpoint: &str, traffic: Arc<Traffic>) -> Result<Self> {
+    pub fn new(endpoint: &str, pass: &Pass, traffic: Arc<Traffic>) -> Result<Self> {
         let origin = (endpoint.parse::<Authority>().ok().filter(|authority| authority.port().is_some()))
             .and_then(|authority| Uri::builder().scheme("http").authority(authority).path_and_query("/").build().ok())
             .ok_or_else(|| Error::Invalid(format!("a gateway is given as host:port, not as {endpoint:?}")))?;
-        Ok(Self { endpoint: endpoint.into(), origin, traffic, attempt: Mutex::default() })
+        Ok(Self { endpoint: endpoint.into(), origin, pass: pass.clone(), traffic, attempt: Mutex::default() })
     }
 
     async fn connection(&self) -> Result<Connection> {
@@ -46,10 +47,7 @@ impl Remote {
             }
             attempt.clone()
         };
-        let connect = async || {
-            let opened = Connection::open(&self.endpoint, self.origin.clone(), self.traffic.clone()).await;
-            opened.map_err(|error| unreachable(&self.endpoint, error))
-        };
+        let connect = || Connection::open(&self.endpoint, self.origin.clone(), &self.pass, self.traffic.clone());
         attempt.get_or_init(connect).await.clone()
     }
 

@@ -1,17 +1,26 @@
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream};
-use gridvault_api::Gateway;
-use http_body_util::{BodyExt, StreamBody};
+use gridvault_api::{Gate, Serial};
+use gridvault_tls::{Acceptor, Guest, Lobby};
+use http_body_util::{BodyExt, BodyStream, StreamBody};
 use hyper::{
     Request, Response,
     body::{Frame, Incoming},
+    header::{AUTHORIZATION, HeaderValue},
     server::conn::http2,
     service::service_fn,
 };
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use tokio::{
     net::{TcpListener, TcpStream},
+    sync::{Notify, OwnedSemaphorePermit},
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -20,31 +29,36 @@ use tower::ServiceExt;
 
 use crate::{
     FRAME_BYTES, MAX_REQUEST_BYTES,
-    admission::{Admission, Kind, Share},
+    admission::{Admission, Allowance, Kind, MOST_CONNECTIONS, Share, declared_bytes},
+    errors::to_status,
     proto::{blocks_server::BlocksServer, operator_server::OperatorServer},
     services::Services,
 };
 
-const MOST_CONNECTIONS: usize = 8192;
 const MOST_STREAMS: u32 = 256;
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 /// After which a request that is still trickling in gives up its room.
 const LONGEST_CALL: Duration = Duration::from_secs(300);
 
 /// Answers clients until it is dropped, which ends their connections too.
-pub async fn serve(listener: TcpListener, gateway: Arc<dyn Gateway>) -> io::Result<()> {
-    let services = Arc::new(Services(gateway));
-    let admission = Admission::new();
+pub async fn serve(listener: TcpListener, gate: Arc<dyn Gate>, tls: Acceptor) -> io::Result<()> {
+    let (admission, lobby) = (Admission::new(), Lobby::default());
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             biased;
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
-                Ok((stream, client)) => {
-                    let caller = Caller { services: services.clone(), share: admission.share() };
+                Ok((socket, client)) => {
+                    let caller = Arc::new(Caller::new(gate.clone(), admission.clone()));
+                    let (guest, tls) = (lobby.enter(client.ip()), tls.clone());
                     connections.spawn(async move {
-                        if let Err(error) = converse(stream, Arc::new(caller)).await {
+                        let outcome = tokio::select! {
+                            biased;
+                            outcome = converse(socket, tls, caller.clone()) => outcome,
+                            outcome = caller.until_unwelcome(guest) => outcome,
+                        };
+                        if let Err(error) = outcome {
                             tracing::debug!(%client, %error, "a client's connection failed");
                         }
                     });
@@ -59,8 +73,8 @@ pub async fn serve(listener: TcpListener, gateway: Arc<dyn Gateway>) -> io::Resu
     }
 }
 
-async fn converse(stream: TcpStream, caller: Arc<Caller>) -> io::Result<()> {
-    stream.set_nodelay(true)?;
+async fn converse(socket: TcpStream, tls: Acceptor, caller: Arc<Caller>) -> io::Result<()> {
+    socket.set_nodelay(true)?;
     let service = service_fn(move |request| {
         let caller = caller.clone();
         async move {
@@ -69,6 +83,7 @@ async fn converse(stream: TcpStream, caller: Arc<Caller>) -> io::Result<()> {
             Ok::<_, Infallible>(answer.unwrap_or_else(Status::into_http))
         }
     });
+    let stream = tls.accept(socket).await?;
     http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .max_frame_size(FRAME_BYTES)
@@ -87,29 +102,94 @@ async fn converse(stream: TcpStream, caller: Arc<Caller>) -> io::Result<()> {
 
 /// The gateway, as one connection sees it.
 struct Caller {
-    services: Arc<Services>,
+    gate: Arc<dyn Gate>,
+    admission: Arc<Admission>,
     share: Share,
+    /// The first token that it showed. The connection counts as that one's, and ends with it.
+    owner: OnceLock<(Serial, Arc<Allowance>, OwnedSemaphorePermit)>,
+    has_owner: Notify,
+    /// Usually the same, but a proxy may pass on the calls of many.
+    latest: Mutex<Option<Arc<Bearer>>>,
+}
+
+/// Whoever has shown a good token.
+struct Bearer {
+    authorization: Option<HeaderValue>,
+    services: Arc<Services>,
+    allowance: Arc<Allowance>,
 }
 
 impl Caller {
+    fn new(gate: Arc<dyn Gate>, admission: Arc<Admission>) -> Self {
+        let (share, owner, has_owner, latest) = Default::default();
+        Self { gate, admission, share, owner, has_owner, latest }
+    }
+
+    async fn until_unwelcome(&self, guest: Guest) -> io::Result<()> {
+        let owner = async {
+            self.has_owner.notified().await;
+            self.owner.get().map(|(serial, ..)| *serial).ok_or(io::ErrorKind::PermissionDenied.into())
+        };
+        self.gate.revocation(guest.prove(owner).await?).await;
+        Err(io::Error::other("its token has been revoked"))
+    }
+
+    fn bearer(&self, authorization: Option<&HeaderValue>) -> Result<Arc<Bearer>, Status> {
+        let mut latest = self.latest.lock();
+        if let Some(bearer) = latest.as_ref().filter(|bearer| bearer.authorization.as_ref() == authorization) {
+            return Ok(bearer.clone());
+        }
+        // So that the time which that comparison takes cannot be tried again and again.
+        *latest = None;
+        let token = authorization.and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
+        let grant = self.gate.authenticate(token).map_err(to_status)?;
+        let allowance = self.admission.allowance(&grant);
+        if self.owner.get().is_none() {
+            let owner = (grant.serial, allowance.clone(), allowance.connect()?);
+            self.owner.get_or_init(|| owner);
+            self.has_owner.notify_one();
+        }
+        let services = Arc::new(Services(self.gate.gateway(grant)));
+        Ok(latest.insert(Arc::new(Bearer { authorization: authorization.cloned(), services, allowance })).clone())
+    }
+
     async fn answer(&self, request: Request<Incoming>) -> Result<Response<Body>, Status> {
+        let bearer = self.bearer(request.headers().get(AUTHORIZATION))?;
+        let call = bearer.allowance.call()?;
         let kind = match request.uri().path() {
             // An overloaded gateway is not a dead one.
-            "/gridvault.v1.Blocks/Pulse" => return Ok(self.route(request.map(Body::new), 0).await),
+            "/gridvault.v1.Blocks/Pulse" => {
+                let beats = bearer.route(request.map(Body::new), 0).await;
+                return Ok(beats.map(|beats| Body::new(beats.map_frame(move |frame| (frame, &call).0))));
+            }
             "/gridvault.v1.Blocks/Write" => Kind::Write,
             "/gridvault.v1.Blocks/Read" => Kind::Read,
+            "/gridvault.v1.Blocks/List" => Kind::List,
             _ => Kind::Other,
         };
         let (head, body) = request.into_parts();
         let mut body = body.into_data_stream();
         let start = body.next().await.transpose().map_err(|error| Status::from_error(error.into()))?;
         let start = start.unwrap_or_default();
-        let room = Arc::new(self.share.admit(kind, &start).await?);
-        let body = StreamBody::new(stream::iter([Ok(start)]).chain(body).map(|data| data.map(Frame::data)));
-        let reply = self.route(Request::from_parts(head, Body::new(body)), MAX_REQUEST_BYTES).await;
-        Ok(reply.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(|bytes| room.cover(bytes))))))
+        let declared = declared_bytes(&start);
+        let room = Arc::new(bearer.allowance.admit(&self.share, kind, declared).await?);
+        // A second message would take memory that nobody has been charged for.
+        let mut unread = declared;
+        let body = stream::iter([Ok(start)]).chain(body).map(move |data| {
+            let data = data.map_err(|error| Status::from_error(error.into()))?;
+            unread = unread.checked_sub(data.len()).ok_or_else(|| Status::out_of_range("the request is too long"))?;
+            Ok::<_, Status>(Frame::data(data))
+        });
+        let reply = bearer.route(Request::from_parts(head, Body::new(StreamBody::new(body))), MAX_REQUEST_BYTES).await;
+        let cover = move |frame: Result<Frame<_>, Status>| match frame?.into_data() {
+            Ok(bytes) => room.cover(bytes).map(Frame::data),
+            Err(trailers) => Ok(trailers),
+        };
+        Ok(reply.map(|body| Body::new(StreamBody::new(BodyStream::new(body).map(cover)))))
     }
+}
 
+impl Bearer {
     async fn route(&self, request: Request<Body>, most_bytes: usize) -> Response<Body> {
         let services = self.services.clone();
         let Ok(reply) = if request.uri().path().starts_with("/gridvault.v1.Operator/") {

@@ -135,11 +135,18 @@ async fn listen() -> (TcpListener, String) {
 
 async fn serve(mirror: &Arc<Mirror>) -> (String, JoinHandle<std::io::Result<()>>) {
     let (listener, endpoint) = listen().await;
-    (endpoint, tokio::spawn(gridvault_grpc::serve(listener, mirror.clone())))
+    (
+        endpoint,
+        tokio::spawn(gridvault_grpc::serve(
+            listener,
+            Arc::new(gridvault_api::OpenGate(mirror.clone())),
+            Default::default(),
+        )),
+    )
 }
 
 fn remote(endpoint: &str) -> Remote {
-    Remote::new(endpoint, Arc::default()).unwrap()
+    Remote::new(endpoint, &Default::default(), Arc::default()).unwrap()
 }
 
 async fn writes_reach(mirror: &Mirror, count: usize) {
@@ -285,7 +292,11 @@ async fn a_dead_gateway_is_unavailable_until_it_is_back() {
     };
     assert!(matches!(tokio::join!(gateway.write(Vec::new(), Pace::Bulk), kill).0, Err(Error::Unavailable(_))));
     assert!(matches!(gateway.hello().await, Err(Error::Unavailable(_))));
-    tokio::spawn(gridvault_grpc::serve(TcpListener::bind(&endpoint).await.unwrap(), mirror));
+    tokio::spawn(gridvault_grpc::serve(
+        TcpListener::bind(&endpoint).await.unwrap(),
+        Arc::new(gridvault_api::OpenGate(mirror)),
+        Default::default(),
+    ));
     gateway.hello().await.unwrap();
 }
 
@@ -293,7 +304,9 @@ async fn a_dead_gateway_is_unavailable_until_it_is_back() {
 async fn a_slow_link_is_waited_for_and_a_frozen_gateway_is_not() {
     let (freeze, frozen) = watch::channel(false);
     let traffic = Arc::new(Traffic::default());
-    let gateway = Remote::new(&slow_link(serve(&Arc::default()).await.0, frozen).await, traffic.clone()).unwrap();
+    let gateway =
+        Remote::new(&slow_link(serve(&Arc::default()).await.0, frozen).await, &Default::default(), traffic.clone())
+            .unwrap();
     // This takes over twice as long as a gateway may be silent.
     gateway.write(vec![block(1 << 20, 0)], Pace::Prompt).await.unwrap();
     assert!((1 << 20..(1 << 20) + 4096).contains(&traffic.sent_bytes()));

@@ -102,7 +102,7 @@ async fn a_register_of_another_format_is_not_taken_for_a_damaged_one() {
 #[tokio::test]
 async fn etcd_keeps_the_contract_with_any_one_member_frozen_or_dead() {
     let etcd = Etcd::start();
-    let registry = EtcdRegistry::new(&etcd.endpoints, "/test/").unwrap();
+    let registry = EtcdRegistry::new(&etcd.endpoints, "/test/", Default::default()).unwrap();
     keeps_the_contract(&registry, "all up").await;
     for member in 0..3 {
         etcd.signal(member, Signal::SIGSTOP);
@@ -110,8 +110,11 @@ async fn etcd_keeps_the_contract_with_any_one_member_frozen_or_dead() {
         etcd.signal(member, Signal::SIGCONT);
     }
     etcd.signal(0, Signal::SIGKILL);
-    keeps_the_contract(&EtcdRegistry::new(&etcd.endpoints, "/test/").unwrap(), "one dead").await;
-    assert_eq!(get(&EtcdRegistry::new(&etcd.endpoints, "/another grid/").unwrap(), "all up").await, None);
+    keeps_the_contract(&EtcdRegistry::new(&etcd.endpoints, "/test/", Default::default()).unwrap(), "one dead").await;
+    assert_eq!(
+        get(&EtcdRegistry::new(&etcd.endpoints, "/another grid/", Default::default()).unwrap(), "all up").await,
+        None
+    );
 
     etcd.signal(1, Signal::SIGKILL);
     assert!(registry.get("all up").await.is_err(), "a minority must not answer");

@@ -21,7 +21,7 @@ static NODES: LazyLock<Vec<NodeReport>> = LazyLock::new(|| {
 pub fn run(input: &[u8]) {
     let text = String::from_utf8_lossy(input);
     _ = (parse_size(&text), parse_duration(&text), text.parse::<Key>(), text.parse::<Prefix>());
-    _ = gridvault_grpc::Remote::new(&text, Arc::default());
+    _ = gridvault_grpc::Remote::new(&text, &Default::default(), Arc::default());
 
     let command = SettingsOptions::augment_args(Command::new("gridvault").no_binary_name(true));
     let flags = command.try_get_matches_from(text.lines()).and_then(|flags| SettingsOptions::from_arg_matches(&flags));

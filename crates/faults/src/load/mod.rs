@@ -19,7 +19,7 @@ use std::{
 use anyhow::{Result, bail};
 use gridvault_api::{AdminApi, BlockApi, Root};
 use gridvault_block::{Domain, Epoch};
-use gridvault_grpc::Remote;
+use gridvault_grpc::{ClientConfig, Remote};
 use gridvault_os::OsHost;
 use parking_lot::Mutex;
 use tokio::{runtime::Runtime, task::JoinSet};
@@ -113,14 +113,15 @@ pub fn runtime() -> Result<Runtime> {
 
 /// Runs the clients from when the grid first takes writes until `until`, and then the final read.
 pub async fn run(
-    endpoints: Vec<String>,
+    config: ClientConfig,
     recorder: Arc<Recorder>,
     options: Options,
     until: impl Future<Output = ()>,
 ) -> Result<()> {
     let mut gateways = Vec::new();
-    for endpoint in endpoints {
-        let remote = Arc::new(Remote::new(&endpoint, Arc::default())?);
+    let pass = config.pass()?;
+    for endpoint in config.gateways {
+        let remote = Arc::new(Remote::new(&endpoint, &pass, Arc::default())?);
         gateways.push((endpoint, remote));
     }
     let load = Arc::new(greet(gateways, recorder, options).await?);

@@ -8,6 +8,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use gridvault_api::Grant;
+use gridvault_grpc::ClientConfig;
+use gridvault_tls::{Authority, Holder};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -78,12 +81,16 @@ pub struct Grid {
     pub abilities: Abilities,
     pub folder: PathBuf,
     program: PathBuf,
+    authority: Authority,
 }
 
 impl Grid {
     pub fn start(program: &Path, folder: &Path, abilities: Abilities) -> Result<Self> {
         fs::create_dir_all(folder.join("logs"))?;
-        let mut grid = Self { processes: Vec::new(), abilities, folder: folder.into(), program: program.into() };
+        let home = folder.join("authority");
+        let authority = if Authority::exists(&home) { Authority::open(&home) } else { Authority::create(&home) }?;
+        let mut grid =
+            Self { processes: Vec::new(), abilities, folder: folder.into(), program: program.into(), authority };
         for (role, count) in [(Role::Etcd, 3), (Role::Coordinator, 3), (Role::Node, FIRST_NODES)] {
             for _ in 0..count {
                 grid.add(role)?;
@@ -103,6 +110,16 @@ impl Grid {
         self.all(Role::Node).into_iter().map(|index| format!("{}:7412", self.processes[index].address)).collect()
     }
 
+    pub fn client_config(&self) -> ClientConfig {
+        let (token, authority) = (self.authority.token_key().sign(&Grant::founder()), self.authority.certificate());
+        ClientConfig {
+            gateways: self.gateways(),
+            discover: true,
+            token: Some(token),
+            authority: Some(authority.into()),
+        }
+    }
+
     pub fn add(&mut self, role: Role) -> Result<usize> {
         let index = self.processes.len();
         let number = self.processes.iter().filter(|process| process.role == role).count() + 1;
@@ -116,6 +133,8 @@ impl Grid {
         };
         let folder = self.folder.join("data").join(&name);
         fs::create_dir_all(&folder)?;
+        let holder = if role == Role::Etcd { Holder::Etcd } else { Holder::Member };
+        self.authority.issue(&name, &[address.to_string()], holder, &self.folder.join("credentials").join(&name))?;
         let can_fill = self.abilities.mounts && role == Role::Node && number.is_multiple_of(2);
         if can_fill {
             disks::mount(&folder)?;
@@ -165,20 +184,30 @@ impl Grid {
         let each = |role, show: fn(&Process) -> String| -> Vec<_> {
             self.all(role).into_iter().map(|index| show(&self.processes[index])).collect()
         };
+        let own = format!("../../credentials/{name}");
+        let tls = |port: &str| {
+            format!(
+                "--{port}client-cert-auth --{port}trusted-ca-file {own}/authority.pem \
+                 --{port}cert-file {own}/certificate.pem --{port}key-file {own}/key.pem"
+            )
+        };
         match role {
             Role::Etcd => format!(
-                "--name {name} --data-dir disk --listen-client-urls http://{address}:2379 \
-                 --advertise-client-urls http://{address}:2379 --listen-peer-urls http://{address}:2380 \
-                 --initial-advertise-peer-urls http://{address}:2380 --initial-cluster {} \
-                 --auto-compaction-retention 1m --max-request-bytes 10485760 --logger zap",
-                each(Role::Etcd, |etcd| format!("{}=http://{}:2380", etcd.name, etcd.address)).join(",")
+                "--name {name} --data-dir disk --listen-client-urls https://{address}:2379 \
+                 --advertise-client-urls https://{address}:2379 --listen-peer-urls https://{address}:2380 \
+                 --initial-advertise-peer-urls https://{address}:2380 --initial-cluster {} \
+                 --auto-compaction-retention 1m --max-request-bytes 10485760 --logger zap {} {}",
+                each(Role::Etcd, |etcd| format!("{}=https://{}:2380", etcd.name, etcd.address)).join(","),
+                tls(""),
+                tls("peer-")
             ),
             Role::Coordinator => format!(
-                "coordinator run --name {name} --listen {address}:7410 --form-at {FIRST_NODES} {SETTINGS} {}",
+                "coordinator run --credentials {own} \
+                 --name {name} --listen {address}:7410 --form-at {FIRST_NODES} {SETTINGS} {}",
                 each(Role::Etcd, |etcd| format!("--etcd {}:2379", etcd.address)).join(" ")
             ),
             Role::Node => format!(
-                "node run --name {name} --host {name} --disk disk --capacity 2GiB --threads 2 \
+                "node run --credentials {own} --name {name} --host {name} --disk disk --capacity 2GiB --threads 2 \
                  --peer-listen {address}:7411 --gateway-listen {address}:7412 {}",
                 each(Role::Coordinator, |coordinator| format!("--coordinator {}:7410", coordinator.address)).join(" ")
             ),

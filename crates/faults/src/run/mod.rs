@@ -64,7 +64,7 @@ pub fn run(options: &Options) -> Result<bool> {
     let mut grid = Grid::start(&program, &folder, abilities)?;
     let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
     let until = async { drop(stopped.await) };
-    let clients = runtime.spawn(load::run(grid.gateways(), Recorder::create(&record)?, options.load, until));
+    let clients = runtime.spawn(load::run(grid.client_config(), Recorder::create(&record)?, options.load, until));
     let mut nemesis = Nemesis {
         grid: &mut grid,
         kinds,

@@ -227,9 +227,9 @@ impl Nemesis<'_> {
     where
         F: Future<Output = gridvault_api::Result<T>>,
     {
-        let gateways = self.grid.gateways();
+        let (gateways, pass) = (self.grid.gateways(), self.grid.client_config().pass().ok()?);
         let gateway = &gateways[now() as usize % gateways.len()];
-        self.runtime.block_on(async { limited(call(Remote::new(gateway, Arc::default())?)).await }).ok()
+        self.runtime.block_on(async { limited(call(Remote::new(gateway, &pass, Arc::default())?)).await }).ok()
     }
 
     fn status(&self) -> Option<Status> {

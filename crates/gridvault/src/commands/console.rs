@@ -22,6 +22,17 @@ pub fn print(line: impl Display) -> anyhow::Result<bool> {
     }
 }
 
+/// If stdout is a file, closes it to all but its owner, before a secret goes into it.
+pub fn keep_stdout_private() {
+    use std::os::{fd::AsFd, unix::fs::PermissionsExt};
+    if let Ok(file) = io::stdout().as_fd().try_clone_to_owned().map(std::fs::File::from)
+        && file.metadata().is_ok_and(|about| about.is_file())
+        && let Err(error) = file.set_permissions(std::fs::Permissions::from_mode(0o600))
+    {
+        note(format_args!("Others may be able to read this secret: {error}"));
+    }
+}
+
 /// Tells the user something that is not the result. If stderr is gone, so be it.
 pub fn note(line: impl Display) {
     let _ = writeln!(io::stderr(), "{line}");
@@ -43,9 +54,13 @@ pub fn count(number: usize, thing: &str) -> String {
 }
 
 pub fn time(root: &Root) -> String {
+    moment(root.time_ms)
+}
+
+pub fn moment(time_ms: u64) -> String {
     // The end of the year 9999. RFC 3339 goes no further, though a wrong clock may.
     const LAST_MS: u64 = 253_402_300_799_000;
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(root.time_ms.min(LAST_MS))).to_string()
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms.min(LAST_MS))).to_string()
 }
 
 /// Anyone may have chosen a key, so it must not be able to drive the terminal or to pose as a second line.

@@ -13,7 +13,7 @@ pub struct Args {
     /// Every live version of each key, not just the newest
     #[arg(long)]
     versions: bool,
-    /// One object a line, with key, version, bytes, time (RFC 3339) and address
+    /// One object a line, with key, version, bytes, time (RFC 3339), address, locked_until, token and domain
     #[arg(long)]
     json: bool,
 }
@@ -21,17 +21,22 @@ pub struct Args {
 pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
     let mut roots = pin!(client.list(&args.prefix.unwrap_or_default(), args.versions));
     while let Some(root) = roots.try_next().await? {
+        let locked_until = (root.locked_until_ms > 0).then(|| root.lock_ends());
         let line = if args.json {
             let (time, address) = (time(&root), root.address.to_string());
-            json!({"key": root.key, "version": root.version, "bytes": root.bytes, "time": time, "address": address})
-                .to_string()
+            json!({
+                "key": root.key, "version": root.version, "bytes": root.bytes, "time": time, "address": address,
+                "locked_until": locked_until, "token": root.token, "domain": root.domain,
+            })
+            .to_string()
         } else {
             format!(
-                "{}  {:>10}  {:>6}  {}",
+                "{}  {:>10}  {:>6}  {}{}",
                 time(&root),
                 size(root.bytes),
                 format!("v{}", root.version),
-                shown(&root.key)
+                shown(&root.key),
+                locked_until.map(|time| format!("  (lock until {time})")).unwrap_or_default()
             )
         };
         if !print(line)? {

@@ -4,11 +4,14 @@ mod console;
 mod expire;
 mod get;
 mod list;
+mod lock;
+mod log;
 pub mod orders;
 mod put;
 mod remove;
 mod roll;
 mod status;
+mod token;
 mod verify;
 
 use crate::connect::GridArgs;
@@ -23,6 +26,8 @@ pub enum Command {
     Ls(list::Args),
     /// Retire all versions of a key so far, or one of them
     Rm(remove::Args),
+    /// Keep a version from being retired, or keep it so for longer
+    Lock(lock::Args),
     /// Retire the versions that a retention policy does not keep
     Expire(expire::Args),
     /// Read and check one backup, or scrub the whole grid
@@ -33,6 +38,11 @@ pub enum Command {
     Gc(orders::GcArgs),
     /// Show or set how fast each node may repair, move and scrub
     Budget(orders::BudgetArgs),
+    /// Make, list and revoke the tokens that let clients in
+    #[command(subcommand)]
+    Token(token::Command),
+    /// Show who has retired what, and who has given which order
+    Log(log::Args),
 }
 
 impl Command {
@@ -45,6 +55,9 @@ impl Command {
             Self::Expire(args) => expire::run(&grid.client()?, args).await,
             Self::Verify(args) => verify::run(&grid.client()?, args).await,
             Self::Status(args) => status::run(&grid.client()?, args).await,
+            Self::Lock(args) => lock::run(&grid.client()?, args).await,
+            Self::Token(command) => token::run(grid, command).await,
+            Self::Log(args) => log::run(&grid.client()?, args).await,
             Self::Gc(args) => orders::gc(&grid.client()?, args).await,
             Self::Budget(args) => orders::budget(&grid.client()?, args).await,
         }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::Context;
-use gridvault_api::Key;
+use gridvault_api::{Key, Token, Until};
 use gridvault_client::{Progress, PutOptions};
 use gridvault_grpc::Traffic;
 use serde_json::json;
@@ -25,6 +25,9 @@ pub struct Args {
     /// Retire the key's older versions in the same step
     #[arg(long)]
     replace: bool,
+    /// Until then nobody, an administrator included, can retire this version
+    #[arg(long, value_name = "DURATION", value_parser = crate::units::parse_duration)]
+    lock_for: Option<std::time::Duration>,
     /// Print key, version, address, bytes, new_bytes and sent_bytes as JSON
     #[arg(long)]
     json: bool,
@@ -32,11 +35,22 @@ pub struct Args {
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let traffic = Arc::<Traffic>::default();
-    let client = grid.counted_client(traffic.clone())?;
+    let config = grid.config()?;
+    // The grid would refuse too, but only after the whole backup had been sent.
+    if let Some(grant) = config.token.as_ref().and_then(|token| Token::claim(&token.id).ok()) {
+        let allowed = if args.replace { grant.may_retire(&args.key) } else { grant.may_retain(&args.key) };
+        allowed.with_context(|| format!("cannot store {}", console::shown(&args.key)))?;
+    }
+    let client = grid.client_with(&config, traffic.clone())?;
     let file = open(args.file.as_deref())?;
     let bar = console::bar(file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len()));
     let progress = Arc::<Progress>::default();
-    let options = PutOptions { replace: args.replace, progress: progress.clone(), ..PutOptions::default() };
+    let options = PutOptions {
+        replace: args.replace,
+        lock: args.lock_for.map(Until::After),
+        progress: progress.clone(),
+        ..PutOptions::default()
+    };
 
     console::widen_pipe(&file);
     let pieces = gridvault_os::pieces(file, client.options().piece_bytes());
@@ -60,6 +74,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
             "bytes": stored.bytes,
             "new_bytes": stored.new_bytes,
             "sent_bytes": sent_bytes,
+            "locked_until": (root.locked_until_ms > 0).then(|| root.lock_ends()),
         }))?;
     }
     Ok(())

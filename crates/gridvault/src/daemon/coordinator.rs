@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     host_name, listen,
     options::{self, SettingsOptions},
+    security::Security,
     watched::WatchedCoordinator,
 };
 
@@ -39,6 +40,12 @@ pub enum Command {
         /// Go ahead even if too few nodes answer to be sure of having the newest map
         #[arg(long)]
         force: bool,
+        /// What `gridvault authority issue` made for this machine [default: /etc/gridvault/credentials]
+        #[arg(long, value_name = "FOLDER")]
+        credentials: Option<PathBuf>,
+        /// Use no TLS and ask for no tokens: whoever can connect can read and destroy everything
+        #[arg(long, num_args = 0, default_missing_value = "true")]
+        insecure: Option<bool>,
         #[command(flatten)]
         registry: RegistryOptions,
     },
@@ -56,6 +63,12 @@ pub struct Options {
     /// Where to serve health checks, metrics and the web page, usually on port 7421 [default: nowhere]
     #[arg(long, value_name = "HOST:PORT")]
     pub monitor_listen: Option<String>,
+    /// What `gridvault authority issue` made for this machine [default: /etc/gridvault/credentials]
+    #[arg(long, value_name = "FOLDER")]
+    pub credentials: Option<PathBuf>,
+    /// Use no TLS and ask for no tokens: whoever can connect can read and destroy everything
+    #[arg(long, num_args = 0, default_missing_value = "true")]
+    pub insecure: Option<bool>,
     /// Form a new grid once this many nodes have started [default: 12]
     #[arg(long, value_name = "N")]
     pub form_at: Option<usize>,
@@ -81,14 +94,16 @@ pub struct RegistryOptions {
 }
 
 impl RegistryOptions {
-    fn open(&self) -> anyhow::Result<Arc<dyn Registry>> {
+    fn open(&self, security: &Security) -> anyhow::Result<Arc<dyn Registry>> {
         Ok(match (&self.folder, &self.etcd[..]) {
             (Some(folder), []) => {
                 Arc::new(FileRegistry::open(folder).with_context(|| format!("cannot open {}", folder.display()))?)
             }
-            (None, [_, ..]) => {
-                Arc::new(EtcdRegistry::new(&self.etcd, self.etcd_prefix.as_deref().unwrap_or(ETCD_PREFIX))?)
-            }
+            (None, [_, ..]) => Arc::new(EtcdRegistry::new(
+                &self.etcd,
+                self.etcd_prefix.as_deref().unwrap_or(ETCD_PREFIX),
+                security.connector(&["h2"])?,
+            )?),
             _ => bail!("say where the registry is, by either --folder FOLDER or --etcd HOST:PORT"),
         })
     }
@@ -98,16 +113,18 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Run { file, options } => super::run(THREADS, serve(options::load(file.as_deref(), *options)?)),
-            Self::Rebuild { file, nodes, force, registry } => {
-                let options = options::load(file.as_deref(), Options { registry, ..Options::default() })?;
-                crate::block_on(rebuild(&options.registry, nodes, force))
+            Self::Rebuild { file, nodes, force, credentials, insecure, registry } => {
+                let options =
+                    options::load(file.as_deref(), Options { credentials, insecure, registry, ..Options::default() })?;
+                crate::block_on(rebuild(&options, nodes, force))
             }
         }
     }
 }
 
 async fn serve(options: Options) -> anyhow::Result<()> {
-    let registry = options.registry.open()?;
+    let security = Security::load(options.credentials.as_deref(), options.insecure)?;
+    let registry = options.registry.open(&security)?;
     let listener = listen(options.listen.as_deref().unwrap_or(LISTEN)).await?;
     let address = listener.local_addr()?;
     let name = match options.name {
@@ -117,7 +134,7 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     tracing::info!(version = env!("CARGO_PKG_VERSION"), name, %address, "the coordinator is listening");
     let config =
         CoordinatorConfig { name, form_at: options.form_at.unwrap_or(SLOTS), settings: options.settings.settings() };
-    let (platform, network) = super::platform();
+    let (platform, network) = super::platform(&security)?;
     let coordinator = Coordinator::start(config, platform, registry);
     super::monitor(options.monitor_listen.as_deref(), Arc::new(WatchedCoordinator(coordinator.clone()))).await?;
     super::tell_systemd_of_start();
@@ -125,9 +142,10 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub async fn rebuild(registry: &RegistryOptions, nodes: Vec<Endpoint>, force: bool) -> anyhow::Result<()> {
-    let (platform, _) = super::platform();
-    let map = gridvault_coordinator::rebuild(platform, registry.open()?, nodes, force).await?;
+pub async fn rebuild(options: &Options, nodes: Vec<Endpoint>, force: bool) -> anyhow::Result<()> {
+    let security = Security::load(options.credentials.as_deref(), options.insecure)?;
+    let (platform, _) = super::platform(&security)?;
+    let map = gridvault_coordinator::rebuild(platform, options.registry.open(&security)?, nodes, force).await?;
     println!("Rebuilt the registry: {} nodes and {} supernodes.", map.nodes.len(), map.supernodes.len());
     Ok(())
 }

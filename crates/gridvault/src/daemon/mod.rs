@@ -3,6 +3,7 @@
 pub mod coordinator;
 pub mod node;
 pub mod options;
+pub mod security;
 mod watched;
 
 use std::{net::SocketAddr, sync::Arc};
@@ -53,9 +54,9 @@ fn abort_on_panic() {
     }));
 }
 
-fn platform() -> (Platform, Arc<TcpNetwork>) {
-    let network = TcpNetwork::new();
-    (Platform { host: OsHost::current(), network: network.clone() }, network)
+fn platform(security: &security::Security) -> anyhow::Result<(Platform, Arc<TcpNetwork>)> {
+    let network = security.network()?;
+    Ok((Platform { host: OsHost::current(), network: network.clone() }, network))
 }
 
 async fn listen(address: &str) -> anyhow::Result<TcpListener> {

@@ -10,7 +10,7 @@ use gridvault_platform::{Disk, Endpoint};
 use gridvault_protocol::map::Card;
 use serde::{Deserialize, Serialize};
 
-use super::{advertised, coordinator, host_name, listen, options, watched::WatchedNode};
+use super::{advertised, coordinator, host_name, listen, options, security::Security, watched::WatchedNode};
 use crate::units::Size;
 
 const PEER_LISTEN: &str = "127.0.0.1:7411";
@@ -56,6 +56,12 @@ pub struct Options {
     /// Where to serve health checks, metrics and the web page, usually on port 7420 [default: nowhere]
     #[arg(long, value_name = "HOST:PORT")]
     pub monitor_listen: Option<String>,
+    /// What `gridvault authority issue` made for this machine [default: /etc/gridvault/credentials]
+    #[arg(long, value_name = "FOLDER")]
+    pub credentials: Option<PathBuf>,
+    /// Use no TLS and ask for no tokens: whoever can connect can read and destroy everything
+    #[arg(long, num_args = 0, default_missing_value = "true")]
+    pub insecure: Option<bool>,
     /// Nodes on one host may fail together [default: this machine's name]
     #[arg(long)]
     pub host: Option<String>,
@@ -71,8 +77,9 @@ impl Run {
     pub fn run(self) -> anyhow::Result<()> {
         let options = options::load(self.file.as_deref(), self.options)?;
         ensure!(!options.disks.is_empty(), "a node needs somewhere to keep its data; pass --disk FOLDER");
+        let security = Security::load(options.credentials.as_deref(), options.insecure)?;
         let disks = open_disks(&options.disks)?;
-        super::run(options.threads.unwrap_or(gridvault_os::cores().min(MOST_THREADS)), serve(options, disks))
+        super::run(options.threads.unwrap_or(gridvault_os::cores().min(MOST_THREADS)), serve(options, security, disks))
     }
 }
 
@@ -92,7 +99,7 @@ fn open_disks(folders: &[PathBuf]) -> anyhow::Result<Vec<Arc<dyn Disk>>> {
     Ok(disks)
 }
 
-async fn serve(options: Options, disks: Vec<Arc<dyn Disk>>) -> anyhow::Result<()> {
+async fn serve(options: Options, security: Security, disks: Vec<Arc<dyn Disk>>) -> anyhow::Result<()> {
     let peers = listen(options.peer_listen.as_deref().unwrap_or(PEER_LISTEN)).await?;
     let clients = listen(options.gateway_listen.as_deref().unwrap_or(GATEWAY_LISTEN)).await?;
     let card = Card {
@@ -111,7 +118,7 @@ async fn serve(options: Options, disks: Vec<Arc<dyn Disk>>) -> anyhow::Result<()
         },
         disk_capacity_bytes: options.capacity.map(|capacity| capacity.bytes() / options.disks.len() as u64),
     };
-    let (platform, network) = super::platform();
+    let (platform, network) = super::platform(&security)?;
     let watched = Arc::new(WatchedNode::default());
     super::monitor(options.monitor_listen.as_deref(), watched.clone()).await?;
     let node = Node::start(config, platform, disks).await.context("cannot start the node")?;
@@ -125,7 +132,7 @@ async fn serve(options: Options, disks: Vec<Arc<dyn Disk>>) -> anyhow::Result<()
         "the node is listening"
     );
     tokio::select! {
-        outcome = gridvault_grpc::serve(clients, node.gateway()) => Ok(outcome?),
+        outcome = gridvault_grpc::serve(clients, node.gate(security.token_key()), security.acceptor(&["h2"])?) => Ok(outcome?),
         () = network.serve(peers, card.peer_endpoint, node.clone()) => Ok(()),
     }
 }

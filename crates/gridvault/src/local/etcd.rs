@@ -4,10 +4,13 @@ use std::{
     ffi::OsString,
     io::{Read, Write},
     net::TcpStream,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
+use gridvault_tls::{AUTHORITY_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE, SERVER_NAME};
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde_json::{Value, json};
 
 use super::grid::{Grid, Member, PEER_PORT, Role};
@@ -17,10 +20,11 @@ const REJOIN_PATIENCE: Duration = Duration::from_secs(30);
 
 pub fn command(grid: &Grid, member: &Member) -> Vec<OsString> {
     let cluster: Vec<_> = grid.with_role(Role::Etcd).map(|other| format!("{}={}", other.name, socket(other))).collect();
+    let scheme = if grid.is_secure() { "https" } else { "http" };
     let flags = [
         format!("--name={}", member.name),
-        format!("--listen-client-urls=http://{}", member.endpoint(PEER_PORT)),
-        format!("--advertise-client-urls=http://{}", member.endpoint(PEER_PORT)),
+        format!("--listen-client-urls={scheme}://{}", member.endpoint(PEER_PORT)),
+        format!("--advertise-client-urls={scheme}://{}", member.endpoint(PEER_PORT)),
         format!("--listen-peer-urls={}", socket(member)),
         format!("--initial-advertise-peer-urls={}", socket(member)),
         format!("--initial-cluster={}", cluster.join(",")),
@@ -37,7 +41,12 @@ pub fn command(grid: &Grid, member: &Member) -> Vec<OsString> {
         "--logger=zap".into(),
     ];
     let program = ["etcd".into(), "--data-dir".into(), grid.data(member).into()];
-    program.into_iter().chain(flags.map(OsString::from)).collect()
+    let files = [("--trusted-ca-file", AUTHORITY_FILE), ("--cert-file", CERTIFICATE_FILE), ("--key-file", KEY_FILE)];
+    let tls = grid.credentials(member).into_iter().flat_map(|folder| {
+        let files = files.into_iter().flat_map(move |(flag, file)| [flag.into(), folder.join(file).into()]);
+        files.chain(["--client-cert-auth".into()])
+    });
+    program.into_iter().chain(flags.map(OsString::from)).chain(tls).collect()
 }
 
 /// Members record each other's addresses for good, so those are sockets in the working folder, which nobody else can
@@ -65,32 +74,44 @@ pub fn prepare(grid: &Grid, member: &Member) -> anyhow::Result<()> {
     let installed = std::env::split_paths(&path).any(|folder| folder.join("etcd").is_file());
     ensure!(installed, "etcd is not installed; on Debian, run `apt-get install etcd-server`");
     let Some(other) = running_with_data(grid).next().filter(|_| is_rejoining(grid, member)) else { return Ok(()) };
+    let credentials = grid.with_role(Role::Coordinator).find_map(|coordinator| grid.credentials(coordinator));
+    let tls = credentials.map(|folder| Credentials::load(&folder)?.peer_client_config(&[])).transpose()?;
+    let post = |action: &str, request: &Value| post(&other.endpoint(PEER_PORT), tls.clone(), action, request);
     let started = Instant::now();
     loop {
-        match replace_member(&other.endpoint(PEER_PORT), &socket(member)) {
+        match replace_member(post, &socket(member)) {
             Err(_) if started.elapsed() < REJOIN_PATIENCE => std::thread::sleep(Duration::from_millis(250)),
             outcome => return outcome.with_context(|| format!("etcd will not take {} back", member.name)),
         }
     }
 }
 
-fn replace_member(endpoint: &str, socket: &str) -> anyhow::Result<()> {
-    let listed = post(endpoint, "list", &json!({}))?;
+fn replace_member(post: impl Fn(&str, &Value) -> anyhow::Result<Value>, socket: &str) -> anyhow::Result<()> {
+    let listed = post("list", &json!({}))?;
     for old in listed["members"].as_array().into_iter().flatten().filter(|old| old["peerURLs"][0] == socket) {
-        post(endpoint, "remove", &json!({ "ID": old["ID"] }))?;
+        post("remove", &json!({ "ID": old["ID"] }))?;
     }
-    post(endpoint, "add", &json!({ "peerURLs": [socket] })).map(drop)
+    post("add", &json!({ "peerURLs": [socket] })).map(drop)
 }
 
 /// In HTTP/1.0, where a reply is simply all that comes before the connection closes.
-fn post(endpoint: &str, action: &str, request: &Value) -> anyhow::Result<Value> {
-    let (mut stream, body) = (TcpStream::connect(endpoint)?, request.to_string());
+fn post(endpoint: &str, tls: Option<Arc<ClientConfig>>, action: &str, request: &Value) -> anyhow::Result<Value> {
+    let (stream, body) = (TcpStream::connect(endpoint)?, request.to_string());
     stream.set_read_timeout(Some(Duration::from_secs(10)))?;
     let head = format!("POST /v3/cluster/member/{action} HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
-    stream.write_all((head + &body).as_bytes())?;
-    let mut reply = String::new();
-    stream.read_to_string(&mut reply)?;
+    let reply = match tls {
+        Some(tls) => {
+            exchange(StreamOwned::new(ClientConnection::new(tls, SERVER_NAME.try_into()?)?, stream), head + &body)
+        }
+        None => exchange(stream, head + &body),
+    }?;
     let (head, body) = reply.split_once("\r\n\r\n").context("etcd's reply is cut short")?;
     ensure!(head.split(' ').nth(1) == Some("200"), "{}", body.trim());
     Ok(serde_json::from_str(body)?)
+}
+
+fn exchange(mut stream: impl Read + Write, request: String) -> std::io::Result<String> {
+    stream.write_all(request.as_bytes())?;
+    stream.flush()?;
+    std::io::read_to_string(stream)
 }

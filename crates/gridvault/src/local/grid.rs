@@ -10,10 +10,14 @@ use std::{
 
 use anyhow::{Context, ensure};
 use clap::Args;
+use gridvault_api::Grant;
+use gridvault_grpc::ClientConfig;
+use gridvault_tls::{AUTHORITY_FILE, Authority, Holder, KEY_FILE, write_secret};
 use serde::{Deserialize, Serialize};
 
 use super::{ports, process::Process};
 use crate::{
+    authority,
     daemon::options::{SettingsOptions, overlay},
     units::Size,
 };
@@ -39,6 +43,9 @@ pub struct GridOptions {
     /// Likewise, deal the hosts out to racks
     #[arg(long, value_name = "N")]
     pub racks: Option<NonZero<usize>>,
+    /// Use no TLS and no tokens, to measure what they cost
+    #[arg(long, num_args = 0, default_missing_value = "true")]
+    pub insecure: Option<bool>,
     #[command(flatten)]
     pub settings: SettingsOptions,
 }
@@ -151,7 +158,48 @@ impl Grid {
         }
         replace(&self.dir.join(RECORD), &serde_json::to_string_pretty(&self.record)?)?;
         let gateways: Vec<_> = self.with_role(Role::Node).map(|node| node.endpoint(GATEWAY_PORT)).collect();
-        replace(&self.client_config(), &toml::to_string_pretty(&toml::toml! { gateways = gateways })?)
+        let mut config = self.config_for(&Grant::founder(), gateways)?;
+        // The operator may have revoked the first token, and put another in its place.
+        if let Some(before) =
+            ClientConfig::read(&self.client_config()).ok().filter(|before| before.authority == config.authority)
+        {
+            config.token = before.token.or(config.token);
+        }
+        Ok(write_secret(&self.client_config(), config.text()?)?)
+    }
+
+    pub fn config_for(&self, grant: &Grant, gateways: Vec<String>) -> anyhow::Result<ClientConfig> {
+        Ok(match self.authority()? {
+            Some(authority) => authority::config(&authority, grant, gateways),
+            None => ClientConfig { gateways, discover: true, token: None, authority: None },
+        })
+    }
+
+    /// Made when it is first needed. `None` with `--insecure`.
+    pub fn authority(&self) -> anyhow::Result<Option<Authority>> {
+        let folder = self.dir.join("authority");
+        let open = || if Authority::exists(&folder) { Authority::open(&folder) } else { Authority::create(&folder) };
+        Ok(self.is_secure().then(open).transpose()?)
+    }
+
+    pub fn is_secure(&self) -> bool {
+        self.options().insecure != Some(true)
+    }
+
+    /// `None` with `--insecure`.
+    pub fn credentials(&self, member: &Member) -> Option<PathBuf> {
+        self.is_secure().then(|| self.dir.join("config").join(&member.name))
+    }
+
+    /// Does nothing if the member has its credentials.
+    pub fn certify(&self, member: &Member) -> anyhow::Result<()> {
+        let Some((authority, folder)) = self.authority()?.zip(self.credentials(member)) else { return Ok(()) };
+        let known = fs::read_to_string(folder.join(AUTHORITY_FILE)).is_ok_and(|pem| pem == authority.certificate());
+        if !known || !folder.join(KEY_FILE).exists() {
+            let holder = if member.role == Role::Etcd { Holder::Etcd } else { Holder::Member };
+            authority.issue(&member.name, &["127.0.0.1".into(), "localhost".into()], holder, &folder)?;
+        }
+        Ok(())
     }
 
     pub fn options(&self) -> &GridOptions {
@@ -160,6 +208,8 @@ impl Grid {
 
     /// Keeps those that `given` is silent on.
     pub fn set_options(&mut self, given: &GridOptions) -> anyhow::Result<()> {
+        let running = self.members().iter().any(|member| member.pid().is_some());
+        ensure!(given.insecure.is_none() || !self.is_secure() || !running, "stop the grid before making it --insecure");
         self.record.options = overlay(&self.record.options, given)?;
         Ok(())
     }

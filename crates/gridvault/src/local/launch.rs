@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     ffi::OsString,
     fs::{self, DirBuilder},
-    io::Read,
+    io::{Read, Write},
     net::{Ipv4Addr, TcpStream},
     os::unix::fs::DirBuilderExt,
     time::{Duration, Instant},
@@ -37,6 +37,7 @@ pub fn start(grid: &mut Grid, names: &[String]) -> anyhow::Result<Vec<String>> {
     let turn = Turn::take();
     assign_ports(grid, &chosen, &turn)?;
     grid.save()?;
+    chosen.iter().try_for_each(|&at| grid.certify(&grid.members()[at]))?;
     let spawned = chosen.iter().try_for_each(|&at| {
         let member = &grid.members()[at];
         let process = spawn(grid, member).with_context(|| format!("cannot start {}", member.name))?;
@@ -105,6 +106,8 @@ fn node_options(grid: &Grid, member: &Member) -> node::Options {
         peer_listen: Some(member.endpoint(PEER_PORT)),
         gateway_listen: Some(member.endpoint(GATEWAY_PORT)),
         monitor_listen: Some(member.monitor()),
+        credentials: grid.credentials(member),
+        insecure: options.insecure,
         host: options.hosts.or(options.racks).map(|_| format!("host-{}", host + 1)),
         rack: options.racks.map(|racks| format!("rack-{}", host % racks + 1)),
         // Twice its share of the cores, since the nodes are seldom equally busy.
@@ -113,18 +116,20 @@ fn node_options(grid: &Grid, member: &Member) -> node::Options {
     }
 }
 
-fn coordinator_options(grid: &Grid, member: &Member) -> coordinator::Options {
+pub fn coordinator_options(grid: &Grid, member: &Member) -> coordinator::Options {
     coordinator::Options {
         name: Some(member.name.clone()),
         listen: Some(member.endpoint(PEER_PORT)),
         monitor_listen: Some(member.monitor()),
+        credentials: grid.credentials(member),
+        insecure: grid.options().insecure,
         form_at: Some(grid.with_role(Role::Node).count()),
         registry: registry(grid, member),
         settings: grid.options().settings.clone(),
     }
 }
 
-pub fn registry(grid: &Grid, coordinator: &Member) -> coordinator::RegistryOptions {
+fn registry(grid: &Grid, coordinator: &Member) -> coordinator::RegistryOptions {
     coordinator::RegistryOptions {
         folder: (!grid.has_etcd()).then(|| grid.data(coordinator)),
         etcd: grid.with_role(Role::Etcd).map(|member| member.endpoint(PEER_PORT)).collect(),
@@ -145,10 +150,14 @@ fn connect(port: u16) -> Option<TcpStream> {
     TcpStream::connect_timeout(&(Ipv4Addr::LOCALHOST, port).into(), Duration::from_secs(1)).ok()
 }
 
-/// A gateway speaks first, once its node has opened its disks.
+/// A gateway answers even nonsense, once its node has opened its disks.
 fn greets(port: u16) -> bool {
     connect(port).is_some_and(|mut gateway| {
-        gateway.set_read_timeout(Some(Duration::from_secs(1))).and_then(|()| gateway.read_exact(&mut [0])).is_ok()
+        gateway
+            .set_read_timeout(Some(Duration::from_secs(1)))
+            .and_then(|()| gateway.write_all(&[0; 5]))
+            .and_then(|()| gateway.read_exact(&mut [0]))
+            .is_ok()
     })
 }
 

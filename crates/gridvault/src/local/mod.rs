@@ -1,9 +1,11 @@
 //! `gridvault local`: a whole grid on one machine, each of its parts a process of its own.
 //!
 //! ```text
-//! DIR/client.toml        for --config
+//! DIR/client.toml        for --config, with the first administrator's token
+//! DIR/authority/         signs certificates and tokens
 //! DIR/grid.json          the grid's options, and each process's ports and pid
 //! DIR/config/NAME.toml   written afresh at each start
+//! DIR/config/NAME/       its credentials
 //! DIR/logs/NAME.log
 //! DIR/run/               where the processes are started
 //! DIR/data/NAME/         all that a process stores, and nothing else: damage it as you like
@@ -165,9 +167,10 @@ fn add(mut grid: Grid, count: usize) -> anyhow::Result<()> {
 fn rebuild(mut grid: Grid, force: bool) -> anyhow::Result<()> {
     let coordinators = grid.names(|member| member.role == Role::Coordinator);
     stop(&grid, Role::Coordinator)?;
-    let registry = launch::registry(&grid, grid.member(coordinators.first().context("there is no coordinator")?)?);
+    let options =
+        launch::coordinator_options(&grid, grid.member(coordinators.first().context("there is no coordinator")?)?);
     let nodes = grid.with_role(Role::Node).map(|node| node.endpoint(grid::PEER_PORT)).collect();
-    let outcome = block_on(daemon::coordinator::rebuild(&registry, nodes, force));
+    let outcome = block_on(daemon::coordinator::rebuild(&options, nodes, force));
     outcome.and(start_all(&mut grid, &coordinators))
 }
 

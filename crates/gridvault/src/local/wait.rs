@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use gridvault_api::{AdminApi, Error, Status};
+use gridvault_api::{AdminApi, Error, Grant, Status};
 use gridvault_grpc::Remote;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -44,10 +44,11 @@ fn is_up(status: &Status, name: &str) -> bool {
 
 async fn until(grid: &Grid, mut is_reached: impl FnMut(&Status) -> bool) -> anyhow::Result<()> {
     let started = Instant::now();
+    let pass = grid.config_for(&Grant::authority(), Vec::new())?.pass()?;
     let watched: Vec<&Member> = grid.members().iter().filter(|member| member.pid().is_some()).collect();
     // In turn, so that no one frozen node holds this up.
     for node in watched.iter().filter(|member| member.role == Role::Node).cycle() {
-        let gateway = Remote::new(&node.endpoint(GATEWAY_PORT), Default::default())?;
+        let gateway = Remote::new(&node.endpoint(GATEWAY_PORT), &pass, Default::default())?;
         let why = match timeout(ASK_PATIENCE, gateway.status()).await {
             Ok(Ok(status)) if is_reached(&status) => return Ok(()),
             Ok(Ok(status)) => format!("{} nodes are up", status.nodes.iter().filter(|node| node.up).count()),

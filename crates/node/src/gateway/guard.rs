@@ -49,6 +49,10 @@ impl Guard {
         self.0.context.map()?.access.admits(&self.0.grant).map(|()| &*self.0.grant)
     }
 
+    fn reader(&self) -> Result<&Grant> {
+        self.grant().and_then(|grant| grant.require(Role::Read, "read backups").map(|()| grant))
+    }
+
     /// Receipts keep blocks from being collected, and hold epochs back, so a reader gets none.
     fn may_store(&self) -> Result<()> {
         self.grant()?.require(Role::Append, "store backups")
@@ -83,7 +87,7 @@ impl BlockApi for Guard {
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
-        self.grant()?;
+        self.reader()?;
         self.0.read(addresses).await
     }
 
@@ -100,12 +104,12 @@ impl BlockApi for Guard {
     }
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
-        self.grant()?.may_name(key.as_str())?;
+        self.reader()?.may_name(key.as_str())?;
         self.0.look_up(key, version).await
     }
 
     async fn list(&self, mut request: ListRequest) -> Result<Listing> {
-        let grant = self.grant()?;
+        let grant = self.reader()?;
         // Whoever asks for more than is its own is shown its own.
         if grant.prefix.starts_with(&request.prefix) {
             request.prefix.clone_from(&grant.prefix);

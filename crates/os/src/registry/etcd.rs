@@ -5,11 +5,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use gridvault_platform::{Registry, RegistryError, Revision};
+use gridvault_tls::Connector;
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tonic::{
     Request, Response, Status,
     metadata::MetadataValue,
-    transport::{Channel, Endpoint},
+    transport::{Channel, Endpoint, Uri},
 };
 
 use self::proto::{Compare, PutRequest, RangeRequest, RequestOp, TxnRequest, compare::Target, kv_client::KvClient};
@@ -25,6 +28,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub struct EtcdRegistry {
     members: Vec<Endpoint>,
     prefix: String,
+    tls: Connector,
     current: Mutex<Current>,
 }
 
@@ -36,13 +40,13 @@ struct Current {
 }
 
 impl EtcdRegistry {
-    /// Members are `host:port`, or `http://host:port`. Grids that share a cluster need different prefixes.
+    /// Members are `host:port`; only `tls` decides on TLS. Grids that share a cluster need different prefixes.
     ///
     /// Must be called inside a tokio runtime. It connects when first used.
-    pub fn new(members: &[String], prefix: &str) -> Result<Self, RegistryError> {
+    pub fn new(members: &[String], prefix: &str, tls: Connector) -> Result<Self, RegistryError> {
         let members = members.iter().map(|member| endpoint(member)).collect::<Result<Vec<_>, _>>()?;
-        let channel = members.first().ok_or_else(|| RegistryError("no etcd member is given".into()))?.connect_lazy();
-        Ok(Self { members, prefix: prefix.into(), current: Mutex::new(Current { turn: 0, channel }) })
+        let channel = channel(members.first().ok_or_else(|| RegistryError("no etcd member is given".into()))?, &tls);
+        Ok(Self { members, prefix: prefix.into(), tls, current: Mutex::new(Current { turn: 0, channel }) })
     }
 
     fn key(&self, key: &str) -> Bytes {
@@ -71,7 +75,7 @@ impl EtcdRegistry {
             let mut current = self.current.lock();
             if current.turn == turn {
                 // Always a new connection, as an old one may be half dead.
-                *current = Current { turn: turn + 1, channel: self.member(turn + 1).connect_lazy() };
+                *current = Current { turn: turn + 1, channel: self::channel(self.member(turn + 1), &self.tls) };
             }
         }
         Err(RegistryError(failures.join("; ")))
@@ -82,8 +86,20 @@ impl EtcdRegistry {
     }
 }
 
+fn channel(member: &Endpoint, tls: &Connector) -> Channel {
+    let tls = tls.clone();
+    member.connect_with_connector_lazy(tower::service_fn(move |to: Uri| {
+        let tls = tls.clone();
+        async move {
+            let socket = TcpStream::connect(to.authority().map_or("", |authority| authority.as_str())).await?;
+            socket.set_nodelay(true)?;
+            tls.connect(socket).await.map(TokioIo::new)
+        }
+    }))
+}
+
 fn endpoint(member: &str) -> Result<Endpoint, RegistryError> {
-    let address = member.strip_prefix("http://").unwrap_or(member);
+    let address = member.strip_prefix("http://").or(member.strip_prefix("https://")).unwrap_or(member);
     let endpoint = Endpoint::from_shared(format!("http://{address}")).ok().filter(|_| !address.contains("://"));
     let endpoint = endpoint.ok_or_else(|| RegistryError(format!("an etcd member is host:port, not {member:?}")))?;
     Ok(endpoint.connect_timeout(PATIENCE))

@@ -10,6 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_platform::{Endpoint, Lane};
+use gridvault_tls::Connector;
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWriteExt},
@@ -51,11 +52,11 @@ pub struct Call {
 
 impl Link {
     /// Starts to connect, with a first call already waiting.
-    pub fn open(to: Endpoint, lane: Lane, request: Bytes) -> (Weak<Self>, Call) {
+    pub fn open(to: Endpoint, tls: Connector, lane: Lane, request: Bytes) -> (Weak<Self>, Call) {
         let link = Arc::new(Self::default());
         let opened = (Arc::downgrade(&link), link.start(&mut link.calls.lock(), request));
         tokio::spawn(async move {
-            if let Err(error) = link.run(&to, lane).await {
+            if let Err(error) = link.run(&to, &tls, lane).await {
                 tracing::debug!(to, ?lane, %error, "a connection failed");
                 link.fail(&error);
             }
@@ -77,8 +78,8 @@ impl Link {
         Call { link: self.clone(), number, place: self.outbox.push(Frame { call: number, body }), outcome }
     }
 
-    async fn run(&self, to: &str, lane: Lane) -> io::Result<()> {
-        let (reader, mut writer) = stream::connect(to).await?;
+    async fn run(&self, to: &str, tls: &Connector, lane: Lane) -> io::Result<()> {
+        let (reader, mut writer) = stream::connect(to, tls).await?;
         writer.write_all(&frame::greeting(lane)).await?;
         tokio::select! {
             Err(error) = self.outbox.send(writer) => Err(error),

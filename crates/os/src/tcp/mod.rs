@@ -19,6 +19,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use gridvault_platform::{Endpoint, Lane, MAX_MESSAGE_BYTES, Network, Service, Unreachable};
+use gridvault_tls::{Acceptor, Connector};
 use parking_lot::{Mutex, RwLock};
 use tokio::{net::TcpListener, sync::oneshot};
 
@@ -29,21 +30,28 @@ use self::{
 
 #[derive(Default)]
 pub struct TcpNetwork {
+    connector: Connector,
+    acceptor: Acceptor,
     links: Mutex<HashMap<Endpoint, [Weak<Link>; LANES.len()]>>,
     /// What this process serves itself, and the endpoint by which others know it.
     own: RwLock<Option<(Endpoint, Weak<Lanes>)>>,
 }
 
 impl TcpNetwork {
+    /// Without TLS.
     pub fn new() -> Arc<Self> {
         Arc::default()
+    }
+
+    pub fn with_tls(connector: Connector, acceptor: Acceptor) -> Arc<Self> {
+        Arc::new(Self { connector, acceptor, ..Self::default() })
     }
 
     /// Has `service` answer calls until the future is dropped. This process's own calls to `endpoint` skip the socket.
     pub async fn serve(&self, listener: TcpListener, endpoint: Endpoint, service: Arc<dyn Service>) {
         let lanes = Arc::new(Lanes::new(service));
         *self.own.write() = Some((endpoint, Arc::downgrade(&lanes)));
-        server::accept(listener, lanes).await;
+        server::accept(listener, self.acceptor.clone(), lanes).await;
     }
 
     fn served_here(&self, to: &str) -> Option<Arc<Lanes>> {
@@ -56,7 +64,7 @@ impl TcpNetwork {
         if let Some(call) = link.and_then(|link| link.call(&request)) {
             return call;
         }
-        let (link, call) = Link::open(to.into(), lane, request);
+        let (link, call) = Link::open(to.into(), self.connector.clone(), lane, request);
         links.entry(to.into()).or_default()[lanes::number(lane)] = link;
         call
     }

@@ -6,11 +6,12 @@
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use gridvault_platform::Lane;
+use gridvault_tls::{Acceptor, Guest, Lobby};
 use tokio::{
     io::AsyncRead,
     net::{TcpListener, TcpStream},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::sleep,
 };
 
 use super::{
@@ -22,11 +23,11 @@ use super::{
 
 /// Every lane of a thousand nodes, twice over.
 const MOST_CONNECTIONS: usize = 16_384;
-const GREETING_PATIENCE: Duration = Duration::from_secs(10);
 /// No more requests are read from a caller who has left this much unread.
 const MOST_UNSENT_BYTES: usize = 16 << 20;
 
-pub async fn accept(listener: TcpListener, lanes: Arc<Lanes>) {
+pub async fn accept(listener: TcpListener, tls: Acceptor, lanes: Arc<Lanes>) {
+    let lobby = Lobby::default();
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
@@ -34,9 +35,9 @@ pub async fn accept(listener: TcpListener, lanes: Arc<Lanes>) {
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
                 Ok((socket, caller)) => {
-                    let lanes = lanes.clone();
+                    let (lanes, tls, guest) = (lanes.clone(), tls.clone(), lobby.enter(caller.ip()));
                     connections.spawn(async move {
-                        let Err(error) = converse(socket, &lanes).await;
+                        let Err(error) = converse(socket, &tls, guest, &lanes).await;
                         tracing::debug!(%caller, %error, "a connection ended");
                     });
                 }
@@ -50,9 +51,12 @@ pub async fn accept(listener: TcpListener, lanes: Arc<Lanes>) {
     }
 }
 
-async fn converse(socket: TcpStream, lanes: &Lanes) -> io::Result<Infallible> {
-    let (mut reader, writer) = stream::halves(socket)?;
-    let lane = timeout(GREETING_PATIENCE, frame::read_greeting(&mut reader)).await??;
+async fn converse(socket: TcpStream, tls: &Acceptor, guest: Guest, lanes: &Lanes) -> io::Result<Infallible> {
+    let greeting = async {
+        let (mut reader, writer) = stream::accept(socket, tls).await?;
+        Ok((frame::read_greeting(&mut reader).await?, reader, writer))
+    };
+    let (lane, reader, writer) = guest.prove(greeting).await?;
     let replies = Arc::new(Outbox::default());
     tokio::select! {
         failure = replies.send(writer) => failure,

@@ -1,8 +1,9 @@
 //! Turns sockets into byte streams. The rest of the transport sees only `AsyncRead` and `AsyncWrite`, so this is the
-//! one place that would have to know of TLS.
+//! one place that knows of TLS.
 
 use std::{io, time::Duration};
 
+use gridvault_tls::{Acceptor, Connector, Stream};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite, BufReader},
@@ -19,15 +20,32 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 const PROBES: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(2)).with_interval(Duration::from_secs(1));
 
-pub async fn connect(to: &str) -> io::Result<(impl AsyncRead + Unpin + use<>, impl AsyncWrite + Unpin + use<>)> {
-    halves(timeout(CONNECT_PATIENCE, TcpStream::connect(to)).await??)
+pub async fn connect(
+    to: &str,
+    tls: &Connector,
+) -> io::Result<(impl AsyncRead + Unpin + use<>, impl AsyncWrite + Unpin + use<>)> {
+    let socket = timeout(CONNECT_PATIENCE, TcpStream::connect(to)).await??;
+    Ok(halves(tls.connect(tuned(socket)?).await?))
 }
 
-pub fn halves(socket: TcpStream) -> io::Result<(impl AsyncRead + Unpin, impl AsyncWrite + Unpin)> {
+/// With TLS, it returns only once the caller has proved to be a member of the grid.
+pub async fn accept(
+    socket: TcpStream,
+    tls: &Acceptor,
+) -> io::Result<(impl AsyncRead + Unpin + use<>, impl AsyncWrite + Unpin + use<>)> {
+    Ok(halves(tls.accept(tuned(socket)?).await?))
+}
+
+fn tuned(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&PROBES)?;
     SockRef::from(&socket).set_tcp_user_timeout(Some(LONGEST_SILENCE))?;
-    let (reader, writer) = socket.into_split();
-    // One read takes in many short frames. Long ones bypass the buffer.
-    Ok((BufReader::new(reader), writer))
+    Ok(socket)
+}
+
+fn halves(stream: Stream<TcpStream>) -> (impl AsyncRead + Unpin, impl AsyncWrite + Unpin) {
+    // One read takes in many short frames. Long ones bypass the buffer, and TLS has its own.
+    let buffer_bytes = if matches!(stream, Stream::Left(_)) { 8 << 10 } else { 0 };
+    let (reader, writer) = tokio::io::split(stream);
+    (BufReader::with_capacity(buffer_bytes, reader), writer)
 }

@@ -196,7 +196,13 @@ impl Grid {
 
     /// The block API itself, with none of the client's checks and retries.
     pub fn gateway(&self) -> Remote {
-        Remote::new(&self.endpoint(), Arc::default()).unwrap()
+        self.gateway_as("grid/client.toml")
+    }
+
+    /// The same, with the token in the configuration of this name.
+    pub fn gateway_as(&self, config: &str) -> Remote {
+        let pass = gridvault_grpc::ClientConfig::read(&self.path(config)).unwrap().pass().unwrap();
+        Remote::new(&self.endpoint(), &pass, Arc::default()).unwrap()
     }
 }
 

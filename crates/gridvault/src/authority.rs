@@ -1,0 +1,62 @@
+//! `gridvault authority`: the certificates of a grid. None of this needs a grid that runs.
+
+use std::path::{Path, PathBuf};
+
+use clap::Subcommand;
+use gridvault_api::Grant;
+use gridvault_grpc::ClientConfig;
+use gridvault_tls::{Authority, Holder, write_secret};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make a new grid's authority, and the configuration of its first administrator. Keep both off the nodes
+    Create {
+        /// Where to keep it
+        folder: PathBuf,
+        /// Where a node will listen for clients, to go into FOLDER/client.toml; may be repeated
+        #[arg(long = "gateway", value_name = "HOST:PORT", value_delimiter = ',', default_value = "127.0.0.1:7412")]
+        gateways: Vec<String>,
+    },
+    /// Make the credentials of one machine, for its node, its coordinator, or its member of etcd
+    Issue {
+        /// The authority's folder
+        folder: PathBuf,
+        /// The machine's name
+        name: String,
+        /// Another name or address by which browsers, etcd or clients of S3 reach it; may be repeated
+        #[arg(long = "host", value_name = "HOST", value_delimiter = ',')]
+        hosts: Vec<String>,
+        /// For etcd, which does not get the key that signs tokens
+        #[arg(long)]
+        etcd: bool,
+        /// The folder to fill [default: ./NAME]
+        #[arg(long, value_name = "FOLDER")]
+        out: Option<PathBuf>,
+    },
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Create { folder, gateways } => {
+                let path = folder.join("client.toml");
+                write_secret(&path, config(&Authority::create(&folder)?, &Grant::founder(), gateways).text()?)?;
+                eprintln!("Made the authority, and an administrator's configuration in {}.", path.display());
+                eprintln!("Next, for each machine: gridvault authority issue {} NAME", folder.display());
+            }
+            Self::Issue { folder, name, mut hosts, etcd, out } => {
+                let out = out.unwrap_or_else(|| Path::new(&name).into());
+                hosts.push(name.clone());
+                let holder = if etcd { Holder::Etcd } else { Holder::Member };
+                Authority::open(&folder)?.issue(&name, &hosts, holder, &out)?;
+                eprintln!("Made {}. Move it to {name}, where only the daemon's user may read it.", out.display());
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn config(authority: &Authority, grant: &Grant, gateways: Vec<String>) -> ClientConfig {
+    let (token, certificate) = (authority.token_key().sign(grant), authority.certificate().to_owned());
+    ClientConfig { gateways, discover: true, token: Some(token), authority: Some(certificate) }
+}

@@ -1,0 +1,66 @@
+//! `gridvault log`: who retired what, and who gave which order.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::bail;
+use gridvault_api::{Act, Deed, DeedId, Order, Ticket};
+use gridvault_client::Client;
+use serde_json::json;
+
+use super::console::{count, moment, print, shown, size};
+use crate::units::parse_duration;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only what happened within this long
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    since: Option<Duration>,
+    /// Only what this token did
+    #[arg(long, value_name = "NAME")]
+    by: Option<String>,
+    /// One object a line, with time, by, serial and act
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
+    let now = SystemTime::UNIX_EPOCH.elapsed()?;
+    let mut after = DeedId { time_ms: now.saturating_sub(args.since.unwrap_or(now)).as_millis() as u64, nonce: 0 };
+    loop {
+        let Ticket::Deeds(deeds) = client.order(Order::ReadLog { after }).await? else {
+            bail!("the grid did not answer with its log");
+        };
+        let Some(last) = deeds.last() else { return Ok(()) };
+        after = last.id;
+        for Deed { id, by, serial, act } in deeds.iter().filter(|deed| args.by.as_ref().is_none_or(|by| *by == deed.by))
+        {
+            let time = moment(id.time_ms);
+            let line = match args.json {
+                true => json!({"time": time, "by": by, "serial": serial, "act": act}).to_string(),
+                false => format!("{time}  {by:16}  {}", told(act)),
+            };
+            if !print(line)? {
+                return Ok(());
+            }
+        }
+    }
+}
+
+fn told(act: &Act) -> String {
+    match act {
+        Act::Retired { key, last, versions: 1, bytes, .. } => {
+            format!("retired {} version {last} ({})", shown(key), size(*bytes))
+        }
+        Act::Retired { key, first, last, versions, bytes, .. } => {
+            let versions = count(*versions as usize, "version");
+            format!("retired {versions} of {}, from {first} to {last} ({})", shown(key), size(*bytes))
+        }
+        Act::Thwarted { key, version, .. } => format!("failed to retire {}: version {version} is locked", shown(key)),
+        Act::Locked { key, version, until_ms, .. } => {
+            format!("locked {} version {version} until {}", shown(key), moment(*until_ms))
+        }
+        Act::Ordered(Order::CreateToken(token)) => format!("created the {} token {}", token.role, token.name),
+        Act::Ordered(Order::RevokeToken { name, .. }) => format!("revoked the token {}", name.escape_debug()),
+        Act::Ordered(order) => format!("ordered {}", json!(order)),
+    }
+}

@@ -1,0 +1,124 @@
+//! `gridvault token`.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Context, bail};
+use clap::{Subcommand, builder::TypedValueParser};
+use gridvault_api::{Grant, Issued, NewToken, Order, Role, Ticket};
+use gridvault_grpc::ClientConfig;
+use gridvault_tls::{Authority, write_secret};
+use serde_json::json;
+
+use super::console::{moment, note, print};
+use crate::{
+    authority,
+    connect::GridArgs,
+    units::{parse_duration, parse_size},
+};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make a token, and print a complete configuration for the client that is to have it
+    Create(Create),
+    /// End a token on every node, with its connections and its open backups
+    Revoke { name: String },
+    /// List the tokens, without their secrets
+    #[command(alias = "ls")]
+    List {
+        /// One object a line, with name, serial, role, prefix, domain, created and revoked
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Create {
+    name: String,
+    /// watch: status and metrics; read: get and ls too; append: put too; write: rm and --replace too; admin: all
+    #[arg(long, value_parser = roles())]
+    role: Role,
+    /// Only keys that begin with this
+    #[arg(long, value_name = "P")]
+    prefix: Option<String>,
+    /// Its data is deduplicated with, and visible to, only tokens of this domain and administrators
+    #[arg(long, value_name = "D")]
+    domain: Option<String>,
+    /// The longest lock that it may set. Nobody can lift one, so limit it for any client that might be broken into
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    longest_lock: Option<Duration>,
+    /// The memory that its roots may take in each supernode [default: 64MiB, or some 200,000 roots]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    room: Option<u64>,
+    /// Write the configuration to this file, which only its owner can read, instead of to stdout
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Act as the authority in this folder, when no administrator's token is left
+    #[arg(long, value_name = "FOLDER")]
+    authority: Option<PathBuf>,
+}
+
+fn roles() -> impl TypedValueParser<Value = Role> {
+    clap::builder::PossibleValuesParser::new(Role::ALL.map(Role::name)).try_map(|name| name.parse())
+}
+
+pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Create(args) => create(grid, args).await?,
+        Command::Revoke { name } => {
+            let order = Order::RevokeToken { name: name.clone(), serial: None };
+            grid.client()?.order(order).await.with_context(|| format!("cannot revoke {name}"))?;
+            note(format_args!("Revoked {name}"));
+        }
+        Command::List { json } => {
+            let Ticket::Tokens(tokens) = grid.client()?.order(Order::ListTokens).await? else {
+                bail!("the grid did not answer with its tokens");
+            };
+            if !json {
+                print(format_args!("{:24} {:8} {:24} {:16} CREATED", "NAME", "ROLE", "PREFIX", "DOMAIN"))?;
+            }
+            tokens.iter().try_for_each(|token| print(line(token, json)).map(drop))?;
+        }
+    }
+    Ok(())
+}
+
+async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
+    let Create { name, role, prefix, domain, longest_lock, room, out, authority } = args;
+    let mut config = grid.config()?;
+    if let Some(folder) = authority {
+        config = authority::config(&Authority::open(&folder)?, &Grant::authority(), config.gateways);
+    }
+    let (request, prefix) = (rand::random(), prefix.unwrap_or_default());
+    let new = NewToken { request, name: name.clone(), role, prefix, domain, longest_lock, room_bytes: room };
+    let made = grid.client_with(&config, Arc::default())?.order(Order::CreateToken(new)).await;
+    let Ticket::Token(token) = made.with_context(|| format!("cannot create {name}"))? else {
+        bail!("the grid did not answer with a token");
+    };
+    let config = ClientConfig { token: Some(token), ..config }.text()?;
+    let text =
+        format!("# The token {name}, with the role {role}. Keep this where only its owner can read it.\n{config}");
+    match out {
+        Some(path) => write_secret(&path, text)?,
+        None => {
+            super::console::keep_stdout_private();
+            print(text.trim_end())?;
+        }
+    }
+    Ok(())
+}
+
+fn line(Issued { grant, domain, created_ms, revoked }: &Issued, as_json: bool) -> String {
+    let Grant { name, serial, role, prefix, .. } = grant;
+    let created = (*created_ms > 0).then(|| moment(*created_ms));
+    if as_json {
+        let longest_lock_seconds = grant.longest_lock.map(|longest| longest.as_secs());
+        return json!({
+            "name": name, "serial": serial, "role": role, "prefix": prefix, "domain": domain, "created": created,
+            "revoked": revoked, "longest_lock_seconds": longest_lock_seconds, "room_bytes": grant.room_bytes,
+        })
+        .to_string();
+    }
+    let prefix = if prefix.is_empty() { "-".into() } else { prefix.escape_debug().to_string() };
+    let (domain, created) = (domain.as_deref().unwrap_or("-"), created.as_deref().unwrap_or("with the authority"));
+    format!("{name:24} {role:8} {prefix:24} {domain:16} {created}{}", if *revoked { " (revoked)" } else { "" })
+}

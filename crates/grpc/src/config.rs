@@ -1,0 +1,66 @@
+//! What a client needs to reach a grid.
+
+use std::{fs, io, path::Path};
+
+use gridvault_api::Token;
+use gridvault_tls::Connector;
+use hyper::header::HeaderValue;
+use serde::{Deserialize, Serialize};
+
+/// What `client.toml` holds. It names no other file, so it can be copied anywhere.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClientConfig {
+    /// Any nodes, as `host:port`.
+    pub gateways: Vec<String>,
+    /// Turn it off where the nodes' own addresses are out of reach, as behind a load balancer.
+    #[serde(default = "on")]
+    pub discover: bool,
+    pub token: Option<Token>,
+    /// The certificate of the grid's authority, in PEM. Without it there is no TLS.
+    pub authority: Option<String>,
+}
+
+fn on() -> bool {
+    true
+}
+
+/// A client's token, and its trust in the grid. The default has neither, for a grid that runs with `--insecure`.
+#[derive(Clone, Default)]
+pub struct Pass {
+    pub(crate) tls: Connector,
+    pub(crate) authorization: Option<HeaderValue>,
+}
+
+impl ClientConfig {
+    pub fn read(path: &Path) -> io::Result<Self> {
+        Self::parse(&fs::read_to_string(path)?)
+    }
+
+    pub fn parse(text: &str) -> io::Result<Self> {
+        // The whole error would quote the line, which may be the token's.
+        let config: Self = toml::from_str(text).map_err(|error| {
+            let line = 1 + text.bytes().take(error.span().map_or(0, |span| span.start)).filter(|b| *b == b'\n').count();
+            let why = error.message().split('"').next().unwrap_or_default().trim();
+            io::Error::other(format!("it is not a client's configuration: line {line}: {why}"))
+        })?;
+        if config.gateways.is_empty() { Err(io::Error::other("it names no gateways")) } else { Ok(config) }
+    }
+
+    /// With the token in it.
+    pub fn text(&self) -> io::Result<String> {
+        toml::to_string_pretty(self).map_err(io::Error::other)
+    }
+
+    pub fn pass(&self) -> io::Result<Pass> {
+        let tls = self.authority.as_deref().map(|pem| gridvault_tls::client_config(pem, &["h2"])).transpose()?;
+        let authorization = match &self.token {
+            None => None,
+            Some(_) if tls.is_none() => return Err(io::Error::other("a token is never sent without an `authority`")),
+            Some(token) => {
+                let value = HeaderValue::try_from(format!("Bearer {}", token.text().expose()));
+                Some(value.map_err(|_| io::Error::other("the token is damaged"))?)
+            }
+        };
+        Ok(Pass { tls: Connector(tls), authorization })
+    }
+}

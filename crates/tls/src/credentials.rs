@@ -1,0 +1,125 @@
+//! What a member of a grid holds, and the settings of TLS that follow from it.
+
+use std::{
+    io,
+    path::Path,
+    sync::{Arc, LazyLock},
+};
+
+use gridvault_api::TokenKey;
+use rustls::{
+    ClientConfig, ConfigBuilder, RootCertStore, ServerConfig,
+    client::{Resumption, WantsClientCert},
+    crypto::{CryptoProvider, aws_lc_rs},
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier},
+    sign::{CertifiedKey, SingleCertAndKey},
+};
+
+use crate::{
+    AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, TOKEN_KEY_FILE,
+    files::{about, read_public, read_secret},
+};
+
+/// The cheapest first. TLS 1.2 is for etcd 3.4, and for older clients of S3.
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    use aws_lc_rs::{cipher_suite::*, kx_group};
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![
+            TLS13_AES_128_GCM_SHA256,
+            TLS13_AES_256_GCM_SHA384,
+            TLS13_CHACHA20_POLY1305_SHA256,
+            TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
+            TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
+        ],
+        kx_groups: vec![kx_group::X25519, kx_group::X25519MLKEM768, kx_group::SECP256R1],
+        ..aws_lc_rs::default_provider()
+    })
+});
+
+#[derive(Clone)]
+pub struct Credentials {
+    authority: String,
+    own: Arc<SingleCertAndKey>,
+    token_key: TokenKey,
+}
+
+impl Credentials {
+    /// From a folder that [`crate::Authority::issue`] has filled.
+    pub fn load(folder: &Path) -> io::Result<Self> {
+        let (authority, certificate) = (folder.join(AUTHORITY_FILE), folder.join(CERTIFICATE_FILE));
+        let (authority, certificate) = (read_public(&authority)?, read_public(&certificate)?);
+        let (key, token_key) = (read_secret(&folder.join(KEY_FILE))?, read_secret(&folder.join(TOKEN_KEY_FILE))?);
+        let parse = || {
+            roots(&authority)?;
+            // The parser's own message could quote the key.
+            let key = PrivateKeyDer::from_pem_slice(&key).map_err(|_| io::Error::other("its key is damaged"))?;
+            let own = CertifiedKey::from_der(certificates(&certificate)?, key, &PROVIDER).map_err(io::Error::other)?;
+            let token_key = token_key.try_into().map_err(|_| io::Error::other("its key for tokens is damaged"))?;
+            Ok(Self { authority, own: Arc::new(own.into()), token_key: TokenKey(token_key) })
+        };
+        parse().map_err(|error| about("use", folder, error))
+    }
+
+    /// The authority's certificate, in PEM.
+    pub fn authority(&self) -> &str {
+        &self.authority
+    }
+
+    pub fn token_key(&self) -> &TokenKey {
+        &self.token_key
+    }
+
+    /// For a port that anybody may call. `protocols` are those of ALPN, such as `h2`.
+    pub fn server_config(&self, protocols: &[&str]) -> io::Result<Arc<ServerConfig>> {
+        self.serve(WebPkiClientVerifier::no_client_auth(), protocols)
+    }
+
+    /// For a port that only the grid's members may call.
+    pub fn peer_server_config(&self) -> io::Result<Arc<ServerConfig>> {
+        let members = WebPkiClientVerifier::builder_with_provider(roots(&self.authority)?, PROVIDER.clone());
+        self.serve(members.build().map_err(io::Error::other)?, &[])
+    }
+
+    /// For calling another member, or etcd.
+    pub fn peer_client_config(&self, protocols: &[&str]) -> io::Result<Arc<ClientConfig>> {
+        Ok(finish(trusting(&self.authority)?.with_client_cert_resolver(self.own.clone()), protocols))
+    }
+
+    fn serve(&self, callers: Arc<dyn ClientCertVerifier>, protocols: &[&str]) -> io::Result<Arc<ServerConfig>> {
+        let builder = ServerConfig::builder_with_provider(PROVIDER.clone()).with_safe_default_protocol_versions();
+        let mut config =
+            builder.map_err(io::Error::other)?.with_client_cert_verifier(callers).with_cert_resolver(self.own.clone());
+        config.alpn_protocols = protocols.iter().map(|protocol| protocol.as_bytes().into()).collect();
+        // Connections last long, and the next is usually to another node.
+        (config.send_tls13_tickets, config.session_storage) = (0, Arc::new(NoServerSessionStorage {}));
+        Ok(Arc::new(config))
+    }
+}
+
+/// For a client, which trusts this authority's certificate and no other.
+pub fn client_config(authority: &str, protocols: &[&str]) -> io::Result<Arc<ClientConfig>> {
+    Ok(finish(trusting(authority)?.with_no_client_auth(), protocols))
+}
+
+fn trusting(authority: &str) -> io::Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
+    let builder = ClientConfig::builder_with_provider(PROVIDER.clone()).with_safe_default_protocol_versions();
+    Ok(builder.map_err(io::Error::other)?.with_root_certificates(roots(authority)?))
+}
+
+fn finish(mut config: ClientConfig, protocols: &[&str]) -> Arc<ClientConfig> {
+    config.alpn_protocols = protocols.iter().map(|protocol| protocol.as_bytes().into()).collect();
+    config.resumption = Resumption::disabled();
+    Arc::new(config)
+}
+
+fn roots(authority: &str) -> io::Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    certificates(authority)?.into_iter().try_for_each(|root| roots.add(root)).map_err(io::Error::other)?;
+    Ok(Arc::new(roots))
+}
+
+fn certificates(pem: &str) -> io::Result<Vec<CertificateDer<'static>>> {
+    let all = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>();
+    all.ok().filter(|all| !all.is_empty()).ok_or_else(|| io::Error::other("a certificate is missing or damaged"))
+}

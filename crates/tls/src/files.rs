@@ -1,0 +1,45 @@
+//! Files that only their owner may read.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io::{self, Read, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
+    path::Path,
+};
+
+/// Whoever reads the file sees the old content or the new, and it is never open to others, even for a moment.
+pub fn write_secret(path: &Path, content: impl AsRef<[u8]>) -> io::Result<()> {
+    let write = || {
+        let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let draft = path.with_added_extension("new");
+        // One that was left behind would keep its own mode.
+        let _ = fs::remove_file(&draft);
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+        file.write_all(content.as_ref())?;
+        file.sync_data()?;
+        fs::rename(&draft, path)?;
+        File::open(folder)?.sync_all()
+    };
+    write().map_err(|error| about("write", path, error))
+}
+
+/// Refuses a file that everybody can read. A group is the operator's choice, as are systemd's credentials.
+pub fn read_secret(path: &Path) -> io::Result<Vec<u8>> {
+    let read = || {
+        let (mut file, mut content) = (File::open(path)?, Vec::new());
+        if file.metadata()?.permissions().mode() & 0o007 != 0 {
+            return Err(io::Error::other("it is a secret, but is open to everybody; run `chmod 600` on it"));
+        }
+        file.read_to_end(&mut content).map(|_| content)
+    };
+    read().map_err(|error| about("use", path, error))
+}
+
+pub fn read_public(path: &Path) -> io::Result<String> {
+    fs::read_to_string(path).map_err(|error| about("read", path, error))
+}
+
+pub fn about(verb: &str, path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot {verb} {}: {error}", path.display()))
+}

@@ -1,0 +1,93 @@
+//! Where connections wait until they have shown who they are.
+//!
+//! Strangers who connect and then dawdle must not use up a port's connections. So the lobby never stops taking more:
+//! when it is full, the address that has most guests in it loses its oldest.
+
+use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+const MOST_GUESTS: usize = 1024;
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Default)]
+pub struct Lobby(Arc<Mutex<Guests>>);
+
+#[derive(Default)]
+struct Guests {
+    by_address: BTreeMap<IpAddr, BTreeMap<u64, CancellationToken>>,
+    present: usize,
+    entered: u64,
+}
+
+/// Dropping it frees its place.
+pub struct Guest {
+    lobby: Lobby,
+    place: (IpAddr, u64),
+    deadline: Instant,
+    shown_out: CancellationToken,
+}
+
+impl Lobby {
+    pub fn enter(&self, address: IpAddr) -> Guest {
+        let (mut guests, shown_out) = (self.0.lock(), CancellationToken::new());
+        if guests.present >= MOST_GUESTS {
+            let oldest = guests.by_address.iter().max_by_key(|(_, own)| own.len());
+            let oldest = oldest.and_then(|(address, own)| Some((*address, *own.keys().next()?)));
+            oldest.and_then(|place| guests.remove(place)).inspect(|guest| guest.cancel());
+        }
+        (guests.present, guests.entered) = (guests.present + 1, guests.entered + 1);
+        let number = guests.entered;
+        guests.by_address.entry(address).or_default().insert(number, shown_out.clone());
+        Guest { lobby: self.clone(), place: (address, number), deadline: Instant::now() + PATIENCE, shown_out }
+    }
+}
+
+impl Guests {
+    fn remove(&mut self, (address, number): (IpAddr, u64)) -> Option<CancellationToken> {
+        let own = self.by_address.get_mut(&address)?;
+        let guest = own.remove(&number)?;
+        if own.is_empty() {
+            self.by_address.remove(&address);
+        }
+        self.present -= 1;
+        Some(guest)
+    }
+}
+
+impl Guest {
+    /// Waits for the caller to prove itself, unless it takes too long or its place is needed.
+    pub async fn prove<T>(self, proof: impl Future<Output = std::io::Result<T>>) -> std::io::Result<T> {
+        let why = tokio::select! {
+            biased;
+            proved = proof => return proved,
+            () = self.shown_out.cancelled() => "too many strangers are waiting",
+            () = sleep_until(self.deadline) => "it did not say who it is",
+        };
+        Err(std::io::Error::other(why))
+    }
+}
+
+impl Drop for Guest {
+    fn drop(&mut self) {
+        self.lobby.0.lock().remove(self.place);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_flood_from_one_address_pushes_out_only_its_own() {
+        let lobby = Lobby::default();
+        let honest = lobby.enter([10, 0, 0, 1].into());
+        let flood: Vec<_> = (0..3 * MOST_GUESTS).map(|_| lobby.enter([10, 0, 0, 2].into())).collect();
+        let waiting = flood.iter().filter(|guest| !guest.shown_out.is_cancelled()).count();
+        assert!(!honest.shown_out.is_cancelled() && waiting == MOST_GUESTS - 1);
+        drop((honest, flood));
+        assert_eq!(lobby.0.lock().present, 0);
+    }
+}

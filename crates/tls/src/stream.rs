@@ -1,0 +1,116 @@
+//! Streams of bytes with TLS on them, or with none where the operator has turned it off.
+
+use std::{
+    io::{self, IoSlice},
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use bytes::{Buf, BytesMut};
+use rustls::{ClientConfig, ServerConfig};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_util::{either::Either, io::poll_read_buf};
+
+use crate::SERVER_NAME;
+
+const READ_AHEAD_BYTES: usize = 96 << 10;
+/// As much as one system call takes: 64 records.
+const UNSENT_BYTES: usize = 1 << 20;
+
+/// What is written may stay in it until it is flushed.
+pub type Stream<S> = Either<S, Box<TlsStream<ReadAhead<S>>>>;
+
+/// The default adds no TLS.
+#[derive(Clone, Default)]
+pub struct Connector(pub Option<Arc<ClientConfig>>);
+
+/// The default adds no TLS.
+#[derive(Clone, Default)]
+pub struct Acceptor(pub Option<Arc<ServerConfig>>);
+
+impl Connector {
+    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(&self, socket: S) -> io::Result<Stream<S>> {
+        let Some(config) = self.0.clone() else { return Ok(Either::Left(socket)) };
+        let name = SERVER_NAME.try_into().map_err(io::Error::other)?;
+        let mut stream = TlsConnector::from(config).connect(name, ReadAhead::new(socket)).await.map_err(explain)?;
+        stream.get_mut().1.set_buffer_limit(Some(UNSENT_BYTES));
+        Ok(Either::Right(Box::new(stream.into())))
+    }
+}
+
+impl Acceptor {
+    /// It waits for as long as the caller likes. See [`crate::Lobby`].
+    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(&self, socket: S) -> io::Result<Stream<S>> {
+        let Some(config) = self.0.clone() else { return Ok(Either::Left(socket)) };
+        let mut stream = TlsAcceptor::from(config).accept(ReadAhead::new(socket)).await?;
+        stream.get_mut().1.set_buffer_limit(Some(UNSENT_BYTES));
+        Ok(Either::Right(Box::new(stream.into())))
+    }
+}
+
+fn explain(error: io::Error) -> io::Error {
+    let advice = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_)) => "it does not belong to this grid's authority",
+        Some(rustls::Error::InvalidMessage(_)) => "it does not speak TLS; was it started with --insecure?",
+        _ => return error,
+    };
+    io::Error::new(error.kind(), format!("{advice} ({error})"))
+}
+
+/// rustls asks for 4 KiB at a time, which would be a system call each. An idle connection has no buffer, since a node
+/// has thousands.
+pub struct ReadAhead<S> {
+    socket: S,
+    unread: BytesMut,
+}
+
+impl<S> ReadAhead<S> {
+    fn new(socket: S) -> Self {
+        Self { socket, unread: BytesMut::new() }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for ReadAhead<S> {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context<'_>, into: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let Self { socket, unread } = &mut *self;
+        if unread.is_empty() {
+            unread.reserve(READ_AHEAD_BYTES);
+            if poll_read_buf(Pin::new(socket), context, unread)?.is_pending() {
+                *unread = BytesMut::new();
+                return Poll::Pending;
+            }
+        }
+        let bytes = unread.len().min(into.remaining());
+        into.put_slice(&unread[..bytes]);
+        unread.advance(bytes);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for ReadAhead<S> {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(context)
+    }
+}
