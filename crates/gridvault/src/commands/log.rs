@@ -59,6 +59,10 @@ fn told(act: &Act) -> String {
         Act::Locked { key, version, until_ms, .. } => {
             format!("locked {} version {version} until {}", shown(key), moment(*until_ms))
         }
+        Act::Held { key, version, until_ms: 0, .. } => format!("lifted the hold on {} version {version}", shown(key)),
+        Act::Held { key, version, until_ms, .. } => {
+            format!("held {} version {version} until {}", shown(key), moment(*until_ms))
+        }
         Act::Ordered(Order::CreateToken(token)) => format!("created the {} token {}", token.role, token.name),
         Act::Ordered(Order::RevokeToken { name, .. }) => format!("revoked the token {}", name.escape_debug()),
         Act::Ordered(order) => format!("ordered {}", json!(order)),

@@ -45,7 +45,7 @@ fn tuned(socket: TcpStream) -> io::Result<TcpStream> {
 
 fn halves(stream: Stream<TcpStream>) -> (impl AsyncRead + Unpin, impl AsyncWrite + Unpin) {
     // One read takes in many short frames. Long ones bypass the buffer, and TLS has its own.
-    let buffer_bytes = if matches!(stream, Stream::Left(_)) { 8 << 10 } else { 0 };
+    let buffer_bytes = if matches!(stream, Stream::Left(_)) { 8 << 10 } else { 1 };
     let (reader, writer) = tokio::io::split(stream);
     (BufReader::with_capacity(buffer_bytes, reader), writer)
 }
