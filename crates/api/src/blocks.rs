@@ -38,11 +38,6 @@ pub trait BlockApi: Send + Sync + 'static {
     /// The first of the blocks asked for: at least one, and all unless they pass [`MAX_READ_BYTES`].
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>>;
 
-    /// Says that these blocks will soon be read, so that the disks can fetch them in their own order. Only a hint.
-    async fn expect(&self, _addresses: Vec<Address>) -> Result<()> {
-        Ok(())
-    }
-
     /// Returns the new version, if the request retains one. A request is applied once, however often it is sent.
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>>;
 

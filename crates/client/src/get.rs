@@ -144,7 +144,7 @@ impl Restore {
     }
 
     async fn walk(self: &Arc<Self>, domain: Domain, top: Placed, batches: &mpsc::Sender<Coming<Batch>>) -> Result<()> {
-        let mut ahead = Vec::new();
+        let (mut batch, mut bytes) = (Vec::new(), 0);
         // What is still to be visited, the next on top.
         let mut stack = vec![top];
         while let Some(next) = stack.pop() {
@@ -154,34 +154,20 @@ impl Restore {
                 stack.push(next);
                 self.read_pointers(domain, &mut stack).await?;
             } else {
-                ahead.push(next);
-                if ahead.len() == api::MAX_ADDRESSES || stack.is_empty() {
-                    self.read_ahead(std::mem::take(&mut ahead), batches).await;
+                bytes += next.child.subtree.bytes;
+                batch.push(next);
+                if bytes >= self.batch_bytes() || batch.len() == MOST_LEAVES_IN_BATCH || stack.is_empty() {
+                    let Ok(room) = batches.reserve().await else { break };
+                    let (restore, leaves) = (self.clone(), std::mem::take(&mut batch));
+                    room.send(self.start(async move {
+                        let fetched = fetch(&restore.session, &wanted(&leaves)).await?;
+                        Ok((leaves, fetched))
+                    }));
+                    bytes = 0;
                 }
             }
         }
         Ok(())
-    }
-
-    /// Tells the grid of about 256 MiB of leaves, and then fetches them a batch at a time.
-    async fn read_ahead(self: &Arc<Self>, leaves: Vec<Placed>, batches: &mpsc::Sender<Coming<Batch>>) {
-        if let (_, Ok(gateway)) = self.session.client.gateways.current() {
-            drop(gateway.expect(leaves.iter().map(|leaf| leaf.child.address).collect()).await);
-        }
-        let mut leaves = leaves.into_iter().peekable();
-        while leaves.peek().is_some() {
-            let Ok(room) = batches.reserve().await else { break };
-            let (restore, mut batch, mut bytes) = (self.clone(), Vec::new(), 0);
-            while let Some(leaf) = leaves.next_if(|_| bytes <= self.batch_bytes() && batch.len() < MOST_LEAVES_IN_BATCH)
-            {
-                bytes += leaf.child.subtree.bytes;
-                batch.push(leaf);
-            }
-            room.send(self.start(async move {
-                let fetched = fetch(&restore.session, &wanted(&batch)).await?;
-                Ok((batch, fetched))
-            }));
-        }
     }
 
     fn descend(&self, mut offset: u64, children: Vec<Child>, stack: &mut Vec<Placed>) {

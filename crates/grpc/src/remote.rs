@@ -97,11 +97,6 @@ impl BlockApi for Remote {
         Wire::decode(self.reply(self.blocks().await?.read(request).await)?.blocks)
     }
 
-    async fn expect(&self, addresses: Vec<Address>) -> Result<()> {
-        let request = proto::ReadRequest { addresses: addresses.encode() };
-        self.reply(self.blocks().await?.expect(request).await).map(drop)
-    }
-
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
         Wire::decode(self.reply(self.blocks().await?.write_root(request.encode()).await)?.root)
     }

@@ -58,11 +58,6 @@ impl Blocks for Services {
         reply(async { Ok(ReadReply { blocks: self.0.read(addresses?).await?.encode() }) }).await
     }
 
-    async fn expect(&self, request: Request<ReadRequest>) -> Reply<ReadReply> {
-        let addresses = Wire::decode(request.into_inner().addresses);
-        reply(async { self.0.expect(addresses?).await.map(|()| ReadReply::default()) }).await
-    }
-
     async fn write_root(&self, request: Request<WriteRootRequest>) -> Reply<WriteRootReply> {
         let request = Wire::decode(request.into_inner());
         reply(async { Ok(WriteRootReply { root: self.0.write_root(request?).await?.encode() }) }).await

@@ -192,8 +192,6 @@ pub enum Reach {
     Exact,
     /// It is part of a restore, which is likely to come back for what lies around each piece.
     Around,
-    /// Into the cache only. The reply has no pieces.
-    Ahead,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

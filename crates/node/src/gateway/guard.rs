@@ -91,11 +91,6 @@ impl BlockApi for Guard {
         self.0.read(addresses).await
     }
 
-    async fn expect(&self, addresses: Vec<Address>) -> Result<()> {
-        self.grant()?;
-        self.0.expect(addresses).await
-    }
-
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
         let grant = self.grant()?;
         if request.retire.is_some() {

@@ -168,11 +168,6 @@ impl BlockApi for Gateway {
         Ok(blocks)
     }
 
-    async fn expect(&self, addresses: Vec<Address>) -> Result<()> {
-        check_count(addresses.len())?;
-        self.expect_blocks(&addresses).await
-    }
-
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
         let map = self.context.map()?;
         match (request.lock.map(|lock| lock.version.is_some()), &request.retain, &request.retire) {

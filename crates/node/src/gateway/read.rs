@@ -20,10 +20,12 @@ use super::{
     Gateway,
     route::{Retries, by_supernode, supernode_of},
 };
-use crate::gather::{Purpose, Shortfall, gather, gather_many, prefetch, seats};
+use crate::gather::{Purpose, Shortfall, gather, gather_many, seats};
 
 /// Blocks are located this many at a time, which bounds a reply whatever their children.
 const WINDOW: usize = 512;
+/// A read of this many blocks is taken for part of a restore.
+const RESTORE_BLOCKS: usize = 32;
 const FIND_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Gateway {
@@ -36,16 +38,6 @@ impl Gateway {
             blocks.extend(read);
         }
         Ok(blocks)
-    }
-
-    pub(super) async fn expect_blocks(&self, addresses: &[Address]) -> Result<()> {
-        let map = self.context.map()?;
-        let places = self.locate_all(&map, addresses).await?;
-        let copies = |indexes: Vec<usize>| indexes.iter().filter_map(|&at| places[at].copies.last().copied()).collect();
-        let groups = by_supernode(&map, addresses.iter().copied().enumerate())?;
-        let shares: Vec<_> = groups.into_iter().map(|(supernode, indexes)| (supernode, copies(indexes))).collect();
-        prefetch(&self.context, &shares).await;
-        Ok(())
     }
 
     /// Reads up to and including the block that passes `room`.
@@ -131,6 +123,7 @@ impl Gateway {
 
     /// One for each place. A block that has several copies is read from the likeliest first.
     async fn fetch(&self, map: &Map, addresses: &[Address], places: &[Whereabouts]) -> Result<Vec<Packed>> {
+        let reach = if addresses.len() >= RESTORE_BLOCKS { Reach::Around } else { Reach::Exact };
         let mut read: Vec<Option<Packed>> = vec![None; places.len()];
         for attempt in 0.. {
             let copy = |index: usize| places[index].copies.iter().nth_back(attempt).copied();
@@ -141,7 +134,7 @@ impl Gateway {
             }
             let copies = |indexes: &[usize]| indexes.iter().copied().filter_map(copy).collect();
             let shares: Vec<_> = groups.iter().map(|(supernode, indexes)| (*supernode, copies(indexes))).collect();
-            let gathered = gather_many(&self.context, &shares, Purpose::Client(Reach::Exact)).await;
+            let gathered = gather_many(&self.context, &shares, Purpose::Client(reach)).await;
             let indexes: Vec<_> = groups.into_iter().flat_map(|(_, indexes)| indexes).collect();
             for (index, gathered) in indexes.into_iter().zip(gathered) {
                 match gathered {

@@ -157,19 +157,6 @@ pub async fn gather_many(
     gatherings.into_iter().flat_map(Gathering::finish).collect()
 }
 
-/// Has the holders that would be asked first bring their fragments into their caches.
-pub async fn prefetch(context: &Context, shares: &[(&Supernode, Vec<Location>)]) {
-    let is_avoided = |node| context.shunned.contains(node) || context.outrun.contains(node);
-    let begin = |(supernode, locations): &(_, Vec<_>)| Gathering::new(*supernode, locations, is_avoided);
-    let mut gatherings: Vec<_> = shares.iter().map(begin).collect();
-    let mut calls = Vec::new();
-    for (holder, asked) in next_requests(&mut gatherings) {
-        let pieces = asked.iter().map(|it| gatherings[it.share].piece(it.source, it.block)).collect();
-        calls.push(read(context, holder, pieces, Purpose::Client(Reach::Ahead)));
-    }
-    join_all(calls).await;
-}
-
 /// One fragment of a request, by its indexes.
 struct Asked {
     share: usize,

@@ -55,9 +55,6 @@ fn read_pieces(volume: &Volume, pieces: &[Piece], reach: Reach) -> Pieces {
         volume.prefetch(*file, runs(wanted, MAX_GAP_BYTES).map(widen));
     }
 
-    if reach == Reach::Ahead {
-        return Pieces { places: Vec::new(), bytes: Bytes::new() };
-    }
     let stretches = files.iter().flat_map(|(_, wanted)| runs(wanted, 0));
     let mut bytes = vec![0; stretches.map(|(stretch, _)| (stretch.end - stretch.start) as usize).sum()];
     let (mut places, mut filled) = (vec![None; pieces.len()], 0);
@@ -97,7 +94,7 @@ impl Peer {
         if total_bytes(&pieces) > MAX_MESSAGE_BYTES / 2 {
             return Err(Fault::Malformed("it asks for more fragments than a reply can hold".into()));
         }
-        if reach != Reach::Exact {
+        if reach == Reach::Around {
             self.context.budget.note_a_reader();
         }
         self.read(move |volume| Ok(read_pieces(volume, &pieces, reach))).await
