@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use gridvault_api::Error;
+use gridvault_api::{Error, Pace};
 use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
 use gridvault_protocol::{
     coding::Coded,
@@ -38,7 +38,8 @@ impl Leader {
             }
         }
         let touches = condemned.iter().map(|(_, address, _)| touch(*address, None)).collect();
-        for ((index, address, shape), (outcome, _)) in condemned.iter().zip(self.propose(touches).await?) {
+        for ((index, address, shape), (outcome, _)) in condemned.iter().zip(self.propose(touches, Pace::Prompt).await?)
+        {
             if let Outcome::Touched(epoch) = outcome {
                 receipts[*index] = Some(sign(&map, *address, *shape, epoch));
             }
@@ -46,7 +47,7 @@ impl Leader {
         Ok(receipts)
     }
 
-    pub async fn write(self: Arc<Self>, Write { uploads, .. }: Write) -> Result<Vec<Receipt>, Fault> {
+    pub async fn write(self: Arc<Self>, Write { uploads, pace, .. }: Write) -> Result<Vec<Receipt>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
         if !uploads.iter().all(|upload| state.honours(upload.oldest_receipt)) {
             return Err(Error::Expired.into());
@@ -65,7 +66,7 @@ impl Leader {
         let mut receipts: Vec<_> = uploads.iter().map(sign_as_hit).collect();
         let new: Vec<_> = (0..uploads.len()).filter(|&index| !uploads[index].0).collect();
         let items = self.context.host.compute(|| verify_and_code(uploads)).await.map_err(Error::from)?;
-        let applied = self.propose(items).await?;
+        let applied = self.propose(items, pace).await?;
 
         // R6: a new copy of a damaged block takes the old one's place only now that it is known to be whole.
         let state = self.state().await?;
@@ -81,7 +82,7 @@ impl Leader {
         let heal = |(address, copy): (&Address, &Option<Location>)| {
             Some(Item::Record(Record::Healed { address: *address, location: (*copy)? }))
         };
-        let outcomes = self.propose(unsound.iter().filter_map(heal).collect()).await?;
+        let outcomes = self.propose(unsound.iter().filter_map(heal).collect(), pace).await?;
         let healed = outcomes.iter().filter(|(outcome, _)| *outcome == Outcome::Done).count() == unsound.len();
         if healed { Ok(receipts) } else { Err(raced()) }
     }
@@ -101,7 +102,7 @@ impl Leader {
                 touched.push(receipt);
             }
         }
-        for (receipt, (outcome, _)) in touched.into_iter().zip(self.propose(touches).await?) {
+        for (receipt, (outcome, _)) in touched.into_iter().zip(self.propose(touches, Pace::Prompt).await?) {
             *receipt = renewed(*receipt, touched_in(outcome)?);
         }
         Ok(receipts)

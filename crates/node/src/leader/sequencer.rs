@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
+use gridvault_api::Pace;
 use gridvault_block::{Address, Epoch, Origin};
 use gridvault_protocol::{
     SLOTS,
@@ -18,10 +19,12 @@ use gridvault_wire::{Fault, peer::Fragments};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
-use super::{Chain, Leader, not_writable};
+use super::{Chain, Leader, beat::Beat, not_writable};
 use crate::context::within;
 
 const MAX_BATCH_BYTES: usize = 8 << 20;
+/// A batch this large gains little by waiting for the beat.
+const WORTHWHILE_BYTES: usize = 4 << 20;
 const MAX_WAITING_BYTES: usize = 32 << 20;
 const MAX_WAITING_PROPOSALS: usize = 4096;
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -62,6 +65,7 @@ pub type Applied = (Outcome, Option<Location>);
 
 pub struct Proposal {
     items: Vec<Item>,
+    pace: Pace,
     reply: oneshot::Sender<Vec<Applied>>,
     room: OwnedSemaphorePermit,
 }
@@ -128,7 +132,7 @@ impl Sequencer {
 
 impl Leader {
     /// Returns once the items are acknowledged. After a fault, they may or may not come to be in the chain.
-    pub(super) async fn propose(&self, items: Vec<Item>) -> Result<Vec<Applied>, Fault> {
+    pub(super) async fn propose(&self, items: Vec<Item>, pace: Pace) -> Result<Vec<Applied>, Fault> {
         if items.is_empty() {
             return Ok(Vec::new());
         }
@@ -140,7 +144,7 @@ impl Leader {
         let propose = async {
             let room = self.sequencer.room.clone().acquire_many_owned(weight as u32).await.ok()?;
             let (reply, applied) = oneshot::channel();
-            self.sequencer.proposals.send(Proposal { items, reply, room }).await.ok()?;
+            self.sequencer.proposals.send(Proposal { items, pace, reply, room }).await.ok()?;
             applied.await.ok()
         };
         let applied = within(PATIENCE, "a supernode's peers", self.tasks.unless_ended(propose)).await?;
@@ -148,7 +152,7 @@ impl Leader {
     }
 
     pub(super) async fn record(&self, record: Record) -> Result<Outcome, Fault> {
-        let applied = self.propose(vec![Item::Record(record)]).await?;
+        let applied = self.propose(vec![Item::Record(record)], Pace::Prompt).await?;
         applied.into_iter().next().map(|(outcome, _)| outcome).ok_or(Fault::Fenced)
     }
 
@@ -158,6 +162,7 @@ impl Leader {
         mut proposals: mpsc::Receiver<Proposal>,
     ) -> Result<Infallible, Fault> {
         let mut closing = self.sequencer.closing.subscribe();
+        let mut beat = Beat::new();
         loop {
             let closing_at = *closing.borrow_and_update();
             if let Some(position) = closing_at {
@@ -176,7 +181,8 @@ impl Leader {
             };
             let mut batch = Batch::default();
             let mut waiting = Vec::new();
-            while let Some(Proposal { items, reply, room }) = next {
+            let mut due = beat.next(self.context.host.wall_clock_ms());
+            while let Some(Proposal { items, pace, reply, room }) = next {
                 if !reply.is_closed() {
                     let placed: Vec<_> = items.into_iter().map(|item| self.add(&mut batch, &state, item)).collect();
                     batch.weight += room.num_permits();
@@ -184,8 +190,14 @@ impl Leader {
                 }
                 // A block that followed a `Close` in its batch would open the same container again.
                 let more = batch.weight < MAX_BATCH_BYTES && !matches!(batch.records.last(), Some(Record::Close));
-                next = if more { proposals.try_recv().ok() } else { None };
+                due = due.filter(|_| pace == Pace::Bulk && batch.weight < WORTHWHILE_BYTES);
+                next = match due {
+                    _ if !more => None,
+                    Some(due) => tokio::time::timeout_at(due, proposals.recv()).await.ok().flatten(),
+                    None => proposals.try_recv().ok(),
+                };
             }
+            beat.note_batch();
 
             let mut outcomes = self.commit(&mut state, batch).await?.into_iter();
             for (reply, placed, _room) in waiting {
