@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-const BEAT_MS: u64 = 40;
+const BEAT_MS: u64 = 12;
 /// More than a beat, so that a chain that has fallen in with the beat stays with it.
 const BATCH_COST: Duration = Duration::from_millis(2 * BEAT_MS);
 /// A chain that has rested sends this many batches at once, so a lone backup of some megabytes never waits.

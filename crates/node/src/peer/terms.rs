@@ -25,10 +25,12 @@ use super::{
 use crate::{
     context::within,
     gather::seats,
-    store::{ChainFile, Edit, FileName},
+    store::{ChainFile, Edit, FileName, Run},
 };
 
 const CLOSING_POLL: Duration = Duration::from_millis(3);
+/// This share of a container's size makes a long run: 128 KiB by default, which costs as much to write as a sync does.
+const LONG_RUN_SHARE: u64 = 512;
 
 impl Peer {
     pub async fn join(self: Arc<Self>, Join(seat): Join) -> Result<Joined, Fault> {
@@ -123,15 +125,19 @@ impl Peer {
 
         let end = offset + manifest.len() as u64;
         let mut edits = vec![Edit::Write { name: log_file(seat.prefix), offset, bytes: manifest }];
+        let mut run = None;
         if let Some(Fragments { container, offset, bytes }) = fragments {
             self.context.budget.yield_to_clients();
             if offset == 0 {
                 self.checks.note(&seat, container, self.scrub_pass());
             }
             let name = FileName::Chain(seat.prefix, ChainFile::Container(container, seat.slot));
-            edits.push(Edit::Write { name, offset: offset.into(), bytes });
+            match bytes.len() as u64 >= map.settings.container_bytes / LONG_RUN_SHARE {
+                true => run = Some(Run { name, offset: offset.into(), bytes }),
+                false => edits.push(Edit::Write { name, offset: offset.into(), bytes }),
+            }
         }
-        self.store.commit(edits).await?;
+        self.store.commit_with(edits, run).await?;
         replica.notes.lock().log.push(link.position, end);
         Ok(self.room())
     }

@@ -3,6 +3,9 @@
 //! A commit is written to the journal and synced, and only then applied to its files, unsynced. Now and then a new
 //! segment is begun, and the files that the last one touched are synced in the background before it is deleted.
 //! After a crash, whatever segments there are are applied again, in order.
+//!
+//! That writes every byte twice. So on a disk that syncs quickly, a long run of fragments *bypasses* the journal, which
+//! notes only its checksum, and its file is synced as part of the commit.
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
@@ -14,7 +17,11 @@ use futures::{
 use gridvault_protocol::frame;
 use gridvault_wire::Fault;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{FileName, Store, Volume};
 
@@ -23,6 +30,8 @@ const MAX_GROUP_BYTES: usize = 16 << 20;
 const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 /// An idle disk empties its journal, and looks at its free space, this often.
 const IDLE: Duration = Duration::from_secs(1);
+/// A hard disk writes more in the time of one sync than any batch brings it, and so is never bypassed.
+const QUICK_SYNC: Duration = Duration::from_millis(3);
 
 /// Applying the same edits again, in the same order, leaves the same files.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,10 +70,49 @@ impl Edit {
     }
 }
 
+/// Fragments for the end of a container, enough of them to be worth a sync of their own.
+pub struct Run {
+    pub name: FileName,
+    pub offset: u64,
+    pub bytes: Bytes,
+}
+
+/// One frame of the journal: all the commits that shared a sync.
+#[derive(Default, Serialize, Deserialize)]
+struct Group {
+    edits: Vec<Edit>,
+    bypassed: Vec<Bypassed>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Bypassed {
+    name: FileName,
+    offset: u64,
+    length: u32,
+    checksum: u64,
+}
+
+impl Bypassed {
+    fn of(Run { name, offset, bytes }: &Run) -> Self {
+        Self { name: *name, offset: *offset, length: bytes.len() as u32, checksum: xxh3_64(bytes) }
+    }
+
+    /// A file's length is what says that a disk holds fragments, so a run that was torn must not count in it.
+    fn cut_off_if_torn(&self, volume: &Volume) -> io::Result<()> {
+        let Some(length) = volume.length(self.name).filter(|length| *length > self.offset) else { return Ok(()) };
+        let there = volume.read(self.name, self.offset, (length - self.offset).min(self.length.into()) as usize);
+        if there.is_ok_and(|bytes| xxh3_64(&bytes) == self.checksum) {
+            return Ok(());
+        }
+        gridvault_protocol::mark("a torn run that had bypassed the journal");
+        volume.set_length(self.name, self.offset)
+    }
+}
+
 type Flush = Shared<BoxFuture<'static, Result<(), Fault>>>;
 
 pub(super) enum Request {
-    Commit(Vec<Edit>, oneshot::Sender<Result<(), Fault>>),
+    Commit(Vec<Edit>, Option<Run>, oneshot::Sender<Result<(), Fault>>),
     /// Asks for a flush after which the journal will never touch this file again, if one is needed.
     Settle(FileName, oneshot::Sender<Option<Flush>>),
 }
@@ -72,14 +120,15 @@ pub(super) enum Request {
 /// Applies what a crash left in the journal, and empties it.
 pub fn replay(volume: &Volume) -> io::Result<()> {
     let segments: Vec<_> = volume.names().into_iter().filter(|name| matches!(name, FileName::Journal(_))).collect();
-    let mut touched = BTreeSet::new();
+    let (mut touched, mut last_bypassed) = (BTreeSet::new(), Vec::new());
     for &segment in &segments {
         // A process that was killed may have left frames unsynced. Were the power to fail now, half of one could stay.
         volume.sync(segment)?;
         let bytes = volume.read_all(segment)?;
         let mut rest = &bytes[..];
         // A bad frame is the torn end of the segment. If it is rot instead, this is a disk that has been rolled back.
-        while let Ok(edits) = frame::take::<Vec<Edit>>(&mut rest) {
+        while let Ok(Group { edits, bypassed }) = frame::take(&mut rest) {
+            last_bypassed = bypassed;
             touched.extend(edits.iter().map(Edit::name));
             edits.iter().try_for_each(|edit| edit.apply(volume))?;
         }
@@ -88,6 +137,9 @@ pub fn replay(volume: &Volume) -> io::Result<()> {
             touched.extend(volume.names());
         }
     }
+    // Those of earlier groups were synced before the next was written.
+    last_bypassed.iter().try_for_each(|run| run.cut_off_if_torn(volume))?;
+    touched.extend(last_bypassed.iter().map(|run| run.name).filter(|name| volume.length(*name).is_some()));
     flush(volume, &touched, &segments)
 }
 
@@ -103,11 +155,13 @@ pub(super) struct Journal {
     touched: BTreeSet<FileName>,
     /// Of the segment before, with the files that it touched.
     last_flush: Option<(Flush, BTreeSet<FileName>)>,
+    /// Of all commits under this mount. A busy disk is slow too, so only the best tells what kind it is.
+    quickest: Duration,
 }
 
 impl Journal {
     pub fn new(store: Arc<Store>) -> Self {
-        Self { store, segment: 0, length: 0, touched: BTreeSet::new(), last_flush: None }
+        Self { store, segment: 0, length: 0, touched: BTreeSet::new(), last_flush: None, quickest: Duration::MAX }
     }
 
     pub async fn run(mut self, mut requests: mpsc::Receiver<Request>) {
@@ -117,14 +171,18 @@ impl Journal {
                 self.store.measure_space().await;
                 continue;
             };
-            let (mut commits, mut settles, mut weight) = (Vec::new(), Vec::new(), 0);
+            let (mut edits, mut runs, mut replies) = (Vec::new(), Vec::new(), Vec::new());
+            let (mut settles, mut weight) = (Vec::new(), 0);
             let Some(first) = first else { return };
             for request in std::iter::once(first).chain(std::iter::from_fn(|| requests.try_recv().ok())) {
                 match request {
                     Request::Settle(name, reply) => settles.push((name, reply)),
-                    Request::Commit(edits, reply) => {
-                        weight += edits.iter().map(Edit::weight).sum::<usize>();
-                        commits.push((edits, reply));
+                    Request::Commit(more, run, reply) => {
+                        weight +=
+                            more.iter().map(Edit::weight).chain(run.iter().map(|run| run.bytes.len())).sum::<usize>();
+                        edits.extend(more);
+                        runs.extend(run);
+                        replies.push(reply);
                     }
                 }
                 if weight >= MAX_GROUP_BYTES {
@@ -132,9 +190,8 @@ impl Journal {
                 }
             }
 
-            let (commits, replies): (Vec<_>, Vec<_>) = commits.into_iter().unzip();
-            if !commits.is_empty() {
-                let outcome = self.commit(commits, weight).await;
+            if !replies.is_empty() {
+                let outcome = self.commit(edits, runs).await;
                 replies.into_iter().for_each(|reply| drop(reply.send(outcome.clone())));
             }
             let long = self.length >= MAX_SEGMENT_BYTES.min(self.store.capacity_bytes / 64);
@@ -148,19 +205,28 @@ impl Journal {
         }
     }
 
-    async fn commit(&mut self, commits: Vec<Vec<Edit>>, weight: usize) -> Result<(), Fault> {
-        self.touched.extend(commits.iter().flatten().map(Edit::name));
-        let (segment, offset) = (FileName::Journal(self.segment), self.length);
+    async fn commit(&mut self, mut edits: Vec<Edit>, mut runs: Vec<Run>) -> Result<(), Fault> {
+        if self.quickest > QUICK_SYNC {
+            edits.extend(runs.drain(..).map(|Run { name, offset, bytes }| Edit::Write { name, offset, bytes }));
+        }
+        self.touched.extend(edits.iter().map(Edit::name).chain(runs.iter().map(|run| run.name)));
+        let (segment, offset, began) = (FileName::Journal(self.segment), self.length, Instant::now());
         let write = move |volume: &Volume| {
-            let mut frames = Vec::with_capacity(weight);
-            commits.iter().for_each(|edits| frame::append(&mut frames, edits));
-            volume.write(segment, offset, &frames)?;
+            let mut frame = Vec::with_capacity(edits.iter().map(Edit::weight).sum::<usize>() + 64 * (1 + runs.len()));
+            let group = Group { edits, bypassed: runs.iter().map(Bypassed::of).collect() };
+            frame::append(&mut frame, &group);
+            volume.write(segment, offset, &frame)?;
             volume.sync(segment)?;
-            commits.iter().flatten().try_for_each(|edit| edit.apply(volume))?;
+            group.edits.iter().try_for_each(|edit| edit.apply(volume))?;
+            for Run { name, offset, bytes } in &runs {
+                volume.write(*name, *offset, bytes)?;
+                volume.sync(*name)?;
+            }
             volume.measure_space();
-            Ok(frames.len() as u64)
+            Ok(frame.len() as u64)
         };
         self.length += self.store.run(write).await?;
+        self.quickest = self.quickest.min(began.elapsed());
         Ok(())
     }
 

@@ -21,7 +21,7 @@ use tokio::sync::{RwLock, mpsc, oneshot};
 
 use self::journal::{Journal, Request};
 pub use self::{
-    journal::{Edit, replay},
+    journal::{Edit, Run, replay},
     name::{ChainFile, FileName},
     volume::{Counters, Volume},
 };
@@ -97,7 +97,12 @@ impl Store {
 
     /// Makes all of `edits` durable, or after a crash perhaps none of them.
     pub async fn commit(&self, edits: Vec<Edit>) -> Result<(), Fault> {
-        self.ask_journal(|reply| Request::Commit(edits, reply)).await?
+        self.commit_with(edits, None).await
+    }
+
+    /// The same with a long run of fragments. A crash may leave the edits without the run, but never a part of it.
+    pub async fn commit_with(&self, edits: Vec<Edit>, run: Option<Run>) -> Result<(), Fault> {
+        self.ask_journal(|reply| Request::Commit(edits, run, reply)).await?
     }
 
     /// Writes the identity again, and empties the journal of all that has had time to rot in it.
