@@ -5,6 +5,7 @@
 mod address;
 mod block;
 mod hash;
+pub mod lent;
 mod origin;
 mod packed;
 mod receipt;

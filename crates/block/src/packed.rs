@@ -26,6 +26,7 @@ pub struct Packed {
     pub codec: Codec,
     /// The length of the data once unpacked.
     pub data_bytes: u32,
+    #[serde(deserialize_with = "crate::lent::bytes")]
     pub bytes: Bytes,
 }
 

@@ -10,7 +10,7 @@ use gridvault_protocol::{
 use gridvault_wire::{Fault, Request};
 use tokio::sync::watch;
 
-use crate::{budget::Budget, meter::Meter, shunned::Shunned};
+use crate::{budget::Budget, meter::Meter, pings::Pings, shunned::Shunned};
 
 pub struct Context {
     pub host: Arc<dyn Host>,
@@ -19,6 +19,7 @@ pub struct Context {
     pub shunned: Shunned,
     /// Holders whose fragments were lately decoded sooner than they came. Their leaders may be well enough.
     pub outrun: Shunned,
+    pub pings: Pings,
     pub meter: Meter,
     map: watch::Sender<Option<Arc<Map>>>,
 }
@@ -32,6 +33,7 @@ impl Context {
             budget: Budget::new(map.subscribe()),
             shunned: Shunned::default(),
             outrun: Shunned::default(),
+            pings: Pings::default(),
             meter: Meter::default(),
             map,
         }

@@ -84,7 +84,12 @@ async fn a_peer_refuses_places_that_no_container_has() {
         let fill = Fill { seat, container, length: offset, wanted: Vec::new(), urgency: Urgency::Normal };
         assert!(matches!(ask(&*network, "node", &fill, patience).await, Err(Fault::Malformed(_))));
         let manifest = frame::encode(&Link { position: Position::default(), previous: Position::default() }).into();
-        let append = Append { seat, manifest, fragments: Some(Fragments { container, offset, bytes: Bytes::new() }) };
+        let append = Append {
+            seat,
+            manifest,
+            fragments: Some(Fragments { container, offset, bytes: Bytes::new() }),
+            pace: Pace::Prompt,
+        };
         assert!(matches!(ask(&*network, "node", &append, patience).await, Err(Fault::Malformed(_))));
     }
 }

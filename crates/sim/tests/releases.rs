@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Order, Root};
+use gridvault_api::{Order, Pace, Root};
 use gridvault_protocol::{
     frame,
     manifest::{Link, Manifest},
@@ -174,7 +174,7 @@ fn a_disk_that_was_never_fenced_takes_no_batch_of_a_term_that_its_map_has_ended(
     let link = Link { position: Position { term: seat.term, number: 1 }, previous: Position::default() };
     let manifest = frame::encode(&Manifest { link, records: Vec::new() }).into();
     assert!(grid.supernode().term > seat.term);
-    assert_eq!(grid.ask(&late, &Append { seat, manifest, fragments: None }), Err(Fault::Fenced));
+    assert_eq!(grid.ask(&late, &Append { seat, manifest, fragments: None, pace: Pace::Prompt }), Err(Fault::Fenced));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use gridvault_api::Pace;
 use gridvault_block::{Address, Domain};
 use gridvault_protocol::{
     checkpoint::Checkpoint,
@@ -70,12 +71,15 @@ pub struct Append {
     /// A frame, which goes into the log as it is.
     pub manifest: Bytes,
     pub fragments: Option<Fragments>,
+    /// `Bulk` if it was sent on the beat, when other leaders send theirs too.
+    pub pace: Pace,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fragments {
     pub container: ContainerId,
     pub offset: u32,
+    #[serde(deserialize_with = "gridvault_block::lent::bytes")]
     pub bytes: Bytes,
 }
 

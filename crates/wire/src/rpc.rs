@@ -118,8 +118,8 @@ fn encode(message: &impl Serialize) -> Result<Bytes, Fault> {
     postcard::to_io(message, buffer).map(Bytes::from).map_err(malformed)
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Fault> {
-    postcard::from_bytes(bytes).map_err(malformed)
+fn decode<T: DeserializeOwned>(message: &Bytes) -> Result<T, Fault> {
+    gridvault_block::lent::from(message, |bytes| postcard::from_bytes(bytes)).map_err(malformed)
 }
 
 fn malformed(error: postcard::Error) -> Fault {

@@ -30,7 +30,18 @@ fn run(threads: usize, daemon: impl Future<Output = anyhow::Result<()>> + Send +
     if let Err(error) = raised {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads.max(1)).enable_all().build()?;
+    let env = |name: &str| std::env::var(name).ok().and_then(|it| it.parse::<u64>().ok());
+    let threads = env("XT").map_or(threads, |it| it as usize);
+    let nap = std::time::Duration::from_micros(env("XN").unwrap_or(0));
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads.max(1))
+        .on_thread_park(move || {
+            if !nap.is_zero() {
+                std::thread::sleep(nap)
+            }
+        })
+        .enable_all()
+        .build()?;
     let outcome = runtime.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         tokio::select! {

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::future::join_all;
 use gridvault_api::{Error, Result};
 use gridvault_block::Address;
-use gridvault_protocol::map::{Leader, Map, NodeId, Supernode};
-use gridvault_wire::{Fault, Request, peer::Ping};
+use gridvault_protocol::map::{Leader, Map, Supernode};
+use gridvault_wire::{Fault, Request};
 use tokio::time::Instant;
 
 use super::Gateway;
@@ -14,8 +14,6 @@ use crate::context::Context;
 
 /// For a leader that is alive. Giving up on a busy one sooner would only add a retry to its load.
 const PATIENCE: Duration = Duration::from_secs(30);
-const PING_EVERY: Duration = Duration::from_millis(600);
-const PING_PATIENCE: Duration = Duration::from_millis(1200);
 /// After this the fault may be this gateway's own, and the client had better try another.
 const RETRY_FOR: Duration = Duration::from_millis(1700);
 
@@ -137,23 +135,13 @@ impl Gateway {
             tokio::select! {
                 biased;
                 _ = self.context.map_where(deposed) => Fault::Fenced,
-                fault = self.until_silent(node) => fault,
+                fault = self.context.until_silent(node) => fault,
             }
         };
         tokio::select! {
             biased;
             reply = self.context.ask(node, &request, PATIENCE) => Ok(reply?),
             fault = gone => Err(fault.into()),
-        }
-    }
-
-    async fn until_silent(&self, node: NodeId) -> Fault {
-        loop {
-            tokio::time::sleep(PING_EVERY).await;
-            if let Err(fault) = self.context.ask(node, &Ping, PING_PATIENCE).await {
-                self.context.shunned.add(node);
-                return fault;
-            }
         }
     }
 }

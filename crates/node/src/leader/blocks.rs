@@ -17,7 +17,7 @@ use gridvault_wire::{
 };
 
 use super::{Leader, OPENING_PATIENCE, not_writable, sequencer::Item};
-use crate::context::within;
+use crate::{context::within, xknob};
 
 /// After this long, a reader does better to ask the other peers.
 const DISK_PATIENCE: Duration = Duration::from_millis(700);
@@ -65,7 +65,12 @@ impl Leader {
         let sign_as_hit = |(_, upload): &(_, Upload)| sign(&map, upload.address, (&upload.shape).into(), state.epoch());
         let mut receipts: Vec<_> = uploads.iter().map(sign_as_hit).collect();
         let new: Vec<_> = (0..uploads.len()).filter(|&index| !uploads[index].0).collect();
-        let items = self.context.host.compute(|| verify_and_code(uploads)).await.map_err(Error::from)?;
+        let data_bytes: usize = uploads.iter().map(|(_, upload)| upload.packed.data_bytes as usize).sum();
+        let items = match data_bytes <= xknob("XI", 1 << 20) as usize {
+            true => verify_and_code(uploads),
+            false => self.context.host.compute(|| verify_and_code(uploads)).await,
+        };
+        let items = items.map_err(Error::from)?;
         let applied = self.propose(items, pace).await?;
 
         // R6: a new copy of a damaged block takes the old one's place only now that it is known to be whole.

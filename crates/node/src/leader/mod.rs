@@ -14,6 +14,7 @@ mod roster;
 mod round;
 mod sequencer;
 
+use gridvault_api::Pace;
 use std::{sync::Arc, time::Duration};
 
 use gridvault_block::Address;
@@ -91,7 +92,7 @@ impl Leader {
         let open = async {
             let (state, first) = loaded?;
             joined?;
-            self.peers.append_to_all(&first, None).await?;
+            self.peers.append_to_all(&first, None, Pace::Prompt).await?;
             self.chain.send_replace(Some(Chain { state: state.clone(), open: true }));
             self.reconciler.wake();
             tracing::debug!(prefix = ?self.supernode.prefix, term = %self.supernode.term, "the term is open");

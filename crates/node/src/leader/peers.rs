@@ -1,5 +1,6 @@
 //! A term's twelve peers, as its leader sees them: waiting for all of them (R4), or for nine (R7).
 
+use gridvault_api::Pace;
 use std::{
     sync::{
         Arc,
@@ -107,7 +108,12 @@ impl Peers {
     }
 
     /// R4: returns once the batch is durable on all 12, and waits for as long as that could still happen.
-    pub async fn append_to_all(&self, manifest: &Manifest, fragments: Option<[Fragments; SLOTS]>) -> Result<(), Fault> {
+    pub async fn append_to_all(
+        &self,
+        manifest: &Manifest,
+        fragments: Option<[Fragments; SLOTS]>,
+        pace: Pace,
+    ) -> Result<(), Fault> {
         let (manifest, mut fragments) = (Bytes::from(frame::encode(manifest)), fragments.into_iter().flatten());
         let append = async |request: Append| {
             let slot = usize::from(request.seat.slot);
@@ -116,7 +122,8 @@ impl Peers {
             Ok(())
         };
         self.begin_waiting();
-        let requests = self.seats.map(|seat| Append { seat, manifest: manifest.clone(), fragments: fragments.next() });
+        let requests =
+            self.seats.map(|seat| Append { seat, manifest: manifest.clone(), fragments: fragments.next(), pace });
         try_join_all(requests.map(append)).await.map(drop)
     }
 
@@ -124,8 +131,9 @@ impl Peers {
     /// it from the others.
     pub async fn close(&self, link: Link) {
         let manifest = Bytes::from(frame::encode(&Manifest { link, records: Vec::new() }));
-        let append =
-            async |seat| self.insist(seat, &Append { seat, manifest: manifest.clone(), fragments: None }).await;
+        let append = async |seat| {
+            self.insist(seat, &Append { seat, manifest: manifest.clone(), fragments: None, pace: Pace::Prompt }).await
+        };
         join_all(self.seats.map(append)).await;
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridvault_api::{Error, Grant, Listing, Root};
+use gridvault_api::{Error, Grant, Listing, Pace, Root};
 use gridvault_protocol::{
     manifest::{Record, Stamp},
     state::{Burden, Outcome, State},
@@ -16,6 +16,9 @@ use super::Leader;
 
 /// A few hundred requests of each token, in two epochs.
 const ROOM_WHEN_FULL_BYTES: u64 = 64 << 10;
+
+/// The root of a backup this large can wait for the beat, as its blocks did.
+const LARGE_BYTES: u64 = 8 << 20;
 
 impl Leader {
     /// A retry goes through the chain like the first attempt, and the state gives it the same answer (R2).
@@ -40,7 +43,9 @@ impl Leader {
             self.room_for(&by, &state).map_err(|_| locked.refusal())?;
         }
         let stamp = Stamp { by, time_ms: self.context.host.wall_clock_ms(), witnessed_ms };
-        match self.record(Record::Root { request: Box::new(request), stamp }).await? {
+        let is_large = request.retain.as_ref().is_some_and(|retain| retain.receipt.subtree.bytes >= LARGE_BYTES);
+        let pace = if is_large { Pace::Bulk } else { Pace::Prompt };
+        match self.record_at(pace, Record::Root { request: Box::new(request), stamp }).await? {
             Outcome::Rooted(made) => Ok(made),
             Outcome::Refused(error) => Err(error.into()),
             _ => Err(Error::Expired.into()),

@@ -152,7 +152,11 @@ impl Leader {
     }
 
     pub(super) async fn record(&self, record: Record) -> Result<Outcome, Fault> {
-        let applied = self.propose(vec![Item::Record(record)], Pace::Prompt).await?;
+        self.record_at(Pace::Prompt, record).await
+    }
+
+    pub(super) async fn record_at(&self, pace: Pace, record: Record) -> Result<Outcome, Fault> {
+        let applied = self.propose(vec![Item::Record(record)], pace).await?;
         applied.into_iter().next().map(|(outcome, _)| outcome).ok_or(Fault::Fenced)
     }
 
@@ -198,8 +202,9 @@ impl Leader {
                 };
             }
             beat.note_batch();
+            let pace = if due.is_some() { Pace::Bulk } else { Pace::Prompt };
 
-            let mut outcomes = self.commit(&mut state, batch).await?.into_iter();
+            let mut outcomes = self.commit(&mut state, batch, pace).await?.into_iter();
             for (reply, placed, _room) in waiting {
                 let applied = placed.into_iter().zip(&mut outcomes).map(|(location, outcome)| (outcome, location));
                 drop(reply.send(applied.collect()));
@@ -239,14 +244,14 @@ impl Leader {
         }
     }
 
-    async fn commit(&self, state: &mut Arc<State>, batch: Batch) -> Result<Vec<Outcome>, Fault> {
+    async fn commit(&self, state: &mut Arc<State>, batch: Batch, pace: Pace) -> Result<Vec<Outcome>, Fault> {
         let previous = state.position;
         let link = Link { position: Position { number: previous.number.saturating_add(1), ..previous }, previous };
         let fragments = batch.fragments();
         let container = fragments.as_ref().map(|[first, ..]| first.container);
         let manifest = Manifest { link, records: batch.records };
         drop(batch.blocks);
-        self.peers.append_to_all(&manifest, fragments).await?;
+        self.peers.append_to_all(&manifest, fragments, pace).await?;
 
         let slow = |record: &Record| {
             matches!(record, Record::Advance { .. } | Record::Verdict { .. } | Record::Rewrite { .. })

@@ -102,7 +102,7 @@ impl Peer {
         Ok(())
     }
 
-    pub async fn append(self: Arc<Self>, Append { seat, manifest, fragments }: Append) -> Result<Room, Fault> {
+    pub async fn append(self: Arc<Self>, Append { seat, manifest, fragments, pace }: Append) -> Result<Room, Fault> {
         check_place(&seat, fragments.as_ref().map_or(0, |fragments| fragments.offset))?;
         let link: Link = frame::decode(&manifest).map_err(|corrupt| Fault::Malformed(corrupt.to_string()))?;
         let replica = self.known_replica(seat.prefix)?;
@@ -132,12 +132,12 @@ impl Peer {
                 self.checks.note(&seat, container, self.scrub_pass());
             }
             let name = FileName::Chain(seat.prefix, ChainFile::Container(container, seat.slot));
-            match bytes.len() as u64 >= map.settings.container_bytes / LONG_RUN_SHARE {
+            match bytes.len() as u64 >= map.settings.container_bytes / crate::xknob("XR", LONG_RUN_SHARE) {
                 true => run = Some(Run { name, offset: offset.into(), bytes }),
                 false => edits.push(Edit::Write { name, offset: offset.into(), bytes }),
             }
         }
-        self.store.commit_with(edits, run).await?;
+        self.store.commit_batch(edits, run, pace).await?;
         replica.notes.lock().log.push(link.position, end);
         Ok(self.room())
     }

@@ -7,6 +7,7 @@
 //! That writes every byte twice. So on a disk that syncs quickly, a long run of fragments *bypasses* the journal, which
 //! notes only its checksum, and its file is synced as part of the commit.
 
+use gridvault_api::Pace;
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -78,7 +79,7 @@ pub struct Run {
 }
 
 /// One frame of the journal: all the commits that shared a sync.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Group {
     edits: Vec<Edit>,
     bypassed: Vec<Bypassed>,
@@ -112,7 +113,7 @@ impl Bypassed {
 type Flush = Shared<BoxFuture<'static, Result<(), Fault>>>;
 
 pub(super) enum Request {
-    Commit(Vec<Edit>, Option<Run>, oneshot::Sender<Result<(), Fault>>),
+    Commit(Vec<Edit>, Option<Run>, Pace, oneshot::Sender<Result<(), Fault>>),
     /// Asks for a flush after which the journal will never touch this file again, if one is needed.
     Settle(FileName, oneshot::Sender<Option<Flush>>),
 }
@@ -174,20 +175,26 @@ impl Journal {
             let (mut edits, mut runs, mut replies) = (Vec::new(), Vec::new(), Vec::new());
             let (mut settles, mut weight) = (Vec::new(), 0);
             let Some(first) = first else { return };
-            for request in std::iter::once(first).chain(std::iter::from_fn(|| requests.try_recv().ok())) {
+            let (mut next, mut gather_until) =
+                (Some(first), Some(Instant::now() + Duration::from_millis(crate::xknob("XG", 2))));
+            while let Some(request) = next {
+                gather_until = gather_until
+                    .filter(|_| matches!(request, Request::Commit(_, _, Pace::Bulk, _)) && crate::xknob("XG", 2) > 0);
                 match request {
                     Request::Settle(name, reply) => settles.push((name, reply)),
-                    Request::Commit(more, run, reply) => {
-                        weight +=
-                            more.iter().map(Edit::weight).chain(run.iter().map(|run| run.bytes.len())).sum::<usize>();
+                    Request::Commit(more, run, _, reply) => {
+                        weight += more.iter().map(Edit::weight).sum::<usize>();
+                        weight += run.as_ref().map_or(0, |run| run.bytes.len());
                         edits.extend(more);
                         runs.extend(run);
                         replies.push(reply);
                     }
                 }
-                if weight >= MAX_GROUP_BYTES {
-                    break;
-                }
+                next = match gather_until {
+                    _ if weight >= MAX_GROUP_BYTES => None,
+                    Some(until) => tokio::time::timeout_at(until, requests.recv()).await.ok().flatten(),
+                    None => requests.try_recv().ok(),
+                };
             }
 
             if !replies.is_empty() {
@@ -215,13 +222,9 @@ impl Journal {
             let mut frame = Vec::with_capacity(edits.iter().map(Edit::weight).sum::<usize>() + 64 * (1 + runs.len()));
             let group = Group { edits, bypassed: runs.iter().map(Bypassed::of).collect() };
             frame::append(&mut frame, &group);
-            volume.write(segment, offset, &frame)?;
-            volume.sync(segment)?;
+            volume.write_through(segment, offset, &frame)?;
             group.edits.iter().try_for_each(|edit| edit.apply(volume))?;
-            for Run { name, offset, bytes } in &runs {
-                volume.write(*name, *offset, bytes)?;
-                volume.sync(*name)?;
-            }
+            runs.iter().try_for_each(|run| volume.write_through(run.name, run.offset, &run.bytes))?;
             volume.measure_space();
             Ok(frame.len() as u64)
         };
@@ -243,5 +246,43 @@ impl Journal {
         let flush = async move { store.run(move |volume| flush(volume, &touched, &[segment])).await };
         self.last_flush = Some((self.store.host.detach(flush).boxed().shared(), std::mem::take(&mut self.touched)));
         (self.segment, self.length) = (self.segment + 1, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridvault_os::OsDisk;
+    use gridvault_platform::Disk;
+    use gridvault_protocol::{manifest::ContainerId, map::Term, prefix::Prefix};
+
+    use super::*;
+    use crate::store::ChainFile;
+
+    const CONTAINER: FileName =
+        FileName::Chain(Prefix::ALL, ChainFile::Container(ContainerId { term: Term(1), number: 0 }, 0));
+
+    /// What is left of a container that a crash left as `found`, after two runs of "abc" and "def" were noted.
+    fn recovered(found: &str) -> String {
+        let folder = tempfile::tempdir().unwrap();
+        let volume = Volume::open(OsDisk::open(folder.path()).unwrap().files(), Arc::default()).unwrap();
+        let mut frames = Vec::new();
+        for (offset, bytes) in [(0, "abc"), (3, "def")] {
+            let bypassed = vec![Bypassed::of(&Run { name: CONTAINER, offset, bytes: bytes.into() })];
+            frame::append(&mut frames, &Group { edits: Vec::new(), bypassed });
+        }
+        volume.write(FileName::Journal(0), 0, &frames).unwrap();
+        volume.write(CONTAINER, 0, found.as_bytes()).unwrap();
+        replay(&volume).unwrap();
+        String::from_utf8(volume.read_all(CONTAINER).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_run_that_bypassed_the_journal_is_recovered_whole_or_not_at_all() {
+        assert_eq!(["abcdef", "abc", "abcde", "abcd\0f"].map(recovered), ["abcdef", "abc", "abc", "abc"]);
+    }
+
+    #[test]
+    fn rot_in_an_earlier_run_costs_no_later_one() {
+        assert_eq!(recovered("a?cdef"), "a?cdef");
     }
 }

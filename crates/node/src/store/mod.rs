@@ -7,6 +7,7 @@ mod journal;
 mod name;
 mod volume;
 
+use gridvault_api::Pace;
 use std::{io, sync::Arc};
 
 use gridvault_platform::{Disk, Files, Host, OtherVersion};
@@ -97,12 +98,12 @@ impl Store {
 
     /// Makes all of `edits` durable, or after a crash perhaps none of them.
     pub async fn commit(&self, edits: Vec<Edit>) -> Result<(), Fault> {
-        self.commit_with(edits, None).await
+        self.commit_batch(edits, None, Pace::Prompt).await
     }
 
     /// The same with a long run of fragments. A crash may leave the edits without the run, but never a part of it.
-    pub async fn commit_with(&self, edits: Vec<Edit>, run: Option<Run>) -> Result<(), Fault> {
-        self.ask_journal(|reply| Request::Commit(edits, run, reply)).await?
+    pub async fn commit_batch(&self, edits: Vec<Edit>, run: Option<Run>, pace: Pace) -> Result<(), Fault> {
+        self.ask_journal(|reply| Request::Commit(edits, run, pace, reply)).await?
     }
 
     /// Writes the identity again, and empties the journal of all that has had time to rot in it.
