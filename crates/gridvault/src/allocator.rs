@@ -1,17 +1,62 @@
-/// Sets glibc's allocator up for a stream of large buffers that one thread fills and another frees. Call it before any
-/// thread is started.
-///
-/// By default each thread has an arena that grows to its own peak, and freed memory goes back to the kernel only to be
-/// faulted in again. A put of incompressible data to a slow grid peaked at 136 MiB that way and 96 MiB this way, and
-/// used half the system time.
-#[allow(unsafe_code)]
+//! Sets glibc's allocator up for streams of large buffers. Call these before any thread is started.
+//!
+//! By default each thread has an arena that grows to its own peak, and freed memory goes back to the kernel only to be
+//! faulted in again. A put of incompressible data to a slow grid peaked at 136 MiB that way and 96 MiB this way, and
+//! used half the system time. A node takes new data for a tenth less CPU.
+
+use std::{sync::Arc, time::Duration};
+
+use gridvault_platform::Host;
+
+/// A process is idle if it uses less than a twentieth of a core for this long.
+const IDLE_AFTER: Duration = Duration::from_secs(2);
+
+/// For a client, in which one thread fills buffers and another frees them.
 pub fn tune_for_streaming() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    {
-        use nix::libc::{M_ARENA_MAX, M_MMAP_THRESHOLD, M_TRIM_THRESHOLD, mallopt};
-        for (parameter, value) in [(M_ARENA_MAX, 1), (M_MMAP_THRESHOLD, 8 << 20), (M_TRIM_THRESHOLD, 64 << 20)] {
+    glibc::keep_freed_memory(64 << 20, 1);
+}
+
+/// For a daemon, which must also run [`give_back_when_idle`].
+pub fn tune_for_serving(threads: usize) {
+    glibc::keep_freed_memory(256 << 20, threads);
+}
+
+pub async fn give_back_when_idle(host: Arc<dyn Host>) {
+    let (mut cpu_ms, mut worked) = (0, true);
+    loop {
+        tokio::time::sleep(IDLE_AFTER).await;
+        let before = std::mem::replace(&mut cpu_ms, host.usage().cpu_ms);
+        let is_idle = Duration::from_millis(cpu_ms.saturating_sub(before)) < IDLE_AFTER / 20;
+        if is_idle && worked {
+            host.compute_boxed(Box::new(glibc::give_back));
+        }
+        // Even an idle node does a little, so look again now and then.
+        worked = !is_idle || cpu_ms / 100 != before / 100;
+    }
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[allow(unsafe_code)]
+mod glibc {
+    use nix::libc::{M_ARENA_MAX, M_MMAP_THRESHOLD, M_TRIM_THRESHOLD, malloc_trim, mallopt};
+
+    pub fn keep_freed_memory(bytes: i32, arenas: usize) {
+        let arenas = arenas.clamp(1, 64) as i32;
+        for (parameter, value) in [(M_ARENA_MAX, arenas), (M_MMAP_THRESHOLD, 16 << 20), (M_TRIM_THRESHOLD, bytes)] {
             // SAFETY: it takes no pointers, and no other thread is allocating.
             unsafe { mallopt(parameter, value) };
         }
     }
+
+    pub fn give_back() {
+        // SAFETY: it takes no pointers, and locks each arena.
+        unsafe { malloc_trim(0) };
+    }
+}
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+mod glibc {
+    pub fn keep_freed_memory(_bytes: i32, _arenas: usize) {}
+
+    pub fn give_back() {}
 }

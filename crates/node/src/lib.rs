@@ -273,13 +273,3 @@ impl Node {
         }
     }
 }
-
-pub fn xknob(name: &'static str, default: u64) -> u64 {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter(|(name, _)| name.starts_with('X'))
-            .filter_map(|(name, value)| Some((name, value.parse().ok()?)))
-            .collect()
-    });
-    ALL.iter().find(|(it, _)| it == name).map_or(default, |(_, value)| *value)
-}

@@ -18,32 +18,25 @@ use tokio::{
     signal::unix::{SignalKind, signal},
 };
 
+use crate::allocator;
+
 /// Runs `daemon` until it fails or a signal ends it.
 ///
 /// There is no orderly shutdown. Nothing is acknowledged before it is durable, so every start is a recovery, and the
 /// path that a crash needs is the one that is used every day.
 fn run(threads: usize, daemon: impl Future<Output = anyhow::Result<()>> + Send + 'static) -> anyhow::Result<()> {
     abort_on_panic();
+    allocator::tune_for_serving(threads);
     // Each lane to each peer is a socket, so the usual soft limit of 1024 is too low for a hundred nodes.
     let raised =
         getrlimit(Resource::RLIMIT_NOFILE).and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
     if let Err(error) = raised {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    let env = |name: &str| std::env::var(name).ok().and_then(|it| it.parse::<u64>().ok());
-    let threads = env("XT").map_or(threads, |it| it as usize);
-    let nap = std::time::Duration::from_micros(env("XN").unwrap_or(0));
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(threads.max(1))
-        .on_thread_park(move || {
-            if !nap.is_zero() {
-                std::thread::sleep(nap)
-            }
-        })
-        .enable_all()
-        .build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads.max(1)).enable_all().build()?;
     let outcome = runtime.block_on(async {
         let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        tokio::spawn(allocator::give_back_when_idle(OsHost::current()));
         tokio::select! {
             outcome = tokio::spawn(daemon) => return outcome?,
             _ = terminate.recv() => tracing::info!("ending on SIGTERM"),

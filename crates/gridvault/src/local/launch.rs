@@ -111,7 +111,7 @@ fn node_options(grid: &Grid, member: &Member) -> node::Options {
         host: options.hosts.or(options.racks).map(|_| format!("host-{}", host + 1)),
         rack: options.racks.map(|racks| format!("rack-{}", host % racks + 1)),
         // Twice its share of the cores, since the nodes are seldom equally busy.
-        threads: Some((2 * gridvault_os::cores() / grid.with_role(Role::Node).count()).clamp(2, 8)),
+        threads: Some((gridvault_os::cores() / 2 / grid.with_role(Role::Node).count()).clamp(1, 8)),
         ..node::Options::default()
     }
 }

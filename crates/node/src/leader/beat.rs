@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-const BEAT_MS: u64 = 12;
+const BEAT_MS: u64 = 10;
 /// More than a beat, so that a chain that has fallen in with the beat stays with it.
-const BATCH_COST: Duration = Duration::from_millis(80);
+const BATCH_COST: Duration = Duration::from_millis(4 * BEAT_MS);
 /// A chain that has rested sends this many batches at once, so a lone backup of some megabytes never waits.
 const BURST: u32 = 4;
 
@@ -28,8 +28,8 @@ impl Beat {
     /// When the next batch is due, unless that is now.
     pub fn next(&self, wall_clock_ms: u64) -> Option<Instant> {
         let now = Instant::now();
-        (crate::xknob("XB", 12) > 0 && self.rested_at > now + BURST * BATCH_COST)
-            .then(|| now + Duration::from_millis(crate::xknob("XB", 12) - wall_clock_ms % crate::xknob("XB", 12)))
+        (self.rested_at > now + BURST * BATCH_COST)
+            .then(|| now + Duration::from_millis(BEAT_MS - wall_clock_ms % BEAT_MS))
     }
 
     pub fn note_batch(&mut self) {

@@ -17,7 +17,10 @@ use gridvault_wire::{
 };
 
 use super::{Leader, OPENING_PATIENCE, not_writable, sequencer::Item};
-use crate::{context::within, xknob};
+use crate::context::within;
+
+/// Less than this is verified in under a millisecond, and waking another thread would add a tenth to that or more.
+const WORTH_A_THREAD_BYTES: usize = 1 << 20;
 
 /// After this long, a reader does better to ask the other peers.
 const DISK_PATIENCE: Duration = Duration::from_millis(700);
@@ -66,7 +69,7 @@ impl Leader {
         let mut receipts: Vec<_> = uploads.iter().map(sign_as_hit).collect();
         let new: Vec<_> = (0..uploads.len()).filter(|&index| !uploads[index].0).collect();
         let data_bytes: usize = uploads.iter().map(|(_, upload)| upload.packed.data_bytes as usize).sum();
-        let items = match data_bytes <= xknob("XI", 1 << 20) as usize {
+        let items = match data_bytes <= WORTH_A_THREAD_BYTES {
             true => verify_and_code(uploads),
             false => self.context.host.compute(|| verify_and_code(uploads)).await,
         };

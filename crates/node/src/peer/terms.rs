@@ -132,7 +132,7 @@ impl Peer {
                 self.checks.note(&seat, container, self.scrub_pass());
             }
             let name = FileName::Chain(seat.prefix, ChainFile::Container(container, seat.slot));
-            match bytes.len() as u64 >= map.settings.container_bytes / crate::xknob("XR", LONG_RUN_SHARE) {
+            match bytes.len() as u64 >= map.settings.container_bytes / LONG_RUN_SHARE {
                 true => run = Some(Run { name, offset: offset.into(), bytes }),
                 false => edits.push(Edit::Write { name, offset: offset.into(), bytes }),
             }

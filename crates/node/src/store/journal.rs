@@ -31,6 +31,8 @@ const MAX_GROUP_BYTES: usize = 16 << 20;
 const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 /// An idle disk empties its journal, and looks at its free space, this often.
 const IDLE: Duration = Duration::from_secs(1);
+/// Batches that were sent on the same beat arrive within about this long.
+const GATHER: Duration = Duration::from_millis(2);
 /// A hard disk writes more in the time of one sync than any batch brings it, and so is never bypassed.
 const QUICK_SYNC: Duration = Duration::from_millis(3);
 
@@ -175,11 +177,9 @@ impl Journal {
             let (mut edits, mut runs, mut replies) = (Vec::new(), Vec::new(), Vec::new());
             let (mut settles, mut weight) = (Vec::new(), 0);
             let Some(first) = first else { return };
-            let (mut next, mut gather_until) =
-                (Some(first), Some(Instant::now() + Duration::from_millis(crate::xknob("XG", 2))));
+            let (mut next, mut gather_until) = (Some(first), Some(Instant::now() + GATHER));
             while let Some(request) = next {
-                gather_until = gather_until
-                    .filter(|_| matches!(request, Request::Commit(_, _, Pace::Bulk, _)) && crate::xknob("XG", 2) > 0);
+                gather_until = gather_until.filter(|_| matches!(request, Request::Commit(_, _, Pace::Bulk, _)));
                 match request {
                     Request::Settle(name, reply) => settles.push((name, reply)),
                     Request::Commit(more, run, _, reply) => {

@@ -162,7 +162,7 @@ impl Volume {
     pub fn write_through(&self, name: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write(name, offset, bytes)?;
         self.sync(name)?;
-        if bytes.len() >= WORTH_UNCACHING_BYTES && crate::xknob("XU", 1) == 1 {
+        if bytes.len() >= WORTH_UNCACHING_BYTES {
             self.files.uncache(&name.to_string(), offset..offset + bytes.len() as u64);
         }
         Ok(())
