@@ -79,6 +79,11 @@ impl Shared {
         self.maps.borrow().clone()
     }
 
+    /// For a look at every slot, during which heartbeats must go on.
+    fn snapshot(&self) -> Watch {
+        self.watch.lock().clone()
+    }
+
     pub fn network(&self) -> &dyn Network {
         &*self.coordinator.platform.network
     }
@@ -294,7 +299,7 @@ impl Active {
     /// The map as it should be now, and the answers to give once it is.
     fn draft(&mut self) -> (Map, Vec<(Reply, Answer)>) {
         let shared = self.shared.clone();
-        let (coordinator, watch) = (&shared.coordinator, shared.watch.lock());
+        let (coordinator, watch) = (&shared.coordinator, shared.snapshot());
         let now_ms = coordinator.platform.host.wall_clock_ms();
         let mut map = Map::clone(&self.stored.map);
         let budget_bytes_per_second = map.settings.budget_bytes_per_second;
@@ -336,14 +341,15 @@ impl Active {
 
     async fn begin_work(&mut self) -> Result<(), RegistryLost> {
         let (shared, map) = (self.shared.clone(), self.stored.map.clone());
-        let outlook = shared.watch.lock().outlook(&map);
+        let watch = shared.snapshot();
+        let outlook = watch.outlook(&map);
         if let Some(audit) = self.schedule.round_due(&map, &outlook) {
             let (epoch, driver) = (map.collection.epoch, shared.clone());
             shared.spawn_for_event(async move { Event::Concluded(epoch, round::run(&driver, epoch, audit).await) });
         }
 
         let layout = Layout::new(&map, &outlook);
-        let due = self.terms.due(&map, &outlook, &layout, &shared.watch.lock());
+        let due = self.terms.due(&map, &outlook, &layout, &watch);
         // A fence stops writes until the registry takes the next term, so first see that it is there.
         if due.is_empty() || !self.reread().await? || self.stored.map.version != map.version {
             return Ok(());

@@ -39,7 +39,7 @@ use gridvault_wire::{
 };
 use parking_lot::Mutex;
 pub use rebuild::{RebuildError, rebuild};
-pub use store::{MAP_KEY, StoreError, decode_map};
+pub use store::{MAP_KEY, StoreError, decode_map, encode_map};
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep},

@@ -55,15 +55,17 @@ impl Store {
 
     /// `None` if the registry has moved on. After an error the swap may still happen, but never after a later one.
     pub async fn swap(&self, expected: Option<Revision>, map: Map) -> Result<Option<Stored>, StoreError> {
-        let packed =
-            zstd::bulk::compress(&postcard::to_stdvec(&map).map_err(format_error)?, 1).map_err(format_error)?;
-        let revision =
-            patiently(self.registry.swap(MAP_KEY, expected, [&[FORMAT], &packed[..]].concat().into())).await?;
+        let revision = patiently(self.registry.swap(MAP_KEY, expected, encode_map(&map)?.into())).await?;
         Ok(revision.map(|revision| Stored { revision, map: Arc::new(map) }))
     }
 }
 
 /// What the registry holds under [`MAP_KEY`].
+pub fn encode_map(map: &Map) -> Result<Vec<u8>, StoreError> {
+    let packed = zstd::bulk::compress(&postcard::to_stdvec(map).map_err(format_error)?, 1).map_err(format_error)?;
+    Ok([&[FORMAT], &packed[..]].concat())
+}
+
 pub fn decode_map(bytes: &[u8]) -> Result<Arc<Map>, StoreError> {
     let (format, packed) = bytes.split_first().ok_or_else(|| format_error("it is empty"))?;
     OtherVersion::check("its format", *format, FORMAT).map_err(format_error)?;

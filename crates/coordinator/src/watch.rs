@@ -26,6 +26,7 @@ const HOLD_OUTLIVES_GATEWAY: Duration = Duration::from_secs(6);
 const CALM_AFTER: Duration = Duration::from_secs(8);
 const IDLE_AFTER: Duration = Duration::from_secs(20);
 
+#[derive(Clone)]
 pub struct Watch {
     /// Of the nodes that are up.
     pub reports: BTreeMap<NodeId, NodeReport>,
@@ -44,6 +45,7 @@ pub struct Watch {
     stumbled: Option<Instant>,
 }
 
+#[derive(Clone)]
 struct Record {
     mount: Mount,
     offences: u32,

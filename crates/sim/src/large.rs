@@ -53,7 +53,8 @@ async fn live(grid: &Arc<Grid>, mut report: impl FnMut(Stage)) -> Check {
     user.wait_until_settled().await?;
     end("forming");
     night(grid).await?;
-    end("a night");
+    sleep(Duration::from_secs(22)).await;
+    end("a night, and the quiet after it");
     sleep(Duration::from_secs(30)).await;
     end("idle");
     user.roots().await?;

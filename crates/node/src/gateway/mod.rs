@@ -5,6 +5,7 @@
 mod admin;
 mod guard;
 mod holds;
+mod list;
 mod orders;
 mod read;
 mod route;
@@ -12,7 +13,6 @@ mod route;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::{StreamExt, stream};
 use gridvault_api::{
     BlockApi, Error, Grant, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, NewBlock,
     Pace, Result, Root, RootRequest, StoredBlock, TokenKey, Version, Welcome,
@@ -23,7 +23,7 @@ use gridvault_protocol::{
     manifest::Shape,
     map::{Map, Standing},
 };
-use gridvault_wire::leader::{List, LookUp, Query, Renew, Upload, Write, WriteRoot};
+use gridvault_wire::leader::{LookUp, Query, Renew, Upload, Write, WriteRoot};
 
 use self::route::Retries;
 pub use self::{guard::NodeGate, holds::Holds};
@@ -31,7 +31,6 @@ use crate::context::Context;
 
 /// A client is told of at most this many other gateways.
 const GATEWAYS_NAMED: usize = 32;
-const LISTINGS_AT_ONCE: usize = 32;
 
 pub struct Gateway {
     pub context: Arc<Context>,
@@ -79,24 +78,6 @@ impl Gateway {
 
     fn hold_for<'a>(&self, receipts: impl IntoIterator<Item = &'a Receipt>) {
         receipts.into_iter().map(|receipt| receipt.epoch).min().into_iter().for_each(|epoch| self.holds.note(epoch));
-    }
-
-    async fn list_once(&self, request: &ListRequest) -> Result<Listing> {
-        let map = self.context.map()?;
-        let list = |supernode| {
-            self.ask_leader(supernode, |leader| List { leader, by: self.grant.clone(), request: request.clone() })
-        };
-        let lists: Vec<_> = map.supernodes.values().map(list).collect();
-        let mut lists = stream::iter(lists).buffer_unordered(LISTINGS_AT_ONCE);
-        let mut merged = Listing::default();
-        while let Some(listing) = lists.next().await {
-            let listing = if request.partial { listing.unwrap_or_default() } else { listing? };
-            merged.roots.extend(listing.roots);
-            merged.roots.sort_by(|a, b| (&a.key, a.version).cmp(&(&b.key, b.version)));
-            merged.more |= listing.more || merged.roots.len() > request.page_size();
-            merged.roots.truncate(request.page_size());
-        }
-        Ok(merged)
     }
 }
 
@@ -220,6 +201,6 @@ impl BlockApi for Gateway {
     }
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {
-        Retries::new(&self.context).run(|| self.list_once(&request)).await
+        self.list_page(&request).await
     }
 }
