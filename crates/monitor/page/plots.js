@@ -62,9 +62,10 @@ function draw({ series, format, step, least }, trend, width) {
     svg('text', { x: x(age), y: HEIGHT - 3, 'text-anchor': anchor }, age ? time(age).toLocaleString([], clock) : 'now'));
 
   const area = read => points.map(point => `L${x(point.age + point.seconds)} ${y(read(point))}H${x(point.age)}`).join('');
-  // A curve breaks off where there were no calls.
-  const curve = read => points.map((point, at) =>
-    (read(point) ? `${at && read(points[at - 1]) ? 'L' : 'M'}${x(point.age)} ${y(read(point))}h0` : '')).join('');
+  // A curve breaks off where there were no calls for long.
+  const follows = (before, point) => before && before.age - point.age < seconds / 12;
+  const curve = read => points.filter(point => read(point) !== null).map((point, at, known) =>
+    `${follows(known[at - 1], point) ? 'L' : 'M'}${x(point.age)} ${y(read(point))}h0`).join('');
   const shapes = points.length ? series.map(([, kind, read]) => svg('path', {
     class: kind,
     d: kind.startsWith('area') ? `M${x(points[0].age + points[0].seconds)} ${y(0)}${area(read)}V${y(0)}Z` : curve(read),

@@ -94,9 +94,9 @@ function showRepair(status) {
   const left = status.pending_bytes + planned.bytes;
   const [moving, splitting] = [sum(supernodes.map(one => one.moving_slots)), supernodes.filter(one => one.splitting)];
   const both = (begun, planned) => number(begun) + (planned ? `, ${number(planned)} planned` : '');
-  const time = status.seconds_left ? `, ${duration(status.seconds_left)} or more` : '';
+  const time = status.seconds_left ? `, over ${duration(status.seconds_left)}` : '';
   show('repair', heading('Repair and growth'),
-    left ? figure(size(left), `to go${time}`) : figure(status.settled ? 'Settled' : 'Under way', ''),
+    left ? figure(size(left), `left${time}`) : figure(status.settled ? 'Settled' : 'Under way', ''),
     bar(atRest / supernodes.length, status.settled ? 'good' : 'work'),
     fact('Supernodes at rest', `${number(atRest)} of ${number(supernodes.length)}`),
     fact('Slots to fill', both(moving, planned.moves)),
