@@ -138,6 +138,18 @@ tests:
             exp_annotations:
               summary: A disk of n1 has failed or is missing.
 
+  - name: a disk that was not there at the start
+    interval: 1m
+    input_series:
+      - { series: 'gridvault_node_missing_disks{job="g",instance="n1"}', values: 1x20 }
+    alert_rule_test:
+      - eval_time: 16m
+        alertname: GridvaultDiskMissing
+        exp_alerts:
+          - exp_labels: { job: g, severity: warning, instance: n1 }
+            exp_annotations:
+              summary: n1 runs without a disk that it was given.
+
   - name: a grid fills
     interval: 1m
     input_series:

@@ -79,6 +79,14 @@ groups:
         annotations:
           summary: A disk of {{ $labels.node }} has failed or is missing.
 
+      - alert: GridvaultDiskMissing
+        # The grid stops missing a disk once its data has been rebuilt. Its node does not.
+        expr: gridvault_node_missing_disks > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} runs without a disk that it was given."
+
       - alert: GridvaultMixedVersions
         expr: count by (job) (count by (job, version) (gridvault_build_info)) > 1
         for: 1d

@@ -28,7 +28,7 @@ use gridvault_block::ReceiptKey;
 use gridvault_platform::{Platform, Registry, Service};
 use gridvault_protocol::{
     SLOTS,
-    map::{GridId, Settings},
+    map::{GridId, Map, Settings},
     report::NodeReport,
     steering,
     trend::{Sample, Span},
@@ -107,6 +107,11 @@ impl Coordinator {
     /// Whether its registry answers, and holds a map that it could govern by.
     pub fn is_ready(&self) -> bool {
         self.registry_failed.lock().is_none_or(|at| at.elapsed() > FAILURE_LASTS)
+    }
+
+    /// `None` unless this coordinator is active.
+    pub fn map(&self) -> Option<Arc<Map>> {
+        Some(self.active.lock().upgrade()?.map())
     }
 
     /// The grid as the last probes showed it. `None` unless this coordinator is active, and has probed every node.

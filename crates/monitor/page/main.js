@@ -17,23 +17,22 @@ let asked = 0; // An answer to any but the newest question is dropped.
 class Refusal extends Error {}
 
 async function ask(path) {
-  const headers = { authorization: `Bearer ${sessionStorage.token}` };
+  const headers = sessionStorage.token ? { authorization: `Bearer ${sessionStorage.token}` } : {};
   const reply = await fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
   if (reply.ok) return reply.json();
-  throw new ([401, 403].includes(reply.status) ? Refusal : Error)((await reply.text()).trim());
+  throw new (reply.status === 401 ? Refusal : Error)((await reply.text()).trim());
 }
 
 async function refresh() {
   clearTimeout(timer);
-  if (!sessionStorage.token) return showDoor('');
   const question = ++asked;
   const [status, trend] = await Promise.allSettled([ask('api/status'), ask(`api/trend/${span}`)]);
   if (question !== asked) return;
-  if (status.reason instanceof Refusal) return showDoor(status.reason.message);
+  if (status.reason instanceof Refusal) return showDoor(sessionStorage.token && status.reason.message);
   if (status.value) latest = { status: status.value, trend: trend.value, at: new Date() };
   // A large grid's status costs more, and changes less at a glance.
   timer = setTimeout(() => document.hidden || refresh(), 2000 + 8 * (latest?.status.nodes.length ?? 0));
-  [byId('door').hidden, byId('leave').hidden] = [true, false];
+  [byId('door').hidden, byId('leave').hidden] = [true, !sessionStorage.token];
   draw();
   showTrouble(status.reason);
 }
@@ -62,14 +61,15 @@ function showDoor(refusal) {
   delete sessionStorage.token;
   [latest, asked, document.title] = [undefined, asked + 1, 'Gridvault'];
   [main.hidden, byId('trouble').hidden, byId('leave').hidden, byId('door').hidden] = [true, true, true, false];
+  clearTimeout(timer);
   show('source');
   show('refusal', refusal);
   byId('token').focus();
 }
 
 function enter(token) {
-  // Anything else could not be sent in a header.
-  sessionStorage.token = token.replace(/[^!-~]/g, '');
+  // A whole client.toml may have been pasted. Other characters could not be sent in a header.
+  sessionStorage.token = (/token = "(.*?)"/.exec(token)?.[1] ?? token).replace(/[^!-~]/g, '');
   byId('token').value = '';
   refresh();
 }

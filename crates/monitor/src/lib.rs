@@ -7,6 +7,8 @@
 //! | `/` | no | The web page: files from `page/`, which hold no data |
 //! | `/metrics` | yes | For Prometheus |
 //! | `/api/status`, `/api/trend/SPAN` | yes | The page's data, as JSON |
+//!
+//! The one port speaks both HTTPS and HTTP, but takes a token over HTTP only from this machine.
 
 mod metrics;
 mod plot;
@@ -29,7 +31,7 @@ pub trait Subject: Send + Sync + 'static {
     fn readiness(&self) -> Result<(), &'static str>;
 
     /// Fails with `Denied` unless the bearer of this token may watch the grid.
-    fn admit(&self, token: &str) -> Result<()>;
+    fn admit(&self, token: Option<&str>) -> Result<()>;
 
     async fn readings(&self) -> Result<Readings>;
 
@@ -43,7 +45,10 @@ pub trait Subject: Send + Sync + 'static {
 #[derive(Debug)]
 pub enum Readings {
     /// A node speaks only of itself.
-    Node(Box<NodeReport>),
+    Node {
+        report: Box<NodeReport>,
+        missing_disks: usize,
+    },
     /// The active coordinator speaks for the whole grid, so that each of its figures is one series.
     Active(Box<Status>),
     StandingBy,

@@ -45,7 +45,7 @@ struct Refusal(StatusCode, String);
 impl From<Error> for Refusal {
     fn from(error: Error) -> Self {
         let code =
-            if matches!(error, Error::Denied(_)) { StatusCode::FORBIDDEN } else { StatusCode::SERVICE_UNAVAILABLE };
+            if matches!(error, Error::Denied(_)) { StatusCode::UNAUTHORIZED } else { StatusCode::SERVICE_UNAVAILABLE };
         Self(code, error.to_string())
     }
 }
@@ -60,8 +60,9 @@ impl Routes {
         Self { subject, status: Mutex::default() }
     }
 
-    pub async fn answer(&self, request: &Parts) -> Response<Full<Bytes>> {
-        let (code, (kind, body)) = match self.route(request).await {
+    /// `is_exposed` if anybody on the way could read the connection.
+    pub async fn answer(&self, request: &Parts, is_exposed: bool) -> Response<Full<Bytes>> {
+        let (code, (kind, body)) = match self.route(request, is_exposed).await {
             Ok(found) => (StatusCode::OK, found),
             Err(Refusal(code, why)) => (code, (TEXT, format!("{why}\n").into())),
         };
@@ -79,22 +80,25 @@ impl Routes {
         response
     }
 
-    async fn route(&self, request: &Parts) -> Answer {
+    async fn route(&self, request: &Parts, is_exposed: bool) -> Answer {
         if request.method != Method::GET && request.method != Method::HEAD {
             return Err(Refusal(StatusCode::METHOD_NOT_ALLOWED, "nothing can be changed from here".into()));
         }
         let path = request.uri.path();
-        if let Some((_, kind, text)) = FILES.into_iter().find(|(name, ..)| *name == path) {
-            return Ok((kind, text.into()));
-        }
         match path {
             "/healthz" => return Ok((TEXT, "alive\n".into())),
             "/readyz" => {
                 self.subject.readiness().map_err(|why| Refusal(StatusCode::SERVICE_UNAVAILABLE, why.into()))?;
                 return Ok((TEXT, "ready\n".into()));
             }
-            _ => self.admit(request)?,
+            // The page too, or it would ask for a token and send it in the clear.
+            _ if is_exposed => return Err(Refusal(StatusCode::FORBIDDEN, "use https:// from another machine".into())),
+            _ => {}
         }
+        if let Some((_, kind, text)) = FILES.into_iter().find(|(name, ..)| *name == path) {
+            return Ok((kind, text.into()));
+        }
+        self.subject.admit(token(request))?;
         match path {
             "/metrics" => {
                 let text = metrics::encode(self.subject.readings().await?, self.subject.readiness().is_ok());
@@ -105,14 +109,6 @@ impl Routes {
             "/api/trend/hours" => self.trend(Span::Hours).await,
             "/api/trend/days" => self.trend(Span::Days).await,
             _ => Err(Refusal(StatusCode::NOT_FOUND, "there is no such page".into())),
-        }
-    }
-
-    fn admit(&self, request: &Parts) -> Result<(), Refusal> {
-        let given = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-        match given {
-            Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(self.subject.admit(token.trim())?),
-            _ => Err(Refusal(StatusCode::UNAUTHORIZED, "send a token, as `Authorization: Bearer TOKEN`".into())),
         }
     }
 
@@ -129,6 +125,11 @@ impl Routes {
     async fn trend(&self, span: Span) -> Answer {
         json(&Plot::new(span, &self.subject.recall(span).await?))
     }
+}
+
+fn token(request: &Parts) -> Option<&str> {
+    let (scheme, token) = request.headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
 }
 
 fn json(value: &impl Serialize) -> Answer {

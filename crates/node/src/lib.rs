@@ -28,7 +28,7 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::{Gate, Grant, TokenKey, Usage};
 use gridvault_platform::{Disk, Endpoint, Platform};
 use gridvault_protocol::{
-    map::{Card, Holder, NodeId},
+    map::{Card, Holder, Map, NodeId},
     report::NodeReport,
     trend::{Sample, Span},
 };
@@ -121,6 +121,11 @@ impl Node {
         let (context, holds, coordinators) =
             (self.context.clone(), self.holds.clone(), self.config.coordinators.clone());
         Gateway { context, holds, coordinators, grant: grant.into(), token_key }
+    }
+
+    /// `None` until it has joined a grid.
+    pub fn map(&self) -> Option<Arc<Map>> {
+        self.context.map().ok()
     }
 
     /// The grid's recent past, if a coordinator is active.

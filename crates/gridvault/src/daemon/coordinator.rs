@@ -136,7 +136,8 @@ async fn serve(options: Options) -> anyhow::Result<()> {
         CoordinatorConfig { name, form_at: options.form_at.unwrap_or(SLOTS), settings: options.settings.settings() };
     let (platform, network) = super::platform(&security)?;
     let coordinator = Coordinator::start(config, platform, registry);
-    super::monitor(options.monitor_listen.as_deref(), Arc::new(WatchedCoordinator(coordinator.clone()))).await?;
+    let watched = WatchedCoordinator { coordinator: coordinator.clone(), key: security.token_key() };
+    super::monitor(options.monitor_listen.as_deref(), &security, Arc::new(watched)).await?;
     super::tell_systemd_of_start();
     network.serve(listener, address.to_string(), coordinator).await;
     Ok(())

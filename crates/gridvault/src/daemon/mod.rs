@@ -78,9 +78,13 @@ async fn listen(address: &str) -> anyhow::Result<TcpListener> {
 }
 
 /// Opens the monitoring port, if the operator has asked for one.
-async fn monitor(address: Option<&str>, subject: Arc<dyn Subject>) -> anyhow::Result<()> {
+async fn monitor(
+    address: Option<&str>,
+    security: &security::Security,
+    subject: Arc<dyn Subject>,
+) -> anyhow::Result<()> {
     if let Some(address) = address {
-        tokio::spawn(gridvault_monitor::serve(listen(address).await?, subject));
+        tokio::spawn(gridvault_monitor::serve(listen(address).await?, security.acceptor(&["http/1.1"])?, subject));
         tracing::info!(address, "serving health checks, metrics and the web page");
     }
     Ok(())

@@ -1,6 +1,10 @@
 //! `gridvault node run`.
 
-use std::{io::ErrorKind, path::PathBuf, sync::Arc};
+use std::{
+    io::ErrorKind,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+};
 
 use anyhow::{Context, ensure};
 use clap::Args;
@@ -119,10 +123,11 @@ async fn serve(options: Options, security: Security, disks: Vec<Arc<dyn Disk>>) 
         disk_capacity_bytes: options.capacity.map(|capacity| capacity.bytes() / options.disks.len() as u64),
     };
     let (platform, network) = super::platform(&security)?;
-    let watched = Arc::new(WatchedNode::default());
-    super::monitor(options.monitor_listen.as_deref(), watched.clone()).await?;
+    let watched =
+        Arc::new(WatchedNode { node: OnceLock::new(), disks: options.disks.len(), key: security.token_key() });
+    super::monitor(options.monitor_listen.as_deref(), &security, watched.clone()).await?;
     let node = Node::start(config, platform, disks).await.context("cannot start the node")?;
-    watched.0.get_or_init(|| node.clone());
+    watched.node.get_or_init(|| node.clone());
     super::tell_systemd_of_start();
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),

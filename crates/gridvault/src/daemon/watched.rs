@@ -3,19 +3,39 @@
 use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
-use gridvault_api::{Error, Result, Status};
+use gridvault_api::{Error, Result, Status, TokenKey};
 use gridvault_coordinator::Coordinator;
 use gridvault_monitor::{Readings, Subject};
 use gridvault_node::Node;
-use gridvault_protocol::trend::{Sample, Span};
+use gridvault_protocol::{
+    map::Map,
+    trend::{Sample, Span},
+};
 
 const RECOVERING: &str = "the node is recovering its disks";
+const STANDING_BY: &str = "this coordinator is not the active one";
 
-/// Empty until the node has recovered its disks, during which it must not be taken for dead.
-#[derive(Default)]
-pub struct WatchedNode(pub OnceLock<Arc<Node>>);
+pub struct WatchedNode {
+    /// Empty until it has recovered its disks, during which it must not be taken for dead.
+    pub node: OnceLock<Arc<Node>>,
+    /// How many it was given.
+    pub disks: usize,
+    pub key: Option<TokenKey>,
+}
 
-pub struct WatchedCoordinator(pub Arc<Coordinator>);
+pub struct WatchedCoordinator {
+    pub coordinator: Arc<Coordinator>,
+    pub key: Option<TokenKey>,
+}
+
+/// A process with no map cannot know what has been revoked, but then neither has it anything to tell of the grid.
+fn admit(key: Option<&TokenKey>, map: Option<Arc<Map>>, token: Option<&str>) -> Result<()> {
+    let Some(key) = key else { return Ok(()) };
+    let token = token.ok_or_else(|| Error::Denied("send a token, as `Authorization: Bearer TOKEN`".into()))?;
+    let grant = key.verify(&token.parse()?)?;
+    map.map_or(Ok(()), |map| map.access.admits(&grant))?;
+    grant.may_watch()
+}
 
 fn not_now(why: &str) -> Error {
     Error::Unavailable(why.into())
@@ -23,7 +43,12 @@ fn not_now(why: &str) -> Error {
 
 impl WatchedNode {
     fn node(&self) -> Result<&Arc<Node>> {
-        self.0.get().ok_or_else(|| not_now(RECOVERING))
+        self.node.get().ok_or_else(|| not_now(RECOVERING))
+    }
+
+    /// The status waits for a map, and must not then be given to somebody who was let in without one.
+    fn joined(&self) -> Result<&Arc<Node>> {
+        self.readiness().map_err(not_now).and(self.node())
     }
 }
 
@@ -31,45 +56,49 @@ impl WatchedNode {
 impl Subject for WatchedNode {
     /// Backups go on without a coordinator, so a load balancer must not drop nodes for the lack of one.
     fn readiness(&self) -> Result<(), &'static str> {
-        self.0.get().ok_or(RECOVERING)?.report().map.map(drop).ok_or("the node has not yet joined a grid")
+        self.node.get().ok_or(RECOVERING)?.map().map(drop).ok_or("the node has not yet joined a grid")
     }
 
-    fn admit(&self, _token: &str) -> Result<()> {
-        Ok(())
+    fn admit(&self, token: Option<&str>) -> Result<()> {
+        admit(self.key.as_ref(), self.node.get().and_then(|node| node.map()), token)
     }
 
     async fn readings(&self) -> Result<Readings> {
-        Ok(Readings::Node(Box::new(self.node()?.report())))
+        let report = Box::new(self.node()?.report());
+        Ok(Readings::Node { missing_disks: self.disks.saturating_sub(report.disks.len()), report })
     }
 
     async fn status(&self) -> Result<Status> {
-        self.node()?.gateway().status().await
+        self.joined()?.gateway().status().await
     }
 
     async fn recall(&self, span: Span) -> Result<Vec<Sample>> {
-        self.node()?.recall(span).await.ok_or_else(|| not_now("no coordinator is active"))
+        self.joined()?.recall(span).await.ok_or_else(|| not_now("no coordinator is active"))
     }
 }
 
 #[async_trait]
 impl Subject for WatchedCoordinator {
     fn readiness(&self) -> Result<(), &'static str> {
-        self.0.is_ready().then_some(()).ok_or("the registry is out of reach, or has lost the map; see the log")
+        self.coordinator
+            .is_ready()
+            .then_some(())
+            .ok_or("the registry is out of reach, or has lost the map; see the log")
     }
 
-    fn admit(&self, _token: &str) -> Result<()> {
-        Ok(())
+    fn admit(&self, token: Option<&str>) -> Result<()> {
+        admit(self.key.as_ref(), self.coordinator.map(), token)
     }
 
     async fn readings(&self) -> Result<Readings> {
-        Ok(self.0.status().await.map_or(Readings::StandingBy, |status| Readings::Active(Box::new(status))))
+        Ok(self.coordinator.status().await.map_or(Readings::StandingBy, |status| Readings::Active(Box::new(status))))
     }
 
     async fn status(&self) -> Result<Status> {
-        self.0.status().await.ok_or_else(|| not_now("this coordinator is not the active one"))
+        self.coordinator.status().await.ok_or_else(|| not_now(STANDING_BY))
     }
 
     async fn recall(&self, span: Span) -> Result<Vec<Sample>> {
-        self.0.recall(span).ok_or_else(|| not_now("this coordinator is not the active one"))
+        self.coordinator.recall(span).ok_or_else(|| not_now(STANDING_BY))
     }
 }

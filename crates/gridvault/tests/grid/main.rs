@@ -7,6 +7,8 @@ mod failures;
 mod growth;
 mod harness;
 mod interface;
+mod monitoring;
 mod nights;
 mod packaging;
 mod returning;
+mod versions;

@@ -32,7 +32,7 @@ struct Scrape {
 impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let out = &mut Sheet(encoder);
-        let role = if matches!(self.readings, Readings::Node(_)) { "node" } else { "coordinator" };
+        let role = if matches!(self.readings, Readings::Node { .. }) { "node" } else { "coordinator" };
         let labels = [("role", role), ("version", env!("CARGO_PKG_VERSION"))];
         let mut build = out.0.encode_descriptor("gridvault_build", "What this process is.", None, MetricType::Info)?;
         build.encode_info(&labels)?;
@@ -40,7 +40,7 @@ impl Collector for Scrape {
         process(out)?;
         let active = "This coordinator is the active one, and speaks for the grid.";
         match &self.readings {
-            Readings::Node(report) => node::encode(out, report),
+            Readings::Node { report, missing_disks } => node::encode(out, report, *missing_disks),
             Readings::Active(status) => {
                 out.flag("gridvault_coordinator_active", active, true).and(grid::encode(out, status))
             }

@@ -11,12 +11,13 @@ use prometheus_client::{encoding::NoLabelSet, metrics::MetricType};
 use super::Sheet;
 
 #[rustfmt::skip]
-pub fn encode(out: &mut Sheet, report: &NodeReport) -> fmt::Result {
+pub fn encode(out: &mut Sheet, report: &NodeReport, missing_disks: usize) -> fmt::Result {
     let NodeReport { usage, served, .. } = report;
     let disks = |read: fn(&DiskReport) -> u64| report.disks.iter().map(move |disk| (format!("{:016x}", disk.id.0), read(disk)));
     out.gauge("gridvault_node_map_version", "The version of its map.", report.map.map_or(0, |(_, version)| version))?;
     out.gauge("gridvault_node_leading", "Supernodes that it leads.", report.leading.len() as u64)?;
     out.flag("gridvault_node_probed", "A coordinator has probed it lately.", report.coordinator.is_some())?;
+    out.gauge("gridvault_node_missing_disks", "Disks that it was given, and could not open.", missing_disks as u64)?;
     out.gauges("gridvault_disk_capacity_bytes", "What it may store on a disk.", "disk", disks(|it| it.capacity_bytes))?;
     out.gauges("gridvault_disk_used_bytes", "What it stores on a disk.", "disk", disks(|it| it.used_bytes))?;
     out.gauges("gridvault_disk_full", "Only the disk's reserve is left.", "disk", disks(|it| it.full.into()))?;

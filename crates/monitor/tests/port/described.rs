@@ -18,7 +18,7 @@ struct Described;
 pub async fn serve() -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(gridvault_monitor::serve(listener, Arc::new(Described)));
+    tokio::spawn(gridvault_monitor::serve(listener, Default::default(), Arc::new(Described)));
     address
 }
 
@@ -67,8 +67,8 @@ impl Subject for Described {
         Err("it is only described")
     }
 
-    fn admit(&self, token: &str) -> Result<()> {
-        (token == TOKEN).then_some(()).ok_or(Error::Denied("that is not the token".into()))
+    fn admit(&self, token: Option<&str>) -> Result<()> {
+        (token == Some(TOKEN)).then_some(()).ok_or(Error::Denied("that is not the token".into()))
     }
 
     async fn readings(&self) -> Result<Readings> {

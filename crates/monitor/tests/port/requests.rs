@@ -27,7 +27,7 @@ async fn nothing_about_the_grid_is_told_without_a_token_and_nothing_is_changed_w
     let port = serve().await;
     for path in ["/metrics", "/api/status", "/api/trend/minutes", "/api/trend/hours", "/api/trend/days"] {
         assert_eq!(ask(port, &format!("GET {path}"), None).await.0, 401);
-        assert_eq!(ask(port, &format!("GET {path}"), Some("a-guess")).await.0, 403);
+        assert_eq!(ask(port, &format!("GET {path}"), Some("a-guess")).await.0, 401);
         assert_eq!(ask(port, &format!("GET {path}"), Some(TOKEN)).await.0, 200);
         assert_eq!(ask(port, &format!("POST {path}"), Some(TOKEN)).await.0, 405);
     }

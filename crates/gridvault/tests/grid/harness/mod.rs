@@ -27,7 +27,7 @@ use tempfile::TempDir;
 pub const MIB: u64 = 1 << 20;
 const BINARY: &str = env!("CARGO_BIN_EXE_gridvault");
 /// Only there to turn a hang into a failure. No test is about speed.
-const PATIENCE: Duration = Duration::from_secs(300);
+pub const PATIENCE: Duration = Duration::from_secs(300);
 const CORES_FOR_A_GRID: usize = 8;
 
 /// Streams with different numbers have nothing in common.
@@ -61,6 +61,7 @@ pub struct Process {
     pub role: String,
     pub pid: Option<u32>,
     pub dir: PathBuf,
+    pub endpoints: Vec<String>,
 }
 
 /// A backup that the grid has acknowledged.

@@ -1,0 +1,126 @@
+//! A real Prometheus and a real browser, watching a real grid.
+
+use std::{
+    fs,
+    net::TcpListener,
+    path::Path,
+    process::{Child, Command, Stdio},
+};
+
+use nix::sys::signal::Signal;
+use serde_json::Value;
+
+use crate::harness::{Grid, MIB, recipe, wait_until};
+
+#[path = "../../../monitor/tests/port/chromium.rs"]
+mod chromium;
+
+const ALERTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/prometheus/alerts.yml");
+
+/// Makes a token, and returns the configuration that holds it.
+fn client(grid: &Grid, flags: &str) -> toml::Table {
+    String::from_utf8(grid.run(&format!("token create {flags}")).succeeds().stdout).unwrap().parse().unwrap()
+}
+
+fn monitors(grid: &Grid) -> Vec<String> {
+    grid.processes().into_iter().filter_map(|mut process| process.endpoints.pop()).collect()
+}
+
+struct Prometheus {
+    process: Child,
+    address: String,
+}
+
+impl Prometheus {
+    fn watch(grid: &Grid) -> Self {
+        let client = client(grid, "prometheus --role watch");
+        fs::write(grid.path("authority.pem"), client["authority"].as_str().unwrap()).unwrap();
+        let config = serde_json::json!({
+            "global": { "scrape_interval": "1s", "evaluation_interval": "1s" },
+            "rule_files": [ALERTS],
+            "scrape_configs": [{
+                "job_name": "gridvault",
+                "scheme": "https",
+                "tls_config": { "ca_file": "authority.pem", "server_name": "gridvault" },
+                "authorization": { "credentials": client["token"] },
+                "static_configs": [{ "targets": monitors(grid) }],
+            }],
+        });
+        fs::write(grid.path("prometheus.yml"), config.to_string()).unwrap();
+        // An address that nobody else uses, so that the port stays free until it is bound.
+        let address = TcpListener::bind("127.0.90.90:0").unwrap().local_addr().unwrap().to_string();
+        let mut command = Command::new("setpriv");
+        command.args(["--pdeathsig=KILL", "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=series"]);
+        command.arg(format!("--web.listen-address={address}")).current_dir(grid.path(""));
+        let process = command.stdout(Stdio::null()).stderr(fs::File::create(grid.path("prometheus.log")).unwrap());
+        Self { process: process.spawn().unwrap(), address }
+    }
+
+    /// Waits until the expression gives a series.
+    #[track_caller]
+    fn sees(&self, expression: &str) {
+        wait_until(expression, || {
+            let mut query = Command::new("promtool");
+            query.args(["query", "instant", "--format=json", &format!("http://{}", self.address), expression]);
+            serde_json::from_slice::<Vec<Value>>(&query.output().unwrap().stdout).is_ok_and(|found| !found.is_empty())
+        });
+    }
+}
+
+impl Drop for Prometheus {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+#[test]
+fn prometheus_sees_the_backups_and_raises_an_alert_for_a_dead_node() {
+    let grid = Grid::up("");
+    let prometheus = Prometheus::watch(&grid);
+    let backups = [grid.back_up("first", recipe(0, 16 * MIB)), grid.back_up("same", recipe(0, 16 * MIB))];
+    grid.assert_restores(&backups[..1]);
+
+    let bytes = backups[0].recipe.length();
+    prometheus.sees("sum(up) == 17");
+    prometheus.sees(r#"gridvault_grid_health{state="healthy"} == 1 and on () gridvault_grid_margin{of="nodes"} == 3"#);
+    prometheus.sees(&format!("gridvault_grid_logical_bytes == {}", 2 * bytes));
+    prometheus.sees(&format!("sum(gridvault_gateway_written_bytes_total) >= {}", backups[0].summary["new_bytes"]));
+    prometheus.sees(&format!("sum(gridvault_gateway_duplicate_bytes_total) >= {bytes}"));
+    prometheus.sees(&format!("sum(gridvault_gateway_read_bytes_total) >= {bytes}"));
+    prometheus
+        .sees(r#"histogram_quantile(0.5, sum by (le) (gridvault_gateway_call_seconds_bucket{call="write"})) > 0"#);
+    // A rule on a metric that has been renamed would pass its own tests, and never fire.
+    let alerts = fs::read_to_string(ALERTS).unwrap();
+    let words = alerts.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    words.filter(|word| word.starts_with("gridvault_") && !word.ends_with('_')).for_each(|name| prometheus.sees(name));
+
+    grid.signal(&["node-03".into()], Signal::SIGKILL);
+    prometheus.sees(r#"ALERTS{alertname="GridvaultNodeDown", node="node-03"}"#);
+    prometheus.sees(r#"gridvault_grid_margin{of="nodes"} == 2"#);
+
+    grid.run("token revoke prometheus").succeeds();
+    prometheus.sees("sum(up) == 0");
+}
+
+#[test]
+fn the_page_shows_the_grid_to_a_watcher_and_not_to_a_tenant() {
+    let grid = Grid::up("");
+    let said = grid.local("up").succeeds().text();
+    let address = said.split([' ', ',']).find(|word| word.starts_with("http://")).expect("`local up` says where it is");
+    let open = |client: &toml::Table| {
+        let address = format!("{address}#token={}", client["token"].as_str().unwrap());
+        chromium::open(&address, &Path::new(env!("CARGO_TARGET_TMPDIR")).join("page-of-16-nodes.png"))
+    };
+    let page = open(&client(&grid, "tenant --role write --domain theirs"));
+    assert!(page.contains("may not see") && !page.contains("node-01"));
+
+    let watcher = client(&grid, "watcher --role watch");
+    grid.back_up("backup", recipe(0, 16 * MIB));
+    grid.kill(&["node-16".into()]);
+    let expected = ["<title>Degraded", "15 of 16 up", "1 node down (node-16)", "class=\"leaf ", "class=\"area data\""];
+    wait_until("the page shows all that", || {
+        let page = open(&watcher);
+        expected.iter().all(|part| page.contains(part))
+    });
+}
