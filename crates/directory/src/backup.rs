@@ -1,0 +1,196 @@
+//! A backup: scan, take over what has not changed, read the rest, and end with the catalog.
+
+use std::{
+    collections::{HashMap, hash_map},
+    io,
+    os::fd::OwnedFd,
+    path::Path,
+    sync::Arc,
+};
+
+use futures::{StreamExt, future::join, stream};
+use gridvault_api::{Key, Root};
+use gridvault_client::{Client, Piece, PutOptions, Stored};
+use tokio::sync::mpsc;
+
+use crate::{
+    Catalog, Encoded, Entry, Error, Exclusions, MARK, Problem, Result, blocking,
+    cursor::open_top,
+    is_directory,
+    read::{Unread, read_all},
+    reuse::{Reused, reuse},
+    scan::scan,
+};
+
+#[derive(Clone, Debug, Default)]
+pub struct BackupOptions {
+    /// All but its metadata, which marks the backup as a directory.
+    pub put: PutOptions,
+    pub exclusions: Exclusions,
+    /// Do not enter other file systems.
+    pub one_file_system: bool,
+    /// Read even the files that have not changed since the key's newest backup.
+    pub read_all: bool,
+}
+
+/// An acknowledged backup. It is complete unless one of the problems is a loss.
+#[derive(Debug)]
+pub struct BackedUp {
+    pub stored: Stored,
+    /// Of any kind, but for the top directory.
+    pub files: usize,
+    pub read_files: usize,
+    pub read_bytes: u64,
+    pub problems: Vec<Problem>,
+}
+
+/// Stores the directory at `path` as a new version of `key`.
+pub async fn back_up(client: &Client, key: &Key, path: &Path, options: BackupOptions) -> Result<BackedUp> {
+    let backup = Backup { client, key, top: Arc::new(open_top(path)?), options: &options };
+    if !options.read_all {
+        let (scanned, previous) = join(backup.scan(), backup.previous()).await;
+        let outcome = match previous {
+            Ok(None) => return backup.store(scanned?, Reused::default()).await,
+            Ok(Some(previous)) => backup.store_after(scanned?, previous).await,
+            Err(error) => Err(error),
+        };
+        use gridvault_client::Error::{Broken, NotAStream};
+        match outcome {
+            // It may have been removed meanwhile, or have lost blocks, which reading the files again heals.
+            Err(Error::Malformed(_) | Error::Grid(Broken(_) | NotAStream)) => {}
+            Err(Error::Grid(error)) if error.is_expired() => {}
+            outcome => return outcome,
+        }
+        tracing::warn!("the backup before this one cannot be built on, so all files are read");
+    }
+    backup.store(backup.scan().await?, Reused::default()).await
+}
+
+type Scanned = (Catalog, Vec<Problem>);
+
+struct Backup<'a> {
+    client: &'a Client,
+    key: &'a Key,
+    top: Arc<OwnedFd>,
+    options: &'a BackupOptions,
+}
+
+impl Backup<'_> {
+    async fn scan(&self) -> Result<Scanned> {
+        let (top, options) = (self.top.clone(), self.options.clone());
+        blocking(move || Ok(scan(&top, &options)?)).await
+    }
+
+    async fn previous(&self) -> Result<Option<(Root, Encoded)>> {
+        match self.client.look_up(self.key, None).await {
+            Ok(root) if is_directory(&root) => Encoded::fetch(self.client, &root).await.map(|old| Some((root, old))),
+            Err(error) if !error.is_not_found() => Err(error.into()),
+            _ => Ok(None),
+        }
+    }
+
+    async fn store_after(&self, mut scanned: Scanned, (previous, old): (Root, Encoded)) -> Result<BackedUp> {
+        let reused = reuse(self.client, &previous, &old, &mut scanned.0.entries).await?;
+        drop(old);
+        self.store(scanned, reused).await
+    }
+
+    async fn store(&self, (catalog, problems): Scanned, reused: Reused) -> Result<BackedUp> {
+        let (sender, receiver) = mpsc::channel(2);
+        let source = Source { top: self.top.clone(), must_be_complete: self.options.put.replace, problems, sender };
+        // Only the source's own word ends the stream, so that no failure of its passes for the end.
+        let pieces = stream::unfold(receiver, |mut receiver| async move {
+            let pieces = match receiver.recv().await {
+                Some(pieces) => pieces?.into_iter().map(Ok).collect(),
+                None => vec![Err(io::ErrorKind::UnexpectedEof.into())],
+            };
+            Some((stream::iter(pieces), receiver))
+        });
+        let options = PutOptions { metadata: MARK.into(), ..self.options.put.clone() };
+        let putting = self.client.put_pieces(self.key, pieces.flatten(), options);
+        match join(putting, blocking(move || source.run(catalog, reused))).await {
+            (Err(gridvault_client::Error::Input(_)), Err(cause)) => Err(cause),
+            (stored, tally) => {
+                let (stored, Tally { files, read_files, read_bytes, problems }) = (stored?, tally?);
+                Ok(BackedUp { stored, files, read_files, read_bytes, problems })
+            }
+        }
+    }
+}
+
+/// Makes the stream, on a thread of its own.
+struct Source {
+    top: Arc<OwnedFd>,
+    must_be_complete: bool,
+    problems: Vec<Problem>,
+    /// `None` is the end.
+    sender: mpsc::Sender<Option<Vec<Piece>>>,
+}
+
+struct Tally {
+    files: usize,
+    read_files: usize,
+    read_bytes: u64,
+    problems: Vec<Problem>,
+}
+
+impl Source {
+    fn run(self, mut catalog: Catalog, reused: Reused) -> Result<Tally> {
+        let Self { top, must_be_complete, mut problems, sender } = self;
+        let send = |pieces| sender.blocking_send(pieces).map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe));
+        let reused_bytes = reused.subtrees.iter().map(|child| child.subtree.bytes).sum();
+        send(Some(reused.subtrees.into_iter().map(Piece::Stored).collect()))?;
+
+        let (to_read, links) = divide(&catalog.entries, &reused.indexes);
+        let parents: Vec<_> = to_read.iter().map(|&index| catalog.parent(index)).collect();
+        let mut directories = HashMap::new();
+        for &parent in &parents {
+            directories.entry(parent).or_insert_with(|| catalog.path(parent));
+        }
+        let entries = catalog.entries.iter_mut().enumerate().filter(|(index, _)| to_read.binary_search(index).is_ok());
+        let unread = |((_, entry), parent)| Unread { entry, directory: &directories[parent], is_read: false };
+        let mut files: Vec<_> = entries.zip(&parents).map(unread).collect();
+        let contents_bytes = read_all(&top, &mut files, reused_bytes, &mut problems, |pieces| send(Some(pieces)))?;
+        let mut left_out: Vec<_> =
+            files.iter().zip(&to_read).filter(|(file, _)| !file.is_read).map(|(_, &index)| index).collect();
+        let read_files = to_read.len() - left_out.len();
+
+        let unread = left_out.len();
+        for (link, first) in links {
+            let Entry { depth, name, link: inode, .. } = catalog.entries[link].clone();
+            if left_out[..unread].binary_search(&first).is_ok() || catalog.entries[first].link != inode {
+                problems.push(Problem::loss(&catalog.path(link), "another name of this file failed, or was replaced"));
+                left_out.push(link);
+            } else {
+                catalog.entries[link] = Entry { depth, name, ..catalog.entries[first].clone() };
+            }
+        }
+        left_out.sort_unstable();
+        problems.sort_by(|a, b| a.path.cmp(&b.path));
+        if must_be_complete && let Some(loss) = problems.iter().position(|problem| problem.is_loss) {
+            return Err(Error::Incomplete(problems.swap_remove(loss)));
+        }
+
+        let kept = catalog.entries.iter().enumerate().filter(|(index, _)| left_out.binary_search(index).is_err());
+        send(Some(Encoded::new(kept.map(|(_, entry)| entry), contents_bytes).into_pieces()))?;
+        send(None)?;
+        let files = catalog.entries.len() - 1 - left_out.len();
+        Ok(Tally { files, read_files, read_bytes: contents_bytes - reused_bytes, problems })
+    }
+}
+
+/// The files that must be read, and the further hard links to those, each with the first.
+fn divide(entries: &[Entry], reused: &[usize]) -> (Vec<usize>, Vec<(usize, usize)>) {
+    let (mut to_read, mut links, mut firsts) = (Vec::new(), Vec::new(), HashMap::new());
+    for (index, entry) in entries.iter().enumerate() {
+        if entry.file().is_none() || reused.binary_search(&index).is_ok() {
+            continue;
+        }
+        match entry.link.as_ref().map(|inode| firsts.entry(inode)) {
+            Some(hash_map::Entry::Occupied(first)) => links.push((index, *first.get())),
+            Some(hash_map::Entry::Vacant(first)) => to_read.push(*first.insert(index)),
+            None => to_read.push(index),
+        }
+    }
+    (to_read, links)
+}

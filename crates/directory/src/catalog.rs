@@ -1,0 +1,240 @@
+//! All entries of a backup: each directory, and then what it holds in the order of their names.
+//!
+//! Anyone may have written a catalog. What [`Encoded::entries`] lets through is a tree, in which each name is one step
+//! down from a directory and occurs once, and each file's data lies within the stream.
+
+use std::{
+    ops::Range,
+    os::unix::ffi::OsStrExt,
+    path::{Component, Path, PathBuf},
+};
+
+use crate::{Entry, Error, File, Result};
+
+/// Bounds the work of finding an entry's directory.
+pub(crate) const MOST_DEPTH: u16 = 2048;
+
+pub struct Catalog {
+    pub(crate) entries: Vec<Entry>,
+    /// The index of each entry's directory.
+    parents: Vec<usize>,
+}
+
+/// Places are kept apart from entries, since they shift from night to night while those stay the same.
+#[derive(Clone, Debug, Default)]
+pub struct Encoded {
+    pub entries: Vec<u8>,
+    pub places: Vec<u8>,
+    /// Of the part of the stream in which the files' data lies.
+    pub contents_bytes: u64,
+}
+
+impl Catalog {
+    pub(crate) fn new(entries: Vec<Entry>) -> Self {
+        let mut open = Vec::new();
+        let parent = |(index, entry): (usize, &Entry)| {
+            open.truncate(entry.depth.into());
+            let parent = open.last().copied().unwrap_or(index);
+            open.push(index);
+            parent
+        };
+        Self { parents: entries.iter().enumerate().map(parent).collect(), entries }
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    pub(crate) fn parent(&self, index: usize) -> usize {
+        self.parents[index]
+    }
+
+    /// The entry itself, then its directory, and so on up to the top.
+    pub(crate) fn ancestors(&self, index: usize) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(index), |&index| (index > 0).then(|| self.parents[index]))
+    }
+
+    /// From the top directory, whose own is empty.
+    pub fn path(&self, index: usize) -> PathBuf {
+        let ancestors: Vec<_> = self.ancestors(index).filter(|&index| index > 0).collect();
+        ancestors.iter().rev().map(|&index| self.entries[index].os_name()).collect()
+    }
+
+    /// The indexes of what `path` names and of all that lies under it.
+    pub fn find(&self, path: &Path) -> Result<Range<usize>> {
+        let mut found = 0..self.entries.len();
+        for step in path.components().filter(|step| !matches!(step, Component::RootDir | Component::CurDir)) {
+            let (parent, name) = (found.start, step.as_os_str().as_bytes());
+            let is_meant = |&index: &usize| self.parents[index] == parent && *self.entries[index].name == *name;
+            let start = (parent + 1..found.end).find(is_meant).ok_or_else(|| Error::NoSuchPath(path.into()))?;
+            let end = (start + 1..found.end).find(|&index| self.entries[index].depth <= self.entries[start].depth);
+            found = start..end.unwrap_or(found.end);
+        }
+        Ok(found)
+    }
+}
+
+impl Encoded {
+    pub fn new<'a>(entries: impl IntoIterator<Item = &'a Entry>, contents_bytes: u64) -> Self {
+        let (mut encoded, mut end) = (Self { contents_bytes, ..Self::default() }, 0);
+        for entry in entries {
+            append(&mut encoded.entries, entry);
+            if let Some(range) = entry.file().map(File::range).filter(|range| !range.is_empty()) {
+                append(&mut encoded.places, &(range.start.wrapping_sub(end) as i64));
+                end = range.end;
+            }
+        }
+        encoded
+    }
+
+    pub fn decode(&self) -> Result<Catalog> {
+        self.entries().collect::<Result<_>>().map(Catalog::new)
+    }
+
+    /// Read no further than the first error.
+    pub(crate) fn entries(&self) -> impl Iterator<Item = Result<Entry>> {
+        let mut decoder =
+            Decoder { whole: self, entries: &self.entries, places: &self.places, end: 0, open: Vec::new() };
+        std::iter::from_fn(move || {
+            let is_done = decoder.entries.is_empty() && !decoder.open.is_empty();
+            (!is_done).then(|| decoder.next().map_err(Error::Malformed))
+        })
+    }
+}
+
+fn append(bytes: &mut Vec<u8>, value: &impl serde::Serialize) {
+    postcard::to_io(value, bytes).expect("a vector takes all that it is given");
+}
+
+struct Decoder<'a> {
+    whole: &'a Encoded,
+    entries: &'a [u8],
+    places: &'a [u8],
+    /// Of the last file's data.
+    end: u64,
+    /// For each directory that is open, the last name in it.
+    open: Vec<Vec<u8>>,
+}
+
+impl Decoder<'_> {
+    fn next(&mut self) -> Result<Entry, &'static str> {
+        let mut entry: Entry;
+        (entry, self.entries) = postcard::take_from_bytes(self.entries).or(Err("an entry cannot be decoded"))?;
+        self.step_to(&entry)?;
+        if entry.mode > 0o7777 || entry.modified.nanoseconds >= 1_000_000_000 {
+            return Err("a mode or a time is impossible");
+        }
+        if let Some(file) = entry.file_mut() {
+            self.place(file)?;
+        }
+        Ok(entry)
+    }
+
+    fn step_to(&mut self, entry: &Entry) -> Result<(), &'static str> {
+        let (depth, name) = (usize::from(entry.depth), &*entry.name);
+        if self.open.is_empty() {
+            if depth > 0 || !name.is_empty() || !entry.is_directory() {
+                return Err("it does not begin with the top directory");
+            }
+        } else if !(1..=self.open.len().min(MOST_DEPTH.into())).contains(&depth) {
+            return Err("an entry lies in no directory");
+        } else if name == b"." || name == b".." || name.contains(&b'/') || name.contains(&0) {
+            return Err("a name is not that of a file");
+        } else if name <= &self.open[depth - 1][..] {
+            return Err("a name is empty, repeated or out of order");
+        } else {
+            self.open.truncate(depth);
+            name.clone_into(&mut self.open[depth - 1]);
+        }
+        match (entry.is_directory(), &entry.link) {
+            (true, Some(_)) => return Err("a directory is a hard link"),
+            (true, None) => self.open.push(Vec::new()),
+            (false, _) => {}
+        }
+        Ok(())
+    }
+
+    fn place(&mut self, file: &mut File) -> Result<(), &'static str> {
+        if file.holes.iter().any(Range::is_empty) || file.extents().any(|extent| extent.start > extent.end) {
+            return Err("a file's holes overlap, or pass its end");
+        }
+        let mut distance = 0i64;
+        if file.data_bytes() > 0 {
+            (distance, self.places) = postcard::take_from_bytes(self.places).or(Err("a file has no place"))?;
+        }
+        file.place = self.end.wrapping_add_signed(distance);
+        let end = file.place.checked_add(file.data_bytes()).filter(|&end| end <= self.whole.contents_bytes);
+        self.end = end.ok_or("a file's data lies outside the stream")?;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Kind;
+
+    fn entry(depth: u16, name: &str, kind: Kind) -> Entry {
+        Entry { depth, name: name.as_bytes().into(), kind, ..Entry::default() }
+    }
+
+    fn file(place: u64, bytes: u64, holes: &[(u64, u64)]) -> Kind {
+        Kind::File(File { place, bytes, holes: holes.iter().map(|hole| hole.0..hole.1).collect(), stamp: None })
+    }
+
+    fn under_the_top(entries: &[Entry]) -> Encoded {
+        Encoded::new([&Entry::default()].into_iter().chain(entries), 100)
+    }
+
+    #[test]
+    fn catalogs_are_a_format() {
+        let entries =
+            [entry(1, "a", Kind::Directory), entry(2, "b", file(7, 9, &[(1, 3)])), entry(1, "c", file(0, 1, &[]))];
+        let encoded = under_the_top(&entries);
+        let rest = [0; 7];
+        let expected: [&[u8]; _] = [
+            &[0, 0],
+            &rest,
+            &[0],
+            &[1, 1, b'a'],
+            &rest,
+            &[0],
+            &[2, 1, b'b'],
+            &rest,
+            &[1, 9, 1, 1, 3, 0],
+            &[1, 1, b'c'],
+            &rest,
+            &[1, 1, 0, 0],
+        ];
+        assert_eq!((&encoded.entries, &encoded.places[..]), (&expected.concat(), &[14, 27][..]));
+        let catalog = encoded.decode().unwrap();
+        assert_eq!(catalog.entries()[1..], entries);
+        assert_eq!(
+            ["", "/a/", "./a/b", "c"].map(|path| catalog.find(path.as_ref()).unwrap()),
+            [0..4, 1..3, 2..3, 3..4]
+        );
+        assert!(catalog.find("b".as_ref()).is_err() && catalog.find("a/..".as_ref()).is_err());
+    }
+
+    #[test]
+    fn a_catalog_that_could_lead_a_restore_astray_is_refused() {
+        let link = || entry(1, "a", Kind::Symlink(b"/etc".as_slice().into()));
+        for entries in [
+            vec![entry(1, "..", Kind::Directory)],
+            vec![entry(1, ".", Kind::Directory)],
+            vec![entry(1, "", Kind::Directory)],
+            vec![entry(1, "/etc", Kind::Fifo)],
+            vec![entry(1, "a\0", Kind::Fifo)],
+            vec![entry(0, "a", Kind::Fifo)],
+            vec![entry(2, "a", Kind::Fifo)],
+            vec![link(), entry(2, "passwd", Kind::Fifo)],
+            vec![link(), entry(1, "a", Kind::Directory)],
+            vec![entry(1, "a", file(99, 2, &[]))],
+            vec![entry(1, "a", file(0, 9, &[(5, 2)]))],
+            (1..=MOST_DEPTH + 1).map(|depth| entry(depth, "a", Kind::Directory)).collect(),
+        ] {
+            assert!(matches!(under_the_top(&entries).decode(), Err(Error::Malformed(_))), "{entries:?}");
+        }
+        assert!(Encoded::default().decode().is_err());
+    }
+}

@@ -1,0 +1,55 @@
+//! The only way in which this crate reaches a file: down from the top directory, a name at a time, through no link.
+//!
+//! So neither a catalog, nor what is already in the directory, nor another user who changes it meanwhile can lead a
+//! backup or a restore outside. Paths may also be longer than the system allows.
+
+use std::{
+    ffi::OsStr,
+    io,
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
+    path::{Path, PathBuf},
+};
+
+use rustix::fs::{Mode, OFlags, openat};
+
+/// Keeps the last directory open, since the next file is most likely in it too.
+pub(crate) struct Cursor<'a> {
+    top: BorrowedFd<'a>,
+    last: Option<(PathBuf, OwnedFd)>,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn new(top: &'a OwnedFd) -> Self {
+        Self { top: top.as_fd(), last: None }
+    }
+
+    /// The result serves only to open the names in that directory.
+    pub fn enter(&mut self, path: &Path) -> io::Result<BorrowedFd<'_>> {
+        if self.last.as_ref().is_none_or(|(last, _)| last.as_os_str() != path.as_os_str()) {
+            let further =
+                self.last.take().and_then(|(last, directory)| Some((path.strip_prefix(last).ok()?, directory)));
+            let (steps, mut directory) = further.map_or((path, None), |(steps, directory)| (steps, Some(directory)));
+            for name in steps {
+                let above = directory.as_ref().map_or(self.top, AsFd::as_fd);
+                directory = Some(open(above, name, OFlags::PATH | OFlags::DIRECTORY)?);
+            }
+            self.last = directory.map(|directory| (path.into(), directory));
+        }
+        Ok(self.last.as_ref().map_or(self.top, |(_, directory)| directory.as_fd()))
+    }
+
+    /// The directory itself, to list it or to change it.
+    pub fn open_directory(&mut self, path: &Path) -> io::Result<OwnedFd> {
+        let above = self.enter(path.parent().unwrap_or(path))?;
+        Ok(open(above, path.file_name().unwrap_or(".".as_ref()), OFlags::RDONLY | OFlags::DIRECTORY)?)
+    }
+}
+
+/// The user has named it, so it may be a link.
+pub(crate) fn open_top(path: &Path) -> io::Result<OwnedFd> {
+    Ok(rustix::fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
+}
+
+pub(crate) fn open(directory: impl AsFd, name: &OsStr, flags: OFlags) -> rustix::io::Result<OwnedFd> {
+    openat(directory, name, flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)
+}

@@ -1,0 +1,109 @@
+//! What a catalog says of one name. The order of fields and of variants is the format.
+
+use std::{ffi::OsStr, ops::Range, os::unix::ffi::OsStrExt};
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The top directory has 0, and no name.
+    pub depth: u16,
+    pub name: Box<[u8]>,
+    /// The permissions, with the set-id and sticky bits.
+    pub mode: u16,
+    pub user: u32,
+    pub group: u32,
+    pub modified: Time,
+    pub attributes: Box<[Attribute]>,
+    /// The same for all hard links to one file: its device and its inode.
+    pub link: Option<Box<(u64, u64)>>,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    #[default]
+    Directory,
+    File(File),
+    Symlink(Box<[u8]>),
+    Fifo,
+    Socket,
+    /// With its major and minor number.
+    CharacterDevice(u32, u32),
+    BlockDevice(u32, u32),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct File {
+    pub bytes: u64,
+    /// In order. They take no room in the stream.
+    pub holes: Box<[Range<u64>]>,
+    /// `None` if the file might change without this changing.
+    pub stamp: Option<Stamp>,
+    /// Where its data begins in the stream.
+    #[serde(skip)]
+    pub place: u64,
+}
+
+/// No program can set these, so a file that still has them has not changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub inode: u64,
+    pub changed: Time,
+}
+
+/// Since 1970.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Time {
+    pub seconds: i64,
+    pub nanoseconds: u32,
+}
+
+/// An extended attribute. Access control lists and capabilities are among them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attribute {
+    pub name: Vec<u8>,
+    pub value: Vec<u8>,
+}
+
+impl Entry {
+    pub fn os_name(&self) -> &OsStr {
+        OsStr::from_bytes(&self.name)
+    }
+
+    pub fn is_directory(&self) -> bool {
+        matches!(self.kind, Kind::Directory)
+    }
+
+    pub fn file(&self) -> Option<&File> {
+        if let Kind::File(file) = &self.kind { Some(file) } else { None }
+    }
+
+    pub(crate) fn file_mut(&mut self) -> Option<&mut File> {
+        if let Kind::File(file) = &mut self.kind { Some(file) } else { None }
+    }
+}
+
+impl File {
+    /// What lies between the holes.
+    pub(crate) fn extents(&self) -> impl Iterator<Item = Range<u64>> {
+        let starts = [0].into_iter().chain(self.holes.iter().map(|hole| hole.end));
+        let ends = self.holes.iter().map(|hole| hole.start).chain([self.bytes]);
+        starts.zip(ends).map(|(start, end)| start..end)
+    }
+
+    pub(crate) fn data_bytes(&self) -> u64 {
+        self.extents().map(|extent| extent.end - extent.start).sum()
+    }
+
+    /// Its data in the stream.
+    pub(crate) fn range(&self) -> Range<u64> {
+        self.place..self.place + self.data_bytes()
+    }
+}
+
+impl Time {
+    pub(crate) fn as_nanoseconds(self) -> i128 {
+        i128::from(self.seconds) * 1_000_000_000 + i128::from(self.nanoseconds)
+    }
+}

@@ -1,0 +1,28 @@
+use std::path::Path;
+
+use ignore::gitignore::{Gitignore, GitignoreBuilder};
+
+use crate::Result;
+
+/// What a backup leaves out.
+#[derive(Clone, Debug, Default)]
+pub struct Exclusions(Option<Gitignore>);
+
+impl Exclusions {
+    /// Each pattern is a line as in a `.gitignore` file in `top`. One may also begin with the path of `top` itself.
+    pub fn new<'a>(top: &Path, patterns: impl IntoIterator<Item = &'a str>) -> Result<Self> {
+        let top = std::path::absolute(top)?;
+        let top = top.to_string_lossy();
+        let mut builder = GitignoreBuilder::new(".");
+        for pattern in patterns {
+            let (negation, rest) = pattern.split_at(usize::from(pattern.starts_with('!')));
+            let under_top = rest.strip_prefix(top.trim_end_matches('/')).filter(|rest| rest.starts_with('/'));
+            builder.add_line(None, &format!("{negation}{}", under_top.unwrap_or(rest)))?;
+        }
+        Ok(Self(Some(builder.build()?).filter(|patterns| !patterns.is_empty())))
+    }
+
+    pub(crate) fn excludes(&self, directory: &Path, name: &Path, is_directory: bool) -> bool {
+        self.0.as_ref().is_some_and(|patterns| patterns.matched(directory.join(name), is_directory).is_ignore())
+    }
+}

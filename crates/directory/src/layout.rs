@@ -1,0 +1,55 @@
+//! How a directory lies in its stream: contents, entries, places, and a footer that says where those begin.
+
+use std::ops::Range;
+
+use gridvault_api::Root;
+use gridvault_client::{Client, Piece};
+
+use crate::{Encoded, Error, Result};
+
+/// The metadata of the root. The number is the format's version.
+pub const MARK: &[u8] = b"gridvault directory 1";
+const FOOTER_BYTES: u64 = 16;
+/// The end of the stream, which is read first. It holds the whole catalog of some thousand files.
+const TAIL_BYTES: u64 = 64 << 10;
+/// A few blocks can stand for a stream of any length, and a catalog is held in memory. This is some 100 million files.
+const MOST_CATALOG_BYTES: u64 = 8 << 30;
+
+pub fn is_directory(root: &Root) -> bool {
+    root.metadata == MARK
+}
+
+impl Encoded {
+    /// All that follows the contents.
+    pub fn into_pieces(self) -> Vec<Piece> {
+        let Self { entries, mut places, contents_bytes } = self;
+        places.extend([contents_bytes, contents_bytes + entries.len() as u64].map(u64::to_le_bytes).as_flattened());
+        vec![Piece::Cut, Piece::Data(entries.into()), Piece::Cut, Piece::Data(places.into())]
+    }
+
+    pub async fn fetch(client: &Client, root: &Root) -> Result<Self> {
+        if !is_directory(root) {
+            return Err(Error::NotADirectory);
+        }
+        let tail_start = root.bytes.saturating_sub(TAIL_BYTES);
+        let tail = read(client, root, tail_start..root.bytes).await?;
+        let (tail, footer) = tail.split_last_chunk().ok_or(Error::Malformed("it has no footer"))?;
+        let footer = u128::from_le_bytes(*footer);
+        let (entries_start, places_start, end) = (footer as u64, (footer >> 64) as u64, root.bytes - FOOTER_BYTES);
+        if !(entries_start..=end).contains(&places_start) || end - entries_start > MOST_CATALOG_BYTES {
+            return Err(Error::Malformed("its footer is impossible"));
+        }
+        let mut entries = read(client, root, entries_start.min(tail_start)..tail_start).await?;
+        entries.extend(&tail[entries_start.saturating_sub(tail_start) as usize..]);
+        let places = entries.split_off((places_start - entries_start) as usize);
+        Ok(Self { entries, places, contents_bytes: entries_start })
+    }
+}
+
+async fn read(client: &Client, root: &Root, range: Range<u64>) -> Result<Vec<u8>> {
+    let (mut download, mut all) = (client.get(root, range), Vec::new());
+    while let Some(bytes) = download.next().await? {
+        all.extend_from_slice(&bytes);
+    }
+    Ok(all)
+}

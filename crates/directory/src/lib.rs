@@ -1,0 +1,81 @@
+//! Backs directories up, and restores them. `docs/directories.md` has the format.
+//!
+//! To the grid such a backup is one more stream: the data of all files, and then a catalog that says what lies where.
+//! This crate is the only one that knows of files, modes or owners.
+
+mod backup;
+mod catalog;
+mod cursor;
+mod entry;
+mod exclusions;
+mod layout;
+mod metadata;
+mod read;
+mod restore;
+mod reuse;
+mod scan;
+mod write;
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+pub use backup::{BackedUp, BackupOptions, back_up};
+pub use catalog::{Catalog, Encoded};
+pub use entry::{Attribute, Entry, File, Kind, Stamp, Time};
+pub use exclusions::Exclusions;
+pub use layout::{MARK, is_directory};
+pub use restore::{Restored, restore};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the grid failed it")]
+    Grid(#[from] gridvault_client::Error),
+    #[error("it is a stream, not a directory; `gridvault get` restores it")]
+    NotADirectory,
+    #[error("its catalog is malformed: {0}")]
+    Malformed(&'static str),
+    #[error("it holds no {0:?}; `gridvault files` lists what it does")]
+    NoSuchPath(PathBuf),
+    #[error("nothing is stored or retired, since a backup that replaces others must be complete: {0}")]
+    Incomplete(Problem),
+    #[error("bad pattern: {0}")]
+    Pattern(#[from] ignore::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// What went wrong with one file, while the work went on with the others.
+#[derive(Debug, thiserror::Error)]
+#[error("{path:?}: {what}")]
+pub struct Problem {
+    /// From the top directory.
+    pub path: PathBuf,
+    pub what: String,
+    /// The file is left out, or part of it. Otherwise this is only a warning.
+    pub is_loss: bool,
+}
+
+impl Problem {
+    fn loss(path: &Path, what: impl ToString) -> Self {
+        Self { path: Path::new(".").join(path), what: what.to_string(), is_loss: true }
+    }
+
+    fn warning(path: &Path, what: impl ToString) -> Self {
+        Self { is_loss: false, ..Self::loss(path, what) }
+    }
+}
+
+/// Threads that wait for the file system more than they compute, so their number does not follow the cores'.
+const THREADS: usize = 8;
+
+fn threads() -> io::Result<rayon::ThreadPool> {
+    rayon::ThreadPoolBuilder::new().num_threads(THREADS).build().map_err(io::Error::other)
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(io::Error::other)?
+}

@@ -1,0 +1,129 @@
+//! Takes all that is not a file's data from the system, and gives it back.
+
+use std::{
+    io,
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
+};
+
+use rustix::{
+    fs::{self, AtFlags, FileType, Gid, Mode, Stat, Timespec, Timestamps, Uid, XattrFlags},
+    io::Errno,
+};
+
+use crate::{Attribute, Entry, File, Kind, Stamp, Time};
+
+/// Linux allows no more for a value, or for all names together.
+const MOST_ATTRIBUTE_BYTES: usize = 64 << 10;
+const SET_ID: u16 = 0o6000;
+
+/// An entry without its name and attributes, a file's holes or a link's target.
+// The types of these fields differ between processors.
+#[allow(clippy::unnecessary_cast)]
+pub(crate) fn describe(stat: &Stat) -> Entry {
+    let time = |seconds, nanoseconds| Time { seconds, nanoseconds };
+    let stamp = Stamp { inode: stat.st_ino as u64, changed: time(stat.st_ctime as i64, stat.st_ctime_nsec as u32) };
+    let (major, minor) = (fs::major(stat.st_rdev as _), fs::minor(stat.st_rdev as _));
+    let kind = match FileType::from_raw_mode(stat.st_mode) {
+        FileType::Directory => Kind::Directory,
+        FileType::Symlink => Kind::Symlink(Box::default()),
+        FileType::Fifo => Kind::Fifo,
+        FileType::Socket => Kind::Socket,
+        FileType::CharacterDevice => Kind::CharacterDevice(major, minor),
+        FileType::BlockDevice => Kind::BlockDevice(major, minor),
+        FileType::RegularFile | FileType::Unknown => {
+            Kind::File(File { bytes: stat.st_size as u64, stamp: Some(stamp), ..File::default() })
+        }
+    };
+    Entry {
+        mode: (stat.st_mode & 0o7777) as u16,
+        user: stat.st_uid,
+        group: stat.st_gid,
+        modified: time(stat.st_mtime as i64, stat.st_mtime_nsec as u32),
+        link: (stat.st_nlink > 1 && kind != Kind::Directory).then(|| Box::new((stat.st_dev as u64, stamp.inode))),
+        kind,
+        ..Entry::default()
+    }
+}
+
+/// A file as the calls for attributes and modes need it.
+#[derive(Clone, Copy)]
+pub(crate) enum Handle<'a> {
+    Open(&'a OwnedFd),
+    /// A link or a device, which cannot be opened for real. Those calls reach it only through `/proc`.
+    Located(&'a OwnedFd),
+}
+
+fn in_proc(located: &OwnedFd) -> String {
+    format!("/proc/self/fd/{}", located.as_raw_fd())
+}
+
+impl Handle<'_> {
+    pub fn attributes(self) -> io::Result<Box<[Attribute]>> {
+        let list = |into: &mut [u8]| match self {
+            Self::Open(file) => fs::flistxattr(file, into),
+            Self::Located(file) => fs::listxattr(in_proc(file), into),
+        };
+        if let Ok(0) | Err(Errno::NOTSUP | Errno::NOENT) = list(&mut []) {
+            return Ok(Box::default());
+        }
+        let (mut buffer, mut attributes) = (vec![0; MOST_ATTRIBUTE_BYTES], Vec::new());
+        let length = list(&mut buffer)?;
+        let names = buffer[..length].to_vec();
+        for name in names.split(|&byte| byte == 0).filter(|name| !name.is_empty()) {
+            let length = match self {
+                Self::Open(file) => fs::fgetxattr(file, name, &mut buffer[..]),
+                Self::Located(file) => fs::getxattr(in_proc(file), name, &mut buffer[..]),
+            };
+            if length != Err(Errno::NODATA) {
+                attributes.push(Attribute { name: name.into(), value: buffer[..length?].into() });
+            }
+        }
+        attributes.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(attributes.into())
+    }
+
+    /// Sets all that it can, and returns the first failure. The order matters: a change of owner clears the set-id bits
+    /// and the capabilities, and the mode may forbid setting attributes.
+    pub fn apply(self, entry: &Entry) -> Result<(), String> {
+        let (Self::Open(file) | Self::Located(file)) = self;
+        let (user, group) = (Uid::from_raw_unchecked(entry.user), Gid::from_raw_unchecked(entry.group));
+        let owned = match entry.user == u32::MAX || entry.group == u32::MAX {
+            // To the system, that number means "as it is".
+            true => Err(Errno::INVAL),
+            false => fs::chownat(file, "", Some(user), Some(group), AtFlags::EMPTY_PATH),
+        };
+        // Like tar, an ordinary user gets the files as their own.
+        let is_expected = owned == Err(Errno::PERM) && !rustix::process::geteuid().is_root();
+        let mut outcome = if is_expected { Ok(()) } else { failed("owner", owned) };
+        for Attribute { name, value } in &entry.attributes {
+            let set = match self {
+                Self::Open(file) => fs::fsetxattr(file, &name[..], value, XattrFlags::empty()),
+                Self::Located(file) => fs::setxattr(in_proc(file), &name[..], value, XattrFlags::empty()),
+            };
+            outcome = outcome.and(failed(format_args!("attribute {}", name.escape_ascii()), set));
+        }
+        // A program must not come to run as whoever restored it.
+        let mode = Mode::from_raw_mode(if owned.is_ok() { entry.mode } else { entry.mode & !SET_ID }.into());
+        let (changed, timed) = match (self, &entry.kind) {
+            (Self::Open(file), _) => (fs::fchmod(file, mode), fs::futimens(file, &times(entry))),
+            (Self::Located(_), Kind::Symlink(_)) => (Ok(()), set_times(file.as_fd(), entry)),
+            (Self::Located(_), _) => (fs::chmod(in_proc(file), mode), set_times(file.as_fd(), entry)),
+        };
+        outcome.and(failed("mode", changed)).and(failed("time", timed))
+    }
+}
+
+fn set_times(located: BorrowedFd, entry: &Entry) -> rustix::io::Result<()> {
+    fs::utimensat(located, "", &times(entry), AtFlags::EMPTY_PATH)
+}
+
+fn times(entry: &Entry) -> Timestamps {
+    Timestamps {
+        last_access: Timespec { tv_sec: 0, tv_nsec: fs::UTIME_OMIT },
+        last_modification: Timespec { tv_sec: entry.modified.seconds, tv_nsec: entry.modified.nanoseconds.into() },
+    }
+}
+
+fn failed(what: impl std::fmt::Display, outcome: rustix::io::Result<()>) -> Result<(), String> {
+    outcome.map_err(|error| format!("cannot set its {what}: {error}"))
+}

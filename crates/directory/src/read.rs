@@ -1,0 +1,257 @@
+//! Reads files on several threads, and yields their data as if one had read them in order.
+
+use std::{
+    fs,
+    io::{self, ErrorKind},
+    ops::Range,
+    os::{fd::OwnedFd, unix::fs::FileExt},
+    path::Path,
+    sync::mpsc::{SyncSender, sync_channel},
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use gridvault_client::Piece;
+use rustix::{
+    fs::{OFlags, SeekFrom, fstat, seek},
+    io::Errno,
+};
+
+use crate::{
+    Entry, File, Problem, Stamp, THREADS,
+    cursor::{Cursor, open},
+    metadata::{Handle, describe},
+};
+
+/// A larger file has leaves of its own, the same wherever it is found. Smaller ones share theirs.
+pub(crate) const PACKED_BELOW_BYTES: u64 = 64 << 10;
+/// What a thread reads before it hands over.
+const BATCH_BYTES: u64 = 2 << 20;
+const MOST_FILES_IN_BATCH: usize = 1024;
+/// The system's clock for files ticks at least this often. A file that changes twice in one tick keeps its stamp.
+const TICK: Duration = Duration::from_millis(20);
+/// On file systems that keep no fractions of a second.
+const COARSE_TICK: Duration = Duration::from_secs(2);
+
+/// A file to read. Its entry is brought up to date.
+pub(crate) struct Unread<'a> {
+    pub entry: &'a mut Entry,
+    pub directory: &'a Path,
+    pub is_read: bool,
+}
+
+/// Hands `yield_up` the files' data, which is to begin at `place` in the stream. Returns where it ends.
+pub(crate) fn read_all(
+    top: &OwnedFd,
+    files: &mut [Unread],
+    mut place: u64,
+    problems: &mut Vec<Problem>,
+    mut yield_up: impl FnMut(Vec<Piece>) -> io::Result<()>,
+) -> io::Result<u64> {
+    if files.iter().filter_map(|file| file.entry.file()?.stamp).any(is_too_recent) {
+        thread::sleep(TICK);
+    }
+    let mut shares: [Vec<_>; THREADS] = Default::default();
+    let batches = batches(files);
+    let count = batches.len();
+    batches.into_iter().enumerate().for_each(|(number, batch)| shares[number % THREADS].push(batch));
+    thread::scope(|scope| {
+        let mut readers = Vec::new();
+        for share in shares.into_iter().filter(|share| !share.is_empty()) {
+            let (sender, receiver) = sync_channel(0);
+            let mut reader = Reader { cursor: Cursor::new(top), sender, output: Output::default() };
+            thread::Builder::new()
+                .spawn_scoped(scope, move || share.into_iter().try_for_each(|batch| reader.read_batch(batch)))?;
+            readers.push(receiver);
+        }
+        for reader in readers.iter().cycle().take(count) {
+            let mut done = None;
+            while done.is_none() {
+                let message = reader.recv().map_err(io::Error::other)?;
+                yield_up(message.pieces)?;
+                done = message.done;
+            }
+            if let Some(done) = done {
+                done.files.iter_mut().filter_map(|file| file.entry.file_mut()).for_each(|file| file.place += place);
+                place += done.bytes;
+                problems.extend(done.problems);
+            }
+        }
+        Ok(place)
+    })
+}
+
+fn batches<'a, 'b>(mut files: &'a mut [Unread<'b>]) -> Vec<&'a mut [Unread<'b>]> {
+    let mut batches = Vec::new();
+    while !files.is_empty() {
+        let mut bytes = 0u64;
+        let fitting = files.iter().take(MOST_FILES_IN_BATCH).take_while(|file| {
+            bytes = bytes.saturating_add(file.bytes());
+            bytes <= BATCH_BYTES
+        });
+        let count = fitting.count().max(1);
+        batches.extend(files.split_off_mut(..count));
+    }
+    batches
+}
+
+impl Unread<'_> {
+    fn bytes(&self) -> u64 {
+        self.entry.file().map_or(0, |file| file.bytes)
+    }
+}
+
+fn is_too_recent(stamp: Stamp) -> bool {
+    let tick = if stamp.changed.nanoseconds == 0 { COARSE_TICK } else { TICK };
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i128;
+    now.abs_diff(stamp.changed.as_nanoseconds()) < tick.as_nanos()
+}
+
+struct Message<'a, 'b> {
+    pieces: Vec<Piece>,
+    /// With the last pieces of a batch.
+    done: Option<Done<'a, 'b>>,
+}
+
+struct Done<'a, 'b> {
+    /// Their places count from the start of the batch.
+    files: &'a mut [Unread<'b>],
+    bytes: u64,
+    problems: Vec<Problem>,
+}
+
+struct Reader<'a, 'b> {
+    cursor: Cursor<'a>,
+    sender: SyncSender<Message<'a, 'b>>,
+    output: Output,
+}
+
+/// What has been read of a batch.
+#[derive(Default)]
+struct Output {
+    /// In this batch, so far and as the scan foresaw.
+    bytes: u64,
+    expected_bytes: u64,
+    buffer: Vec<u8>,
+    filled: usize,
+    cuts: Vec<usize>,
+}
+
+impl<'a, 'b> Reader<'a, 'b> {
+    /// Fails only if nobody listens any more.
+    fn read_batch(&mut self, files: &'a mut [Unread<'b>]) -> io::Result<()> {
+        self.output = Output { expected_bytes: files.iter().map(Unread::bytes).sum(), ..Output::default() };
+        let mut problems = Vec::new();
+        for file in files.iter_mut() {
+            let outcome = self.read_file(file.directory, file.entry);
+            let path = || file.directory.join(file.entry.os_name());
+            match &outcome {
+                Ok(true) => {}
+                Ok(false) => problems.push(Problem::warning(&path(), "it changed while it was read")),
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                Err(error) => problems.push(Problem::loss(&path(), error)),
+            }
+            file.is_read = outcome.is_ok();
+        }
+        self.send(Some(Done { files, bytes: self.output.bytes, problems }))
+    }
+
+    /// Returns whether the file stayed the same meanwhile.
+    fn read_file(&mut self, directory: &Path, entry: &mut Entry) -> io::Result<bool> {
+        let directory = self.cursor.enter(directory)?;
+        // It may have become a pipe since the scan. Only its owner may leave its time of access alone.
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY;
+        let source = match open(directory, entry.os_name(), flags | OFlags::NOATIME) {
+            Err(Errno::PERM) => open(directory, entry.os_name(), flags),
+            opened => opened,
+        }?;
+        let stat = fstat(&source)?;
+        let mut fresh =
+            Entry { depth: entry.depth, attributes: Handle::Open(&source).attributes()?, ..describe(&stat) };
+        let file = fresh.file_mut().ok_or_else(|| io::Error::other("it is no longer a regular file"))?;
+        let (source, before) = (fs::File::from(source), file.clone());
+        file.stamp = file.stamp.filter(|&stamp| !is_too_recent(stamp));
+        if (stat.st_blocks as u64) * 512 < file.bytes {
+            file.holes = holes(&source, file.bytes).unwrap_or_default().into();
+        }
+        self.read_data(&source, file)?;
+        let is_steady = describe(&fstat(&source)?).file() == Some(&before);
+        file.stamp = file.stamp.filter(|_| is_steady);
+        *entry = Entry { name: std::mem::take(&mut entry.name), ..fresh };
+        Ok(is_steady)
+    }
+
+    fn read_data(&mut self, source: &fs::File, file: &mut File) -> io::Result<()> {
+        file.place = self.output.bytes;
+        let is_alone = file.data_bytes() >= PACKED_BELOW_BYTES;
+        self.output.cuts.extend(is_alone.then_some(self.output.filled));
+        for extent in file.clone().extents() {
+            let end = self.read_extent(source, extent.clone())?;
+            if end < extent.end {
+                file.bytes = end;
+                file.holes = file.holes.iter().filter(|hole| hole.end <= end).cloned().collect();
+                break;
+            }
+        }
+        self.output.cuts.extend(is_alone.then_some(self.output.filled));
+        Ok(())
+    }
+
+    /// Returns how far it came before the file ended.
+    fn read_extent(&mut self, source: &fs::File, Range { mut start, end }: Range<u64>) -> io::Result<u64> {
+        while start < end {
+            if self.output.filled == self.output.buffer.len() {
+                if self.output.filled > 0 {
+                    self.send(None)?;
+                }
+                // No larger than it needs to be, since each of its leaves keeps all of it in memory.
+                let expected = self.output.expected_bytes.saturating_sub(self.output.bytes);
+                self.output.buffer = vec![0; expected.max(end - start).min(BATCH_BYTES) as usize];
+            }
+            let room = &mut self.output.buffer[self.output.filled..];
+            let most = (room.len() as u64).min(end - start) as usize;
+            match source.read_at(&mut room[..most], start) {
+                Ok(0) => break,
+                Ok(bytes) => {
+                    self.output.filled += bytes;
+                    self.output.bytes += bytes as u64;
+                    start += bytes as u64;
+                }
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(start)
+    }
+
+    fn send(&mut self, done: Option<Done<'a, 'b>>) -> io::Result<()> {
+        let Output { buffer, filled, cuts, .. } = &mut self.output;
+        buffer.truncate(std::mem::take(filled));
+        buffer.shrink_to_fit();
+        let (buffer, mut pieces, mut start) = (Bytes::from(std::mem::take(buffer)), Vec::new(), 0);
+        for cut in cuts.drain(..) {
+            pieces.extend([Piece::Data(buffer.slice(start..cut)), Piece::Cut]);
+            start = cut;
+        }
+        pieces.push(Piece::Data(buffer.slice(start..)));
+        self.sender.send(Message { pieces, done }).map_err(|_| ErrorKind::BrokenPipe.into())
+    }
+}
+
+fn holes(file: &fs::File, bytes: u64) -> rustix::io::Result<Vec<Range<u64>>> {
+    let (mut holes, mut offset) = (Vec::new(), 0);
+    while offset < bytes {
+        let start = seek(file, SeekFrom::Hole(offset))?.min(bytes);
+        let end = match seek(file, SeekFrom::Data(start)) {
+            Err(Errno::NXIO) => bytes,
+            data => data?.min(bytes),
+        };
+        if start < offset || end <= offset {
+            return Err(Errno::NOTSUP);
+        }
+        holes.extend((start < end).then_some(start..end));
+        offset = end;
+    }
+    Ok(holes)
+}

@@ -1,0 +1,222 @@
+//! A restore: directories from the top down, files in the order of their data, links and devices, and last the
+//! directories' own modes and times from the bottom up.
+
+use std::{
+    collections::HashMap,
+    ffi::OsStr,
+    fs, io,
+    os::fd::{BorrowedFd, OwnedFd},
+    path::Path,
+    sync::{Arc, atomic::AtomicU64},
+};
+
+use gridvault_api::Root;
+use gridvault_client::Client;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use rustix::{
+    fs::{
+        AtFlags, FileType, Mode, OFlags, fchmod, fstat, linkat, makedev, mkdirat, mknodat, renameat, symlinkat,
+        unlinkat,
+    },
+    io::Errno,
+};
+
+use crate::{
+    Catalog, Encoded, Entry, Kind, Problem, Result, blocking,
+    cursor::{Cursor, open, open_top},
+    metadata::Handle,
+    write::write_files,
+};
+
+#[derive(Debug)]
+pub struct Restored {
+    /// Of any kind, but for the top directory.
+    pub files: usize,
+    pub problems: Vec<Problem>,
+}
+
+/// Restores what lies at `path` in the backup to the same path under `target`, and counts the bytes in `written`.
+///
+/// Whatever has the name of a restored file is replaced. All else that is in `target` stays.
+pub async fn restore(
+    client: &Client,
+    root: &Root,
+    target: &Path,
+    path: &Path,
+    written: Arc<AtomicU64>,
+) -> Result<Restored> {
+    let encoded = Encoded::fetch(client, root).await?;
+    let (client, root, target, path) = (client.clone(), root.clone(), target.to_owned(), path.to_owned());
+    blocking(move || {
+        let catalog = encoded.decode()?;
+        drop(encoded);
+        let chosen = catalog.find(&path)?;
+        fs::create_dir_all(&target)?;
+        let restore = Restore { catalog, top: open_top(&target)?, written, problems: Mutex::default() };
+        restore.run(&client, &root, chosen.clone())?;
+        let mut problems = restore.problems.into_inner();
+        problems.sort_by(|a, b| a.path.cmp(&b.path));
+        Ok(Restored { files: chosen.filter(|&index| index > 0).count(), problems })
+    })
+    .await
+}
+
+pub(crate) struct Restore {
+    pub catalog: Catalog,
+    pub top: OwnedFd,
+    pub written: Arc<AtomicU64>,
+    problems: Mutex<Vec<Problem>>,
+}
+
+impl Restore {
+    fn run(&self, client: &Client, root: &Root, chosen: std::ops::Range<usize>) -> Result<()> {
+        let (entries, mut cursor) = (self.catalog.entries(), Cursor::new(&self.top));
+        let (mut directories, mut files, mut others, mut links) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        // Those on the way to what is chosen are left as they are, if they exist.
+        let above: Vec<_> = self.catalog.ancestors(chosen.start).skip(1).filter(|&index| index > 0).collect();
+        for index in above.into_iter().rev() {
+            if cursor.enter(&self.catalog.path(index)).is_err() {
+                directories.push(index);
+            }
+        }
+        let mut firsts = HashMap::new();
+        for index in chosen {
+            let first = entries[index].link.as_ref().map_or(index, |inode| *firsts.entry(inode).or_insert(index));
+            match entries[index].kind {
+                _ if first != index => links.push((index, first)),
+                Kind::Directory => directories.push(index),
+                Kind::File(_) => files.push(index),
+                _ => others.push(index),
+            }
+        }
+
+        directories.sort_by_key(|&index| entries[index].depth);
+        let levels = directories.chunk_by(|&a, &b| entries[a].depth == entries[b].depth);
+        let threads = crate::threads()?;
+        let in_parallel = |level: &[usize], step: fn(&Self, &mut Cursor, usize) -> io::Result<()>| {
+            let step = |cursor: &mut Cursor, &index: &usize| self.note(index, step(self, cursor, index));
+            threads.install(|| level.par_iter().for_each_init(|| Cursor::new(&self.top), step));
+        };
+        levels.clone().for_each(|level| in_parallel(level, Self::make_directory));
+        write_files(self, client, root, files)?;
+        others.into_iter().for_each(|index| self.note(index, self.make_other(&mut cursor, index)));
+        let mut source = Cursor::new(&self.top);
+        for (index, first) in links {
+            self.note(index, self.make_link(&mut cursor, index, &mut source, first));
+        }
+        levels.rev().for_each(|level| in_parallel(level, Self::finish_directory));
+        Ok(())
+    }
+
+    pub fn note(&self, index: usize, outcome: io::Result<()>) {
+        if let Err(error) = outcome {
+            self.problems.lock().push(Problem::loss(&self.catalog.path(index), error));
+        }
+    }
+
+    pub fn apply(&self, index: usize, handle: Handle) {
+        if let Err(what) = handle.apply(&self.catalog.entries()[index]) {
+            self.problems.lock().push(Problem::warning(&self.catalog.path(index), what));
+        }
+    }
+
+    pub fn locate<'a>(&'a self, cursor: &'a mut Cursor, index: usize) -> io::Result<(BorrowedFd<'a>, &'a Entry)> {
+        Ok((cursor.enter(&self.catalog.path(self.catalog.parent(index)))?, &self.catalog.entries()[index]))
+    }
+
+    /// It stays closed to others until it is finished.
+    fn make_directory(&self, cursor: &mut Cursor, index: usize) -> io::Result<()> {
+        let (above, entry) = self.locate(cursor, index)?;
+        let name = if index == 0 { ".".as_ref() } else { entry.os_name() };
+        match mkdirat(above, name, Mode::RWXU) {
+            Err(Errno::EXIST) => {}
+            made => return Ok(made?),
+        }
+        match open(above, name, OFlags::RDONLY | OFlags::DIRECTORY) {
+            Ok(there) => {
+                // If it is somebody else's, it may let us in all the same.
+                let _ = fchmod(&there, Mode::from_raw_mode(fstat(&there)?.st_mode) | Mode::RWXU);
+                Ok(())
+            }
+            Err(Errno::NOTDIR | Errno::LOOP) => {
+                unlinkat(above, name, AtFlags::empty())?;
+                Ok(mkdirat(above, name, Mode::RWXU)?)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn finish_directory(&self, cursor: &mut Cursor, index: usize) -> io::Result<()> {
+        self.apply(index, Handle::Open(&cursor.open_directory(&self.catalog.path(index))?));
+        Ok(())
+    }
+
+    fn make_other(&self, cursor: &mut Cursor, index: usize) -> io::Result<()> {
+        let (directory, entry) = self.locate(cursor, index)?;
+        let (kind, device) = match entry.kind {
+            Kind::Symlink(_) => (FileType::Symlink, 0),
+            Kind::CharacterDevice(major, minor) => (FileType::CharacterDevice, makedev(major, minor)),
+            Kind::BlockDevice(major, minor) => (FileType::BlockDevice, makedev(major, minor)),
+            Kind::Socket => (FileType::Socket, 0),
+            _ => (FileType::Fifo, 0),
+        };
+        let make = |name: &OsStr| {
+            match &entry.kind {
+                Kind::Symlink(target) => symlinkat(&**target, directory, name),
+                _ => mknodat(directory, name, kind, Mode::empty(), device),
+            }?;
+            open(directory, name, OFlags::PATH)
+        };
+        replace(directory, entry.os_name(), make, |made| {
+            let stat = fstat(&made)?;
+            if FileType::from_raw_mode(stat.st_mode) != kind || stat.st_nlink != 1 {
+                return Err(io::Error::other("somebody else has replaced it"));
+            }
+            self.apply(index, Handle::Located(&made));
+            Ok(())
+        })
+    }
+
+    fn make_link(&self, cursor: &mut Cursor, index: usize, source: &mut Cursor, first: usize) -> io::Result<()> {
+        let path = Problem::loss(&self.catalog.path(first), "").path;
+        if self.problems.lock().iter().any(|problem| problem.is_loss && problem.path == path) {
+            return Err(io::Error::other(format!("it is a link to {path:?}, which failed")));
+        }
+        let ((directory, entry), (source, first)) = (self.locate(cursor, index)?, self.locate(source, first)?);
+        replace(
+            directory,
+            entry.os_name(),
+            |name| linkat(source, first.os_name(), directory, name, AtFlags::empty()),
+            Ok,
+        )
+    }
+}
+
+/// Makes something new under `name`. What was there is never written to, and stays until the new one is complete.
+pub(crate) fn replace<T>(
+    directory: BorrowedFd,
+    name: &OsStr,
+    make: impl Fn(&OsStr) -> rustix::io::Result<T>,
+    complete: impl FnOnce(T) -> io::Result<()>,
+) -> io::Result<()> {
+    let (made, aside) = match make(name) {
+        Err(Errno::EXIST) => {
+            let aside = format!(".gridvault-{:016x}.partial", rand::random::<u64>());
+            (make(aside.as_ref())?, Some(aside))
+        }
+        made => (made?, None),
+    };
+    let move_in = |aside| match renameat(directory, aside, directory, name) {
+        // Only an empty directory gives way.
+        Err(Errno::ISDIR) => {
+            unlinkat(directory, name, AtFlags::REMOVEDIR).and_then(|()| renameat(directory, aside, directory, name))
+        }
+        renamed => renamed,
+    };
+    let outcome = complete(made).and_then(|()| Ok(aside.as_ref().map_or(Ok(()), move_in)?));
+    if outcome.is_err() {
+        let _ = unlinkat(directory, aside.as_ref().map_or(name, OsStr::new), AtFlags::empty());
+    }
+    outcome
+}

@@ -1,0 +1,110 @@
+//! Takes the data of unchanged files over from the backup before, without reading it here or there.
+//!
+//! Small files share leaves. A leaf is taken over whole if any of its files is unchanged, so it may carry dead bytes.
+
+use std::ops::Range;
+
+use gridvault_api::Root;
+use gridvault_client::{Child, Client, Part};
+
+use crate::{Encoded, Entry, File, Result, read::PACKED_BELOW_BYTES};
+
+/// The files in leaves that are partly dead are read and packed anew once one byte in so many is dead,
+const DEAD_ONE_IN: u64 = 5;
+/// unless it is too little to matter.
+const LEAST_DEAD_BYTES: u64 = 4 << 20;
+
+/// What a new stream begins with.
+#[derive(Default)]
+pub(crate) struct Reused {
+    pub subtrees: Vec<Child>,
+    /// Of the files whose data lies in those, in order.
+    pub indexes: Vec<usize>,
+}
+
+/// Completes the entries of the files that have not changed since `previous`.
+pub(crate) async fn reuse(client: &Client, previous: &Root, old: &Encoded, entries: &mut [Entry]) -> Result<Reused> {
+    let mut indexes = unchanged(old, entries)?;
+    let mut live = merged(entries, &indexes);
+    let mut parts = client.cover(previous, &live).await?;
+
+    let live_bytes: u64 = live.iter().map(length).sum();
+    let dead_bytes = parts.iter().map(|part| length(&part.range())).sum::<u64>() - live_bytes;
+    if dead_bytes > LEAST_DEAD_BYTES.max(live_bytes / DEAD_ONE_IN) {
+        let is_wasteful = |leaf: &Range<u64>| {
+            let alive: u64 = overlaps(&live, leaf).sum();
+            length(leaf) - alive > alive / (2 * DEAD_ONE_IN)
+        };
+        let wasteful: Vec<_> = parts.iter().map(Part::range).filter(is_wasteful).collect();
+        let stays =
+            |data: Range<u64>| length(&data) >= PACKED_BELOW_BYTES || overlaps(&wasteful, &data).sum::<u64>() == 0;
+        indexes.retain(|&index| entries[index].file().map(File::range).is_some_and(stays));
+        live = merged(entries, &indexes);
+        parts = client.cover(previous, &live).await?;
+    }
+
+    let ends = parts.iter().scan(0, |end, part| {
+        *end += part.child.subtree.bytes;
+        Some(*end)
+    });
+    let dropped_before: Vec<_> = parts.iter().zip(ends).map(|(part, end)| part.range().end - end).collect();
+    for &index in &indexes {
+        if let Some(file) = entries[index].file_mut().filter(|file| file.data_bytes() > 0) {
+            file.place -= dropped_before[parts.partition_point(|part| part.range().end <= file.place)];
+        }
+    }
+    Ok(Reused { subtrees: parts.into_iter().map(|part| part.child).collect(), indexes })
+}
+
+/// Walks both catalogs side by side, as they are in the same order.
+fn unchanged(old: &Encoded, entries: &mut [Entry]) -> Result<Vec<usize>> {
+    // The old entry's path is also a new one's down to this depth.
+    let (mut shared_depth, mut next, mut indexes) = (0, 0, Vec::new());
+    for old in old.entries() {
+        let old = old?;
+        if old.depth > shared_depth + 1 {
+            continue;
+        }
+        let is_earlier = |new: &Entry| new.depth > old.depth || (new.depth == old.depth && new.name < old.name);
+        next += entries[next..].iter().take_while(|new| is_earlier(new)).count();
+        let Some(new) = entries.get_mut(next).filter(|new| new.depth == old.depth && new.name == old.name) else {
+            shared_depth = old.depth.saturating_sub(1);
+            continue;
+        };
+        shared_depth = old.depth;
+        let marks = |entry: &Entry| entry.file().and_then(|file| Some((file.stamp?, file.bytes, entry.modified)));
+        if marks(&old).is_some() && marks(&old) == marks(new) {
+            (new.kind, new.attributes) = (old.kind, old.attributes);
+            indexes.push(next);
+        }
+        next += 1;
+    }
+    Ok(indexes)
+}
+
+/// The data of these files, in as few ranges as can be.
+fn merged(entries: &[Entry], indexes: &[usize]) -> Vec<Range<u64>> {
+    let ranges = indexes.iter().filter_map(|&index| entries[index].file()).map(File::range);
+    let mut ranges: Vec<_> = ranges.filter(|range| !range.is_empty()).collect();
+    ranges.sort_by_key(|range| range.start);
+    ranges.dedup_by(|next, last| {
+        let touches = next.start <= last.end;
+        if touches {
+            last.end = last.end.max(next.end);
+        }
+        touches
+    });
+    ranges
+}
+
+/// The bytes that `range` has in common with each of `sorted` that it meets.
+fn overlaps(sorted: &[Range<u64>], range: &Range<u64>) -> impl Iterator<Item = u64> {
+    let after = sorted[sorted.partition_point(|other| other.end <= range.start)..].iter();
+    after
+        .take_while(|other| other.start < range.end)
+        .map(|other| other.end.min(range.end) - other.start.max(range.start))
+}
+
+fn length(range: &Range<u64>) -> u64 {
+    range.end - range.start
+}

@@ -1,0 +1,147 @@
+//! Reads the stream once, in order, and deals its files out to threads that write them.
+
+use std::{
+    ffi::OsStr,
+    fs, io,
+    ops::Range,
+    os::unix::fs::FileExt,
+    sync::{
+        atomic::Ordering::Relaxed,
+        mpsc::{Receiver, SyncSender, sync_channel},
+    },
+    thread,
+};
+
+use bytes::{Buf, Bytes};
+use gridvault_api::Root;
+use gridvault_client::Client;
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+use tokio::runtime::Handle as Runtime;
+
+use crate::{
+    File, Result, THREADS,
+    cursor::{Cursor, open},
+    metadata::Handle,
+    restore::{Restore, replace},
+};
+
+/// What a thread is given at a time.
+const BATCH_BYTES: u64 = 2 << 20;
+const MOST_FILES_IN_BATCH: usize = 512;
+/// To read over this much that is not wanted is quicker than to start a new download.
+const LONGEST_GAP_BYTES: u64 = 1 << 20;
+
+/// An entry's index, and its file.
+type Wanted<'a> = (usize, &'a File);
+
+/// Files that follow one another in the stream, and that part of it.
+struct Batch<'a> {
+    files: &'a [Wanted<'a>],
+    data: Feed,
+}
+
+pub(crate) fn write_files(restore: &Restore, client: &Client, root: &Root, indexes: Vec<usize>) -> Result<()> {
+    let files = indexes.into_iter().filter_map(|index| Some((index, restore.catalog.entries()[index].file()?)));
+    let mut files: Vec<Wanted> = files.collect();
+    files.sort_by_key(|(_, file)| (file.place, file.data_bytes()));
+    let (sender, batches) = sync_channel::<Batch>(THREADS);
+    let batches = &Mutex::new(batches);
+    thread::scope(|scope| {
+        let sender = sender;
+        for _ in 0..THREADS {
+            thread::Builder::new().spawn_scoped(scope, || {
+                let mut cursor = Cursor::new(&restore.top);
+                for Batch { files, mut data } in std::iter::from_fn(|| batches.lock().recv().ok()) {
+                    for &(index, file) in files {
+                        restore.note(index, write_file(restore, &mut cursor, index, file, &mut data));
+                    }
+                }
+            })?;
+        }
+        let follows =
+            |a: &Wanted, b: &Wanted| b.1.place.checked_sub(a.1.range().end).is_some_and(|gap| gap <= LONGEST_GAP_BYTES);
+        files.chunk_by(follows).try_for_each(|run| deal(client, root, run, &sender))
+    })
+}
+
+fn span(files: &[Wanted]) -> Range<u64> {
+    files.first().map_or(0, |(_, file)| file.place)..files.last().map_or(0, |(_, file)| file.range().end)
+}
+
+fn deal<'a>(client: &Client, root: &Root, mut run: &'a [Wanted], writers: &SyncSender<Batch<'a>>) -> Result<()> {
+    let runtime = Runtime::current();
+    let (mut download, mut place, mut rest) = (client.get(root, span(run)), span(run).start, Bytes::new());
+    while !run.is_empty() {
+        let fitting =
+            run.iter().take(MOST_FILES_IN_BATCH).take_while(|(_, file)| file.range().end - place <= BATCH_BYTES);
+        let files;
+        (files, run) = run.split_at(fitting.count().max(1));
+        let (feeder, pieces) = sync_channel(2);
+        let data = Feed { pieces, ready: Vec::new().into_iter(), piece: Bytes::new(), place };
+        writers.send(Batch { files, data }).map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe))?;
+        while place < span(files).end {
+            let (end, mut pieces) = (span(files).end.min(place.saturating_add(BATCH_BYTES)), Vec::new());
+            while place < end {
+                if rest.is_empty() {
+                    rest = runtime.block_on(download.next())?.ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?;
+                }
+                let piece = rest.split_to((rest.len() as u64).min(end - place) as usize);
+                place += piece.len() as u64;
+                pieces.push(piece);
+            }
+            // A writer that has failed wants no more.
+            drop(feeder.send(pieces));
+        }
+    }
+    Ok(())
+}
+
+fn write_file(restore: &Restore, cursor: &mut Cursor, index: usize, file: &File, data: &mut Feed) -> io::Result<()> {
+    let (directory, entry) = restore.locate(cursor, index)?;
+    let create = |name: &OsStr| open(directory, name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL);
+    replace(directory, entry.os_name(), create, |target| {
+        while data.place < file.place {
+            data.take(file.place - data.place)?;
+        }
+        let target = fs::File::from(target);
+        for Range { mut start, end } in file.extents() {
+            while start < end {
+                let piece = data.take(end - start)?;
+                target.write_all_at(&piece, start)?;
+                start += piece.len() as u64;
+                restore.written.fetch_add(piece.len() as u64, Relaxed);
+            }
+        }
+        if !file.holes.is_empty() {
+            target.set_len(file.bytes)?;
+        }
+        restore.apply(index, Handle::Open(&target.into()));
+        Ok(())
+    })
+}
+
+struct Feed {
+    pieces: Receiver<Vec<Bytes>>,
+    ready: std::vec::IntoIter<Bytes>,
+    piece: Bytes,
+    /// Of `piece` in the stream.
+    place: u64,
+}
+
+impl Feed {
+    /// At least one byte, and at most `most`.
+    fn take(&mut self, most: u64) -> io::Result<Bytes> {
+        while self.piece.is_empty() {
+            match self.ready.next() {
+                Some(piece) => self.piece = piece,
+                None => {
+                    self.ready = self.pieces.recv().map_err(|_| io::Error::other("the download failed"))?.into_iter()
+                }
+            }
+        }
+        let taken = self.piece.copy_to_bytes((self.piece.len() as u64).min(most) as usize);
+        self.place += taken.len() as u64;
+        Ok(taken)
+    }
+}
