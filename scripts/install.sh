@@ -16,6 +16,11 @@ need() {
         "${as_root[@]}" systemctl mask etcd.service
         echo "etcd.service is masked; \`systemctl unmask etcd\` undoes that" >&2
     fi
+    if [[ " ${missing[*]} " == *" postgresql "* && ! -e /etc/postgresql-common/createcluster.conf ]]; then
+        # The same goes for its database: the tests make their own.
+        "${as_root[@]}" mkdir -p /etc/postgresql-common/createcluster.d
+        echo "create_main_cluster = false" | "${as_root[@]}" tee /etc/postgresql-common/createcluster.d/none.conf >/dev/null
+    fi
     "${as_root[@]}" apt-get update -qq
     "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "${missing[@]}"
 }

@@ -32,7 +32,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("the grid failed it")]
+    #[error(transparent)]
     Grid(#[from] gridvault_client::Error),
     #[error("it is a stream, not a directory; `gridvault get` restores it")]
     NotADirectory,

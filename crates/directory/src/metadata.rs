@@ -63,7 +63,8 @@ impl Handle<'_> {
             Self::Open(file) => fs::flistxattr(file, into),
             Self::Located(file) => fs::listxattr(in_proc(file), into),
         };
-        if let Ok(0) | Err(Errno::NOTSUP | Errno::NOENT) = list(&mut []) {
+        // Nearly all files have none. For the others one byte is too little.
+        if let Ok(0) | Err(Errno::NOTSUP | Errno::NOENT) = list(&mut [0]) {
             return Ok(Box::default());
         }
         let (mut buffer, mut attributes) = (vec![0; MOST_ATTRIBUTE_BYTES], Vec::new());

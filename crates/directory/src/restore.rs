@@ -2,10 +2,13 @@
 //! directories' own modes and times from the bottom up.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     ffi::OsStr,
     fs, io,
-    os::fd::{BorrowedFd, OwnedFd},
+    os::{
+        fd::{BorrowedFd, OwnedFd},
+        unix::fs::DirBuilderExt,
+    },
     path::Path,
     sync::{Arc, atomic::AtomicU64},
 };
@@ -52,8 +55,11 @@ pub async fn restore(
         let catalog = encoded.decode()?;
         drop(encoded);
         let chosen = catalog.find(&path)?;
-        fs::create_dir_all(&target)?;
-        let restore = Restore { catalog, top: open_top(&target)?, written, problems: Mutex::default() };
+        target.parent().map(fs::create_dir_all).transpose()?;
+        // If it is to get the backup's mode in the end, it is closed to others until then.
+        fs::DirBuilder::new().recursive(true).mode(if chosen.start == 0 { 0o700 } else { 0o777 }).create(&target)?;
+        let restore =
+            Restore { catalog, top: open_top(&target)?, written, problems: Mutex::default(), failed: Mutex::default() };
         restore.run(&client, &root, chosen.clone())?;
         let mut problems = restore.problems.into_inner();
         problems.sort_by(|a, b| a.path.cmp(&b.path));
@@ -67,6 +73,7 @@ pub(crate) struct Restore {
     pub top: OwnedFd,
     pub written: Arc<AtomicU64>,
     problems: Mutex<Vec<Problem>>,
+    failed: Mutex<HashSet<usize>>,
 }
 
 impl Restore {
@@ -111,6 +118,7 @@ impl Restore {
 
     pub fn note(&self, index: usize, outcome: io::Result<()>) {
         if let Err(error) = outcome {
+            self.failed.lock().insert(index);
             self.problems.lock().push(Problem::loss(&self.catalog.path(index), error));
         }
     }
@@ -179,9 +187,8 @@ impl Restore {
     }
 
     fn make_link(&self, cursor: &mut Cursor, index: usize, source: &mut Cursor, first: usize) -> io::Result<()> {
-        let path = Problem::loss(&self.catalog.path(first), "").path;
-        if self.problems.lock().iter().any(|problem| problem.is_loss && problem.path == path) {
-            return Err(io::Error::other(format!("it is a link to {path:?}, which failed")));
+        if self.failed.lock().contains(&first) {
+            return Err(io::Error::other(format!("it is a link to {:?}, which failed", self.catalog.path(first))));
         }
         let ((directory, entry), (source, first)) = (self.locate(cursor, index)?, self.locate(source, first)?);
         replace(

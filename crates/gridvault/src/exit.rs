@@ -26,6 +26,11 @@ pub fn report(error: &anyhow::Error, as_event: bool) -> ExitCode {
 
 fn code(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
     use gridvault_client::Error::{Broken, InDoubt, Input, NotAStream, Refused, TimedOut};
+    match cause.downcast_ref() {
+        Some(gridvault_directory::Error::Grid(cause)) => return code(cause),
+        Some(gridvault_directory::Error::NoSuchPath(_)) => return Some(3),
+        _ => {}
+    }
     let refusal = match cause.downcast_ref() {
         Some(Refused(refusal) | InDoubt(refusal @ Error::Denied(_))) => refusal,
         Some(TimedOut(_) | InDoubt(_)) => return Some(75),

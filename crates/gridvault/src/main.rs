@@ -70,7 +70,7 @@ impl Command {
             Self::Client(command) => {
                 allocator::tune_for_streaming();
                 // A put's work is in its jobs. More threads for the rest would only wake one another.
-                let is_put = matches!(command, commands::Command::Put(_));
+                let is_put = matches!(command, commands::Command::Put(_) | commands::Command::Backup(_));
                 block_on_with(
                     if is_put { Builder::new_current_thread() } else { Builder::new_multi_thread() },
                     command.run(grid),

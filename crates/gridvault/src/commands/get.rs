@@ -37,6 +37,9 @@ pub struct Args {
 pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
     let started = Instant::now();
     let root = client.look_up(&args.key, args.version.map(Version)).await?;
+    if gridvault_directory::is_directory(&root) {
+        bail!("{} is a directory; `gridvault restore` restores it", named(&root));
+    }
     let range = args.range.map_or(Ok(0..root.bytes), |range| range.within(root.bytes))?;
     let bytes = range.end - range.start;
     let download = client.get(&root, range);

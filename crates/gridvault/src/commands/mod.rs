@@ -1,7 +1,9 @@
 //! The commands that are clients of a grid.
 
+mod backup;
 mod console;
 mod expire;
+mod files;
 mod get;
 mod list;
 mod lock;
@@ -9,6 +11,7 @@ mod log;
 pub mod orders;
 mod put;
 mod remove;
+mod restore;
 mod roll;
 mod status;
 mod token;
@@ -22,6 +25,12 @@ pub enum Command {
     Put(put::Args),
     /// Restore a backup to a file, or to stdout
     Get(get::Args),
+    /// Store a directory as a new version of a key, reading only the files that have changed
+    Backup(backup::Args),
+    /// Restore a directory, or one path in it
+    Restore(restore::Args),
+    /// List the files in a backup of a directory
+    Files(files::Args),
     /// List backups
     Ls(list::Args),
     /// Retire all versions of a key so far, or one of them
@@ -50,6 +59,9 @@ impl Command {
         match self {
             Self::Put(args) => put::run(grid, args).await,
             Self::Get(args) => get::run(&grid.client()?, args).await,
+            Self::Backup(args) => backup::run(grid, args).await,
+            Self::Restore(args) => restore::run(&grid.client()?, args).await,
+            Self::Files(args) => files::run(&grid.client()?, args).await,
             Self::Ls(args) => list::run(&grid.client()?, args).await,
             Self::Rm(args) => remove::run(&grid.client()?, args).await,
             Self::Expire(args) => expire::run(&grid.client()?, args).await,

@@ -83,7 +83,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
 fn open(path: Option<&Path>) -> anyhow::Result<File> {
     match path.filter(|path| *path != "-") {
         Some(path) => {
-            anyhow::ensure!(!path.is_dir(), "{} is a folder; pipe it in through tar", path.display());
+            anyhow::ensure!(!path.is_dir(), "{} is a directory; `gridvault backup` stores those", path.display());
             File::open(path).with_context(|| format!("cannot open {}", path.display()))
         }
         None => Ok(io::stdin().as_fd().try_clone_to_owned().context("cannot read stdin")?.into()),

@@ -4,6 +4,7 @@ use anyhow::{Context, bail};
 use futures::{StreamExt, stream};
 use gridvault_api::{Health, Key, Order, Root, Status, Version};
 use gridvault_client::{Client, Error, Options, Progress};
+use gridvault_directory::Encoded;
 
 use super::console::{self, count, named, note, pace, print};
 
@@ -32,7 +33,8 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
 async fn one(client: &Client, root: &Root) -> anyhow::Result<()> {
     let (started, progress) = (Instant::now(), Progress::default());
     let bar = console::bar(Some(root.bytes));
-    let verified = console::showing(bar, |bar| bar.set_position(progress.done_bytes()), client.verify(root, &progress));
+    let verified =
+        console::showing(bar, |bar| bar.set_position(progress.done_bytes()), verify(client, root, &progress));
     match verified.await {
         Ok(()) => note(format_args!("{} is whole: read {}", named(root), pace(root.bytes, started.elapsed()))),
         Err(Error::Broken(why)) => {
@@ -42,6 +44,16 @@ async fn one(client: &Client, root: &Root) -> anyhow::Result<()> {
         Err(error) => return Err(error).with_context(|| format!("cannot verify {}", named(root))),
     }
     Ok(())
+}
+
+/// The catalog of a directory must also be one that can be restored.
+async fn verify(client: &Client, root: &Root, progress: &Progress) -> Result<(), Error> {
+    client.verify(root, progress).await?;
+    match Encoded::fetch(client, root).await.and_then(|catalog| catalog.decode()) {
+        Ok(_) | Err(gridvault_directory::Error::NotADirectory) => Ok(()),
+        Err(gridvault_directory::Error::Grid(error)) => Err(error),
+        Err(error) => Err(Error::Broken(error.to_string())),
+    }
 }
 
 fn is_in_trouble(status: &Status) -> bool {

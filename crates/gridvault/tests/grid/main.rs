@@ -3,6 +3,8 @@
 mod bad_input;
 mod benchmarks;
 mod collection;
+mod database;
+mod directories;
 mod failures;
 mod growth;
 mod harness;

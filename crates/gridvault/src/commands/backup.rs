@@ -1,0 +1,117 @@
+use std::{
+    fs,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, ensure};
+use gridvault_api::{Key, Until};
+use gridvault_client::PutOptions;
+use gridvault_directory::{BackedUp, BackupOptions, Exclusions, Problem};
+use gridvault_grpc::Traffic;
+use serde_json::json;
+
+use super::console::{self, count, named, note, size};
+use crate::connect::GridArgs;
+
+/// A full disk has something to say of every file.
+const MOST_PROBLEMS_SHOWN: usize = 1000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The backup's name, such as web1/home
+    key: Key,
+    /// The directory to store
+    dir: PathBuf,
+    /// Leave out what matches, as in .gitignore: `*.o`, `/build`, `cache/`, `!keep.o`
+    #[arg(long, value_name = "PATTERN")]
+    exclude: Vec<String>,
+    /// The same, with one pattern on each line
+    #[arg(long, value_name = "FILE", alias = "exclude-file")]
+    exclude_from: Vec<PathBuf>,
+    /// Do not enter other file systems
+    #[arg(long, short = 'x')]
+    one_file_system: bool,
+    /// Read all files, even those that have not changed since the key's newest version
+    #[arg(long)]
+    read_all: bool,
+    /// Retire the key's older versions in the same step. If any file cannot be read, nothing is stored or retired
+    #[arg(long)]
+    replace: bool,
+    /// Until then nobody, an administrator included, can retire this version
+    #[arg(long, value_name = "DURATION", value_parser = crate::units::parse_duration)]
+    lock_for: Option<Duration>,
+    /// Print what `put` does, and files, read_files, read_bytes and failed_files, as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
+    let traffic = Arc::<Traffic>::default();
+    let client = grid.counted_client(traffic.clone())?;
+    let put = PutOptions { replace: args.replace, lock: args.lock_for.map(Until::After), ..PutOptions::default() };
+    let progress = put.progress.clone();
+    let options = BackupOptions {
+        put,
+        exclusions: exclusions(&args)?,
+        one_file_system: args.one_file_system,
+        read_all: args.read_all,
+    };
+
+    let started = Instant::now();
+    let update = |bar: &indicatif::ProgressBar| {
+        bar.set_position(progress.done_bytes());
+        bar.set_message(format!("({} new)", size(progress.new_bytes())));
+    };
+    let backing_up = gridvault_directory::back_up(&client, &args.key, &args.dir, options);
+    let BackedUp { stored, files, read_files, read_bytes, problems } =
+        console::showing(console::bar(None), update, backing_up)
+            .await
+            .with_context(|| format!("cannot store {} as {}", args.dir.display(), console::shown(&args.key)))?;
+
+    let (root, sent_bytes, failed_files) = (&stored.root, traffic.sent_bytes(), report(&problems));
+    note(format_args!(
+        "Stored {}: {} with {} in {:.1} s; read {read_files} with {}, {} new, {} sent",
+        named(root),
+        count(files, "file"),
+        size(stored.bytes),
+        started.elapsed().as_secs_f64(),
+        size(read_bytes),
+        size(stored.new_bytes),
+        size(sent_bytes),
+    ));
+    if args.json {
+        console::print(json!({
+            "key": root.key, "version": root.version, "address": root.address.to_string(), "bytes": stored.bytes,
+            "new_bytes": stored.new_bytes, "sent_bytes": sent_bytes,
+            "files": files, "read_files": read_files, "read_bytes": read_bytes, "failed_files": failed_files,
+        }))?;
+    }
+    ensure!(
+        failed_files == 0,
+        "{} is stored, but lacks {} that could not be read",
+        named(root),
+        count(failed_files, "file")
+    );
+    Ok(())
+}
+
+fn exclusions(args: &Args) -> anyhow::Result<Exclusions> {
+    let read = |path: &PathBuf| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
+    let lists = args.exclude_from.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
+    let patterns = lists.iter().flat_map(|list| list.lines()).chain(args.exclude.iter().map(String::as_str));
+    Ok(Exclusions::new(&args.dir, patterns)?)
+}
+
+/// Returns how many of them are losses.
+pub fn report(problems: &[Problem]) -> usize {
+    let (losses, warnings): (Vec<_>, Vec<_>) = problems.iter().partition(|problem| problem.is_loss);
+    for problem in losses.iter().chain(&warnings).take(MOST_PROBLEMS_SHOWN) {
+        note(format_args!("{}: {problem}", if problem.is_loss { "error" } else { "warning" }));
+    }
+    if let Some(more @ 1..) = problems.len().checked_sub(MOST_PROBLEMS_SHOWN) {
+        note(format_args!("and {more} more"));
+    }
+    losses.len()
+}

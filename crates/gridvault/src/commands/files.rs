@@ -1,0 +1,83 @@
+use std::{
+    fmt::Write,
+    os::unix::ffi::OsStrExt,
+    path::PathBuf,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::Context;
+use gridvault_api::{Key, Version};
+use gridvault_client::Client;
+use gridvault_directory::{Encoded, Entry, Kind};
+use serde_json::json;
+
+use super::console::{named, print};
+
+const LINES_AT_ONCE: usize = 256;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The backup's name
+    key: Key,
+    /// Only this file or directory of the backup
+    path: Option<PathBuf>,
+    /// This version rather than the newest
+    #[arg(long, value_name = "V")]
+    version: Option<u64>,
+    /// One object a line, with path, type, bytes, mode, user, group, time (RFC 3339) and target
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
+    let root = client.look_up(&args.key, args.version.map(Version)).await?;
+    let cannot_list = || format!("cannot list {}", named(&root));
+    let catalog = Encoded::fetch(client, &root).await.and_then(|encoded| encoded.decode()).with_context(cannot_list)?;
+    let chosen = catalog.find(&args.path.unwrap_or_default()).with_context(cannot_list)?;
+    let line = |index| line(&shown(catalog.path(index).as_os_str().as_bytes()), &catalog.entries()[index], args.json);
+    for start in (chosen.start.max(1)..chosen.end).step_by(LINES_AT_ONCE) {
+        if !print((start..chosen.end).take(LINES_AT_ONCE).map(line).collect::<Vec<_>>().join("\n"))? {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn line(path: &str, entry: &Entry, as_json: bool) -> String {
+    let (letter, kind) = match entry.kind {
+        Kind::Directory => ('d', "directory"),
+        Kind::File(_) => ('-', "file"),
+        Kind::Symlink(_) => ('l', "symlink"),
+        Kind::Fifo => ('p', "fifo"),
+        Kind::Socket => ('s', "socket"),
+        Kind::CharacterDevice(..) => ('c', "character-device"),
+        Kind::BlockDevice(..) => ('b', "block-device"),
+    };
+    let target = if let Kind::Symlink(target) = &entry.kind { Some(shown(target)) } else { None };
+    let (Entry { mode, user, group, .. }, bytes) = (entry, entry.file().map_or(0, |file| file.bytes));
+    // RFC 3339 as this writes it goes from 1970 to 9999.
+    let seconds = entry.modified.seconds.clamp(0, 253_402_300_799) as u64;
+    let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string();
+    if as_json {
+        let mode = format!("{mode:04o}");
+        return json!({
+            "path": path, "type": kind, "bytes": bytes, "mode": mode, "user": user, "group": group, "time": time,
+            "target": target,
+        })
+        .to_string();
+    }
+    let target = target.map(|target| format!(" -> {target}")).unwrap_or_default();
+    format!("{letter} {mode:04o} {user:>5} {group:>5} {bytes:>12}  {time}  {path}{target}")
+}
+
+/// A name may be any bytes, and must not be able to drive the terminal or to pose as another.
+fn shown(name: &[u8]) -> String {
+    let mut shown = String::new();
+    for chunk in name.utf8_chunks() {
+        for c in chunk.valid().chars() {
+            if c.is_control() || c == '\\' { shown.extend(c.escape_default()) } else { shown.push(c) }
+        }
+        let _ = write!(shown, "{}", chunk.invalid().escape_ascii());
+    }
+    shown
+}

@@ -1,0 +1,46 @@
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Instant,
+};
+
+use anyhow::{Context, ensure};
+use gridvault_api::{Key, Version};
+use gridvault_client::Client;
+
+use super::{
+    backup::report,
+    console::{self, count, named, note, pace},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The backup's name
+    key: Key,
+    /// Where to restore it. Files of the same names are replaced, and all others stay
+    dir: PathBuf,
+    /// Only this file or directory of the backup, which goes to DIR/PATH
+    path: Option<PathBuf>,
+    /// This version rather than the newest
+    #[arg(long, value_name = "V")]
+    version: Option<u64>,
+}
+
+pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
+    let (started, written) = (Instant::now(), Arc::<AtomicU64>::default());
+    let root = client.look_up(&args.key, args.version.map(Version)).await?;
+    let bar = console::bar(args.path.is_none().then_some(root.bytes));
+    let path = args.path.unwrap_or_default();
+    let restoring = gridvault_directory::restore(client, &root, &args.dir, &path, written.clone());
+    let restored = console::showing(bar, |bar| bar.set_position(written.load(Relaxed)), restoring)
+        .await
+        .with_context(|| format!("cannot restore {} to {}", named(&root), args.dir.display()))?;
+    let failed = report(&restored.problems);
+    ensure!(failed == 0, "{} of {} could not be restored", count(failed, "file"), named(&root));
+    let (files, pace) = (count(restored.files, "file"), pace(written.load(Relaxed), started.elapsed()));
+    note(format_args!("Restored {}: {files} with {pace}", named(&root)));
+    Ok(())
+}

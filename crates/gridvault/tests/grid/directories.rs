@@ -1,0 +1,228 @@
+//! `backup`, `restore` and `files`, on a real file system.
+
+use std::{
+    collections::BTreeMap,
+    ffi::OsStr,
+    fs::{self, File, Permissions},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{FileExt, MetadataExt, PermissionsExt, lchown, symlink},
+        net::UnixListener,
+    },
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use gridvault_client::{Client, Options, PutOptions};
+use gridvault_directory::{Encoded, Entry, Kind, MARK};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, Timespec, Timestamps, XattrFlags};
+
+use crate::harness::{Grid, MIB, data, recipe};
+
+/// All that a restore promises, for each path.
+fn survey(top: &Path) -> BTreeMap<PathBuf, String> {
+    let (mut found, mut unseen, mut firsts) = (BTreeMap::new(), vec![PathBuf::new()], BTreeMap::new());
+    while let Some(name) = unseen.pop() {
+        let path = top.join(&name);
+        let about = path.symlink_metadata().unwrap();
+        if about.is_dir() {
+            let mut names: Vec<_> = path.read_dir().unwrap().map(|it| name.join(it.unwrap().file_name())).collect();
+            names.sort();
+            unseen.extend(names);
+        }
+        let contents =
+            about.is_file().then(|| gridvault_block::Block::leaf(fs::read(&path).unwrap()).address(Default::default()));
+        let mut attribute = [0; 16];
+        let attribute =
+            rustix::fs::lgetxattr(&path, "user.colour", &mut attribute).map(|length| attribute[..length].to_vec());
+        let first = firsts.entry(about.ino()).or_insert(name.clone());
+        let numbers = (about.mode(), about.uid(), about.gid(), about.mtime(), about.mtime_nsec(), about.rdev());
+        found.insert(name, format!("{numbers:?} {contents:?} {:?} {attribute:?} {first:?}", path.read_link().ok()));
+    }
+    found
+}
+
+#[track_caller]
+fn assert_restores(grid: &Grid, key: &str) {
+    let _ = fs::remove_dir_all(grid.path("out"));
+    grid.run(&format!("restore {key} out")).succeeds();
+    let [restored, original] = ["out", "in"].map(|top| survey(&grid.path(top)));
+    assert_eq!(restored.len(), original.len());
+    restored.iter().zip(&original).for_each(|(restored, original)| assert_eq!(restored, original));
+}
+
+fn write(path: PathBuf, contents: impl AsRef<[u8]>) {
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, contents).unwrap();
+}
+
+fn a_tree_of_oddities(top: &Path) {
+    let at = |name: &str| top.join(name);
+    write(at("a/b/large"), data(recipe(1, 5 * MIB)));
+    write(at("a/empty"), "");
+    write(at("a/set-id"), "#!/bin/sh");
+    fs::create_dir(at("hollow")).unwrap();
+    for name in
+        [&b"not \xff\xfe utf-8"[..], b"new\nline", b"-rf", b"back\\slash", b"...", &[b'x'; 255], "żółć".as_bytes()]
+    {
+        write(top.join(OsStr::from_bytes(name)), name);
+    }
+    symlink("a/b", at("link")).unwrap();
+    symlink("/nowhere", at("dangling")).unwrap();
+    fs::hard_link(at("a/b/large"), at("twin")).unwrap();
+    fs::hard_link(at("dangling"), at("a/dangling")).unwrap();
+    rustix::fs::mknodat(CWD, at("fifo"), FileType::Fifo, Mode::RUSR, 0).unwrap();
+    let sparse = File::create(at("sparse")).unwrap();
+    sparse.write_all_at(b"island", 9 * MIB).unwrap();
+    sparse.set_len(20 * MIB).unwrap();
+    // Not every system and not every user can have these.
+    let _ = UnixListener::bind(at("socket"));
+    let _ = rustix::fs::mknodat(CWD, at("null"), FileType::CharacterDevice, Mode::RUSR, rustix::fs::makedev(1, 3));
+    for name in ["a/set-id", "a/b", "link"] {
+        let _ = lchown(at(name), Some(1234), Some(5678));
+        let _ = rustix::fs::lsetxattr(at(name), "user.colour", b"blue\0", XattrFlags::empty());
+    }
+    fs::set_permissions(at("a/set-id"), Permissions::from_mode(0o6551)).unwrap();
+    fs::set_permissions(at("hollow"), Permissions::from_mode(0o1555)).unwrap();
+    for (name, tv_sec) in [("a/empty", -1_000_000), ("link", 1_000_000_000), ("a", 4_000_000_000), ("fifo", 7)] {
+        let time = Timespec { tv_sec, tv_nsec: 123_456_789 };
+        let times = Timestamps { last_access: time, last_modification: time };
+        rustix::fs::utimensat(CWD, at(name), &times, AtFlags::SYMLINK_NOFOLLOW).unwrap();
+    }
+}
+
+#[test]
+fn a_directory_comes_back_as_it_was() {
+    let grid = Grid::up("");
+    a_tree_of_oddities(&grid.path("in"));
+    let summary = grid.run("backup odd in --json").json();
+    assert!(summary["bytes"].as_u64().unwrap() < 6 * MIB, "holes and further links take no room");
+    assert_restores(&grid, "odd");
+    assert!(grid.path("out/sparse").metadata().unwrap().blocks() * 512 < MIB);
+    grid.run("restore odd out").succeeds();
+    assert_eq!(survey(&grid.path("out")), survey(&grid.path("in")));
+
+    // One link alone is the whole file.
+    grid.run("restore odd part twin").succeeds();
+    grid.run("restore odd part a/empty").succeeds();
+    assert!(fs::read(grid.path("part/twin")).unwrap() == data(recipe(1, 5 * MIB)));
+    assert_eq!(Vec::from_iter(survey(&grid.path("part")).into_keys()), ["", "a", "a/empty", "twin"].map(PathBuf::from));
+    grid.run("restore odd part a/missing").exits(3);
+
+    let paths = |line: &str| Vec::from_iter(grid.run(line).json_lines().iter().map(|file| file["path"].clone()));
+    assert_eq!(paths("files odd a/b --json"), ["a/b", "a/b/large"]);
+    assert_eq!(grid.run("files odd").succeeds().text().lines().count() as u64, summary["files"]);
+    grid.run("backup odd in --replace --exclude /* --exclude !/a --exclude b/ --exclude *ing").succeeds();
+    assert_eq!(paths("files odd --json"), ["a", "a/empty", "a/set-id"]);
+    assert_eq!(grid.run("ls --versions --json").json()["version"], 2);
+
+    grid.run("verify odd").succeeds();
+    assert!(grid.run("get odd").exits(1).stderr.contains("gridvault restore"));
+    grid.run("put stream").succeeds();
+    assert!(grid.run("restore stream out").exits(1).stderr.contains("gridvault get"));
+    grid.run("backup odd in/a/empty").exits(1);
+    grid.run("backup stream in/hollow --lock-for 1h").succeeds();
+    grid.run("restore stream hollow").succeeds();
+    grid.run("rm stream").exits(77);
+
+    // Deeper than a path may be long.
+    let deep = "for n in $(seq 60); do d=$(printf %0100d $n); mkdir $d; cd -P $d; done; echo bottom > file";
+    fs::create_dir(grid.path("deep")).unwrap();
+    assert!(
+        std::process::Command::new("bash")
+            .args(["-ec", deep])
+            .current_dir(grid.path("deep"))
+            .status()
+            .unwrap()
+            .success()
+    );
+    grid.run("backup deep deep").succeeds();
+    grid.run("restore deep deep-again").succeeds();
+    assert_eq!(grid.run("backup deep deep-again --json").json()["read_bytes"], 7);
+}
+
+#[test]
+fn later_nights_read_and_store_only_what_has_changed() {
+    let grid = Grid::up("");
+    let file = |number: u64| grid.path(&format!("in/{}/{number}", number % 37));
+    let bytes = |number: u64| if number.is_multiple_of(500) { MIB } else { number % 9000 };
+    (0..3000).for_each(|number| write(file(number), data(recipe(number, bytes(number) + 3000))));
+    let back_up = || grid.run("backup many in --replace --json").json();
+    let first = back_up();
+    assert!(grid.status().blocks < 600, "small files share their blocks");
+    let same = back_up();
+    assert_eq!([&same["read_files"], &same["new_bytes"]], [0, 0]);
+    assert_eq!(same["address"], first["address"]);
+
+    for night in 1..4 {
+        // Even a change that leaves the size and the time as they were.
+        let sly = File::options().write(true).open(file(night)).unwrap();
+        let modified = sly.metadata().unwrap().modified().unwrap();
+        sly.write_all_at(b"sly", 0).and_then(|()| sly.set_modified(modified)).unwrap();
+        (0..20).for_each(|n| write(file(n * 97 + night + 10), format!("night {night}")));
+        fs::remove_file(file(night * 500)).unwrap();
+        write(file(night * 500).join("now a directory"), "new");
+        let summary = back_up();
+        assert_eq!(summary["read_files"], 22);
+        assert!(summary["new_bytes"].as_u64().unwrap() < 200_000, "{summary}");
+        grid.run("gc").succeeds();
+        assert_restores(&grid, "many");
+    }
+
+    // What is left of leaves that are mostly dead is packed anew.
+    (0..3000).filter(|number| number % 5 > 0).for_each(|number| fs::remove_file(file(number)).unwrap());
+    let live: u64 = grid.run("backup fresh in --json").json()["bytes"].as_u64().unwrap();
+    assert!(back_up()["bytes"].as_u64().unwrap() < live / 4 * 5);
+    assert_restores(&grid, "many");
+}
+
+#[test]
+fn a_restore_writes_nothing_outside_its_directory() {
+    let grid = Grid::up("");
+    write(grid.path("outside/victim"), "untouched");
+    let before = survey(&grid.path("outside"));
+
+    // Traps that lie in wait in the directory.
+    ["in/folder/victim", "in/soft", "in/hard"].into_iter().for_each(|name| write(grid.path(name), "from the backup"));
+    grid.run("backup honest in").succeeds();
+    for path in ["", "folder/victim"] {
+        let _ = fs::remove_dir_all(grid.path("out"));
+        fs::create_dir(grid.path("out")).unwrap();
+        symlink("../outside", grid.path("out/folder")).unwrap();
+        symlink("../outside/victim", grid.path("out/soft")).unwrap();
+        fs::hard_link(grid.path("outside/victim"), grid.path("out/hard")).unwrap();
+        grid.run(&format!("restore honest out {path}")).succeeds();
+        assert_eq!(fs::read(grid.path("out/folder/victim")).unwrap(), b"from the backup");
+    }
+
+    // Catalogs that no backup would write.
+    let entry =
+        |depth, name: &str, kind| Entry { depth, name: name.as_bytes().into(), mode: 0o777, kind, ..Entry::default() };
+    let (link, file) = (|to: &str| Kind::Symlink(to.as_bytes().into()), || Kind::File(Default::default()));
+    let linked = |entry| Entry { link: Some(Box::new((1, 1))), ..entry };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let gateway = Arc::new(grid.gateway());
+    let host = runtime.block_on(async { gridvault_os::OsHost::current() });
+    let client = Client::new(host, vec![grid.endpoint()], move |_| Ok(gateway.clone()), Options::default());
+    for (code, entries) in [
+        (1, vec![entry(1, "../outside/victim", file())]),
+        (1, vec![entry(1, "a", link("../outside")), entry(2, "victim", file())]),
+        (1, vec![entry(1, "a", link("../outside")), entry(1, "a", Kind::Directory), entry(2, "victim", file())]),
+        (0, vec![linked(entry(1, "a", link("../outside/victim"))), linked(entry(1, "b", file()))]),
+        (0, vec![entry(1, "a", Kind::Fifo), entry(1, "b", file())]),
+    ] {
+        let pieces = Encoded::new([&entry(0, "", Kind::Directory)].into_iter().chain(&entries), 0).into_pieces();
+        let options = PutOptions { metadata: MARK.into(), ..PutOptions::default() };
+        let pieces = futures::stream::iter(pieces.into_iter().map(Ok));
+        runtime.block_on(client.put_pieces(&"hostile".parse().unwrap(), pieces, options)).unwrap();
+        grid.run("restore hostile out").exits(code);
+        grid.run("verify hostile").exits(code);
+    }
+    assert_eq!(survey(&grid.path("outside")), before);
+
+    // Nor does a catalog that cannot be built on stop the next backup.
+    let options = PutOptions { metadata: MARK.into(), ..PutOptions::default() };
+    runtime.block_on(client.put_bytes(&"hostile".parse().unwrap(), "no catalog at all", options)).unwrap();
+    grid.run("backup hostile in").succeeds();
+    assert_restores(&grid, "hostile");
+}
