@@ -1,4 +1,5 @@
 mod block;
+mod catalog;
 mod chain;
 mod clients;
 mod config;
@@ -30,4 +31,4 @@ macro_rules! targets {
 }
 
 pub static TARGETS: &[Target] =
-    &targets![grpc, clients, block, tree, framing, node, wires, disk, chain, map, registry, config];
+    &targets![grpc, clients, block, tree, catalog, framing, node, wires, disk, chain, map, registry, config];

@@ -1,18 +1,14 @@
-use std::{
-    fs,
-    path::PathBuf,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{fs, path::PathBuf, sync::Arc, time::Instant};
 
 use anyhow::{Context, ensure};
-use gridvault_api::{Key, Until};
-use gridvault_client::PutOptions;
+use gridvault_api::Key;
 use gridvault_directory::{BackedUp, BackupOptions, Exclusions, Problem};
 use gridvault_grpc::Traffic;
-use serde_json::json;
 
-use super::console::{self, count, named, note, size};
+use super::{
+    console::{self, count, named, note, size},
+    put::{Terms, summary},
+};
 use crate::connect::GridArgs;
 
 /// A full disk has something to say of every file.
@@ -36,12 +32,8 @@ pub struct Args {
     /// Read all files, even those that have not changed since the key's newest version
     #[arg(long)]
     read_all: bool,
-    /// Retire the key's older versions in the same step. If any file cannot be read, nothing is stored or retired
-    #[arg(long)]
-    replace: bool,
-    /// Until then nobody, an administrator included, can retire this version
-    #[arg(long, value_name = "DURATION", value_parser = crate::units::parse_duration)]
-    lock_for: Option<Duration>,
+    #[command(flatten)]
+    terms: Terms,
     /// Print what `put` does, and files, read_files, read_bytes and failed_files, as JSON
     #[arg(long)]
     json: bool,
@@ -49,8 +41,7 @@ pub struct Args {
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let traffic = Arc::<Traffic>::default();
-    let client = grid.counted_client(traffic.clone())?;
-    let put = PutOptions { replace: args.replace, lock: args.lock_for.map(Until::After), ..PutOptions::default() };
+    let (client, put) = args.terms.prepare(grid, &args.key, &traffic)?;
     let progress = put.progress.clone();
     let options = BackupOptions {
         put,
@@ -82,11 +73,10 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         size(sent_bytes),
     ));
     if args.json {
-        console::print(json!({
-            "key": root.key, "version": root.version, "address": root.address.to_string(), "bytes": stored.bytes,
-            "new_bytes": stored.new_bytes, "sent_bytes": sent_bytes,
-            "files": files, "read_files": read_files, "read_bytes": read_bytes, "failed_files": failed_files,
-        }))?;
+        let mut summary = summary(&stored, sent_bytes);
+        (summary["files"], summary["failed_files"]) = (files.into(), failed_files.into());
+        (summary["read_files"], summary["read_bytes"]) = (read_files.into(), read_bytes.into());
+        console::print(summary)?;
     }
     ensure!(
         failed_files == 0,

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::Context;
 use gridvault_api::{Key, Token, Until};
-use gridvault_client::{Progress, PutOptions};
+use gridvault_client::{Client, PutOptions, Stored};
 use gridvault_grpc::Traffic;
 use serde_json::json;
 
@@ -22,35 +22,44 @@ pub struct Args {
     key: Key,
     /// What to store [default: stdin]
     file: Option<PathBuf>,
+    #[command(flatten)]
+    terms: Terms,
+    /// Print key, version, address, bytes, new_bytes and sent_bytes as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// How the new version is retained.
+#[derive(clap::Args)]
+pub struct Terms {
     /// Retire the key's older versions in the same step
     #[arg(long)]
     replace: bool,
     /// Until then nobody, an administrator included, can retire this version
     #[arg(long, value_name = "DURATION", value_parser = crate::units::parse_duration)]
     lock_for: Option<std::time::Duration>,
-    /// Print key, version, address, bytes, new_bytes and sent_bytes as JSON
-    #[arg(long)]
-    json: bool,
+}
+
+impl Terms {
+    pub fn prepare(&self, grid: &GridArgs, key: &Key, traffic: &Arc<Traffic>) -> anyhow::Result<(Client, PutOptions)> {
+        let config = grid.config()?;
+        // The grid would refuse too, but only after the whole backup had been sent.
+        if let Some(grant) = config.token.as_ref().and_then(|token| Token::claim(&token.id).ok()) {
+            let allowed = if self.replace { grant.may_retire(key) } else { grant.may_retain(key) };
+            allowed.with_context(|| format!("cannot store {}", console::shown(key)))?;
+        }
+        let options =
+            PutOptions { replace: self.replace, lock: self.lock_for.map(Until::After), ..PutOptions::default() };
+        Ok((grid.client_with(&config, traffic.clone())?, options))
+    }
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let traffic = Arc::<Traffic>::default();
-    let config = grid.config()?;
-    // The grid would refuse too, but only after the whole backup had been sent.
-    if let Some(grant) = config.token.as_ref().and_then(|token| Token::claim(&token.id).ok()) {
-        let allowed = if args.replace { grant.may_retire(&args.key) } else { grant.may_retain(&args.key) };
-        allowed.with_context(|| format!("cannot store {}", console::shown(&args.key)))?;
-    }
-    let client = grid.client_with(&config, traffic.clone())?;
+    let (client, options) = args.terms.prepare(grid, &args.key, &traffic)?;
     let file = open(args.file.as_deref())?;
     let bar = console::bar(file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len()));
-    let progress = Arc::<Progress>::default();
-    let options = PutOptions {
-        replace: args.replace,
-        lock: args.lock_for.map(Until::After),
-        progress: progress.clone(),
-        ..PutOptions::default()
-    };
+    let progress = options.progress.clone();
 
     console::widen_pipe(&file);
     let pieces = gridvault_os::pieces(file, client.options().piece_bytes());
@@ -67,17 +76,22 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let (pace, new, sent) = (pace(stored.bytes, started.elapsed()), size(stored.new_bytes), size(sent_bytes));
     note(format_args!("Stored {}: {pace}, {new} new, {sent} sent", named(root)));
     if args.json {
-        console::print(json!({
-            "key": root.key,
-            "version": root.version,
-            "address": root.address.to_string(),
-            "bytes": stored.bytes,
-            "new_bytes": stored.new_bytes,
-            "sent_bytes": sent_bytes,
-            "locked_until": (root.locked_until_ms > 0).then(|| root.lock_ends()),
-        }))?;
+        console::print(summary(&stored, sent_bytes))?;
     }
     Ok(())
+}
+
+pub fn summary(stored: &Stored, sent_bytes: u64) -> serde_json::Value {
+    let root = &stored.root;
+    json!({
+        "key": root.key,
+        "version": root.version,
+        "address": root.address.to_string(),
+        "bytes": stored.bytes,
+        "new_bytes": stored.new_bytes,
+        "sent_bytes": sent_bytes,
+        "locked_until": (root.locked_until_ms > 0).then(|| root.lock_ends()),
+    })
 }
 
 fn open(path: Option<&Path>) -> anyhow::Result<File> {
