@@ -44,6 +44,9 @@ enum Command {
     /// Run a coordinator, or rebuild its registry
     #[command(subcommand)]
     Coordinator(daemon::coordinator::Command),
+    /// Run an S3 endpoint, or print credentials for one
+    #[command(subcommand)]
+    S3(daemon::s3::Command),
     /// Make a grid's authority, and credentials for its machines
     #[command(subcommand)]
     Authority(authority::Command),
@@ -79,6 +82,7 @@ impl Command {
             Self::Node(NodeCommand::Order(order)) => block_on(async { order.run(&grid.client()?).await }),
             Self::Node(NodeCommand::Run(node)) => node.run(),
             Self::Coordinator(command) => command.run(),
+            Self::S3(command) => command.run(grid),
             Self::Inspect(command) => command.run(),
             Self::Authority(command) => command.run(),
             Self::Local(command) => command.run(),
@@ -90,6 +94,8 @@ impl Command {
     fn log_level(&self) -> &'static str {
         match self {
             Self::Node(NodeCommand::Run(_)) | Self::Coordinator(_) => "info",
+            // It would log every 404 as an error.
+            Self::S3(_) => "info,s3s=off",
             _ => "warn",
         }
     }

@@ -31,6 +31,17 @@ pub struct Pass {
     pub(crate) authorization: Option<HeaderValue>,
 }
 
+impl Pass {
+    /// For one who makes its own tokens. Without TLS the token is left out.
+    pub fn new(tls: Connector, token: &Token) -> Self {
+        Self { authorization: tls.0.as_ref().and_then(|_| bearer(token)), tls }
+    }
+}
+
+fn bearer(token: &Token) -> Option<HeaderValue> {
+    format!("Bearer {}", token.text().expose()).try_into().ok()
+}
+
 impl ClientConfig {
     pub fn read(path: &Path) -> io::Result<Self> {
         Self::parse(&fs::read_to_string(path)?)
@@ -56,10 +67,7 @@ impl ClientConfig {
         let authorization = match &self.token {
             None => None,
             Some(_) if tls.is_none() => return Err(io::Error::other("a token is never sent without an `authority`")),
-            Some(token) => {
-                let value = HeaderValue::try_from(format!("Bearer {}", token.text().expose()));
-                Some(value.map_err(|_| io::Error::other("the token is damaged"))?)
-            }
+            Some(token) => Some(bearer(token).ok_or_else(|| io::Error::other("the token is damaged"))?),
         };
         Ok(Pass { tls: Connector(tls), authorization })
     }

@@ -50,6 +50,7 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
     ensure!(policy != Policy::default(), "this policy would keep nothing; if that is meant, use `gridvault rm`");
 
     let mut roots = client.list_all(&args.prefix, true).await?;
+    roots.retain(|root| !root.key.is_reserved());
     if args.together {
         roots.sort_by_key(|root| root.time_ms);
     }

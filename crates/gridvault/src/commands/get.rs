@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use gridvault_api::{Key, Version};
+use gridvault_api::{Error, Key, Version};
 use gridvault_client::{Client, Download};
 use tempfile::TempPath;
 use tokio::{
@@ -39,6 +39,9 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
     let root = client.look_up(&args.key, args.version.map(Version)).await?;
     if gridvault_directory::is_directory(&root) {
         bail!("{} is a directory; `gridvault restore` restores it", named(&root));
+    }
+    if gridvault_s3::is_delete_marker(&root) {
+        bail!(Error::NotFound(format!("{} says that it was deleted through S3; see `ls --versions`", named(&root))));
     }
     let range = args.range.map_or(Ok(0..root.bytes), |range| range.within(root.bytes))?;
     let bytes = range.end - range.start;

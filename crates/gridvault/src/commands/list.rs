@@ -1,6 +1,7 @@
 use std::pin::pin;
 
 use futures::TryStreamExt;
+use gridvault_api::RESERVED_KEYS;
 use gridvault_client::Client;
 use serde_json::json;
 
@@ -13,27 +14,34 @@ pub struct Args {
     /// Every live version of each key, not just the newest
     #[arg(long)]
     versions: bool,
-    /// One object a line, with key, version, bytes, time (RFC 3339), address, locked_until, token and domain
+    /// One object a line, with key, version, bytes, time (RFC 3339), address, locked_until, token, domain and
+    /// delete_marker
     #[arg(long)]
     json: bool,
 }
 
 pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
-    let mut roots = pin!(client.list(&args.prefix.unwrap_or_default(), args.versions));
+    let prefix = args.prefix.unwrap_or_default();
+    let mut roots = pin!(client.list(&prefix, args.versions));
     while let Some(root) = roots.try_next().await? {
+        let is_marker = gridvault_s3::is_delete_marker(&root);
+        if root.key.is_reserved() && !prefix.starts_with(RESERVED_KEYS) || is_marker && !args.versions {
+            continue;
+        }
         let locked_until = (root.locked_until_ms > 0).then(|| root.lock_ends());
         let line = if args.json {
             let (time, address) = (time(&root), root.address.to_string());
             json!({
                 "key": root.key, "version": root.version, "bytes": root.bytes, "time": time, "address": address,
                 "locked_until": locked_until, "token": root.token, "domain": root.domain,
+                "delete_marker": is_marker,
             })
             .to_string()
         } else {
             format!(
                 "{}  {:>10}  {:>6}  {}{}",
                 time(&root),
-                size(root.bytes),
+                if is_marker { "deleted".into() } else { size(root.bytes) },
                 format!("v{}", root.version),
                 shown(&root.key),
                 locked_until.map(|time| format!("  (lock until {time})")).unwrap_or_default()

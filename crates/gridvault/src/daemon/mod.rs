@@ -3,6 +3,7 @@
 pub mod coordinator;
 pub mod node;
 pub mod options;
+pub mod s3;
 pub mod security;
 mod watched;
 

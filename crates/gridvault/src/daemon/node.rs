@@ -18,7 +18,7 @@ use super::{advertised, coordinator, host_name, listen, options, security::Secur
 use crate::units::Size;
 
 const PEER_LISTEN: &str = "127.0.0.1:7411";
-const GATEWAY_LISTEN: &str = "127.0.0.1:7412";
+pub const GATEWAY_LISTEN: &str = "127.0.0.1:7412";
 /// Tasks only pass messages around. Hashing, coding and disks have threads of their own.
 const MOST_THREADS: usize = 8;
 

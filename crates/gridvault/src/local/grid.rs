@@ -18,7 +18,10 @@ use serde::{Deserialize, Serialize};
 use super::{ports, process::Process};
 use crate::{
     authority,
-    daemon::options::{SettingsOptions, overlay},
+    daemon::{
+        options::{SettingsOptions, overlay},
+        s3,
+    },
     units::Size,
 };
 
@@ -56,6 +59,7 @@ pub enum Role {
     Etcd,
     Coordinator,
     Node,
+    S3,
 }
 
 impl Role {
@@ -64,6 +68,7 @@ impl Role {
             Self::Etcd => "etcd",
             Self::Coordinator => "coordinator",
             Self::Node => "node",
+            Self::S3 => "s3",
         }
     }
 
@@ -71,7 +76,7 @@ impl Role {
         match self {
             Self::Node => 3,
             Self::Coordinator => 2,
-            Self::Etcd => 1,
+            Self::Etcd | Self::S3 => 1,
         }
     }
 }
@@ -165,6 +170,10 @@ impl Grid {
         {
             config.token = before.token.or(config.token);
         }
+        if let Some(endpoint) = self.with_role(Role::S3).next().map(|member| member.endpoint(0)) {
+            let credentials = s3::environment(config.token.clone());
+            write_secret(&self.dir.join("s3.env"), format!("AWS_ENDPOINT_URL=http://{endpoint}\n{credentials}"))?;
+        }
         Ok(write_secret(&self.client_config(), config.text()?)?)
     }
 
@@ -208,7 +217,7 @@ impl Grid {
 
     /// Keeps those that `given` is silent on.
     pub fn set_options(&mut self, given: &GridOptions) -> anyhow::Result<()> {
-        let running = self.members().iter().any(|member| member.pid().is_some());
+        let running = self.is_running();
         ensure!(given.insecure.is_none() || !self.is_secure() || !running, "stop the grid before making it --insecure");
         self.record.options = overlay(&self.record.options, given)?;
         Ok(())
@@ -244,6 +253,11 @@ impl Grid {
 
     pub fn names(&self, wanted: impl Fn(&Member) -> bool) -> Vec<String> {
         self.members().iter().filter(|member| wanted(member)).map(|member| member.name.clone()).collect()
+    }
+
+    /// The S3 endpoint is only a client, and does not count.
+    pub fn is_running(&self) -> bool {
+        self.members().iter().any(|member| member.role != Role::S3 && member.pid().is_some())
     }
 
     pub fn has_etcd(&self) -> bool {

@@ -19,7 +19,7 @@ use super::{
     ports::{self, Turn},
     process::{self, Process},
 };
-use crate::daemon::{coordinator, node};
+use crate::daemon::{coordinator, node, s3};
 
 const BIND_PATIENCE: Duration = Duration::from_secs(20);
 /// A node that is still reading its disks after this long is left to it.
@@ -58,12 +58,12 @@ pub fn start(grid: &mut Grid, names: &[String]) -> anyhow::Result<Vec<String>> {
 
 /// A member keeps its ports unless something else has taken them.
 fn assign_ports(grid: &mut Grid, chosen: &[usize], turn: &Turn) -> anyhow::Result<()> {
-    let others_run = grid.members().iter().any(|member| member.pid().is_some());
+    let others_run = grid.is_running();
     for &at in chosen {
         let member = &mut grid.members_mut()[at];
         if !member.ports.iter().all(|&port| ports::is_free(port)) {
             eprintln!("{} moves to other ports, since its own have been taken.", member.name);
-            if others_run && member.role != Role::Node {
+            if others_run && matches!(member.role, Role::Coordinator | Role::Etcd) {
                 eprintln!("The processes that are running will not find it before `gridvault local down` and `up`.");
             }
             member.ports.clear();
@@ -84,6 +84,7 @@ fn spawn(grid: &Grid, member: &Member) -> anyhow::Result<Process> {
     let command = match member.role {
         Role::Node => daemon(grid, member, &node_options(grid, member))?,
         Role::Coordinator => daemon(grid, member, &coordinator_options(grid, member))?,
+        Role::S3 => daemon(grid, member, &s3_options(grid, member))?,
         Role::Etcd => etcd::command(grid, member),
     };
     Process::spawn(&command, &grid.working_folder(), &grid.log(member))
@@ -126,6 +127,20 @@ pub fn coordinator_options(grid: &Grid, member: &Member) -> coordinator::Options
         form_at: Some(grid.with_role(Role::Node).count()),
         registry: registry(grid, member),
         settings: grid.options().settings.clone(),
+    }
+}
+
+fn s3_options(grid: &Grid, member: &Member) -> s3::Options {
+    s3::Options {
+        listen: Some(member.endpoint(0)),
+        gateways: grid.with_role(Role::Node).map(|node| node.endpoint(GATEWAY_PORT)).collect(),
+        credentials: grid.credentials(member),
+        // Each tool has a way of its own to trust an authority, and a signature does not give its secret away.
+        plain: Some(true),
+        insecure: grid.options().insecure,
+        // A script that kills all that `local ls --json` lists, and removes the folder, leaves nothing behind.
+        end_with: Some(grid.config(member)),
+        ..s3::Options::default()
     }
 }
 

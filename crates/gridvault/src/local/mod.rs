@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! DIR/client.toml        for --config, with the first administrator's token
+//! DIR/s3.env             the same for S3 tools
 //! DIR/authority/         signs certificates and tokens
 //! DIR/grid.json          the grid's options, and each process's ports and pid
 //! DIR/config/NAME.toml   written afresh at each start
@@ -25,7 +26,7 @@ use clap::Subcommand;
 use gridvault_protocol::SLOTS;
 use serde::Serialize;
 
-use self::grid::{Grid, GridOptions, Role};
+use self::grid::{Grid, GridOptions, Member, Role};
 use crate::{block_on, daemon, folders};
 
 const USUAL_NODES: u16 = 16;
@@ -59,6 +60,9 @@ enum Command {
         /// Print an array with the name, role, pid and dir of each
         #[arg(long)]
         json: bool,
+        /// Put the S3 endpoint in that array too
+        #[arg(long, requires = "json")]
+        all: bool,
     },
     /// Start stopped processes on their folders, in whatever state those are
     Start {
@@ -93,7 +97,7 @@ impl Args {
         let dir = || anyhow::Ok(std::path::absolute(self.dir.map_or_else(folders::default_local, Ok)?)?);
         match self.command {
             Command::Up { nodes, etcd, options } => up(Grid::lock_or_create(dir()?, etcd)?, nodes, &options),
-            Command::Ls { json } => list(&Grid::read(dir()?)?, json),
+            Command::Ls { json, all } => list(&Grid::read(dir()?)?, json, all),
             Command::Start { names } => start(Grid::lock(dir()?)?, &names),
             Command::Restart { names } => restart(Grid::lock(dir()?)?, &names),
             Command::Add { count } => add(Grid::lock(dir()?)?, count.into()),
@@ -110,6 +114,11 @@ fn up(mut grid: Grid, nodes: Option<u16>, options: &GridOptions) -> anyhow::Resu
     ensure!(wanted >= present, "this grid has {present} nodes already; to retire one, use `gridvault node drain`");
     grid.set_options(options)?;
     grid.add(Role::Node, wanted - present);
+    grid.add(Role::S3, 1 - grid.with_role(Role::S3).count());
+    if !grid.is_running() {
+        // The nodes may be about to move to other ports.
+        stop(&grid, Role::S3)?;
+    }
     let stopped = grid.names(|member| member.pid().is_none());
     let failures = launch::start(&mut grid, &stopped)?;
     grid.unlock();
@@ -137,7 +146,9 @@ fn start(mut grid: Grid, names: &[String]) -> anyhow::Result<()> {
     for member in members.iter().filter(|member| member.pid().is_some()) {
         eprintln!("{} is running already", member.name);
     }
-    let stopped = grid.names(|member| names.contains(&member.name) && member.pid().is_none());
+    // A script that starts all that `ls --json` lists has never heard of the S3 endpoint.
+    let is_wanted = |member: &Member| names.contains(&member.name) || member.role == Role::S3;
+    let stopped = grid.names(|member| is_wanted(member) && member.pid().is_none());
     start_all(&mut grid, &stopped)
 }
 
@@ -154,8 +165,7 @@ fn start_all(grid: &mut Grid, names: &[String]) -> anyhow::Result<()> {
 }
 
 fn add(mut grid: Grid, count: usize) -> anyhow::Result<()> {
-    let up = grid.members().iter().any(|member| member.pid().is_some());
-    ensure!(up, "the grid is down; start it with `gridvault local up` first");
+    ensure!(grid.is_running(), "the grid is down; start it with `gridvault local up` first");
     let added = grid.add(Role::Node, count);
     start_all(&mut grid, &added)?;
     grid.unlock();
@@ -181,7 +191,7 @@ fn down(dir: PathBuf) -> anyhow::Result<()> {
     }
     let grid = Grid::lock(dir)?;
     // Coordinators go first, or they would set about replacing the nodes.
-    [Role::Coordinator, Role::Node, Role::Etcd].into_iter().try_for_each(|role| stop(&grid, role))?;
+    [Role::S3, Role::Coordinator, Role::Node, Role::Etcd].into_iter().try_for_each(|role| stop(&grid, role))?;
     println!("The grid is down. Its data is kept in {}.", grid.dir().display());
     Ok(())
 }
@@ -201,8 +211,10 @@ struct Row<'a> {
     endpoints: Vec<String>,
 }
 
-fn list(grid: &Grid, json: bool) -> anyhow::Result<()> {
-    let rows = grid.members().iter().map(|member| Row {
+fn list(grid: &Grid, json: bool, all: bool) -> anyhow::Result<()> {
+    // Scripts take each process in the JSON for a part of the grid, which they may kill without harm to its clients.
+    let members = grid.members().iter().filter(|member| member.role != Role::S3 || all || !json);
+    let rows = members.map(|member| Row {
         name: &member.name,
         role: member.role,
         pid: member.pid(),

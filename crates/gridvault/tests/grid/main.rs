@@ -13,4 +13,5 @@ mod monitoring;
 mod nights;
 mod packaging;
 mod returning;
+mod s3;
 mod versions;

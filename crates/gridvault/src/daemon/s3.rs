@@ -1,0 +1,133 @@
+//! `gridvault s3`.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::Context;
+use clap::{Args, Subcommand};
+use gridvault_api::{Grant, Token, TokenKey};
+use gridvault_grpc::Pass;
+use gridvault_os::OsHost;
+use gridvault_platform::Endpoint;
+use gridvault_tls::{Acceptor, Connector};
+use serde::{Deserialize, Serialize};
+
+use super::{listen, node::GATEWAY_LISTEN, options, security::Security};
+use crate::{
+    allocator,
+    connect::{self, GridArgs},
+    units::{Size, Span},
+};
+
+const LISTEN: &str = "127.0.0.1:7413";
+const MEMORY_BYTES: u64 = 1 << 30;
+const ABANDON_AFTER: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+/// Less than the minute after which most S3 clients give up, so that they are told why.
+const GRID_PATIENCE: Duration = Duration::from_secs(50);
+const MOST_THREADS: usize = 16;
+/// S3 clients insist on signing, even for a grid that asks for no tokens.
+const NO_SECRET: TokenKey = TokenKey([0; 32]);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run an S3 endpoint in the foreground
+    Run {
+        /// A TOML file of these options, with `_` for `-`, and a list for `gateways`. Flags override it
+        file: Option<PathBuf>,
+        #[command(flatten)]
+        options: Box<Options>,
+    },
+    /// Print the configuration's token as S3 credentials, in NAME=value lines
+    Env,
+}
+
+#[derive(Args, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Options {
+    /// Where to listen for S3 clients [default: 127.0.0.1:7413]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen: Option<String>,
+    /// Where any node listens for clients. The others are found through it [default: 127.0.0.1:7412]
+    #[arg(long = "gateway", value_name = "HOST:PORT", value_delimiter = ',')]
+    pub gateways: Vec<Endpoint>,
+    /// What `gridvault authority issue` made for this machine [default: /etc/gridvault/credentials]
+    #[arg(long, value_name = "FOLDER")]
+    pub credentials: Option<PathBuf>,
+    /// Speak HTTP without TLS: on the loopback interface, or behind a proxy that has it
+    #[arg(long, num_args = 0, default_missing_value = "true")]
+    pub plain: Option<bool>,
+    /// For a grid that runs with --insecure: whoever can connect can read and destroy everything
+    #[arg(long, num_args = 0, default_missing_value = "true")]
+    pub insecure: Option<bool>,
+    /// Also take BUCKET.DOMAIN for a bucket's address
+    #[arg(long)]
+    pub domain: Option<String>,
+    /// For the data of all requests together [default: 1GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<Size>,
+    /// Retire a multipart upload that has had no new part for this long [default: 7d]
+    #[arg(long, value_name = "DURATION")]
+    pub abandon_after: Option<Span>,
+    /// End when this file has gone. For `gridvault local`
+    #[arg(long, hide = true)]
+    pub end_with: Option<PathBuf>,
+}
+
+impl Command {
+    pub fn run(self, grid: &GridArgs) -> anyhow::Result<()> {
+        match self {
+            Self::Run { file, options } => {
+                let options = options::load(file.as_deref(), *options)?;
+                allocator::tune_for_streaming();
+                super::run(gridvault_os::cores().min(MOST_THREADS), serve(options))
+            }
+            Self::Env => {
+                print!("{}", environment(grid.config()?.token));
+                Ok(())
+            }
+        }
+    }
+}
+
+pub fn environment(token: Option<Token>) -> String {
+    let Token { id, secret } = token.unwrap_or_else(|| NO_SECRET.sign(&Grant::founder()));
+    format!("AWS_ACCESS_KEY_ID={id}\nAWS_SECRET_ACCESS_KEY={}\nAWS_REGION={}\n", secret.expose(), gridvault_s3::REGION)
+}
+
+async fn serve(options: Options) -> anyhow::Result<()> {
+    // Unlike a node it has no state that a panic could leave wrong, so one ends only its connection.
+    drop(std::panic::take_hook());
+    let security = Security::load(options.credentials.as_deref(), options.insecure)?;
+    let trust = security.0.as_ref().map(|credentials| gridvault_tls::client_config(credentials.authority(), &["h2"]));
+    let trust = Connector(trust.transpose().context("cannot use the credentials")?);
+    let gateways = if options.gateways.is_empty() { vec![GATEWAY_LISTEN.into()] } else { options.gateways };
+    let (host, patient) =
+        (OsHost::current(), gridvault_client::Options { timeout: GRID_PATIENCE, ..Default::default() });
+    let connect = move |token| {
+        connect::client(host.clone(), gateways.clone(), Pass::new(trust.clone(), &token), patient, Default::default())
+    };
+    let endpoint = gridvault_s3::Endpoint {
+        token_key: security.token_key().unwrap_or(NO_SECRET),
+        connect: Box::new(connect),
+        tls: if options.plain == Some(true) { Acceptor::default() } else { security.acceptor(&["http/1.1"])? },
+        memory_bytes: options.memory.map_or(MEMORY_BYTES, Size::bytes),
+        abandon_after: options.abandon_after.map_or(ABANDON_AFTER, Span::duration),
+        domain: options.domain,
+    };
+    let listener = listen(options.listen.as_deref().unwrap_or(LISTEN)).await?;
+    super::tell_systemd_of_start();
+    tracing::info!(version = env!("CARGO_PKG_VERSION"), address = %listener.local_addr()?, "the S3 endpoint is listening");
+    tokio::select! {
+        never = endpoint.serve(listener) => match never {},
+        () = until_gone(options.end_with.as_deref()) => Ok(()),
+    }
+}
+
+async fn until_gone(file: Option<&Path>) {
+    let Some(file) = file else { return std::future::pending().await };
+    while file.try_exists().unwrap_or(true) {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+    }
+}

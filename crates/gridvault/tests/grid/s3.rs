@@ -1,0 +1,168 @@
+//! Debian's S3 tools, unchanged, against the endpoint of a local grid.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    net::{TcpListener, TcpStream},
+    path::Path,
+    process::{Child, Command},
+    thread,
+};
+
+use crate::harness::{Grid, MIB, data, recipe, wait_until};
+
+/// A shell in the grid's folder, with `s3.env` and what each tool needs to make use of it.
+#[derive(Clone)]
+struct Shell<'a> {
+    grid: &'a Grid,
+    variables: BTreeMap<String, String>,
+}
+
+const PRELUDE: &str = r#"
+    set -euo pipefail
+    export AWS_DEFAULT_REGION=$AWS_REGION RESTIC_PASSWORD=secret RESTIC_REPOSITORY=s3:$AWS_ENDPOINT_URL/restic
+    export RCLONE_S3_PROVIDER=Other RCLONE_S3_ENV_AUTH=true RCLONE_S3_ENDPOINT=$AWS_ENDPOINT_URL
+    aws() { /usr/bin/aws --endpoint-url "$AWS_ENDPOINT_URL" "$@"; }
+    gridvault() { "$GRIDVAULT" "$@"; }
+    boto3_tests() { /usr/bin/python3 -B -W ignore -m unittest discover -s "$TESTS" "$@"; }
+"#;
+
+impl<'a> Shell<'a> {
+    fn new(grid: &'a Grid) -> Self {
+        let text = fs::read_to_string(grid.path("grid/s3.env")).unwrap();
+        let lines = text.lines().map(|line| line.split_once('=').unwrap());
+        let shell = Self { grid, variables: lines.map(|(name, value)| (name.into(), value.into())).collect() };
+        shell
+            .with("PATH", "/usr/bin:/bin")
+            .with("HOME", grid.path(""))
+            .with("GRIDVAULT", env!("CARGO_BIN_EXE_gridvault"))
+            .with("GRIDVAULT_CONFIG", grid.path("grid/client.toml"))
+            .with("TESTS", Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/s3"))
+    }
+
+    fn with(mut self, name: &str, value: impl AsRef<Path>) -> Self {
+        self.variables.insert(name.into(), value.as_ref().to_str().unwrap().into());
+        self
+    }
+
+    #[track_caller]
+    fn run(&self, script: &str) -> String {
+        let mut bash = Command::new("timeout");
+        bash.args(["600", "bash", "-c", &format!("{PRELUDE}{script}")]).env_clear().envs(&self.variables);
+        let output = bash.current_dir(self.grid.path("")).output().unwrap();
+        let [stdout, stderr] = [output.stdout, output.stderr].map(|text| String::from_utf8_lossy(&text).into_owned());
+        assert!(output.status.success(), "{script}\n{stdout}\n{stderr}");
+        stdout
+    }
+}
+
+/// An endpoint besides the grid's own, with TLS.
+struct Second(Child);
+
+impl Second {
+    fn start<'a>(grid: &'a Grid, flags: &str) -> (Self, Shell<'a>) {
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let gateway = grid.endpoint();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_gridvault"));
+        let line = format!("s3 run --listen {address} --gateway {gateway} --credentials grid/config/node-01 {flags}");
+        command.args(line.split_whitespace()).args(["--end-with", "grid"]).current_dir(grid.path(""));
+        let second = Self(command.stderr(fs::File::create(grid.path("second.log")).unwrap()).spawn().unwrap());
+        wait_until("the endpoint listens", || TcpStream::connect(address).is_ok());
+        let shell = Shell::new(grid).with("AWS_ENDPOINT_URL", format!("https://{address}"));
+        (second, shell.with("AWS_CA_BUNDLE", grid.path("grid/authority/authority.pem")))
+    }
+}
+
+impl Drop for Second {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn boto3_gets_the_answers_that_s3_gives() {
+    let grid = Grid::up("");
+    let (plain, (_second, secure)) = (Shell::new(&grid), Second::start(&grid, ""));
+    thread::scope(|scope| {
+        scope.spawn(|| plain.run("boto3_tests"));
+        // Only over TLS does it leave the body unsigned, and send its checksum in a trailer.
+        scope.spawn(|| secure.run("boto3_tests -k checksums -k every_size"));
+    });
+}
+
+const TOOLS: [&str; 4] = [
+    "aws s3 mb s3://aws
+     aws s3 sync files s3://aws/a
+     aws s3 cp s3://aws/a/large s3://aws/copy
+     gridvault get aws/copy | cmp - files/large
+     aws s3 sync s3://aws/a aws && diff -r files aws
+     aws s3 rb --force s3://aws",
+    "rclone() { command rclone --s3-upload-cutoff 6M --retries 1 \"$@\"; }
+     rclone sync files :s3:rclone/a
+     rclone check files :s3:rclone/a
+     rclone move :s3:rclone/a :s3:rclone/b
+     rclone copy :s3:rclone/b rclone && diff -r files rclone
+     rclone purge :s3:rclone",
+    "restic init
+     head -c 3000000 /dev/urandom | restic backup --stdin
+     restic backup files
+     restic forget --keep-last 1 --group-by ''
+     restic prune --max-unused 0
+     restic check --read-data
+     restic restore latest --target restic && diff -r files restic/files",
+    "boto3_tests -k Multipart -k exactly_one_wins",
+];
+
+#[test]
+fn awscli_rclone_restic_and_boto3_work_while_nodes_are_killed() {
+    let grid = Grid::up("--epoch-every 2s");
+    fs::create_dir_all(grid.path("files/a folder")).unwrap();
+    fs::write(grid.path("files/large"), data(recipe(0, 30 * MIB))).unwrap();
+    for number in 1..30 {
+        fs::write(grid.path(&format!("files/a folder/{number}+ü")), data(recipe(number, number << 12))).unwrap();
+    }
+    let shell = Shell::new(&grid);
+    thread::scope(|scope| {
+        let tools = TOOLS.map(|script| scope.spawn(|| shell.run(script)));
+        // One node after another, for as long as they run. So leaders die, and the endpoint's gateways too.
+        for node in grid.names("node").chunks(1).cycle() {
+            grid.kill(node);
+            grid.back_up("between", recipe(99, MIB));
+            grid.start(node);
+            grid.settle();
+            if tools.iter().all(|tool| tool.is_finished()) {
+                break;
+            }
+        }
+    });
+}
+
+#[test]
+fn any_endpoint_carries_an_upload_on_and_one_that_is_abandoned_is_collected() {
+    let grid = Grid::up("");
+    let first = Shell::new(&grid);
+    let begin = |key: &str| {
+        fs::write(grid.path(key), data(recipe(key.len() as u64, 8 * MIB))).unwrap();
+        first.run(&format!(
+            "id=$(aws s3api create-multipart-upload --bucket uploads --key {key} --query UploadId --output text)
+             aws s3api upload-part --bucket uploads --key {key} --upload-id $id --part-number 1 --body {key} >{key}.part
+             echo -n $id"
+        ))
+    };
+    first.run("gridvault put uploads/first </dev/null");
+    let id = begin("finished");
+    let (second, shell) = Second::start(&grid, "");
+    shell.run(&format!(
+        r#"parts="Parts=[{{PartNumber=1,ETag=$(md5sum <finished | cut -c-32)}}]"
+           aws s3api complete-multipart-upload --bucket uploads --key finished --upload-id {id} --multipart-upload $parts
+           gridvault get uploads/finished | cmp - finished
+           gridvault rm uploads/finished"#
+    ));
+    drop(second);
+
+    begin("abandoned");
+    let _sweeper = Second::start(&grid, "--abandon-after 1s");
+    wait_until("the upload is retired", || grid.run("ls .gridvault/").succeeds().stdout.is_empty());
+    grid.run("gc").succeeds();
+    assert!(grid.status().blocks <= 1);
+}

@@ -1,0 +1,77 @@
+import base64
+import hashlib
+import io
+import json
+import os
+import zlib
+
+from common import MIB, Case, gridvault, roots
+
+
+class Multipart(Case):
+    def begin(self, key, **more):
+        return self.call("create_multipart_upload", key, **more)["UploadId"]
+
+    def send(self, key, upload, number, data, **more):
+        reply = self.call("upload_part", key, UploadId=upload, PartNumber=number, Body=data, **more)
+        return {"PartNumber": number, "ETag": reply["ETag"]}
+
+    def complete(self, key, upload, parts, **more):
+        return self.call("complete_multipart_upload", key, UploadId=upload, MultipartUpload={"Parts": parts}, **more)
+
+    def leftovers(self):
+        return roots(f".gridvault/s3/uploads/{self.bucket}") + roots(f".gridvault/s3/parts/{self.bucket}")
+
+    def test_parts_join_into_the_tree_of_one_put_so_shifted_data_deduplicates(self):
+        data = os.urandom(27 * MIB)
+        self.s3.upload_fileobj(io.BytesIO(data), self.bucket, "a")
+        self.assertEqual(gridvault("get", f"{self.bucket}/a"), data)
+        self.assertEqual(self.leftovers(), [])
+        shifted = json.loads(gridvault("put", f"{self.bucket}/b", "--json", data=b"shift" + data))
+        self.assertLess(shifted["new_bytes"], 2 * MIB)
+        self.s3.copy({"Bucket": self.bucket, "Key": "b"}, self.bucket, "c")
+        self.assertEqual(self.get("c"), b"shift" + data)
+
+    def test_an_upload_step_by_step(self):
+        first, last = os.urandom(5 * MIB), b"end"
+        upload = self.begin("a", Metadata={"m": "1"})
+        stale, unused = self.send("a", upload, 2, b"sent again"), self.send("a", upload, 5, b"not chosen")
+        parts = [self.send("a", upload, 2, first), self.send("a", upload, 7, last)]
+        listed = [part["PartNumber"] for page in self.pages("list_parts", 2, Key="a", UploadId=upload) for part in page["Parts"]]
+        self.assertEqual(listed, [2, 5, 7])
+        self.assertNotIn("Contents", self.call("list_objects_v2"))
+        for code, wrong in [("InvalidPartOrder", parts[::-1]), ("InvalidPart", [stale]), ("EntityTooSmall", [unused, parts[1]])]:
+            with self.refused(code):
+                self.complete("a", upload, wrong)
+        etag = hashlib.md5(hashlib.md5(first).digest() + hashlib.md5(last).digest()).hexdigest()
+        for _ in range(2):
+            self.assertEqual(self.complete("a", upload, parts, Headers={"If-None-Match": "*"})["ETag"], f'"{etag}-2"')
+        reply = self.call("get_object", "a", PartNumber=2)
+        self.assertEqual((reply["Body"].read(), reply["PartsCount"], reply["Metadata"]), (last, 2, {"m": "1"}))
+        self.assertEqual((self.get("a"), self.leftovers()), (first + last, []))
+
+    def test_checksums_of_parts_and_of_the_whole(self):
+        pieces = [os.urandom(5 * MIB), b"end"]
+        crc = lambda data: zlib.crc32(data).to_bytes(4, "big")
+        composite = base64.b64encode(crc(b"".join(map(crc, pieces)))).decode() + "-2"
+        for kind, expected in [("COMPOSITE", composite), ("FULL_OBJECT", base64.b64encode(crc(b"".join(pieces))).decode())]:
+            upload = self.begin("a", ChecksumAlgorithm="CRC32", Headers={"x-amz-checksum-type": kind})
+            parts = [self.send("a", upload, at + 1, piece, ChecksumAlgorithm="CRC32") for at, piece in enumerate(pieces)]
+            with self.refused("BadDigest"):
+                self.complete("a", upload, parts, ChecksumCRC32="AAAAAA==")
+            self.assertEqual(self.complete("a", upload, parts)["ChecksumCRC32"], expected)
+            self.assertEqual(self.get("a", ChecksumMode="ENABLED"), b"".join(pieces))
+
+    def test_uploads_are_listed_and_aborted(self):
+        uploads = sorted((key, self.begin(key)) for key in ["a", "a", "a/b", "c"])
+        listed = [(it["Key"], it["UploadId"]) for page in self.pages("list_multipart_uploads", 1) for it in page["Uploads"]]
+        self.assertEqual(listed, uploads)
+        self.assertEqual(self.call("list_multipart_uploads", Delimiter="/")["CommonPrefixes"], [{"Prefix": "a/"}])
+        key, upload = uploads[0]
+        self.send(key, upload, 1, b"data")
+        self.call("abort_multipart_upload", key, UploadId=upload)
+        with self.refused("NoSuchUpload"):
+            self.send(key, upload, 1, b"data")
+        self.assertEqual(len(self.leftovers()), 3)
+        self.call("delete_bucket")
+        self.assertEqual(self.leftovers(), [])

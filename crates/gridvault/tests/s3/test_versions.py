@@ -1,0 +1,103 @@
+from datetime import datetime, timedelta, timezone
+
+from common import Case, connect, gridvault, new_token, roots, run
+
+
+def in_days(days):
+    return datetime.now(timezone.utc).replace(microsecond=0) + timedelta(days=days)
+
+
+class Versions(Case):
+    def history(self, size=1000):
+        pages = self.pages("list_object_versions", size)
+        return [(it["Key"], it["VersionId"], it["IsLatest"]) for page in pages for it in page.get("Versions", [])]
+
+    def test_versions_are_listed_newest_first_and_read_by_id(self):
+        self.put("a", b"before")
+        self.keep_versions()
+        one, two, other = (self.put(key, body)["VersionId"] for key, body in [("a", b"1"), ("a", b"2"), ("b", b"")])
+        for size in [1, 2, 1000]:
+            self.assertEqual(self.history(size), [("a", two, True), ("a", one, False), ("a", "null", False), ("b", other, True)])
+        self.assertEqual([self.get("a", VersionId=id) for id in ["null", one, two]], [b"before", b"1", b"2"])
+        self.assertEqual(gridvault("get", f"{self.bucket}/a", "--version", one), b"1")
+        self.call("delete_object", "a", VersionId=two)
+        self.assertEqual(self.get("a"), b"1")
+        with self.refused("NoSuchVersion"):
+            self.get("a", VersionId=two)
+
+    def test_a_delete_marker_hides_an_object_until_it_is_deleted_itself(self):
+        self.keep_versions()
+        self.put("dir/a", b"kept")
+        marker = self.call("delete_object", "dir/a")["VersionId"]
+        with self.refused("NoSuchKey"):
+            self.get("dir/a")
+        with self.refused("MethodNotAllowed"):
+            self.get("dir/a", VersionId=marker)
+        self.assertEqual(self.call("list_objects_v2", Delimiter="/")["KeyCount"], 0)
+        self.assertEqual([it["VersionId"] for it in self.call("list_object_versions")["DeleteMarkers"]], [marker])
+        self.assertEqual((run("get", f"{self.bucket}/dir/a").returncode, gridvault("ls", self.bucket)), (3, b""))
+        self.assertTrue(self.call("delete_object", "dir/a", VersionId=marker)["DeleteMarker"])
+        self.assertEqual(self.get("dir/a"), b"kept")
+
+    def test_while_versioning_is_suspended_only_the_null_version_is_replaced(self):
+        self.put("a", b"before")
+        self.keep_versions()
+        kept = self.put("a", b"kept")["VersionId"]
+        self.keep_versions("Suspended")
+        for body in [b"1", b"2"]:
+            self.put("a", body)
+        self.assertEqual((self.history(), self.get("a")), ([("a", "null", True), ("a", kept, False)], b"2"))
+        self.call("delete_object", "a")
+        self.assertEqual(self.history(), [("a", kept, False)])
+
+    def test_a_lock_needs_a_bucket_that_has_them(self):
+        with self.refused("InvalidRequest"):
+            self.put("a", ObjectLockMode="COMPLIANCE", ObjectLockRetainUntilDate=in_days(1))
+
+
+class Locks(Case):
+    bucket_options = {"ObjectLockEnabledForBucket": True}
+
+    def assert_stays(self, version, **more):
+        with self.refused("AccessDenied"):
+            self.call("delete_object", "a", VersionId=version, **more)
+        self.assertEqual(run("rm", f"{self.bucket}/a", "--version", version).returncode, 77)
+
+    def retain(self, mode, days, **more):
+        self.call("put_object_retention", "a", Retention={"Mode": mode, "RetainUntilDate": in_days(days)}, **more)
+
+    def test_compliance_binds_everybody_and_only_grows(self):
+        until = in_days(2)
+        version = self.put("a", b"kept", ObjectLockMode="COMPLIANCE", ObjectLockRetainUntilDate=until)["VersionId"]
+        self.assertEqual(self.call("get_object_retention", "a")["Retention"], {"Mode": "COMPLIANCE", "RetainUntilDate": until})
+        self.assert_stays(version, BypassGovernanceRetention=True)
+        for mode, days in [("COMPLIANCE", 1), ("GOVERNANCE", 3)]:
+            with self.refused("AccessDenied"):
+                self.retain(mode, days, BypassGovernanceRetention=True)
+        self.retain("COMPLIANCE", 3)
+        self.assertGreater(self.call("head_object", "a")["ObjectLockRetainUntilDate"], until)
+        reply = self.call("delete_objects", Delete={"Objects": [{"Key": "a", "VersionId": version}, {"Key": "a"}]})
+        self.assertEqual(([it["Code"] for it in reply["Errors"]], self.get("a", VersionId=version)), (["AccessDenied"], b"kept"))
+        with self.refused("InvalidBucketState"):
+            self.keep_versions("Suspended")
+
+    def test_governance_and_legal_holds_yield_only_to_an_administrator(self):
+        writer = connect(new_token("--role", "write")[2])
+        locks = {"ObjectLockMode": "GOVERNANCE", "ObjectLockRetainUntilDate": in_days(2), "ObjectLockLegalHoldStatus": "ON"}
+        version = self.put("a", by=writer, **locks)["VersionId"]
+        self.assert_stays(version, BypassGovernanceRetention=True)
+        with self.refused("AccessDenied"):
+            self.call("put_object_legal_hold", "a", by=writer, LegalHold={"Status": "OFF"})
+        self.call("put_object_legal_hold", "a", LegalHold={"Status": "OFF"})
+        self.assert_stays(version)
+        self.assert_stays(version, by=writer, BypassGovernanceRetention=True)
+        with self.refused("AccessDenied"):
+            self.retain("GOVERNANCE", 1)
+        self.call("delete_object", "a", VersionId=version, BypassGovernanceRetention=True)
+        self.assertEqual(roots(self.bucket), [])
+
+    def test_a_bucket_locks_what_asks_for_nothing(self):
+        configuration = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": {"Mode": "COMPLIANCE", "Days": 1}}}
+        self.call("put_object_lock_configuration", ObjectLockConfiguration=configuration)
+        self.assertEqual(self.call("get_object_lock_configuration")["ObjectLockConfiguration"], configuration)
+        self.assert_stays(self.put("a")["VersionId"])

@@ -1,0 +1,192 @@
+//! Stores a request's body as a tree, and checks it against all that the request says of it.
+
+use std::{io, time::Duration};
+
+use base64_simd::STANDARD as BASE64;
+use bytes::{Bytes, BytesMut};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, ready},
+    stream,
+};
+use gridvault_api::{Key, Root};
+use gridvault_block::Receipt;
+use gridvault_client::Client;
+use hyper::{HeaderMap, StatusCode};
+use s3s::{
+    S3Error, S3Request, S3Result, StdError, TrailingHeaders,
+    crypto::{Checksum as _, Md5},
+    dto::StreamingBlob,
+    s3_error,
+};
+use tokio::{task::spawn_blocking, time::timeout};
+
+use crate::{
+    checksum::{Algorithm, Checksum, Hasher},
+    errors::{InS3Terms, unlisted},
+    http::Backlog,
+};
+
+/// S3's limit for one request.
+const MOST_BYTES: u64 = 5 << 30;
+const PIECE_BYTES: usize = 1 << 20;
+/// A client holds memory while it sends, so each piece must arrive within this.
+const PIECE_PATIENCE: Duration = Duration::from_secs(120);
+/// Less than this is hashed sooner than it is handed to another thread.
+const HASHED_IN_PLACE_BYTES: usize = 64 << 10;
+
+pub struct Body {
+    frames: StreamingBlob,
+    pub bytes: u64,
+    left_bytes: u64,
+    /// What is left of a frame that ran over the end of a piece.
+    rest: Bytes,
+    backlog: Backlog,
+    headers: HeaderMap,
+    trailers: Option<TrailingHeaders>,
+    md5: Option<[u8; 16]>,
+    pub algorithm: Option<Algorithm>,
+}
+
+pub struct Received {
+    pub receipt: Receipt,
+    pub md5: [u8; 16],
+    pub checksum: Option<Checksum>,
+}
+
+impl Body {
+    /// Reads nothing yet, so a client that waits for `100 Continue` can still be refused.
+    pub fn of<T>(request: &S3Request<T>, frames: Option<StreamingBlob>, length: Option<i64>) -> S3Result<Self> {
+        let headers = request.headers.clone();
+        let bytes = length.and_then(|it| u64::try_from(it).ok()).ok_or_else(|| s3_error!(MissingContentLength))?;
+        if bytes > MOST_BYTES {
+            return Err(s3_error!(EntityTooLarge, "over 5 GiB must be sent in parts"));
+        }
+        let md5 = headers.get("content-md5").map(|text| {
+            let digest = BASE64.decode_to_vec(text).ok().and_then(|digest| digest.try_into().ok());
+            digest.ok_or_else(|| s3_error!(InvalidDigest, "Content-MD5 is not an MD5 in base64"))
+        });
+        Ok(Self {
+            frames: frames.unwrap_or_else(|| s3s::Body::empty().into()),
+            bytes,
+            left_bytes: bytes,
+            rest: Bytes::new(),
+            backlog: request.extensions.get().cloned().unwrap_or_default(),
+            trailers: request.trailing_headers.clone(),
+            md5: md5.transpose()?,
+            algorithm: Algorithm::sent(&headers)?,
+            headers,
+        })
+    }
+
+    /// Whether it is better to find out that the request is hopeless first, than to save a round trip.
+    pub fn is_large(&self) -> bool {
+        self.bytes > PIECE_BYTES as u64
+    }
+
+    /// After an error the tree has no root, and the grid collects it.
+    pub async fn store(mut self, client: &Client, key: &Key) -> S3Result<Received> {
+        let mut digests = Digests::new(self.algorithm);
+        let pieces = stream::try_unfold((&mut self, &mut digests), |(body, digests)| async {
+            let piece = timeout(PIECE_PATIENCE, body.next_piece()).await;
+            let piece = piece.unwrap_or_else(|_| Err(s3_error!(RequestTimeout, "the body came too slowly")));
+            let Some(piece) = piece.map_err(io::Error::other)? else { return Ok(None) };
+            digests.update(piece.clone()).await.map_err(io::Error::other)?;
+            Ok(Some((piece, (body, digests))))
+        });
+        let receipt = client.store(key, pieces).await.s3()?;
+        let (md5, checksum) = digests.finish().await?;
+        if self.md5.is_some_and(|expected| expected != md5) {
+            return Err(s3_error!(BadDigest, "the body does not match its Content-MD5"));
+        }
+        checksum.iter().try_for_each(|checksum| self.check(checksum))?;
+        Ok(Received { receipt, md5, checksum })
+    }
+
+    fn check(&self, checksum: &Checksum) -> S3Result<()> {
+        let name = checksum.algorithm.header();
+        let trailers = self.trailers.as_ref().and_then(TrailingHeaders::take).unwrap_or_default();
+        match self.headers.get(name).or(trailers.get(name)) {
+            Some(sent) if !checksum.is(sent.as_bytes()) => Err(s3_error!(BadDigest, "the body does not match {name}")),
+            None if self.headers.contains_key("x-amz-trailer") => Err(s3_error!(IncompleteBody, "{name} never came")),
+            _ => Ok(()),
+        }
+    }
+
+    /// `None` only after the stream's own end, which is where `s3s` checks a signed payload.
+    async fn next_piece(&mut self) -> S3Result<Option<Bytes>> {
+        let wanted = self.left_bytes.min(PIECE_BYTES as u64) as usize;
+        let mut piece = BytesMut::with_capacity(wanted);
+        while piece.len() < wanted || wanted == 0 && self.rest.is_empty() {
+            if self.rest.is_empty() {
+                match self.frames.next().await {
+                    Some(frame) => self.rest = frame.map_err(bad_body)?,
+                    None if wanted == 0 => return Ok(None),
+                    None => return Err(s3_error!(IncompleteBody, "the body is shorter than it was said to be")),
+                }
+                self.backlog.clear();
+            }
+            piece.extend_from_slice(&self.rest.split_to(self.rest.len().min(wanted - piece.len())));
+        }
+        if wanted == 0 {
+            return Err(s3_error!(IncompleteBody, "the body is longer than it was said to be"));
+        }
+        self.left_bytes -= wanted as u64;
+        Ok(Some(piece.freeze()))
+    }
+}
+
+/// `s3s` keeps the types of these errors to itself.
+fn bad_body(error: StdError) -> S3Error {
+    match error.to_string() {
+        why if why.contains("SignatureMismatch") => s3_error!(SignatureDoesNotMatch, "a chunk's signature is wrong"),
+        why if why.contains("Sha256Mismatch") => {
+            unlisted("XAmzContentSHA256Mismatch", StatusCode::BAD_REQUEST, "the body is not the one that was signed")
+        }
+        why => s3_error!(IncompleteBody, "{why}"),
+    }
+}
+
+/// Reads part of an object only to learn its MD5 and its checksum.
+pub async fn digests_of(
+    client: &Client,
+    root: &Root,
+    range: std::ops::Range<u64>,
+    algorithm: Algorithm,
+) -> S3Result<([u8; 16], Option<Checksum>)> {
+    let (mut download, mut digests) = (client.get(root, range), Digests::new(Some(algorithm)));
+    while let Some(piece) = download.next().await.s3()? {
+        digests.update(piece).await?;
+    }
+    digests.finish().await
+}
+
+/// MD5 is the slowest step of an upload and cannot be shared out, so it gets a thread to itself, one piece behind.
+struct Digests(BoxFuture<'static, S3Result<Hashers>>);
+
+type Hashers = Box<(Md5, Option<Hasher>)>;
+
+impl Digests {
+    fn new(algorithm: Option<Algorithm>) -> Self {
+        Self(ready(Ok(Box::new((Md5::new(), algorithm.map(Hasher::new))))).boxed())
+    }
+
+    async fn update(&mut self, piece: Bytes) -> S3Result<()> {
+        let (mut hashers, bytes) = ((&mut self.0).await?, piece.len());
+        let hash = move || {
+            hashers.0.update(&piece);
+            hashers.1.iter_mut().for_each(|hasher| hasher.update(&piece));
+            hashers
+        };
+        self.0 = match bytes {
+            ..HASHED_IN_PLACE_BYTES => ready(Ok(hash())).boxed(),
+            _ => spawn_blocking(hash).map(|hashed| hashed.map_err(S3Error::internal_error)).boxed(),
+        };
+        Ok(())
+    }
+
+    async fn finish(self) -> S3Result<([u8; 16], Option<Checksum>)> {
+        let (md5, hasher) = *self.0.await?;
+        Ok((md5.finalize(), hasher.map(Hasher::finish)))
+    }
+}

@@ -1,0 +1,184 @@
+//! Buckets. One exists if it has a record, or if any key begins with its name and a slash.
+
+use std::collections::BTreeMap;
+
+use gridvault_api::{Condition, Retire, Role, Root, Version};
+use gridvault_client::Change;
+use s3s::{S3Result, dto::*, path::check_bucket_name, s3_error};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    REGION,
+    caller::Caller,
+    errors::{InS3Terms, conflict},
+    multipart, names,
+    object::{MOST_ATTEMPTS, lock::DefaultLock},
+    record::{Record, modified, now_ms, timestamp},
+    walk::{Entry, Walk},
+};
+
+const MOST_LISTED: usize = 10_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    created_ms: u64,
+    pub versioning: Versioning,
+    pub has_object_lock: bool,
+    pub default_lock: Option<DefaultLock>,
+}
+
+impl Record for Settings {
+    const MAGIC: &[u8; 4] = b"gvb\x01";
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Versioning {
+    #[default]
+    Never,
+    Enabled,
+    Suspended,
+}
+
+/// Read afresh for each request: a stale copy could overwrite a version that should have been kept.
+pub async fn settings(caller: &Caller, bucket: &str) -> S3Result<Settings> {
+    Ok(find(caller, bucket).await?.ok_or_else(|| s3_error!(NoSuchBucket))?.0)
+}
+
+/// With the version of its record, if it has one.
+async fn find(caller: &Caller, bucket: &str) -> S3Result<Option<(Settings, Option<Version>)>> {
+    caller.may_see_bucket(bucket)?;
+    if let Some(record) = caller.clerk.look_up(&names::bucket(bucket)?, None).await.if_found()? {
+        let settings = Settings::of(&record).ok_or_else(|| s3_error!(InternalError, "a bucket's record is garbled"))?;
+        return Ok(Some((settings, Some(record.version))));
+    }
+    let first = first_key(caller, bucket).await?;
+    Ok(first.map(|root| (Settings { created_ms: root.time_ms, ..Settings::default() }, None)))
+}
+
+async fn first_key(caller: &Caller, bucket: &str) -> S3Result<Option<Root>> {
+    match Walk::new(&caller.client, caller.narrowed(format!("{bucket}/")), "", 1).next().await? {
+        Some(Entry::Root(root)) => Ok(Some(root)),
+        _ => Ok(None),
+    }
+}
+
+/// Changes a bucket's settings, or gives it its first, in one step.
+async fn edit(caller: &Caller, bucket: &str, edit: impl Fn(Option<Settings>) -> S3Result<Settings>) -> S3Result<()> {
+    let key = names::bucket(bucket)?;
+    for _ in 0..MOST_ATTEMPTS {
+        let (old, version) = find(caller, bucket).await?.unzip();
+        let (new, version) = (edit(old.clone())?, version.flatten());
+        if version.is_some() && old.as_ref() == Some(&new) {
+            return Ok(());
+        }
+        let (retire, only_if) = (version.map(Retire::Through), Some(Condition::still(version)));
+        let change = Change { retire, only_if, ..caller.note(&key, &new).await? };
+        if caller.clerk.change(&key, change).await.unless_overtaken()?.is_some() {
+            return Ok(());
+        }
+    }
+    Err(conflict())
+}
+
+pub async fn configure(caller: &Caller, bucket: &str, set: impl Fn(&mut Settings) -> S3Result<()>) -> S3Result<()> {
+    caller.may(Role::Write, &format!("{bucket}/"))?;
+    let change = |settings: Option<Settings>| {
+        let mut settings = settings.ok_or_else(|| s3_error!(NoSuchBucket))?;
+        set(&mut settings).map(|()| settings)
+    };
+    edit(caller, bucket, change).await
+}
+
+/// As in `us-east-1`, it is no error if the bucket is there already.
+pub async fn create(caller: &Caller, input: CreateBucketInput) -> S3Result<CreateBucketOutput> {
+    let (bucket, has_object_lock) = (&input.bucket, input.object_lock_enabled_for_bucket == Some(true));
+    // Tools make their bucket before they write, even with a token for one folder of it.
+    let prefix = format!("{bucket}/");
+    caller.may(Role::Append, &if has_object_lock { prefix } else { caller.narrowed(prefix) })?;
+    let versioning = if has_object_lock { Versioning::Enabled } else { Versioning::Never };
+    let create = |found: Option<Settings>| match found {
+        Some(settings) if has_object_lock && !settings.has_object_lock => Err(s3_error!(BucketAlreadyOwnedByYou)),
+        Some(settings) => Ok(settings),
+        None => Ok(Settings { created_ms: now_ms(), versioning, has_object_lock, default_lock: None }),
+    };
+    edit(caller, bucket, create).await?;
+    Ok(CreateBucketOutput { location: Some(format!("/{bucket}")) })
+}
+
+/// An object that is stored at the same moment is not lost: its key keeps the bucket in being.
+pub async fn delete(caller: &Caller, bucket: &str) -> S3Result<()> {
+    caller.may(Role::Write, &format!("{bucket}/"))?;
+    let (_, version) = find(caller, bucket).await?.ok_or_else(|| s3_error!(NoSuchBucket))?;
+    let (Some(version), None) = (version, first_key(caller, bucket).await?) else {
+        return Err(s3_error!(BucketNotEmpty));
+    };
+    multipart::abort_all(caller, bucket).await?;
+    caller.clerk.retire(&names::bucket(bucket)?, Retire::Through(version)).await.s3()
+}
+
+pub async fn list(caller: &Caller, input: ListBucketsInput) -> S3Result<ListBucketsOutput> {
+    let most = input.max_buckets.map_or(MOST_LISTED, |most| (most.max(1) as usize).min(MOST_LISTED));
+    let (prefix, after) = (input.prefix.as_deref().unwrap_or_default(), input.continuation_token.unwrap_or_default());
+    let mut found = BTreeMap::new();
+    let mut add = |name: &str, created: Timestamp| {
+        if name.starts_with(prefix) && *name > *after && check_bucket_name(name) && caller.may_see_bucket(name).is_ok()
+        {
+            found.entry(name.to_owned()).or_insert(created);
+        }
+        if found.len() > most + 1 {
+            found.pop_last();
+        }
+    };
+    let own = caller.grant.prefix.split('/').next().unwrap_or_default();
+    let mut records = Walk::new(&caller.clerk, format!("{}{own}", names::BUCKETS), "", usize::MAX);
+    while let Some(Entry::Root(record)) = records.next().await? {
+        let created = Settings::of(&record).map_or(modified(&record), |settings| timestamp(settings.created_ms));
+        add(record.key.as_str().trim_start_matches(names::BUCKETS), created);
+    }
+    let mut folders = Walk::new(&caller.client, caller.grant.prefix.clone(), "/", 1);
+    while let Some(entry) = folders.next().await? {
+        let key = match &entry {
+            Entry::Root(root) => root.key.as_str(),
+            Entry::Folder(folder) => folder,
+        };
+        key.split_once('/').into_iter().for_each(|(name, _)| add(name, timestamp(0)));
+    }
+    let is_truncated = found.len() > most && found.pop_last().is_some();
+    let continuation_token = found.keys().next_back().filter(|_| is_truncated).cloned();
+    let buckets = found.into_iter().map(|(name, created)| Bucket {
+        name: Some(name),
+        creation_date: Some(created),
+        bucket_region: Some(REGION.into()),
+    });
+    let (buckets, owner) = (Some(buckets.collect()), Some(caller.owner()));
+    Ok(ListBucketsOutput { buckets, continuation_token, owner, prefix: input.prefix })
+}
+
+pub async fn set_versioning(caller: &Caller, input: PutBucketVersioningInput) -> S3Result<()> {
+    let VersioningConfiguration { status, mfa_delete } = input.versioning_configuration;
+    if mfa_delete.is_some_and(|it| it.as_str() == MFADelete::ENABLED) {
+        return Err(s3_error!(NotImplemented, "MFA delete is not supported; use Object Lock"));
+    }
+    let versioning = match status.as_ref().map(BucketVersioningStatus::as_str) {
+        Some(BucketVersioningStatus::ENABLED) => Versioning::Enabled,
+        Some(BucketVersioningStatus::SUSPENDED) => Versioning::Suspended,
+        _ => return Err(s3_error!(MalformedXML, "the status must be Enabled or Suspended")),
+    };
+    let set = |settings: &mut Settings| {
+        if settings.has_object_lock && versioning == Versioning::Suspended {
+            return Err(s3_error!(InvalidBucketState, "a bucket with Object Lock keeps its versions"));
+        }
+        settings.versioning = versioning;
+        Ok(())
+    };
+    configure(caller, &input.bucket, set).await
+}
+
+pub async fn versioning(caller: &Caller, bucket: &str) -> S3Result<GetBucketVersioningOutput> {
+    let status = match settings(caller, bucket).await?.versioning {
+        Versioning::Never => None,
+        Versioning::Enabled => Some(BucketVersioningStatus::ENABLED),
+        Versioning::Suspended => Some(BucketVersioningStatus::SUSPENDED),
+    };
+    Ok(GetBucketVersioningOutput { status: status.map(BucketVersioningStatus::from_static), mfa_delete: None })
+}

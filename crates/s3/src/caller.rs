@@ -1,0 +1,149 @@
+//! Who is asking. A token's two halves are an access key and its secret, and the endpoint calls the grid as that token.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use async_trait::async_trait;
+use futures::stream;
+use gridvault_api::{Grant, Key, RESERVED_KEYS, Retention, Role, Token, TokenKey};
+use gridvault_client::{Change, Client};
+use hyper::header::CONTENT_LENGTH;
+use parking_lot::Mutex;
+use s3s::{
+    S3Result,
+    access::{S3Access, S3AccessContext},
+    auth::{S3Auth, SecretKey},
+    dto::Owner,
+    s3_error,
+};
+
+use crate::{
+    Connect, MOST_XML_BYTES,
+    errors::InS3Terms,
+    http::{Seat, check_signed_headers},
+    memory::Memory,
+    record::Record,
+};
+
+/// Tokens whose connections are kept while they are idle.
+const MOST_IDLE: usize = 256;
+/// A client keeps to one gateway, so a busy token has several.
+const LANES: usize = 4;
+/// What a request for a page of a listing holds, or one with a small document.
+const REQUEST_BYTES: u64 = 1 << 20;
+
+/// All three clients bear the token's serial number and its domain, and so end when it is revoked.
+pub struct Caller {
+    pub grant: Grant,
+    /// For objects. The grid holds it to the token's role and prefix, whatever the endpoint does.
+    pub client: Client,
+    /// For the endpoint's records, and only after [`Caller::may`].
+    pub clerk: Client,
+    /// For amendments, likewise.
+    pub warden: Client,
+    pub memory: Memory,
+}
+
+impl Caller {
+    fn new(grant: &Grant, key: &TokenKey, connect: &Connect, memory: Memory) -> Self {
+        let client = |role, prefix: &str| connect(key.sign(&Grant { role, prefix: prefix.into(), ..grant.clone() }));
+        Self {
+            // An administrator would also see other domains' objects, and judge them by its own buckets' settings.
+            client: client(grant.role.min(Role::Write), &grant.prefix),
+            clerk: client(Role::Write, RESERVED_KEYS),
+            warden: client(Role::Admin, ""),
+            grant: grant.clone(),
+            memory,
+        }
+    }
+
+    /// For a key, or for all that begin so.
+    pub fn may(&self, role: Role, key: &str) -> S3Result<()> {
+        let allowed = self.grant.require(role, "do that").and_then(|()| self.grant.may_name(key));
+        allowed.map_err(|why| s3_error!(AccessDenied, "{why}"))
+    }
+
+    pub fn may_see_bucket(&self, bucket: &str) -> S3Result<()> {
+        self.may(Role::Read, &self.narrowed(format!("{bucket}/")))
+    }
+
+    /// The token's own prefix, if that lies within this one.
+    pub fn narrowed(&self, prefix: String) -> String {
+        if self.grant.prefix.starts_with(&prefix) { self.grant.prefix.clone() } else { prefix }
+    }
+
+    /// Whatever a token can see is its domain's.
+    pub fn owner(&self) -> Owner {
+        Owner { id: Some(format!("{:064x}", self.grant.domain.0)), display_name: Some(self.grant.name.clone()) }
+    }
+
+    /// A change that keeps a record in a root of the empty stream.
+    pub async fn note(&self, key: &Key, record: &(impl Record + Sync)) -> S3Result<Change> {
+        let (metadata, receipt) = (record.encode()?, self.clerk.store(key, stream::empty()).await.s3()?);
+        Ok(Change { retain: Some(Retention { receipt, metadata }), ..Change::default() })
+    }
+}
+
+pub struct Secrets(pub TokenKey);
+
+#[async_trait]
+impl S3Auth for Secrets {
+    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
+        Token::claim(access_key).map_err(|_| s3_error!(InvalidAccessKeyId, "that is not a token's id"))?;
+        Ok(self.0.secret_of(access_key).expose().into())
+    }
+}
+
+/// Gives each signed request its [`Caller`].
+pub struct Callers {
+    key: TokenKey,
+    connect: Connect,
+    memory: Memory,
+    by_access_key: Mutex<BTreeMap<String, Vec<Arc<Caller>>>>,
+}
+
+impl Callers {
+    pub fn new(key: TokenKey, connect: Connect, memory: Memory) -> Self {
+        Self { key, connect, memory, by_access_key: Mutex::default() }
+    }
+
+    /// The lane with the fewest requests under way.
+    fn caller(&self, access_key: &str) -> S3Result<Arc<Caller>> {
+        let mut callers = self.by_access_key.lock();
+        if let Some(lane) = callers.get(access_key).into_iter().flatten().min_by_key(|lane| Arc::strong_count(lane)) {
+            return Ok(lane.clone());
+        }
+        let is_idle = |lanes: &Vec<Arc<Caller>>| lanes.iter().all(|lane| Arc::strong_count(lane) == 1);
+        if callers.len() >= MOST_IDLE && callers.values().filter(|lanes| is_idle(lanes)).count() >= MOST_IDLE {
+            callers.retain(|_, lanes| !is_idle(lanes) || rand::random());
+        }
+        let grant = Token::claim(access_key).map_err(|_| s3_error!(InvalidAccessKeyId))?;
+        let memory = self.memory.for_another_token();
+        let lanes = [(); LANES].map(|()| Arc::new(Caller::new(&grant, &self.key, &self.connect, memory.clone())));
+        Ok(callers.entry(access_key.to_owned()).or_insert(lanes.into())[0].clone())
+    }
+}
+
+#[async_trait]
+impl S3Access for Callers {
+    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
+        let credentials = request.credentials().ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))?;
+        let operation = request.s3_op().name();
+        check_signed_headers(operation, request.uri(), request.headers())?;
+        let caller = self.caller(&credentials.access_key)?;
+        caller.grant.require(Role::Read, "use S3").map_err(|why| s3_error!(AccessDenied, "{why}"))?;
+
+        // These take room as they need it. For the others `s3s` reads any body, and parses it, before they are called.
+        let is_streamed = matches!(operation, "GetObject" | "HeadObject" | "PutObject" | "UploadPart");
+        let length = request.headers().get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
+        let unknown = if request.headers().contains_key("transfer-encoding") { u64::MAX } else { 0 };
+        let document_bytes = length.unwrap_or(unknown).min(MOST_XML_BYTES as u64);
+
+        let extensions = request.extensions_mut();
+        extensions.get::<Arc<Seat>>().map_or(Ok(()), |seat| seat.take(caller.grant.serial))?;
+        if !is_streamed {
+            extensions.insert(Arc::new(caller.memory.room(REQUEST_BYTES + 4 * document_bytes).await?));
+        }
+        extensions.insert(caller);
+        Ok(())
+    }
+}

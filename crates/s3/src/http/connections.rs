@@ -1,0 +1,79 @@
+//! Bounds the connections on which a request has been signed. Until then they wait in the lobby.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use gridvault_api::Serial;
+use parking_lot::Mutex;
+use s3s::{S3Result, s3_error};
+use tokio::sync::SetOnce;
+
+const MOST: usize = 16_384;
+const MOST_FOR_A_TOKEN: usize = MOST / 8;
+
+#[derive(Default)]
+pub struct Connections(Mutex<Counts>);
+
+#[derive(Default)]
+struct Counts {
+    all: usize,
+    of_token: BTreeMap<Serial, usize>,
+}
+
+/// One connection's place. It counts against the token that first signs on it.
+pub struct Seat {
+    connections: Arc<Connections>,
+    token: SetOnce<Serial>,
+}
+
+impl Connections {
+    pub fn seat(self: &Arc<Self>) -> Arc<Seat> {
+        Arc::new(Seat { connections: self.clone(), token: SetOnce::new() })
+    }
+}
+
+impl Seat {
+    pub async fn until_taken(&self) {
+        self.token.wait().await;
+    }
+
+    pub fn take(&self, token: Serial) -> S3Result<()> {
+        if self.token.initialized() {
+            return Ok(());
+        }
+        let counts = &mut *self.connections.0.lock();
+        if counts.all == MOST || counts.of_token.get(&token) == Some(&MOST_FOR_A_TOKEN) {
+            return Err(s3_error!(SlowDown, "too many connections are open"));
+        }
+        if self.token.set(token).is_ok() {
+            counts.all += 1;
+            *counts.of_token.entry(token).or_default() += 1;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        let Some(token) = self.token.get() else { return };
+        let counts = &mut *self.connections.0.lock();
+        counts.all -= 1;
+        if let Some(open @ 2..) = counts.of_token.remove(token) {
+            counts.of_token.insert(*token, open - 1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_token_cannot_take_every_seat() {
+        let connections = Arc::<Connections>::default();
+        let seat_for = |serial| Some(connections.seat()).filter(|seat| seat.take(Serial(serial)).is_ok());
+        let mut seats: Vec<_> = std::iter::from_fn(|| seat_for(1)).collect();
+        assert!(seats.len() == MOST_FOR_A_TOKEN && seat_for(2).is_some());
+        seats.pop();
+        assert!(seat_for(1).is_some());
+    }
+}

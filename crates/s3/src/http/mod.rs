@@ -1,0 +1,107 @@
+//! HTTP, and all that must hold before a request is known to be anybody's.
+
+mod connections;
+mod incoming;
+mod screen;
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use gridvault_tls::{Acceptor, Lobby};
+use hyper::{
+    Request, Response, StatusCode,
+    body::Incoming,
+    header::{CONNECTION, HeaderValue},
+    server::conn::http1,
+    service::service_fn,
+};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use s3s::{
+    Body, S3Result,
+    host::{S3Host, VirtualHost},
+    service::S3Service,
+};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    time::sleep,
+};
+use tokio_io_timeout::TimeoutWriter;
+
+use self::connections::Connections;
+pub use self::{connections::Seat, incoming::Backlog, screen::check_signed_headers};
+
+/// For a request's head to arrive, and so also how long an idle connection is kept.
+const HEAD_PATIENCE: Duration = Duration::from_secs(60);
+/// For a client to take any of a reply.
+const WRITE_PATIENCE: Duration = Duration::from_secs(120);
+/// The longest head, and the most that is read from a socket at once.
+const BUFFER_BYTES: usize = 128 << 10;
+
+pub async fn serve(listener: TcpListener, tls: Acceptor, service: S3Service) -> Infallible {
+    let (lobby, connections) = (Lobby::default(), Arc::<Connections>::default());
+    loop {
+        let (socket, from) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+        };
+        let (guest, seat, tls, service) = (lobby.enter(from.ip()), connections.seat(), tls.clone(), service.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                Err(error) = guest.prove(seat.until_taken().map(Ok)) => tracing::debug!(%error, %from, "closing"),
+                () = open(socket, tls, service, seat.clone()) => {}
+            }
+        });
+    }
+}
+
+async fn open(socket: TcpStream, tls: Acceptor, service: S3Service, seat: Arc<Seat>) {
+    // Without it the connection is only slower.
+    let _ = socket.set_nodelay(true);
+    let Ok(socket) = tls.accept(socket).await else { return };
+    let mut socket = TimeoutWriter::new(socket);
+    socket.set_timeout(Some(WRITE_PATIENCE));
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE).max_buf_size(BUFFER_BYTES).max_headers(256);
+    let answer = service_fn(|request| answer(request, &service, seat.clone()));
+    if let Err(error) = http.serve_connection(TokioIo::new(Box::pin(socket)), answer).await {
+        tracing::debug!(%error, "a connection has ended");
+    }
+}
+
+async fn answer(
+    request: Request<Incoming>,
+    service: &S3Service,
+    seat: Arc<Seat>,
+) -> Result<Response<Body>, Infallible> {
+    let (mut head, body) = request.into_parts();
+    let body = incoming::Shared::new(&head.headers, body);
+    head.extensions.insert(seat);
+    head.extensions.insert(body.backlog());
+    let response = match screen::check_supported(&head) {
+        Ok(()) => service.call(Request::from_parts(head, Body::http_body(body.clone()))).await.ok(),
+        Err(refusal) => refusal.to_http_response().ok(),
+    };
+    let mut response = response.unwrap_or_else(|| {
+        let mut failure = Response::new(Body::empty());
+        *failure.status_mut() = StatusCode::INTERNAL_SERVER_ERROR;
+        failure
+    });
+    if !body.finish().await {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    Ok(response)
+}
+
+/// Takes a host under this domain for a bucket's name, and any other for the endpoint's own.
+pub struct BucketsAsHosts(pub String);
+
+impl S3Host for BucketsAsHosts {
+    fn parse_host_header<'a>(&'a self, host: &'a str) -> S3Result<VirtualHost<'a>> {
+        let bucket = host.split(':').next().and_then(|name| name.strip_suffix(&self.0)?.strip_suffix('.'));
+        Ok(bucket.into_iter().fold(VirtualHost::new(&self.0), VirtualHost::with_bucket))
+    }
+}

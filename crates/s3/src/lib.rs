@@ -1,0 +1,83 @@
+//! An S3 endpoint. See `docs/s3.md`.
+//!
+//! It is a client of the grid and keeps nothing: the object `o` in the bucket `b` is the key `b/o`, and buckets and
+//! multipart uploads are roots under reserved keys. Any number of endpoints may serve one grid. `s3s` parses requests
+//! and checks their signatures.
+
+mod body;
+mod bucket;
+mod caller;
+mod checksum;
+mod errors;
+mod http;
+mod listing;
+mod memory;
+mod multipart;
+mod names;
+mod object;
+mod operations;
+mod record;
+mod walk;
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use gridvault_api::{Grant, Root, Token, TokenKey};
+use gridvault_client::Client;
+use gridvault_tls::Acceptor;
+use s3s::{
+    config::{S3Config, StaticConfigProvider},
+    service::S3ServiceBuilder,
+};
+use tokio::net::TcpListener;
+
+use crate::{
+    caller::{Callers, Secrets},
+    memory::Memory,
+    object::description::Description,
+    record::Record,
+};
+
+/// The one that clients assume if they are told none. Requests may be signed for any.
+pub const REGION: &str = "us-east-1";
+/// Enough to name ten thousand parts with their checksums, or a thousand of the longest keys.
+const MOST_XML_BYTES: usize = 4 << 20;
+
+/// Makes a client that bears a token. It must not connect before it is used.
+pub type Connect = Box<dyn Fn(Token) -> Client + Send + Sync>;
+
+pub struct Endpoint {
+    /// A signature is checked by making it again, so the endpoint must be able to work out every token's secret.
+    pub token_key: TokenKey,
+    pub connect: Connect,
+    pub tls: Acceptor,
+    /// For the data of all requests together.
+    pub memory_bytes: u64,
+    /// How long a multipart upload may go without a new part.
+    pub abandon_after: Duration,
+    /// Where `BUCKET.DOMAIN` names a bucket. Buckets can always be named by the path.
+    pub domain: Option<String>,
+}
+
+impl Endpoint {
+    pub async fn serve(self, listener: TcpListener) -> Infallible {
+        let sweeper = (self.connect)(self.token_key.sign(&Grant::authority()));
+        let mut config = S3Config::default();
+        config.xml_max_body_size = MOST_XML_BYTES;
+        let mut service = S3ServiceBuilder::new(operations::Operations);
+        service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
+        service.set_auth(Secrets(self.token_key.clone()));
+        service.set_access(Callers::new(self.token_key, self.connect, Memory::new(self.memory_bytes)));
+        if let Some(domain) = self.domain {
+            service.set_host(http::BucketsAsHosts(domain));
+        }
+        tokio::select! {
+            never = http::serve(listener, self.tls, service.build()) => never,
+            never = multipart::sweep::sweep_for_ever(sweeper, self.abandon_after) => never,
+        }
+    }
+}
+
+/// Whether this version says that its object has been deleted, and is not an empty backup.
+pub fn is_delete_marker(root: &Root) -> bool {
+    root.bytes == 0 && Description::of(root).is_some_and(|description| description.is_delete_marker)
+}

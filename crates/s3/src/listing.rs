@@ -1,0 +1,286 @@
+//! The listings of objects and of versions.
+
+use std::collections::VecDeque;
+
+use base64_simd::URL_SAFE_NO_PAD as BASE64;
+use gridvault_api::{MAX_LISTED, Role, Version};
+use s3s::{S3Result, dto, dto::*, s3_error};
+
+use crate::{
+    bucket,
+    caller::Caller,
+    is_delete_marker, names,
+    object::{NULL, Object, parse_version, read::length},
+    record::modified,
+    walk::{Entry, Walk},
+};
+
+/// What all listings are asked, and how they spell a key.
+pub struct Query {
+    /// The start of the bucket's keys.
+    bucket: String,
+    prefix: String,
+    delimiter: String,
+    pub most: usize,
+    encoding: Option<EncodingType>,
+}
+
+impl Query {
+    pub fn new(
+        caller: &Caller,
+        bucket: &str,
+        (prefix, delimiter): (Option<String>, Option<String>),
+        most: Option<i32>,
+        encoding: Option<EncodingType>,
+    ) -> S3Result<Self> {
+        let most = most.map_or(Ok(MAX_LISTED), usize::try_from);
+        let most = most.map_err(|_| s3_error!(InvalidArgument, "the size of a page cannot be negative"))?;
+        let (prefix, delimiter) = (prefix.unwrap_or_default(), delimiter.unwrap_or_default());
+        let query = Self { bucket: format!("{bucket}/"), prefix, delimiter, most: most.min(MAX_LISTED), encoding };
+        // A listing that reaches beyond the token's prefix shows what lies within.
+        caller.may(Role::Read, &caller.narrowed(query.key(&query.prefix)))?;
+        Ok(query)
+    }
+
+    pub fn key(&self, name: &str) -> String {
+        format!("{}{name}", self.bucket)
+    }
+
+    /// Over the keys that begin with `home`, and then as the objects' keys do.
+    pub fn walk<'a>(&'a self, client: &'a gridvault_client::Client, home: &str) -> Walk<'a> {
+        Walk::new(client, format!("{home}{}", self.key(&self.prefix)), &self.delimiter, self.most + 1)
+    }
+
+    pub fn name<'k>(&self, key: &'k str) -> &'k str {
+        key.strip_prefix(&self.bucket).unwrap_or(key)
+    }
+
+    /// XML cannot carry every character, so a client may ask for names to be encoded as in a URL.
+    pub fn spelt(&self, name: &str) -> Option<String> {
+        Some(match self.encoding {
+            Some(_) => urlencoding::encode(name).replace("%2F", "/"),
+            None => name.to_owned(),
+        })
+    }
+
+    pub fn folder(&self, key: &str) -> CommonPrefix {
+        CommonPrefix { prefix: self.spelt(self.name(key)) }
+    }
+
+    /// The prefix, the delimiter, the size of the page and the encoding, as a reply repeats them.
+    pub fn echo(&self) -> (Option<String>, Option<String>, Option<i32>, Option<EncodingType>) {
+        let delimiter = self.spelt(&self.delimiter).filter(|delimiter| !delimiter.is_empty());
+        (self.spelt(&self.prefix), delimiter, Some(self.most as i32), self.encoding.clone())
+    }
+}
+
+#[derive(Default)]
+struct Page {
+    objects: Vec<dto::Object>,
+    folders: Vec<CommonPrefix>,
+    /// The name of the last entry, if more follow.
+    next: Option<String>,
+}
+
+async fn page(caller: &Caller, bucket: &str, query: &Query, after: &str, owner: Option<Owner>) -> S3Result<Page> {
+    let walk = query.walk(&caller.client, "").after(&query.key(after), Version::default());
+    let (mut walk, mut page, mut last) = (walk.showing(&|root| !is_delete_marker(root)), Page::default(), None);
+    while let Some(entry) = walk.next().await? {
+        if page.objects.len() + page.folders.len() == query.most {
+            page.next = last.as_deref().map(|key| query.name(key).to_owned());
+            break;
+        }
+        match entry {
+            Entry::Folder(folder) => page.folders.push(query.folder(last.insert(folder))),
+            Entry::Root(root) => {
+                let object = Object::from(root);
+                let checksum = object.description.checksum.as_ref();
+                page.objects.push(dto::Object {
+                    key: query.spelt(query.name(last.insert(object.root.key.to_string()))),
+                    size: Some(length(object.root.bytes)),
+                    e_tag: Some(object.etag()),
+                    last_modified: Some(modified(&object.root)),
+                    storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
+                    checksum_algorithm: checksum.map(|checksum| vec![checksum.algorithm.name()]),
+                    checksum_type: checksum.map(|checksum| checksum.kind()),
+                    owner: owner.clone(),
+                    restore_status: None,
+                });
+            }
+        }
+    }
+    if last.is_none() {
+        bucket::settings(caller, bucket).await?;
+    }
+    Ok(page)
+}
+
+pub async fn objects(caller: &Caller, input: ListObjectsInput) -> S3Result<ListObjectsOutput> {
+    let query =
+        Query::new(caller, &input.bucket, (input.prefix, input.delimiter), input.max_keys, input.encoding_type)?;
+    let marker = input.marker.unwrap_or_default();
+    let page = page(caller, &input.bucket, &query, &marker, Some(caller.owner())).await?;
+    let (prefix, delimiter, max_keys, encoding_type) = query.echo();
+    Ok(ListObjectsOutput {
+        name: Some(input.bucket),
+        marker: query.spelt(&marker),
+        is_truncated: Some(page.next.is_some()),
+        next_marker: page.next.and_then(|next| query.spelt(&next)),
+        contents: Some(page.objects),
+        common_prefixes: Some(page.folders),
+        prefix,
+        delimiter,
+        max_keys,
+        encoding_type,
+        ..Default::default()
+    })
+}
+
+pub async fn objects_v2(caller: &Caller, input: ListObjectsV2Input) -> S3Result<ListObjectsV2Output> {
+    let query =
+        Query::new(caller, &input.bucket, (input.prefix, input.delimiter), input.max_keys, input.encoding_type)?;
+    let after = match input.continuation_token.as_ref().filter(|token| !token.is_empty()) {
+        Some(token) => (BASE64.decode_to_vec(token).ok().and_then(|name| String::from_utf8(name).ok()))
+            .ok_or_else(|| s3_error!(InvalidArgument, "that is not a continuation token"))?,
+        None => input.start_after.clone().unwrap_or_default(),
+    };
+    let owner = (input.fetch_owner == Some(true)).then(|| caller.owner());
+    let page = page(caller, &input.bucket, &query, &after, owner).await?;
+    let (prefix, delimiter, max_keys, encoding_type) = query.echo();
+    Ok(ListObjectsV2Output {
+        name: Some(input.bucket),
+        start_after: input.start_after.and_then(|name| query.spelt(&name)),
+        continuation_token: input.continuation_token,
+        key_count: Some((page.objects.len() + page.folders.len()) as i32),
+        is_truncated: Some(page.next.is_some()),
+        next_continuation_token: page.next.map(|next| BASE64.encode_to_string(next)),
+        contents: Some(page.objects),
+        common_prefixes: Some(page.folders),
+        prefix,
+        delimiter,
+        max_keys,
+        encoding_type,
+        ..Default::default()
+    })
+}
+
+/// The grid lists a key's versions oldest first and S3 newest first, so each key's are gathered and turned round.
+#[derive(Default)]
+struct History {
+    /// The newest of those that are still to be listed, and no more than a page takes.
+    versions: VecDeque<Object>,
+    latest: Version,
+    /// Only the newest null version has that name. Others are left by writers who may not retire.
+    null: Version,
+}
+
+#[derive(Default)]
+struct VersionPage {
+    versions: Vec<ObjectVersion>,
+    markers: Vec<DeleteMarkerEntry>,
+    folders: Vec<CommonPrefix>,
+    /// The last entry's key and version.
+    last: Option<(String, Option<Version>)>,
+    is_truncated: bool,
+}
+
+impl VersionPage {
+    fn make_room(&mut self, query: &Query, key: &str, version: Option<Version>) -> bool {
+        self.is_truncated = self.versions.len() + self.markers.len() + self.folders.len() == query.most;
+        if !self.is_truncated {
+            self.last = Some((query.name(key).to_owned(), version));
+        }
+        !self.is_truncated
+    }
+
+    fn add(&mut self, query: &Query, history: History, owner: &Owner) {
+        for object in history.versions.into_iter().rev() {
+            let root = &object.root;
+            if !self.make_room(query, root.key.as_str(), Some(root.version)) {
+                return;
+            }
+            let version_id = Some(if root.version == history.null { NULL.into() } else { root.version.to_string() });
+            let (key, is_latest) = (query.spelt(query.name(root.key.as_str())), Some(root.version == history.latest));
+            let (last_modified, owner) = (Some(modified(root)), Some(owner.clone()));
+            if object.description.is_delete_marker {
+                self.markers.push(DeleteMarkerEntry { is_latest, key, last_modified, owner, version_id });
+                continue;
+            }
+            self.versions.push(ObjectVersion {
+                e_tag: Some(object.etag()),
+                size: Some(length(root.bytes)),
+                storage_class: Some(ObjectVersionStorageClass::from_static(ObjectVersionStorageClass::STANDARD)),
+                is_latest,
+                key,
+                last_modified,
+                owner,
+                version_id,
+                ..Default::default()
+            });
+        }
+    }
+}
+
+pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Result<ListObjectVersionsOutput> {
+    let query =
+        Query::new(caller, &input.bucket, (input.prefix, input.delimiter), input.max_keys, input.encoding_type)?;
+    let marker = input.key_marker.unwrap_or_default();
+    // Of the marker's key, the versions below this are still to be listed.
+    let below = match input.version_id_marker.as_deref().filter(|_| !marker.is_empty()) {
+        None | Some("") => None,
+        Some(NULL) => {
+            Object::null_version(caller, &names::object(&input.bucket, &marker)?).await?.map(|it| it.root.version)
+        }
+        Some(number) => Some(parse_version(number)?),
+    };
+    let (marked, after) = (query.key(&marker), Version(if below.is_some() { 0 } else { u64::MAX }));
+    let mut walk = query.walk(&caller.client, "").all_versions().after(&marked, after);
+    let (mut page, mut history, mut key) = (VersionPage::default(), History::default(), None);
+    loop {
+        let entry = walk.next().await?;
+        if !matches!(&entry, Some(Entry::Root(root)) if key.as_ref() == Some(&root.key)) {
+            page.add(&query, std::mem::take(&mut history), &caller.owner());
+        }
+        match entry.filter(|_| !page.is_truncated) {
+            None => break,
+            Some(Entry::Folder(folder)) => {
+                if page.make_room(&query, &folder, None) {
+                    page.folders.push(query.folder(&folder));
+                }
+            }
+            Some(Entry::Root(root)) => {
+                let (version, object) = (root.version, Object::from(root));
+                (key, history.latest) = (Some(object.root.key.clone()), version);
+                history.null = if object.description.is_null { version } else { history.null };
+                if object.root.key.as_str() != marked || Some(version) < below {
+                    history.versions.push_back(object);
+                }
+                if history.versions.len() > query.most + 1 {
+                    history.versions.pop_front();
+                }
+            }
+        }
+    }
+    if page.last.is_none() {
+        bucket::settings(caller, &input.bucket).await?;
+    }
+    let (next_key, next_version) = page.last.filter(|_| page.is_truncated).unzip();
+    let (prefix, delimiter, max_keys, encoding_type) = query.echo();
+    Ok(ListObjectVersionsOutput {
+        name: Some(input.bucket),
+        key_marker: query.spelt(&marker),
+        version_id_marker: Some(input.version_id_marker.unwrap_or_default()),
+        is_truncated: Some(next_key.is_some()),
+        next_key_marker: next_key.and_then(|name| query.spelt(&name)),
+        // Always a number, which keeps its place even if that version is deleted before the next page.
+        next_version_id_marker: next_version.flatten().map(|version| version.to_string()),
+        versions: Some(page.versions),
+        delete_markers: Some(page.markers),
+        common_prefixes: Some(page.folders),
+        prefix,
+        delimiter,
+        max_keys,
+        encoding_type,
+        ..Default::default()
+    })
+}

@@ -1,0 +1,168 @@
+//! Joins an upload's parts into the very tree that one `put` of the whole would have made.
+
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+
+use futures::{FutureExt, TryStreamExt};
+use gridvault_api::Root;
+use hyper::HeaderMap;
+use s3s::{
+    S3Error, S3Request, S3Result,
+    crypto::{Checksum as _, Md5},
+    dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart},
+    s3_error,
+};
+use tokio::time::timeout;
+
+use super::{
+    Upload, discard,
+    parts::{MOST_PARTS, Part},
+};
+use crate::{
+    bucket,
+    caller::Caller,
+    checksum::{Algorithm, Checksum, with_checksum},
+    errors::InS3Terms,
+    names::UploadName,
+    object::{
+        Object,
+        description::Digest,
+        read::length,
+        write::{Draft, Expectation},
+    },
+    record::Record,
+};
+
+const LEAST_PART_BYTES: u64 = 5 << 20;
+/// After this the reply is begun, and kept alive with white space. An error then comes under the status 200.
+const SILENCE: Duration = Duration::from_secs(20);
+
+pub async fn complete(
+    caller: Arc<Caller>,
+    request: S3Request<CompleteMultipartUploadInput>,
+) -> S3Result<CompleteMultipartUploadOutput> {
+    // A client that gives up and asks again finds it done, rather than starting it over.
+    let completing = tokio::spawn(async move {
+        let object = join(&caller, &request.input, &request.headers).await?;
+        let checksum = object.description.checksum.as_ref();
+        let output = CompleteMultipartUploadOutput {
+            location: Some(request.uri.path().to_owned()),
+            bucket: Some(request.input.bucket.clone()),
+            key: Some(request.input.key.clone()),
+            e_tag: Some(object.etag()),
+            version_id: object.numbered(),
+            checksum_type: checksum.map(Checksum::kind),
+            ..Default::default()
+        };
+        Ok(with_checksum!(output, checksum))
+    });
+    let mut completing = completing.map(|joined| joined.map_err(S3Error::internal_error)?).boxed();
+    match timeout(SILENCE, &mut completing).await {
+        Ok(completed) => completed,
+        Err(_) => Ok(CompleteMultipartUploadOutput { future: Some(completing), ..Default::default() }),
+    }
+}
+
+async fn join(caller: &Caller, input: &CompleteMultipartUploadInput, headers: &HeaderMap) -> S3Result<Object> {
+    let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
+    let (upload, bucket) = futures::try_join!(Upload::look_up(caller, &name), bucket::settings(caller, &input.bucket))?;
+    let made = || async {
+        let newest = Object::look_up(caller, &name.object, None).await?;
+        Ok::<_, S3Error>(newest.filter(|object| object.description.upload.as_ref() == Some(&name.id)))
+    };
+    let Some((upload, record)) = upload else { return made().await?.ok_or_else(|| s3_error!(NoSuchUpload)) };
+    let joining = async {
+        let chosen = input.multipart_upload.as_ref().and_then(|upload| upload.parts.as_deref()).unwrap_or_default();
+        let (client, _room) = caller.memory.transfer(&caller.client, u64::MAX).await?;
+        let parts = choose(caller, &name, chosen).await?;
+        let sizes: Vec<u64> = parts.iter().map(|(_, root)| root.bytes).collect();
+        let bytes = sizes.iter().try_fold(0u64, |sum, &bytes| sum.checked_add(bytes));
+        let bytes = bytes.ok_or_else(|| s3_error!(EntityTooLarge))?;
+        if input.mpu_object_size.is_some_and(|said| said != length(bytes)) {
+            return Err(s3_error!(InvalidRequest, "the parts add up to {bytes} bytes"));
+        }
+        let checksum = checksum(&upload, &parts, headers)?;
+        let (mut description, mut md5) = (upload.description.clone(), Md5::new());
+        parts.iter().for_each(|(part, _)| md5.update(&part.md5));
+        description.etag = Digest { bytes: md5.finalize(), parts: parts.len() as u16 };
+        (description.checksum, description.upload) = (checksum, Some(name.id.clone()));
+        description.set_parts(&sizes);
+
+        let (key, expectation) = (name.object.clone(), Expectation::given(headers)?);
+        let stretches = parts.into_iter().zip(sizes).map(|((_, root), bytes)| (root, 0..bytes));
+        let receipt = client.splice(&key, stretches.collect()).await.s3()?;
+        Draft { key, description, protection: upload.protection, expectation }.commit(caller, &bucket, receipt).await
+    };
+    let object = match joining.await {
+        Ok(object) => object,
+        // An earlier attempt may have got there first, and taken the parts away or spoilt the expectation.
+        Err(error) => match made().await {
+            Ok(Some(object)) => object.hold(caller, upload.protection.within(&bucket)?.1).await?,
+            _ => return Err(error),
+        },
+    };
+    if let Err(error) = discard(&caller.clerk, &name, Some(&record)).await {
+        tracing::warn!(%error, "the parts of a completed upload are left for the sweep");
+    }
+    Ok(object)
+}
+
+async fn choose(caller: &Caller, name: &UploadName, chosen: &[CompletedPart]) -> S3Result<Vec<(Part, Root)>> {
+    if chosen.is_empty() || chosen.len() > MOST_PARTS.into() {
+        return Err(s3_error!(MalformedXML, "an upload has from 1 to {MOST_PARTS} parts"));
+    }
+    if !chosen.is_sorted_by(|a, b| a.part_number < b.part_number) {
+        return Err(s3_error!(InvalidPartOrder));
+    }
+    let (mut roots, mut stored) = (pin!(caller.clerk.list(&name.parts(), false)), BTreeMap::new());
+    while let Some(root) = roots.try_next().await.s3()? {
+        if let (Some((of, number)), Some(part)) = (UploadName::of_part(&root.key), Part::of(&root))
+            && of == *name
+        {
+            stored.insert(Some(i32::from(number)), (part, root));
+        }
+    }
+    let mut parts = Vec::with_capacity(chosen.len());
+    for wanted in chosen {
+        let found = stored.remove(&wanted.part_number).filter(|(part, _)| is_described(part, wanted));
+        let number = wanted.part_number.unwrap_or_default();
+        parts.push(found.ok_or_else(|| s3_error!(InvalidPart, "part {number} is missing, or is another"))?);
+    }
+    match parts.iter().rev().skip(1).all(|(_, root)| root.bytes >= LEAST_PART_BYTES) {
+        true => Ok(parts),
+        false => Err(s3_error!(EntityTooSmall, "each part but the last must have at least 5 MiB")),
+    }
+}
+
+fn is_described(part: &Part, wanted: &CompletedPart) -> bool {
+    let agrees = |checksum: &Checksum| {
+        let said = match checksum.algorithm {
+            Algorithm::Crc32 => &wanted.checksum_crc32,
+            Algorithm::Crc32c => &wanted.checksum_crc32c,
+            Algorithm::Crc64Nvme => &wanted.checksum_crc64nvme,
+            Algorithm::Sha1 => &wanted.checksum_sha1,
+            Algorithm::Sha256 => &wanted.checksum_sha256,
+        };
+        said.as_ref().is_none_or(|said| checksum.is(said.as_bytes()))
+    };
+    wanted.e_tag.as_ref().is_some_and(|etag| etag.weak_cmp(&part.etag())) && part.checksum.as_ref().is_none_or(agrees)
+}
+
+fn checksum(upload: &Upload, parts: &[(Part, Root)], headers: &HeaderMap) -> S3Result<Option<Checksum>> {
+    let sent = Algorithm::sent(headers)?;
+    let Some(algorithm) = upload.algorithm.or(sent) else { return Ok(None) };
+    let of_part = |(part, root): &(Part, Root)| {
+        Some((part.checksum.clone().filter(|checksum| checksum.algorithm == algorithm)?, root.bytes))
+    };
+    let checksums: Option<Vec<_>> = parts.iter().map(of_part).collect();
+    let checksum = checksums.and_then(|checksums| match upload.algorithm.is_some() && upload.is_composite {
+        true => Some(Checksum::composite(algorithm, &checksums)),
+        false => Checksum::combined(algorithm, &checksums),
+    });
+    let Some(checksum) = checksum.filter(|_| sent.is_none_or(|sent| sent == algorithm)) else {
+        return Err(s3_error!(InvalidRequest, "the upload was not begun with that checksum algorithm"));
+    };
+    match headers.get(algorithm.header()) {
+        Some(said) if !checksum.is(said.as_bytes()) => Err(s3_error!(BadDigest, "the parts have another checksum")),
+        _ => Ok(Some(checksum)),
+    }
+}

@@ -1,0 +1,116 @@
+//! Multipart uploads. An upload and each of its parts are roots in the grid, so any endpoint can carry one on.
+
+pub mod complete;
+pub mod listing;
+pub mod parts;
+pub mod sweep;
+
+use std::{future::ready, pin::pin};
+
+use futures::{FutureExt, TryStreamExt};
+use gridvault_api::{Retire, Role, Root};
+use gridvault_client::{Change, Client};
+use s3s::{S3Request, S3Result, dto::*, s3_error};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    bucket,
+    caller::Caller,
+    checksum::Algorithm,
+    errors::InS3Terms,
+    names::{self, UploadName},
+    object::{description::Description, lock::Protection, write::Draft},
+    record::{Record, now_ms},
+};
+
+const RETIRED_AT_ONCE: usize = 64;
+
+/// What was said of the object when its upload began.
+#[derive(Serialize, Deserialize)]
+pub struct Upload {
+    description: Description,
+    protection: Protection,
+    algorithm: Option<Algorithm>,
+    /// Whether the object's checksum is to be one of its parts' checksums, rather than of its data.
+    is_composite: bool,
+}
+
+impl Record for Upload {
+    const MAGIC: &[u8; 4] = b"gvu\x01";
+}
+
+impl Upload {
+    async fn look_up(caller: &Caller, name: &UploadName) -> S3Result<Option<(Self, Root)>> {
+        caller.may(Role::Append, name.object.as_str())?;
+        let record = caller.clerk.look_up(&name.record()?, None).await.if_found()?;
+        Ok(record.and_then(|record| Some((Self::of(&record)?, record))))
+    }
+
+    async fn find(caller: &Caller, name: &UploadName) -> S3Result<(Self, Root)> {
+        Self::look_up(caller, name).await?.ok_or_else(|| s3_error!(NoSuchUpload))
+    }
+
+    fn checksum_type(&self) -> Option<ChecksumType> {
+        let name = if self.is_composite { ChecksumType::COMPOSITE } else { ChecksumType::FULL_OBJECT };
+        self.algorithm.map(|_| ChecksumType::from_static(name))
+    }
+}
+
+pub async fn create(
+    caller: &Caller,
+    request: S3Request<CreateMultipartUploadInput>,
+) -> S3Result<CreateMultipartUploadOutput> {
+    let input = request.input;
+    let Draft { key, description, protection, .. } = Draft::given(caller, &input.bucket, &input.key, &request.headers)?;
+    protection.within(&bucket::settings(caller, &input.bucket).await?)?;
+    let algorithm = input.checksum_algorithm.map(|name| Algorithm::named(name.as_str())).transpose()?;
+    let is_composite = match (input.checksum_type.as_ref().map(ChecksumType::as_str), algorithm) {
+        (None, _) => algorithm != Some(Algorithm::Crc64Nvme),
+        (Some(ChecksumType::COMPOSITE), Some(_)) => true,
+        (Some(ChecksumType::FULL_OBJECT), Some(algorithm)) if algorithm.crc().is_some() => false,
+        _ => return Err(s3_error!(InvalidRequest, "that type of checksum does not go with that algorithm")),
+    };
+    let (upload, name) =
+        (Upload { description, protection, algorithm, is_composite }, UploadName::fresh(key, now_ms()));
+    let record = name.record()?;
+    caller.clerk.change(&record, caller.note(&record, &upload).await?).await.s3()?;
+    Ok(CreateMultipartUploadOutput {
+        bucket: Some(input.bucket),
+        key: Some(input.key),
+        upload_id: Some(name.id),
+        checksum_algorithm: algorithm.map(Algorithm::name),
+        checksum_type: upload.checksum_type(),
+        ..Default::default()
+    })
+}
+
+pub async fn abort(caller: &Caller, input: AbortMultipartUploadInput) -> S3Result<()> {
+    let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
+    let (_, record) = Upload::find(caller, &name).await?;
+    discard(&caller.clerk, &name, Some(&record)).await
+}
+
+pub async fn abort_all(caller: &Caller, bucket: &str) -> S3Result<()> {
+    let mut records = pin!(caller.clerk.list(&format!("{}{bucket}/", names::UPLOADS), false));
+    while let Some(record) = records.try_next().await.s3()? {
+        if let Some(name) = UploadName::of_record(&record.key) {
+            discard(&caller.clerk, &name, Some(&record)).await?;
+        }
+    }
+    Ok(())
+}
+
+/// The record goes first, so nobody finds an upload that has lost some of its parts. The sweep takes any that are left.
+async fn discard(clerk: &Client, name: &UploadName, record: Option<&Root>) -> S3Result<()> {
+    let retire = |root: Root| async move {
+        let change = Change { retire: Some(Retire::Through(root.version)), ..Change::default() };
+        clerk.change(&root.key, change).await.map(drop)
+    };
+    if let Some(record) = record {
+        retire(record.clone()).await.s3()?;
+    }
+    // Another object's name may begin like this upload's keys.
+    let is_its_own = |part: &Root| ready(UploadName::of_part(&part.key).is_some_and(|(of, _)| of == *name));
+    let parts = clerk.list(&name.parts(), false).try_filter(is_its_own);
+    parts.try_for_each_concurrent(RETIRED_AT_ONCE, retire).boxed().await.s3()
+}

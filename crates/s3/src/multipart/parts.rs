@@ -1,0 +1,115 @@
+//! Storing a part, from a request's body or from a range of an object.
+
+use std::ops::Range;
+
+use gridvault_api::{Key, Retention, Root};
+use gridvault_block::Receipt;
+use gridvault_client::Change;
+use hyper::HeaderMap;
+use s3s::{
+    S3Request, S3Response, S3Result,
+    dto::{CopyPartResult, ETag, UploadPartCopyInput, UploadPartCopyOutput, UploadPartInput, UploadPartOutput},
+    s3_error,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Upload;
+use crate::{
+    body::{Body, digests_of},
+    caller::Caller,
+    checksum::{Checksum, with_checksum},
+    errors::InS3Terms,
+    names::UploadName,
+    object::{copy::source_of, description::Digest},
+    record::{Record, modified},
+};
+
+pub const MOST_PARTS: u16 = 10_000;
+
+#[derive(Serialize, Deserialize)]
+pub struct Part {
+    pub md5: [u8; 16],
+    pub checksum: Option<Checksum>,
+}
+
+impl Record for Part {
+    const MAGIC: &[u8; 4] = b"gvp\x01";
+}
+
+impl Part {
+    pub fn etag(&self) -> ETag {
+        Digest { bytes: self.md5, parts: 0 }.into()
+    }
+
+    async fn retain(&self, caller: &Caller, key: &Key, receipt: Receipt) -> S3Result<Root> {
+        let change = Change { retain: Some(Retention { receipt, metadata: self.encode()? }), ..Change::default() };
+        caller.clerk.change(key, change).await.s3()?.ok_or_else(|| s3_error!(InternalError))
+    }
+}
+
+fn key_of(name: &UploadName, number: i32) -> S3Result<Key> {
+    match number.try_into() {
+        Ok(number @ 1..=MOST_PARTS) => name.part(number),
+        _ => Err(s3_error!(InvalidArgument, "parts are numbered from 1 to {MOST_PARTS}")),
+    }
+}
+
+/// A part that is sent again becomes a newer version of the same key. The older goes when the upload ends.
+pub async fn upload(
+    caller: &Caller,
+    mut request: S3Request<UploadPartInput>,
+) -> S3Result<S3Response<UploadPartOutput>> {
+    let frames = request.input.body.take();
+    let input = &request.input;
+    let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
+    let (key, mut body) = (key_of(&name, input.part_number)?, Body::of(&request, frames, input.content_length)?);
+    let (upload, _) = Upload::find(caller, &name).await?;
+    body.algorithm = match (upload.algorithm, body.algorithm) {
+        (Some(wanted), Some(sent)) if wanted != sent => {
+            return Err(s3_error!(InvalidRequest, "the upload was begun with another checksum algorithm"));
+        }
+        (wanted, sent) => wanted.or(sent),
+    };
+    let received = {
+        let (client, _room) = caller.memory.transfer(&caller.client, body.bytes).await?;
+        body.store(&client, &key).await?
+    };
+    let part = Part { md5: received.md5, checksum: received.checksum };
+    part.retain(caller, &key, received.receipt).await?;
+    let mut headers = HeaderMap::new();
+    part.checksum.iter().for_each(|checksum| checksum.add_to(&mut headers));
+    Ok(S3Response::with_headers(UploadPartOutput { e_tag: Some(part.etag()), ..Default::default() }, headers))
+}
+
+/// The data is read only if the upload wants a checksum of it.
+pub async fn copy(caller: &Caller, input: UploadPartCopyInput) -> S3Result<UploadPartCopyOutput> {
+    let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
+    let key = key_of(&name, input.part_number)?;
+    let ((upload, _), source) = futures::try_join!(Upload::find(caller, &name), source_of!(caller, input))?;
+    let range = input.copy_source_range.map_or(Ok(0..source.root.bytes), |it| within(&it, source.root.bytes))?;
+
+    let (client, _room) = caller.memory.transfer(&caller.client, range.end - range.start).await?;
+    let digests = match upload.algorithm {
+        Some(algorithm) => Some(digests_of(&client, &source.root, range.clone(), algorithm).await?),
+        None => None,
+    };
+    let receipt = client.splice(&key, vec![(source.root.clone(), range)]).await.s3()?;
+    let (md5, checksum) = digests.unwrap_or((Digest::standing_for(receipt.address), None));
+    let part = Part { md5, checksum };
+    let root = part.retain(caller, &key, receipt).await?;
+    let result =
+        CopyPartResult { e_tag: Some(part.etag()), last_modified: Some(modified(&root)), ..Default::default() };
+    Ok(UploadPartCopyOutput {
+        copy_part_result: Some(with_checksum!(result, part.checksum.as_ref())),
+        copy_source_version_id: source.numbered(),
+        ..Default::default()
+    })
+}
+
+fn within(range: &str, bytes: u64) -> S3Result<Range<u64>> {
+    match s3s::dto::Range::parse(range) {
+        Ok(s3s::dto::Range::Int { first, last: Some(last) }) if last < bytes => Ok(first..last + 1),
+        Ok(s3s::dto::Range::Int { last: Some(_), .. }) => Err(s3_error!(InvalidRange, "the source has {bytes} bytes")),
+        _ => Err(s3_error!(InvalidArgument, "the range must be of the form bytes=first-last")),
+    }
+}

@@ -1,0 +1,92 @@
+//! A copy is a second root over the same tree.
+
+use s3s::{S3ErrorCode, S3Request, S3Result, dto::*, s3_error};
+
+use super::{Object, description::Digest, read::Preconditions, write::Draft};
+use crate::{
+    body::digests_of,
+    bucket,
+    caller::Caller,
+    checksum::{Algorithm, with_checksum},
+    errors::InS3Terms,
+    record::modified,
+};
+
+/// `CopyObject` and `UploadPartCopy` name their source by the same fields, in types of their own.
+macro_rules! source_of {
+    ($caller:expr, $input:expr) => {{
+        let preconditions = $crate::object::read::Preconditions {
+            if_match: $input.copy_source_if_match.clone(),
+            if_none_match: $input.copy_source_if_none_match.clone(),
+            if_modified_since: $input.copy_source_if_modified_since.clone(),
+            if_unmodified_since: $input.copy_source_if_unmodified_since.clone(),
+        };
+        $crate::object::copy::source($caller, &$input.copy_source, preconditions)
+    }};
+}
+pub(crate) use source_of;
+
+pub async fn source(caller: &Caller, source: &CopySource, preconditions: Preconditions) -> S3Result<Object> {
+    let CopySource::Bucket { bucket, key, version_id } = source else {
+        return Err(s3_error!(NotImplemented, "the source must be in a bucket"));
+    };
+    let object =
+        Object::find(caller, bucket, key, version_id.as_deref()).await.map_err(|error| match error.code() {
+            S3ErrorCode::MethodNotAllowed => s3_error!(InvalidRequest, "a delete marker cannot be copied"),
+            _ => error,
+        })?;
+    preconditions.check(&object).map_err(|_| s3_error!(PreconditionFailed))?;
+    Ok(object)
+}
+
+pub async fn copy(caller: &Caller, request: S3Request<CopyObjectInput>) -> S3Result<CopyObjectOutput> {
+    let input = &request.input;
+    let mut draft = Draft::given(caller, &input.bucket, &input.key, &request.headers)?;
+    let (bucket, source) = futures::try_join!(bucket::settings(caller, &input.bucket), source_of!(caller, input))?;
+    let replaces_headers = is_replace(input.metadata_directive.as_ref().map(MetadataDirective::as_str))?;
+    let algorithm = input.checksum_algorithm.as_ref().map(|name| Algorithm::named(name.as_str())).transpose()?;
+    let names_a_version = matches!(input.copy_source, CopySource::Bucket { version_id: Some(_), .. });
+    let changes_something = replaces_headers || algorithm.is_some() || input.storage_class.is_some();
+    if source.root.key == draft.key && !names_a_version && !changes_something {
+        return Err(s3_error!(InvalidRequest, "a copy of an object onto itself must change something"));
+    }
+
+    let (new, old) = (&mut draft.description, source.description.clone());
+    (new.etag, new.checksum, new.parts) = (old.etag, old.checksum, old.parts);
+    if !replaces_headers {
+        new.headers = old.headers;
+    }
+    if !is_replace(input.tagging_directive.as_ref().map(TaggingDirective::as_str))? {
+        new.tags = old.tags;
+    }
+    let all = 0..source.root.bytes;
+    let (client, _room) = caller.memory.transfer(&caller.client, all.end).await?;
+    if let Some(algorithm) = algorithm.filter(|&it| new.checksum.as_ref().is_none_or(|old| old.algorithm != it)) {
+        let (md5, checksum) = digests_of(&client, &source.root, all.clone(), algorithm).await?;
+        (new.etag, new.checksum, new.parts) = (Digest { bytes: md5, parts: 0 }, checksum, Vec::new());
+    }
+    let receipt = client.splice(&draft.key, vec![(source.root.clone(), all)]).await.s3()?;
+    let copy = draft.commit(caller, &bucket, receipt).await?;
+
+    let checksum = copy.description.checksum.as_ref();
+    let result = CopyObjectResult {
+        e_tag: Some(copy.etag()),
+        last_modified: Some(modified(&copy.root)),
+        checksum_type: checksum.map(|checksum| checksum.kind()),
+        ..Default::default()
+    };
+    Ok(CopyObjectOutput {
+        copy_object_result: Some(with_checksum!(result, checksum)),
+        copy_source_version_id: source.numbered(),
+        version_id: copy.numbered(),
+        ..Default::default()
+    })
+}
+
+fn is_replace(directive: Option<&str>) -> S3Result<bool> {
+    match directive {
+        None | Some("COPY") => Ok(false),
+        Some("REPLACE") => Ok(true),
+        Some(_) => Err(s3_error!(InvalidArgument, "a directive is COPY or REPLACE")),
+    }
+}

@@ -1,0 +1,124 @@
+//! Deleting retires versions, or in a bucket that keeps them, covers them with a delete marker.
+
+use futures::{StreamExt, stream};
+use gridvault_api::{Condition, Retire, Role};
+use gridvault_client::Change;
+use s3s::{S3Result, dto::*, s3_error};
+
+use super::{
+    MOST_ATTEMPTS, Object,
+    description::Description,
+    lock::{Holds, Protection},
+    write::{Draft, Expectation},
+};
+use crate::{
+    bucket::{self, Settings, Versioning},
+    caller::Caller,
+    errors::{InS3Terms, conflict},
+    names,
+};
+
+const MOST_IN_A_BATCH: usize = 1000;
+const AT_ONCE: usize = 64;
+
+struct Deletion {
+    name: String,
+    version_id: Option<String>,
+    expectation: Expectation,
+    bypasses_governance: bool,
+}
+
+pub async fn one(caller: &Caller, input: DeleteObjectInput) -> S3Result<DeleteObjectOutput> {
+    if input.if_match_size.is_some() || input.if_match_last_modified_time.is_some() {
+        return Err(s3_error!(NotImplemented, "a deletion can depend only on the ETag"));
+    }
+    let settings = bucket::settings(caller, &input.bucket).await?;
+    let deletion = Deletion {
+        name: input.key,
+        version_id: input.version_id,
+        expectation: input.if_match.map(Expectation::Matching).unwrap_or_default(),
+        bypasses_governance: input.bypass_governance_retention == Some(true),
+    };
+    let deleted = deletion.run(caller, &input.bucket, &settings).await?;
+    let version_id = deleted.version_id.or(deleted.delete_marker_version_id);
+    Ok(DeleteObjectOutput { delete_marker: deleted.delete_marker, version_id, ..Default::default() })
+}
+
+pub async fn batch(caller: &Caller, input: DeleteObjectsInput) -> S3Result<DeleteObjectsOutput> {
+    let DeleteObjectsInput { bucket, delete: Delete { objects, quiet }, bypass_governance_retention, .. } = input;
+    if objects.len() > MOST_IN_A_BATCH {
+        return Err(s3_error!(MalformedXML, "a batch has at most {MOST_IN_A_BATCH} objects"));
+    }
+    if objects.iter().any(|object| object.size.is_some() || object.last_modified_time.is_some()) {
+        return Err(s3_error!(NotImplemented, "a deletion can depend only on the ETag"));
+    }
+    let (bucket, settings) = (&bucket, &bucket::settings(caller, &bucket).await?);
+    let deletions = stream::iter(objects).map(|ObjectIdentifier { key, version_id, e_tag, .. }| async move {
+        let expectation = e_tag.map(ETagCondition::ETag).map(Expectation::Matching).unwrap_or_default();
+        let bypasses_governance = bypass_governance_retention == Some(true);
+        let deletion = Deletion { name: key, version_id, expectation, bypasses_governance };
+        deletion.run(caller, bucket, settings).await.map_err(|error| Error {
+            code: Some(error.code().as_str().into()),
+            message: error.message().map(Into::into),
+            key: Some(deletion.name),
+            version_id: deletion.version_id,
+        })
+    });
+    let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+    for outcome in deletions.buffered(AT_ONCE).collect::<Vec<_>>().await {
+        match outcome {
+            Ok(done) => deleted.extend((quiet != Some(true)).then_some(done)),
+            Err(error) => errors.push(error),
+        }
+    }
+    Ok(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() })
+}
+
+impl Deletion {
+    async fn run(&self, caller: &Caller, bucket: &str, settings: &Settings) -> S3Result<DeletedObject> {
+        let key = names::object(bucket, &self.name)?;
+        // For a marker too, which destroys nothing but hides a backup from whoever restores the newest.
+        caller.may(Role::Write, key.as_str())?;
+        let marker = if self.version_id.is_none() && settings.versioning != Versioning::Never {
+            let receipt = caller.client.store(&key, stream::empty()).await.s3()?;
+            let description = Description { is_delete_marker: true, ..Description::default() };
+            let (protection, expectation) = (Protection::default(), self.expectation.clone());
+            Some(Draft { key, description, protection, expectation }.commit(caller, settings, receipt).await?)
+        } else {
+            self.retire(caller, &key).await?.filter(|object| object.description.is_delete_marker)
+        };
+        Ok(DeletedObject {
+            key: Some(self.name.clone()),
+            version_id: self.version_id.clone(),
+            delete_marker: marker.is_some().then_some(true),
+            delete_marker_version_id: marker.map(|marker| marker.version_id()),
+        })
+    }
+
+    /// Returns what was there.
+    async fn retire(&self, caller: &Caller, key: &gridvault_api::Key) -> S3Result<Option<Object>> {
+        for _ in 0..MOST_ATTEMPTS {
+            let found = Object::look_up(caller, key, self.version_id.as_deref()).await?;
+            self.expectation.check(found.as_ref())?;
+            let Some(mut object) = found else { return Ok(None) };
+            if self.bypasses_governance && caller.grant.role == Role::Admin && !object.description.holds.is_legal() {
+                let lift = |it: &Object| {
+                    let holds = Holds { governed_until_ms: 0, ..it.description.holds };
+                    Ok(Description { holds, ..it.description.clone() })
+                };
+                object = object.amend(caller, lift).await?;
+            }
+            let version = object.root.version;
+            let (retire, only_if) = match (&self.version_id, &self.expectation) {
+                (Some(_), _) => (Retire::Only(version), None),
+                (None, Expectation::Anything) => (Retire::Through(version), None),
+                (None, _) => (Retire::Through(version), Some(Condition::Newest(version))),
+            };
+            let change = Change { retire: Some(retire), only_if, ..Change::default() };
+            if caller.client.change(key, change).await.unless_overtaken()?.is_some() {
+                return Ok(Some(object));
+            }
+        }
+        Err(conflict())
+    }
+}

@@ -1,0 +1,164 @@
+//! All that S3 knows of an object and the grid does not.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use gridvault_api::Root;
+use gridvault_block::Address;
+use hex_simd::AsciiCase;
+use hyper::{
+    HeaderMap,
+    header::{HeaderName, HeaderValue},
+};
+use s3s::{
+    S3Result,
+    dto::{ETag, Tag},
+    s3_error,
+};
+use serde::{Deserialize, Serialize};
+
+use super::lock::Holds;
+use crate::{checksum::Checksum, record::Record};
+
+/// Returned as they were given, like those that begin with `x-amz-meta-`.
+const KEPT_HEADERS: [&str; 7] = [
+    "cache-control",
+    "content-disposition",
+    "content-encoding",
+    "content-language",
+    "content-type",
+    "expires",
+    "x-amz-website-redirect-location",
+];
+const MOST_TAGS: usize = 10;
+/// Parts are nearly always of one size. Where they are of more than this many, the sizes are not kept.
+const MOST_RUNS: usize = 128;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Description {
+    pub is_delete_marker: bool,
+    pub is_null: bool,
+    pub etag: Digest,
+    pub checksum: Option<Checksum>,
+    pub headers: Vec<(String, Bytes)>,
+    pub tags: Vec<(String, String)>,
+    pub holds: Holds,
+    /// Runs of parts of one size: how many, and the bytes of each.
+    pub parts: Vec<(u16, u64)>,
+    /// The id of the upload that it was completed from, by which a repeated completion is known.
+    pub upload: Option<String>,
+}
+
+impl Record for Description {
+    const MAGIC: &[u8; 4] = b"gvo\x01";
+}
+
+/// An ETag. Clients take one without a number of parts for the MD5 of the data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Digest {
+    pub bytes: [u8; 16],
+    pub parts: u16,
+}
+
+impl Digest {
+    /// For data whose MD5 nobody has computed.
+    pub fn standing_for(address: Address) -> [u8; 16] {
+        std::array::from_fn(|index| address.0[index])
+    }
+}
+
+impl From<Digest> for ETag {
+    fn from(Digest { bytes, parts }: Digest) -> Self {
+        let digits = hex_simd::encode_to_string(bytes, AsciiCase::Lower);
+        Self::Strong(if parts == 0 { digits } else { format!("{digits}-{parts}") })
+    }
+}
+
+impl Description {
+    /// For a root that did not come through S3.
+    pub fn of_a_backup(root: &Root) -> Self {
+        Self { etag: Digest { bytes: Digest::standing_for(root.address), parts: 1 }, ..Self::default() }
+    }
+
+    pub fn given(headers: &HeaderMap) -> S3Result<Self> {
+        let kept = headers.iter().filter_map(|(name, value)| {
+            let (name, mut value) = (name.as_str(), value.as_bytes().to_vec());
+            if name == "content-encoding" {
+                // That one tells only how the body came.
+                let codings = value.split(|&byte| byte == b',').filter(|it| it.trim_ascii() != b"aws-chunked");
+                value = codings.collect::<Vec<_>>().join(&b',').trim_ascii().to_vec();
+            }
+            let is_kept = name.starts_with("x-amz-meta-") || KEPT_HEADERS.contains(&name) && !value.is_empty();
+            is_kept.then(|| (name.to_owned(), value.into()))
+        });
+        let tags = headers.get("x-amz-tagging").map(|tags| serde_urlencoded::from_bytes(tags.as_bytes()));
+        let tags = tags.transpose().map_err(|_| s3_error!(InvalidTag, "x-amz-tagging is not a query string"))?;
+        let tags = checked_tags(tags.unwrap_or_default())?;
+        let description = Self { headers: kept.collect(), tags, ..Self::default() };
+        // With room for all that is added later, so that it is refused before its data has been sent.
+        Self { upload: Some(" ".repeat(2 << 10)), ..description.clone() }.encode()?;
+        Ok(description)
+    }
+
+    pub fn header_map(&self) -> HeaderMap {
+        let headers = self.headers.iter().filter_map(|(name, value)| {
+            Some((HeaderName::try_from(name).ok()?, HeaderValue::from_maybe_shared(value.clone()).ok()?))
+        });
+        // Whoever wrote the root may have put anything there.
+        let is_kept = |name: &str| name.starts_with("x-amz-meta-") || KEPT_HEADERS.contains(&name);
+        let mut headers: HeaderMap = headers.filter(|(name, _)| is_kept(name.as_str())).collect();
+        headers.entry("content-type").or_insert(HeaderValue::from_static("binary/octet-stream"));
+        headers
+    }
+
+    pub fn tag_set(&self) -> Vec<Tag> {
+        self.tags.iter().cloned().map(|(key, value)| Tag { key: Some(key), value: Some(value) }).collect()
+    }
+
+    pub fn set_parts(&mut self, sizes: &[u64]) {
+        self.parts = sizes.chunk_by(PartialEq::eq).map(|run| (run.len() as u16, run[0])).collect();
+        if self.parts.len() > MOST_RUNS {
+            self.parts.clear();
+        }
+    }
+
+    /// Where a part lies, counting from 1. An object that has none is its own first part.
+    pub fn part(&self, number: u64, object_bytes: u64) -> Option<Range<u64>> {
+        if self.parts.is_empty() {
+            return (number == 1).then_some(0..object_bytes);
+        }
+        let (mut before, mut start) = (number.checked_sub(1)?, 0u64);
+        for &(count, bytes) in &self.parts {
+            start = start.checked_add(bytes.checked_mul(before.min(count.into()))?)?;
+            match before.checked_sub(count.into()) {
+                Some(rest) => before = rest,
+                None => return Some(start..start.checked_add(bytes).filter(|&end| end <= object_bytes)?),
+            }
+        }
+        None
+    }
+}
+
+pub fn checked_tags(mut tags: Vec<(String, String)>) -> S3Result<Vec<(String, String)>> {
+    tags.sort();
+    let fits =
+        |(key, value): &(String, String)| (1..=128).contains(&key.chars().count()) && value.chars().count() <= 256;
+    match tags.len() <= MOST_TAGS && tags.iter().all(fits) && tags.windows(2).all(|pair| pair[0].0 != pair[1].0) {
+        true => Ok(tags),
+        false => Err(s3_error!(InvalidTag, "up to 10 tags, with different keys of up to 128 and values of up to 256")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_are_found_by_their_numbers() {
+        let mut description = Description::default();
+        description.set_parts(&[5, 5, 7, 1]);
+        let parts = [0, 1, 2, 3, 4, 5].map(|number| description.part(number, 18));
+        assert_eq!(parts, [None, Some(0..5), Some(5..10), Some(10..17), Some(17..18), None]);
+        assert_eq!(description.part(4, 17), None);
+    }
+}

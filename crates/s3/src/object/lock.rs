@@ -1,0 +1,247 @@
+//! Object Lock. The grid enforces all of it, so it binds those who go round the endpoint too.
+//!
+//! Compliance mode is a retention lock, which nobody can lift. Governance mode and legal holds are a hold, which an
+//! administrator can.
+
+use std::time::Duration;
+
+use gridvault_api::{Lock, Role, Until};
+use gridvault_client::Change;
+use hyper::{HeaderMap, StatusCode};
+use s3s::{S3Result, dto::*, s3_error};
+use serde::{Deserialize, Serialize};
+
+use super::{Object, description::Description};
+use crate::{
+    bucket::{self, Settings, Versioning},
+    caller::Caller,
+    errors::{InS3Terms, unlisted},
+    record::{milliseconds, now_ms, timestamp},
+};
+
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+const MOST_DAYS: u64 = 36_525;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Mode {
+    Governance,
+    Compliance,
+}
+
+impl Mode {
+    fn named(name: &str) -> S3Result<Self> {
+        match name {
+            ObjectLockMode::GOVERNANCE => Ok(Self::Governance),
+            ObjectLockMode::COMPLIANCE => Ok(Self::Compliance),
+            _ => Err(s3_error!(MalformedXML, "the mode must be GOVERNANCE or COMPLIANCE")),
+        }
+    }
+
+    fn name(self) -> ObjectLockRetentionMode {
+        ObjectLockRetentionMode::from_static(match self {
+            Self::Governance => ObjectLockMode::GOVERNANCE,
+            Self::Compliance => ObjectLockMode::COMPLIANCE,
+        })
+    }
+}
+
+/// Why the grid holds a version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Holds {
+    pub governed_until_ms: u64,
+    /// `None` until it is first set, on or off.
+    pub legal: Option<bool>,
+}
+
+impl Holds {
+    pub fn is_legal(self) -> bool {
+        self.legal == Some(true)
+    }
+
+    pub fn until_ms(self) -> u64 {
+        if self.is_legal() { u64::MAX } else { self.governed_until_ms }
+    }
+
+    pub fn legal_hold(self) -> ObjectLockLegalHold {
+        let name = |is_on| if is_on { ObjectLockLegalHoldStatus::ON } else { ObjectLockLegalHoldStatus::OFF };
+        ObjectLockLegalHold { status: self.legal.map(name).map(ObjectLockLegalHoldStatus::from_static) }
+    }
+}
+
+/// What a bucket gives each new version that asks for nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DefaultLock {
+    mode: Mode,
+    days: Option<u16>,
+    years: Option<u16>,
+}
+
+impl DefaultLock {
+    fn given(DefaultRetention { mode, days, years }: DefaultRetention) -> S3Result<Self> {
+        let (Some(mode), true) = (mode, days.is_some() != years.is_some()) else {
+            return Err(s3_error!(MalformedXML, "a default retention has a mode, and either days or years"));
+        };
+        let [days, years] = [days, years].map(|count| count.map(|count| count.try_into().unwrap_or(0)));
+        let lock = Self { mode: Mode::named(mode.as_str())?, days, years };
+        match lock.days() {
+            1..=MOST_DAYS => Ok(lock),
+            _ => Err(unlisted("InvalidRetentionPeriod", StatusCode::BAD_REQUEST, "from a day to a hundred years")),
+        }
+    }
+
+    fn days(self) -> u64 {
+        self.days.map_or(0, u64::from) + (self.years.map_or(0, u64::from) * MOST_DAYS).div_ceil(100)
+    }
+}
+
+/// What a write asks for.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Protection {
+    retention: Option<(Mode, u64)>,
+    legal_hold: Option<bool>,
+}
+
+impl Protection {
+    pub fn given(headers: &HeaderMap) -> S3Result<Self> {
+        let text = |name: &str| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+        let until =
+            text("x-amz-object-lock-retain-until-date").map(|it| Timestamp::parse(TimestampFormat::DateTime, it));
+        let until = until.transpose().map_err(|_| s3_error!(InvalidArgument, "the retention's date is not one"))?;
+        let legal_hold = text("x-amz-object-lock-legal-hold").map(is_on).transpose()?;
+        Ok(Self { retention: retention(text("x-amz-object-lock-mode"), until)?, legal_hold })
+    }
+
+    /// What the version gets in this bucket.
+    pub fn within(self, bucket: &Settings) -> S3Result<(Option<Lock>, Holds)> {
+        if self.retention.is_some() || self.legal_hold.is_some() {
+            check_enabled(bucket)?;
+        }
+        let (until, governed_until_ms) = match (self.retention, bucket.default_lock) {
+            (Some((Mode::Compliance, until_ms)), _) => (Some(Until::At { time_ms: until_ms }), 0),
+            (Some((Mode::Governance, until_ms)), _) => (None, until_ms),
+            (None, Some(lock @ DefaultLock { mode: Mode::Compliance, .. })) => {
+                (Some(Until::After(Duration::from_millis(lock.days() * DAY_MS))), 0)
+            }
+            (None, Some(lock)) => (None, now_ms() + lock.days() * DAY_MS),
+            (None, None) => (None, 0),
+        };
+        Ok((until.map(|until| Lock { version: None, until }), Holds { governed_until_ms, legal: self.legal_hold }))
+    }
+}
+
+fn retention(mode: Option<&str>, until: Option<Timestamp>) -> S3Result<Option<(Mode, u64)>> {
+    match (mode, until.as_ref().map(milliseconds)) {
+        (None, None) => Ok(None),
+        (Some(mode), Some(until_ms)) if until_ms > now_ms() => Ok(Some((Mode::named(mode)?, until_ms))),
+        _ => Err(s3_error!(InvalidArgument, "a retention has a mode, and a date in the future")),
+    }
+}
+
+fn is_on(status: &str) -> S3Result<bool> {
+    match status {
+        ObjectLockLegalHoldStatus::ON => Ok(true),
+        ObjectLockLegalHoldStatus::OFF => Ok(false),
+        _ => Err(s3_error!(MalformedXML, "a legal hold is ON or OFF")),
+    }
+}
+
+fn check_enabled(bucket: &Settings) -> S3Result<()> {
+    bucket.has_object_lock.then_some(()).ok_or_else(|| s3_error!(InvalidRequest, "the bucket has no Object Lock"))
+}
+
+impl Object {
+    /// Gives a new version its holds, before its writer is answered.
+    pub async fn hold(self, caller: &Caller, holds: Holds) -> S3Result<Self> {
+        let add = |object: &Self| {
+            let old = object.description.holds;
+            let governed_until_ms = old.governed_until_ms.max(holds.governed_until_ms);
+            let holds = Holds { governed_until_ms, legal: old.legal.max(holds.legal) };
+            Ok(Description { holds, ..object.description.clone() })
+        };
+        self.amend(caller, add).await
+    }
+
+    pub fn retention(&self) -> ObjectLockRetention {
+        let (locked, governed) = (self.root.locked_until_ms, self.description.holds.governed_until_ms);
+        let mode = if locked >= governed { Mode::Compliance } else { Mode::Governance };
+        let until_ms = Some(locked.max(governed)).filter(|&until_ms| until_ms > 0);
+        ObjectLockRetention { mode: until_ms.map(|_| mode.name()), retain_until_date: until_ms.map(timestamp) }
+    }
+}
+
+/// An object in a bucket that has Object Lock.
+pub async fn lockable(caller: &Caller, bucket: &str, name: &str, version_id: Option<&str>) -> S3Result<Object> {
+    check_enabled(&bucket::settings(caller, bucket).await?)?;
+    Object::find(caller, bucket, name, version_id).await
+}
+
+pub async fn set_retention(caller: &Caller, input: PutObjectRetentionInput) -> S3Result<()> {
+    let object = lockable(caller, &input.bucket, &input.key, input.version_id.as_deref()).await?;
+    caller.may(Role::Append, object.root.key.as_str())?;
+    let ObjectLockRetention { mode, retain_until_date } = input.retention.unwrap_or_default();
+    let retention = retention(mode.as_ref().map(ObjectLockRetentionMode::as_str), retain_until_date)?;
+    let (mode, until_ms) = retention.unwrap_or((Mode::Governance, 0));
+    let locked_until_ms = object.root.locked_until_ms;
+    if locked_until_ms > now_ms() && (mode != Mode::Compliance || until_ms < locked_until_ms) {
+        return Err(s3_error!(AccessDenied, "a retention in compliance mode can only be extended"));
+    }
+    let bypasses = input.bypass_governance_retention == Some(true) && caller.grant.role == Role::Admin;
+    let govern = |object: &Object| {
+        let holds = object.description.holds;
+        if holds.governed_until_ms > now_ms().max(until_ms) && !bypasses {
+            return Err(s3_error!(AccessDenied, "only an administrator who bypasses governance can shorten it"));
+        }
+        // The hold makes way only for a lock that lasts as long.
+        let governed_until_ms = if mode == Mode::Governance { until_ms } else { 0 };
+        Ok(Description { holds: Holds { governed_until_ms, ..holds }, ..object.description.clone() })
+    };
+    govern(&object)?;
+    if mode == Mode::Compliance {
+        let lock = Some(Lock { version: Some(object.root.version), until: Until::At { time_ms: until_ms } });
+        caller.client.change(&object.root.key, Change { lock, ..Change::default() }).await.s3()?;
+    }
+    object.amend(caller, govern).await.map(drop)
+}
+
+pub async fn set_legal_hold(caller: &Caller, input: PutObjectLegalHoldInput) -> S3Result<()> {
+    let object = lockable(caller, &input.bucket, &input.key, input.version_id.as_deref()).await?;
+    let is_on = is_on(input.legal_hold.and_then(|hold| hold.status).as_ref().map_or("", |it| it.as_str()))?;
+    let hold = |object: &Object| {
+        let holds = object.description.holds;
+        caller.may(if holds.is_legal() && !is_on { Role::Admin } else { Role::Append }, object.root.key.as_str())?;
+        Ok(Description { holds: Holds { legal: Some(is_on), ..holds }, ..object.description.clone() })
+    };
+    object.amend(caller, hold).await.map(drop)
+}
+
+pub async fn configure(caller: &Caller, input: PutObjectLockConfigurationInput) -> S3Result<()> {
+    let ObjectLockConfiguration { object_lock_enabled, rule } = input.object_lock_configuration.unwrap_or_default();
+    if object_lock_enabled.is_none_or(|it| it.as_str() != ObjectLockEnabled::ENABLED) {
+        return Err(s3_error!(MalformedXML, "Object Lock can only be Enabled"));
+    }
+    let default_lock = rule.and_then(|rule| rule.default_retention).map(DefaultLock::given).transpose()?;
+    let set = |settings: &mut Settings| {
+        if settings.versioning != Versioning::Enabled {
+            return Err(s3_error!(InvalidBucketState, "Object Lock needs versioning to be enabled"));
+        }
+        (settings.has_object_lock, settings.default_lock) = (true, default_lock);
+        Ok(())
+    };
+    bucket::configure(caller, &input.bucket, set).await
+}
+
+pub async fn configuration(caller: &Caller, bucket: &str) -> S3Result<ObjectLockConfiguration> {
+    let settings = bucket::settings(caller, bucket).await?;
+    if !settings.has_object_lock {
+        return Err(s3_error!(ObjectLockConfigurationNotFoundError));
+    }
+    let default_retention = settings.default_lock.map(|DefaultLock { mode, days, years }| DefaultRetention {
+        mode: Some(mode.name()),
+        days: days.map(Into::into),
+        years: years.map(Into::into),
+    });
+    Ok(ObjectLockConfiguration {
+        object_lock_enabled: Some(ObjectLockEnabled::from_static(ObjectLockEnabled::ENABLED)),
+        rule: default_retention.map(|it| ObjectLockRule { default_retention: Some(it) }),
+    })
+}

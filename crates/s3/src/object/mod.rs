@@ -1,0 +1,132 @@
+//! An object is one version of a key, and what S3 knows of it besides is in that root's metadata.
+
+pub mod copy;
+pub mod delete;
+pub mod description;
+pub mod lock;
+pub mod read;
+pub mod write;
+
+use std::pin::pin;
+
+use futures::TryStreamExt;
+use gridvault_api::{Amendment, Key, Root, Version};
+use gridvault_client::Change;
+use hyper::{HeaderMap, header::HeaderValue};
+use s3s::{
+    S3Error, S3Result,
+    dto::{ETag, ETagCondition},
+    s3_error,
+};
+
+use self::description::Description;
+use crate::{
+    bucket,
+    caller::Caller,
+    errors::{InS3Terms, conflict},
+    names,
+    record::Record,
+};
+
+/// How often a change is tried again after another has come between the reading and the writing.
+pub const MOST_ATTEMPTS: usize = 16;
+/// The id of a version that was written while its bucket kept no others.
+pub const NULL: &str = "null";
+
+#[derive(Clone)]
+pub struct Object {
+    pub root: Root,
+    pub description: Description,
+}
+
+impl From<Root> for Object {
+    fn from(root: Root) -> Self {
+        Self { description: Description::of(&root).unwrap_or_else(|| Description::of_a_backup(&root)), root }
+    }
+}
+
+impl Object {
+    /// That version, or else the newest. It may be a delete marker.
+    pub async fn look_up(caller: &Caller, key: &Key, version_id: Option<&str>) -> S3Result<Option<Self>> {
+        let version = match version_id {
+            None => None,
+            Some(NULL) => return Self::null_version(caller, key).await,
+            Some(number) => Some(parse_version(number)?),
+        };
+        Ok(caller.client.look_up(key, version).await.if_found()?.map(Self::from))
+    }
+
+    pub async fn null_version(caller: &Caller, key: &Key) -> S3Result<Option<Self>> {
+        let (mut roots, mut newest) = (pin!(caller.client.list(key.as_str(), true)), None);
+        while let Some(root) = roots.try_next().await.s3()?.filter(|root| root.key == *key) {
+            newest = Some(Self::from(root)).filter(|object| object.description.is_null).or(newest);
+        }
+        Ok(newest)
+    }
+
+    /// One that has data, or the error that S3 gives instead.
+    pub async fn find(caller: &Caller, bucket: &str, name: &str, version_id: Option<&str>) -> S3Result<Self> {
+        match Self::look_up(caller, &names::object(bucket, name)?, version_id).await? {
+            Some(marker) if marker.description.is_delete_marker => Err(marker.refusal_of_a_marker(version_id)),
+            Some(object) => Ok(object),
+            None => {
+                bucket::settings(caller, bucket).await?;
+                Err(if version_id.is_some() { s3_error!(NoSuchVersion) } else { s3_error!(NoSuchKey) })
+            }
+        }
+    }
+
+    fn refusal_of_a_marker(&self, asked_for: Option<&str>) -> S3Error {
+        let mut error = if asked_for.is_some() { s3_error!(MethodNotAllowed) } else { s3_error!(NoSuchKey) };
+        let mut headers = HeaderMap::new();
+        headers.insert("x-amz-delete-marker", HeaderValue::from_static("true"));
+        if let Ok(id) = self.version_id().try_into() {
+            headers.insert("x-amz-version-id", id);
+        }
+        error.set_headers(headers);
+        error
+    }
+
+    pub fn version_id(&self) -> String {
+        self.numbered().unwrap_or_else(|| NULL.into())
+    }
+
+    /// Its version's id as a reply gives it: not at all, if the bucket kept no versions.
+    pub fn numbered(&self) -> Option<String> {
+        (!self.description.is_null).then(|| self.root.version.to_string())
+    }
+
+    pub fn etag(&self) -> ETag {
+        self.description.etag.into()
+    }
+
+    pub fn matches(&self, condition: &ETagCondition) -> bool {
+        condition.as_etag().is_none_or(|etag| etag.weak_cmp(&self.etag()))
+    }
+
+    /// Changes its description in one step, and has the grid hold it for as long as the new one says.
+    pub async fn amend(mut self, caller: &Caller, edit: impl Fn(&Self) -> S3Result<Description>) -> S3Result<Self> {
+        for _ in 0..MOST_ATTEMPTS {
+            let (description, Root { key, version, metadata, .. }) = (edit(&self)?, &self.root);
+            if description == self.description {
+                return Ok(self);
+            }
+            let amendment = Amendment {
+                version: *version,
+                was: metadata.clone(),
+                metadata: description.encode()?,
+                held_until_ms: description.holds.until_ms(),
+            };
+            let change = Change { amend: Some(amendment), ..Change::default() };
+            if caller.warden.change(key, change).await.unless_overtaken()?.is_some() {
+                return Ok(Self { description, ..self });
+            }
+            self = caller.client.look_up(key, Some(*version)).await.s3()?.into();
+        }
+        Err(conflict())
+    }
+}
+
+pub fn parse_version(id: &str) -> S3Result<Version> {
+    id.parse().map(Version).map_err(|_| s3_error!(InvalidArgument, "that is not a version's id"))
+}

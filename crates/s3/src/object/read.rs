@@ -1,0 +1,156 @@
+//! `GetObject`, and the calls that read an object's description.
+
+use std::{ops::Range, sync::Arc};
+
+use futures::{StreamExt, stream};
+use hyper::{HeaderMap, StatusCode, header::ETAG};
+use s3s::{S3Error, S3Response, S3Result, dto::*, s3_error};
+
+use super::Object;
+use crate::{
+    caller::Caller,
+    checksum::Checksum,
+    errors::{InS3Terms, unlisted},
+    record::{milliseconds, modified},
+};
+
+/// HTTP's conditions on a read.
+pub struct Preconditions {
+    pub if_match: Option<ETagCondition>,
+    pub if_none_match: Option<ETagCondition>,
+    pub if_modified_since: Option<Timestamp>,
+    pub if_unmodified_since: Option<Timestamp>,
+}
+
+impl Preconditions {
+    pub fn check(&self, object: &Object) -> S3Result<()> {
+        let is_newer = |since: &Timestamp| object.root.time_ms / 1000 > milliseconds(since) / 1000;
+        let has_changed = match &self.if_match {
+            Some(etag) => !object.matches(etag),
+            None => self.if_unmodified_since.as_ref().is_some_and(is_newer),
+        };
+        let is_known = match &self.if_none_match {
+            Some(etag) => object.matches(etag),
+            None => self.if_modified_since.as_ref().is_some_and(|since| !is_newer(since)),
+        };
+        if has_changed {
+            return Err(s3_error!(PreconditionFailed));
+        }
+        if is_known {
+            let mut unchanged = s3_error!(NotModified);
+            unchanged.set_headers(object.etag().to_http_header().map(|etag| (ETAG, etag)).into_iter().collect());
+            return Err(unchanged);
+        }
+        Ok(())
+    }
+}
+
+/// `GetObject` and `HeadObject` take the same fields and give the same, in types of their own.
+macro_rules! answer {
+    ($object:expr, $input:expr, $Output:ident) => {{
+        let (object, input): (&Object, _) = ($object, $input);
+        let (if_match, if_none_match) = (input.if_match, input.if_none_match);
+        let (if_modified_since, if_unmodified_since) = (input.if_modified_since, input.if_unmodified_since);
+        Preconditions { if_match, if_none_match, if_modified_since, if_unmodified_since }.check(object)?;
+        let part = select(object, input.range, input.part_number)?;
+        let mut headers = object.description.header_map();
+        if let (Some(checksum), Some(_), None) = (&object.description.checksum, input.checksum_mode, &part) {
+            checksum.add_to(&mut headers);
+        }
+        let (range, bytes) = (part.clone().unwrap_or(0..object.root.bytes), object.root.bytes);
+        let ObjectLockRetention { mode, retain_until_date } = object.retention();
+        let has_parts = input.part_number.is_some() && !object.description.parts.is_empty();
+        let output = $Output {
+            accept_ranges: Some("bytes".into()),
+            content_length: Some(length(range.end - range.start)),
+            content_range: part.as_ref().map(|part| format!("bytes {}-{}/{bytes}", part.start, part.end - 1)),
+            e_tag: Some(object.etag()),
+            last_modified: Some(modified(&object.root)),
+            version_id: input.version_id.or(object.numbered()),
+            parts_count: has_parts.then_some(object.description.etag.parts.into()),
+            object_lock_mode: mode.map(|mode| mode.as_str().to_owned().into()),
+            object_lock_retain_until_date: retain_until_date,
+            object_lock_legal_hold_status: object.description.holds.legal_hold().status,
+            ..Default::default()
+        };
+        (S3Response::with_headers(output, headers), range)
+    }};
+}
+
+pub async fn head(caller: &Caller, input: HeadObjectInput) -> S3Result<S3Response<HeadObjectOutput>> {
+    let object = Object::find(caller, &input.bucket, &input.key, input.version_id.as_deref()).await?;
+    Ok(answer!(&object, input, HeadObjectOutput).0)
+}
+
+pub async fn get(caller: Arc<Caller>, input: GetObjectInput) -> S3Result<S3Response<GetObjectOutput>> {
+    let object = Object::find(&caller, &input.bucket, &input.key, input.version_id.as_deref()).await?;
+    let overridden = overridden(&input);
+    let (mut response, range) = answer!(&object, input, GetObjectOutput);
+    remove_all(&mut response.headers, overridden);
+    response.output.tag_count = Some(object.description.tags.len() as i32).filter(|&tags| tags > 0);
+
+    let (client, room) = caller.memory.transfer(&caller.client, range.end - range.start).await?;
+    let mut download = client.get(&object.root, range);
+    // Once the head has gone, a failure can only be told by closing the connection short of the length.
+    let first = download.next().await.s3()?;
+    let rest = stream::try_unfold((download, (room, caller)), |(mut download, held)| async move {
+        Ok::<_, S3Error>(download.next().await.s3()?.map(|bytes| (bytes, (download, held))))
+    });
+    let body = sync_wrapper::SyncStream::new(stream::iter(first.map(Ok)).chain(rest));
+    response.output.body = Some(StreamingBlob::wrap(body));
+    Ok(response)
+}
+
+/// `s3s` sets these itself, from the request's parameters.
+fn overridden(input: &GetObjectInput) -> Vec<&'static str> {
+    let headers = [
+        ("cache-control", input.response_cache_control.is_some()),
+        ("content-disposition", input.response_content_disposition.is_some()),
+        ("content-encoding", input.response_content_encoding.is_some()),
+        ("content-language", input.response_content_language.is_some()),
+        ("content-type", input.response_content_type.is_some()),
+        ("expires", input.response_expires.is_some()),
+    ];
+    headers.into_iter().filter_map(|(name, is_given)| is_given.then_some(name)).collect()
+}
+
+fn remove_all(headers: &mut HeaderMap, names: Vec<&str>) {
+    names.into_iter().for_each(|name| drop(headers.remove(name)));
+}
+
+/// The bytes that are asked for, of which there is at least one, or `None` for the whole object.
+fn select(object: &Object, range: Option<s3s::dto::Range>, part: Option<i32>) -> S3Result<Option<Range<u64>>> {
+    let bytes = object.root.bytes;
+    match (range, part) {
+        (None, None) => Ok(None),
+        (Some(_), Some(_)) => Err(s3_error!(InvalidRequest, "ask for a range or for a part, not for both")),
+        (Some(range), None) => Ok(Some(range.check(bytes)?).filter(|range| !range.is_empty())),
+        (None, Some(number)) => match number.try_into().ok().and_then(|it| object.description.part(it, bytes)) {
+            Some(_) if bytes == 0 => Ok(None),
+            Some(part) if !part.is_empty() => Ok(Some(part)),
+            _ => Err(unlisted("InvalidPartNumber", StatusCode::RANGE_NOT_SATISFIABLE, "there is no such part")),
+        },
+    }
+}
+
+pub fn length(bytes: u64) -> i64 {
+    bytes.try_into().unwrap_or(i64::MAX)
+}
+
+pub async fn attributes(caller: &Caller, input: GetObjectAttributesInput) -> S3Result<GetObjectAttributesOutput> {
+    let object = Object::find(caller, &input.bucket, &input.key, input.version_id.as_deref()).await?;
+    let asked = |name| input.object_attributes.iter().flat_map(|it| it.as_str().split(',')).any(|it| it.trim() == name);
+    let (checksum, parts) = (object.description.checksum.as_ref(), object.description.etag.parts);
+    Ok(GetObjectAttributesOutput {
+        checksum: checksum.filter(|_| asked(ObjectAttributes::CHECKSUM)).map(|it| Checksum::fields(Some(it))),
+        e_tag: asked(ObjectAttributes::ETAG).then(|| object.etag()),
+        object_parts: (asked(ObjectAttributes::OBJECT_PARTS) && parts > 0)
+            .then(|| GetObjectAttributesParts { total_parts_count: Some(parts.into()), ..Default::default() }),
+        object_size: asked(ObjectAttributes::OBJECT_SIZE).then(|| length(object.root.bytes)),
+        storage_class: asked(ObjectAttributes::STORAGE_CLASS)
+            .then(|| StorageClass::from_static(StorageClass::STANDARD)),
+        last_modified: Some(modified(&object.root)),
+        version_id: object.numbered(),
+        ..Default::default()
+    })
+}

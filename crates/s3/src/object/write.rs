@@ -1,0 +1,152 @@
+//! `PutObject`, and the step that all writes end in: making a tree the newest version of its key.
+
+use futures::try_join;
+use gridvault_api::{self as api, Condition, Key, Retention, Retire, Role};
+use gridvault_block::Receipt;
+use gridvault_client::{Change, Error};
+use hyper::{HeaderMap, header};
+use s3s::{S3Request, S3Response, S3Result, dto::*, s3_error};
+
+use super::{
+    MOST_ATTEMPTS, Object,
+    description::{Description, Digest, checked_tags},
+    lock::Protection,
+    read::length,
+};
+use crate::{
+    body::Body,
+    bucket::{self, Settings, Versioning},
+    caller::Caller,
+    errors::{InS3Terms, conflict},
+    names,
+    record::Record,
+};
+
+/// What a write asks of the object that it would replace.
+#[derive(Clone, Default)]
+pub enum Expectation {
+    #[default]
+    Anything,
+    Nothing,
+    Matching(ETagCondition),
+}
+
+impl Expectation {
+    pub fn given(headers: &HeaderMap) -> S3Result<Self> {
+        match (headers.get(header::IF_MATCH), headers.get(header::IF_NONE_MATCH)) {
+            (None, None) => Ok(Self::Anything),
+            (None, Some(any)) if any == "*" => Ok(Self::Nothing),
+            (Some(etag), None) => ETagCondition::parse_http_header(etag.as_bytes())
+                .map(Self::Matching)
+                .map_err(|_| s3_error!(InvalidArgument, "If-Match is not an ETag")),
+            _ => Err(s3_error!(NotImplemented, "a write takes either If-Match or `If-None-Match: *`")),
+        }
+    }
+
+    pub fn check(&self, newest: Option<&Object>) -> S3Result<()> {
+        match (self, newest.filter(|object| !object.description.is_delete_marker)) {
+            (Self::Anything, _) | (Self::Nothing, None) => Ok(()),
+            (Self::Matching(_), None) => Err(s3_error!(NoSuchKey)),
+            (Self::Matching(etag), Some(object)) if object.matches(etag) => Ok(()),
+            _ => Err(s3_error!(PreconditionFailed)),
+        }
+    }
+}
+
+/// A version that lacks only its tree.
+pub struct Draft {
+    pub key: Key,
+    pub description: Description,
+    pub protection: Protection,
+    pub expectation: Expectation,
+}
+
+impl Draft {
+    pub fn given(caller: &Caller, bucket: &str, name: &str, headers: &HeaderMap) -> S3Result<Self> {
+        let key = names::object(bucket, name)?;
+        caller.may(Role::Append, key.as_str())?;
+        let (description, protection) = (Description::given(headers)?, Protection::given(headers)?);
+        Ok(Self { key, description, protection, expectation: Expectation::given(headers)? })
+    }
+
+    pub async fn commit(mut self, caller: &Caller, bucket: &Settings, receipt: Receipt) -> S3Result<Object> {
+        let (lock, holds) = match self.description.is_delete_marker {
+            true => Default::default(),
+            false => self.protection.within(bucket)?,
+        };
+        self.description.is_null = bucket.versioning != Versioning::Enabled;
+        let retain = Some(Retention { receipt, metadata: self.description.encode()? });
+        let object = self.place(caller, bucket.versioning, Change { retain, lock, ..Change::default() }).await?;
+        object.hold(caller, holds).await
+    }
+
+    /// The expectation is checked against one version, and the grid takes the root only if that is still the newest.
+    async fn place(&self, caller: &Caller, versioning: Versioning, mut change: Change) -> S3Result<Object> {
+        let is_conditional = !matches!(self.expectation, Expectation::Anything);
+        // What cannot be retired stays behind as an older version, and the write goes ahead.
+        let mut replaces = versioning != Versioning::Enabled && caller.grant.role >= Role::Write;
+        for attempt in 0..MOST_ATTEMPTS {
+            // Most keys are new, and a wrong guess is only a conflict.
+            let newest = match attempt > 0 || matches!(self.expectation, Expectation::Matching(_)) {
+                true => Object::look_up(caller, &self.key, None).await?,
+                false => None,
+            };
+            self.expectation.check(newest.as_ref())?;
+            let version = newest.map(|object| object.root.version);
+            change.retire = match version.filter(|_| replaces) {
+                Some(_) if versioning == Versioning::Suspended => {
+                    Object::null_version(caller, &self.key).await?.map(|null| Retire::Only(null.root.version))
+                }
+                version => version.map(Retire::Through),
+            };
+            // A plain write to a key that many fight over stops insisting on being the only version.
+            let insists = is_conditional || replaces && attempt < MOST_ATTEMPTS / 2;
+            change.only_if = insists.then(|| Condition::still(version));
+            match caller.client.change(&self.key, change.clone()).await {
+                Err(Error::Refused(api::Error::Conflict)) => {}
+                Err(Error::Refused(api::Error::Denied(_))) if change.retire.is_some() => replaces = false,
+                made => return made.s3()?.map(Object::from).ok_or_else(|| s3_error!(InternalError)),
+            }
+        }
+        Err(conflict())
+    }
+}
+
+pub async fn put(caller: &Caller, mut request: S3Request<PutObjectInput>) -> S3Result<S3Response<PutObjectOutput>> {
+    let frames = request.input.body.take();
+    let input = &request.input;
+    let mut draft = Draft::given(caller, &input.bucket, &input.key, &request.headers)?;
+    let body = Body::of(&request, frames, input.content_length)?;
+    let (bytes, is_large) = (body.bytes, body.is_large());
+
+    let bucket = async {
+        let bucket = bucket::settings(caller, &input.bucket).await?;
+        draft.protection.within(&bucket)?;
+        if is_large && !matches!(draft.expectation, Expectation::Anything) {
+            draft.expectation.check(Object::look_up(caller, &draft.key, None).await?.as_ref())?;
+        }
+        Ok(bucket)
+    };
+    let received = async {
+        let (client, _room) = caller.memory.transfer(&caller.client, bytes).await?;
+        body.store(&client, &draft.key).await
+    };
+    let (bucket, received) = if is_large { (bucket.await?, received.await?) } else { try_join!(bucket, received)? };
+
+    let mut headers = HeaderMap::new();
+    received.checksum.iter().for_each(|checksum| checksum.add_to(&mut headers));
+    draft.description.etag = Digest { bytes: received.md5, parts: 0 };
+    draft.description.checksum = received.checksum;
+    let object = draft.commit(caller, &bucket, received.receipt).await?;
+    let (e_tag, version_id, size) = (Some(object.etag()), object.numbered(), Some(length(bytes)));
+    Ok(S3Response::with_headers(PutObjectOutput { e_tag, version_id, size, ..Default::default() }, headers))
+}
+
+/// Returns the version's id.
+pub async fn set_tags(caller: &Caller, object: Object, tags: Vec<Tag>) -> S3Result<Option<String>> {
+    caller.may(Role::Write, object.root.key.as_str())?;
+    let tags = tags.into_iter().map(|tag| (tag.key.unwrap_or_default(), tag.value.unwrap_or_default()));
+    let tags = checked_tags(tags.collect())?;
+    let edit = |object: &Object| Ok(Description { tags: tags.clone(), ..object.description.clone() });
+    Ok(object.amend(caller, edit).await?.numbered())
+}

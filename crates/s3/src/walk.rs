@@ -1,0 +1,112 @@
+//! Walks the keys under a prefix as S3 lists them, with all that lies beyond a delimiter rolled up into one entry.
+
+use std::collections::VecDeque;
+
+use gridvault_api::{Key, ListRequest, MAX_KEY_BYTES, MAX_LISTED, Root, Version};
+use gridvault_client::Client;
+use s3s::S3Result;
+
+use crate::errors::InS3Terms;
+
+/// Every page is asked of every supernode, so a short one saves little.
+const SHORTEST_PAGE: usize = 16;
+
+pub enum Entry {
+    Root(Root),
+    /// The start of some keys, up to and including the delimiter.
+    Folder(String),
+}
+
+pub struct Walk<'a> {
+    client: &'a Client,
+    request: ListRequest,
+    delimiter: &'a str,
+    /// A root that this refuses is passed over, and does not bring its folder into being either.
+    shows: &'a (dyn Fn(&Root) -> bool + Sync),
+    page: VecDeque<Root>,
+    more: bool,
+    /// The last folder that was returned, or that the walk began in.
+    folder: Option<String>,
+    /// How many entries the present page has yielded.
+    yielded: usize,
+}
+
+impl<'a> Walk<'a> {
+    /// `wanted` is a guess at how many entries will be asked for.
+    pub fn new(client: &'a Client, prefix: String, delimiter: &'a str, wanted: usize) -> Self {
+        // No key has such a beginning.
+        let more = prefix.len() <= MAX_KEY_BYTES && !prefix.contains('\0');
+        let request = ListRequest { prefix, limit: wanted.clamp(1, MAX_LISTED) as u32, ..ListRequest::default() };
+        Self { client, request, delimiter, shows: &|_| true, page: VecDeque::new(), more, folder: None, yielded: 0 }
+    }
+
+    pub fn all_versions(mut self) -> Self {
+        self.request.all_versions = true;
+        self
+    }
+
+    pub fn showing(self, shows: &'a (dyn Fn(&Root) -> bool + Sync)) -> Self {
+        Self { shows, ..self }
+    }
+
+    /// Begins after that version of that key, or after the folder that the key lies in.
+    pub fn after(mut self, key: &str, version: Version) -> Self {
+        self.folder = self.folder_of(key).map(str::to_owned);
+        self.request.after = nearest_key(key).map(|key| (key, version));
+        self
+    }
+
+    pub async fn next(&mut self) -> S3Result<Option<Entry>> {
+        loop {
+            let Some(root) = self.page.pop_front() else {
+                if !self.more {
+                    return Ok(None);
+                }
+                self.turn_the_page().await?;
+                continue;
+            };
+            if self.is_in_last_folder(root.key.as_str()) || !(self.shows)(&root) {
+                continue;
+            }
+            self.yielded += 1;
+            self.folder = self.folder_of(root.key.as_str()).map(str::to_owned);
+            return Ok(Some(self.folder.clone().map_or(Entry::Root(root), Entry::Folder)));
+        }
+    }
+
+    async fn turn_the_page(&mut self) -> S3Result<()> {
+        let last = self.request.after.as_ref().map(|(key, _)| key.clone());
+        let beyond = self.folder.as_ref().and_then(|folder| nearest_key(&format!("{folder}{}", char::MAX)));
+        let limit = self.request.limit as usize;
+        let limit = if beyond > last {
+            // Leap over the rest of the folder. Where folders are large, long pages are mostly thrown away.
+            self.request.after = beyond.map(|key| (key, Version::default()));
+            if self.yielded == 1 { limit / 4 } else { limit * 2 }
+        } else if last.is_some() && self.yielded < limit {
+            limit * 4
+        } else {
+            limit
+        };
+        self.request.limit = limit.clamp(SHORTEST_PAGE, MAX_LISTED) as u32;
+        let page = self.client.list_page(&self.request).await.s3()?;
+        self.request.after = page.roots.last().map(|root| (root.key.clone(), root.version));
+        (self.more, self.yielded) = (page.more && !page.roots.is_empty(), 0);
+        self.page = page.roots.into();
+        Ok(())
+    }
+
+    fn is_in_last_folder(&self, key: &str) -> bool {
+        self.folder.as_ref().is_some_and(|folder| key.starts_with(folder))
+    }
+
+    fn folder_of<'k>(&self, key: &'k str) -> Option<&'k str> {
+        let rest = key.strip_prefix(&self.request.prefix).filter(|_| !self.delimiter.is_empty())?;
+        Some(&key[..self.request.prefix.len() + rest.find(self.delimiter)? + self.delimiter.len()])
+    }
+}
+
+/// The last key that does not sort after `text`.
+fn nearest_key(text: &str) -> Option<Key> {
+    let text = text.split('\0').next()?;
+    text[..text.floor_char_boundary(MAX_KEY_BYTES)].parse().ok()
+}
