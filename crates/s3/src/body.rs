@@ -58,6 +58,8 @@ impl Body {
     /// Reads nothing yet, so a client that waits for `100 Continue` can still be refused.
     pub fn of<T>(request: &S3Request<T>, frames: Option<StreamingBlob>, length: Option<i64>) -> S3Result<Self> {
         let headers = request.headers.clone();
+        // With a trailer, botocore sends no Content-Length.
+        let length = length.or_else(|| headers.get("x-amz-decoded-content-length")?.to_str().ok()?.parse().ok());
         let bytes = length.and_then(|it| u64::try_from(it).ok()).ok_or_else(|| s3_error!(MissingContentLength))?;
         if bytes > MOST_BYTES {
             return Err(s3_error!(EntityTooLarge, "over 5 GiB must be sent in parts"));
