@@ -202,6 +202,7 @@ pub enum Reach {
 pub struct Pieces {
     /// Of each piece in `bytes`, or `None` where the disk has none.
     pub places: Vec<Option<Range<u32>>>,
+    #[serde(deserialize_with = "gridvault_block::lent::bytes")]
     pub bytes: Bytes,
 }
 
