@@ -73,7 +73,7 @@ fn spliced<'a>(
         stream::iter(starts.map(move |start| (index, start..end.min(start.saturating_add(longest)))))
     });
     let laid_out = short.map(move |(index, range)| {
-        let ends_all = range.end == stretches[index].0.bytes;
+        let ends_all = index + 1 == stretches.len() && range.end == stretches[index].0.bytes;
         Stretch::lay_out(session, &stretches[index].0, range, ends_all)
     });
     let mut before = Arc::<Stretch>::default();
