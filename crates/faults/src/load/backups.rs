@@ -17,11 +17,11 @@ const HASH_MARK: &str = " stream=";
 
 impl Caller {
     fn client(&self) -> Client {
-        let (load, name) = (self.load.clone(), self.name.clone());
-        let endpoints: Vec<_> = load.gateways.iter().map(|(endpoint, _)| endpoint.clone()).collect();
+        let (account, recorder, name) = (self.account.clone(), self.load.recorder.clone(), self.name.clone());
+        let endpoints: Vec<_> = account.gateways.iter().map(|(endpoint, _)| endpoint.clone()).collect();
         let connect = move |endpoint: &str| {
-            let index = load.gateways.iter().position(|(known, _)| known == endpoint).unwrap_or(0);
-            Ok(Arc::new(load.tap(&name, index)) as Arc<dyn Gateway>)
+            let index = account.gateways.iter().position(|(known, _)| known == endpoint).unwrap_or(0);
+            Ok(Arc::new(account.tap(&recorder, &name, index)) as Arc<dyn Gateway>)
         };
         // Small leaves give tall trees.
         let (timeout, chunking) = (Duration::from_secs(TIMEOUT_SECONDS), Chunking::new(4 << 10, 6));

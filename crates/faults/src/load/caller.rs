@@ -14,7 +14,7 @@ use gridvault_api::{
 use gridvault_block::{Address, Epoch, Origin, Packed, Receipt};
 use rand::prelude::*;
 
-use super::{Load, tap::Tap, tree::Tree};
+use super::{Load, access::Account, tap::Tap, tree::Tree};
 use crate::record::{Event, Need, SECOND, Time, now};
 
 /// Longer than the checker's patience, so that giving up never hides a stall.
@@ -23,6 +23,8 @@ const GIVE_UP_AFTER: Time = 90 * SECOND;
 pub struct Caller {
     pub load: Arc<Load>,
     pub name: String,
+    /// The administrator's, unless a story changes it.
+    pub account: Account,
     pub dice: StdRng,
     names: u64,
 }
@@ -30,12 +32,16 @@ pub struct Caller {
 impl Caller {
     pub fn new(load: &Arc<Load>, name: String) -> Self {
         let dice = StdRng::from_seed(blake3::hash(format!("{} {name}", load.options.seed).as_bytes()).into());
-        Self { load: load.clone(), name, dice, names: 0 }
+        Self { load: load.clone(), name, account: load.admin.clone(), dice, names: 0 }
     }
 
     /// For a call that is to overlap one of ours. It must not make names of its own.
     pub fn companion(&mut self) -> Self {
-        Self { load: self.load.clone(), name: self.name.clone(), dice: StdRng::from_rng(&mut self.dice), names: 0 }
+        Self {
+            account: self.account.clone(),
+            dice: StdRng::from_rng(&mut self.dice),
+            ..Self::new(&self.load, self.name.clone())
+        }
     }
 
     pub fn note(&self, start: Time, event: Event) {
@@ -53,14 +59,14 @@ impl Caller {
     }
 
     pub fn fresh_tree(&mut self, height: u32) -> Tree {
-        Tree::named(self.load.domain, &self.fresh_name(), height)
+        Tree::named(self.account.domain, &self.fresh_name(), height)
     }
 
     /// One of a few trees that all clients use. Each goes out of fashion for some epochs, and then returns.
     pub fn shared_tree(&mut self, height: u32) -> Tree {
         let number = (self.load.epoch().0 + self.dice.random_range(0..3)) % 11;
         let name = format!("{}shared/{height}/{number}/{}", self.load.prefix, self.dice.random_range(0..3));
-        Tree::named(self.load.domain, &name, height)
+        Tree::named(self.account.domain, &name, height)
     }
 
     pub async fn pause(&mut self, milliseconds: Range<u64>) {
@@ -74,15 +80,16 @@ impl Caller {
     }
 
     pub fn any_gateway(&mut self) -> Tap {
-        self.load.tap(&self.name, self.dice.random_range(0..self.load.gateways.len()))
+        let index = self.dice.random_range(0..self.account.gateways.len());
+        self.account.tap(&self.load.recorder, &self.name, index)
     }
 
     /// Starts at any gateway, so one that is cut off from the grid keeps being asked, and then tries each in turn.
-    async fn retry<T, F: Future<Output = Result<T>>>(&mut self, need: Need, call: impl Fn(Tap) -> F) -> Result<T> {
-        let (start, first) = (now(), self.dice.random_range(0..self.load.gateways.len()));
+    pub async fn retry<T, F: Future<Output = Result<T>>>(&mut self, need: Need, call: impl Fn(Tap) -> F) -> Result<T> {
+        let (start, first) = (now(), self.dice.random_range(0..self.account.gateways.len()));
         let (mut failures, mut last) = (0, String::new());
         loop {
-            let answer = call(self.load.tap(&self.name, first + failures as usize)).await;
+            let answer = call(self.account.tap(&self.load.recorder, &self.name, first + failures as usize)).await;
             match &answer {
                 Err(error) if error.is_retryable() && now() - start < GIVE_UP_AFTER => last = error.to_string(),
                 _ if failures == 0 => return answer,

@@ -1,5 +1,6 @@
 //! Many clients that use a grid in the ways most likely to catch it out. They know nothing of faults.
 
+mod access;
 mod backups;
 mod caller;
 mod finale;
@@ -19,14 +20,14 @@ use std::{
 use anyhow::{Result, bail};
 use gridvault_api::{AdminApi, BlockApi, Root};
 use gridvault_block::{Domain, Epoch};
-use gridvault_grpc::{ClientConfig, Remote};
+use gridvault_grpc::ClientConfig;
 use gridvault_os::OsHost;
 use parking_lot::Mutex;
 use tokio::{runtime::Runtime, task::JoinSet};
 
 use crate::record::{Recorder, SECOND, now};
+use access::{Account, Lesser};
 use caller::Caller;
-use tap::Tap;
 pub(crate) use tap::limited;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -38,7 +39,7 @@ pub struct Options {
     /// Decides what the clients and the faults do, though not how they interleave
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// How many teams of about 50 clients there are
+    /// How many teams of about 60 clients there are
     #[arg(long, default_value_t = 1)]
     pub teams: u32,
     /// How long the grid may take to start, to heal, or to carry out an order
@@ -60,12 +61,14 @@ enum Story {
     Nightly,
     Long,
     Forger,
+    Tenant,
+    Trespasser,
     Operator,
     Watcher,
 }
 
 /// Revenants and the tardy are many because they mostly sleep.
-const TEAM: [(Story, u32); 14] = [
+const TEAM: [(Story, u32); 16] = [
     (Story::Loose, 2),
     (Story::Writer, 6),
     (Story::Reader, 4),
@@ -78,6 +81,8 @@ const TEAM: [(Story, u32); 14] = [
     (Story::Nightly, 2),
     (Story::Long, 2),
     (Story::Forger, 1),
+    (Story::Tenant, 1),
+    (Story::Trespasser, 1),
     (Story::Operator, 1),
     (Story::Watcher, 2),
 ];
@@ -85,10 +90,9 @@ const TEAM: [(Story, u32); 14] = [
 /// What the clients have in common.
 struct Load {
     options: Options,
-    gateways: Vec<(String, Arc<Remote>)>,
+    admin: Account,
     recorder: Arc<Recorder>,
     host: Arc<OsHost>,
-    domain: Domain,
     /// Goes into every key and all data, so that runs on one grid do not meet.
     prefix: String,
     /// The highest that anybody has seen.
@@ -99,11 +103,6 @@ struct Load {
 impl Load {
     fn epoch(&self) -> Epoch {
         Epoch(self.epoch.load(Ordering::Relaxed))
-    }
-
-    fn tap(&self, client: &str, index: usize) -> Tap {
-        let (endpoint, remote) = self.gateways[index % self.gateways.len()].clone();
-        Tap { remote, endpoint, recorder: self.recorder.clone(), client: client.into(), domain: self.domain }
     }
 }
 
@@ -118,18 +117,20 @@ pub async fn run(
     options: Options,
     until: impl Future<Output = ()>,
 ) -> Result<()> {
-    let mut gateways = Vec::new();
-    let pass = config.pass()?;
-    for endpoint in config.gateways {
-        let remote = Arc::new(Remote::new(&endpoint, &pass, Arc::default())?);
-        gateways.push((endpoint, remote));
-    }
-    let load = Arc::new(greet(gateways, recorder, options).await?);
+    let load = Arc::new(greet(Account::new(&config, Domain::SHARED)?, recorder, options).await?);
+    let lesser = match config.token {
+        Some(_) => Some(Arc::new(Caller::new(&load, "token".into()).make_tokens(&config).await?)),
+        None => None,
+    };
 
     let mut clients = JoinSet::new();
     for (story, count) in TEAM {
         for number in 0..count * options.teams {
-            clients.spawn(repeat(Caller::new(&load, format!("{story:?}-{number}").to_lowercase()), story));
+            clients.spawn(repeat(
+                Caller::new(&load, format!("{story:?}-{number}").to_lowercase()),
+                story,
+                lesser.clone(),
+            ));
         }
     }
     tokio::select! {
@@ -141,17 +142,21 @@ pub async fn run(
     load.recorder.ensure_complete()
 }
 
-async fn greet(gateways: Vec<(String, Arc<Remote>)>, recorder: Arc<Recorder>, options: Options) -> Result<Load> {
+async fn greet(admin: Account, recorder: Arc<Recorder>, options: Options) -> Result<Load> {
     let (start, host, prefix) = (now(), OsHost::current(), format!("faults/{:x}/", now()));
-    let (domain, epoch, archive) = (Domain::SHARED, AtomicU64::new(0), Mutex::default());
-    let load = Load { options, gateways, recorder, host, domain, prefix, epoch, archive };
+    let (epoch, archive) = (AtomicU64::new(0), Mutex::default());
+    let load = Load { options, admin, recorder, host, prefix, epoch, archive };
     let mut index = 0;
     while now() - start < options.settle_seconds * SECOND {
-        let gateway = load.tap("first", index);
+        let gateway = load.admin.tap(&load.recorder, "first", index);
         if let (Ok(welcome), Ok(status)) = (gateway.hello().await, gateway.status().await)
             && status.writable
         {
-            return Ok(Load { domain: welcome.domain, epoch: welcome.epoch.0.into(), ..load });
+            return Ok(Load {
+                admin: Account { domain: welcome.domain, ..load.admin },
+                epoch: welcome.epoch.0.into(),
+                ..load
+            });
         }
         index += 1;
         tokio::time::sleep(Duration::from_millis(200)).await;
@@ -159,7 +164,7 @@ async fn greet(gateways: Vec<(String, Arc<Remote>)>, recorder: Arc<Recorder>, op
     bail!("the grid did not take writes within {} s", options.settle_seconds)
 }
 
-async fn repeat(mut caller: Caller, story: Story) {
+async fn repeat(mut caller: Caller, story: Story, lesser: Option<Arc<Lesser>>) {
     loop {
         // Whatever went wrong is in the record.
         let _ = match story {
@@ -175,6 +180,12 @@ async fn repeat(mut caller: Caller, story: Story) {
             Story::Nightly => caller.backup(false).await,
             Story::Long => caller.backup(true).await,
             Story::Forger => caller.forger().await,
+            Story::Tenant | Story::Trespasser => match (&lesser, story) {
+                (Some(lesser), Story::Tenant) => caller.tenant(lesser).await,
+                (Some(lesser), _) => caller.trespasser(lesser).await,
+                // The grid asks for no tokens.
+                (None, _) => std::future::pending().await,
+            },
             Story::Operator => caller.operator().await,
             Story::Watcher => caller.any_gateway().hello().await.map(|welcome| {
                 caller.load.epoch.fetch_max(welcome.epoch.0, Ordering::Relaxed);

@@ -19,7 +19,7 @@ impl Caller {
         let most_bytes = if self.dice.random_ratio(1, 40) { (1 << 20) - 16 } else { 16 << 10 };
         let mut trees = vec![self.shared_tree(0)];
         for _ in 0..self.dice.random_range(1..4) {
-            trees.push(Tree::new(self.load.domain, noise(&self.fresh_name(), most_bytes), Vec::new()));
+            trees.push(Tree::new(self.account.domain, noise(&self.fresh_name(), most_bytes), Vec::new()));
         }
         let receipts = self.store_all(&trees).await?;
         self.pause(0..200).await;
@@ -35,7 +35,7 @@ impl Caller {
         let mut retain = None;
         if retire.is_none() || self.dice.random() {
             let children = vec![self.shared_tree(1), self.fresh_tree(0)];
-            retain = Some(self.store(&Tree::new(self.load.domain, Default::default(), children)).await?);
+            retain = Some(self.store(&Tree::new(self.account.domain, Default::default(), children)).await?);
         }
         let request = self.request(&key, retain, retire);
         self.send_badly(&request).await
@@ -106,7 +106,7 @@ impl Caller {
                 0 => self.renew(&[receipt]).await?,
                 1 => {
                     let child = Tree { address: receipt.address, data: Default::default(), children: Vec::new() };
-                    let parent = Tree::new(self.load.domain, noise(&self.fresh_name(), 32), vec![child]);
+                    let parent = Tree::new(self.account.domain, noise(&self.fresh_name(), 32), vec![child]);
                     let block = self.pack(&parent, vec![receipt]);
                     self.write(&[block]).await?
                 }
@@ -126,7 +126,7 @@ impl Caller {
     pub async fn archivist(&mut self) -> Result<()> {
         let key = self.fresh_name().parse()?;
         let children = vec![self.fresh_tree(2), self.fresh_tree(2), self.fresh_tree(1)];
-        let receipt = self.store(&Tree::new(self.load.domain, Default::default(), children)).await?;
+        let receipt = self.store(&Tree::new(self.account.domain, Default::default(), children)).await?;
         let root = self.retain(&key, receipt).await?;
         self.load.archive.lock().push(root);
         self.pause(100..400).await;

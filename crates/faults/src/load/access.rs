@@ -1,0 +1,165 @@
+//! Clients with lesser tokens, who do what they may and then try what they may not.
+//!
+//! A trespass is not among the requests that the checker knows for a key. So one that takes effect, whatever it was
+//! answered, leaves a history that nothing explains.
+
+use std::sync::Arc;
+
+use gridvault_api::{
+    AdminApi, BlockApi, Error, Grant, ListRequest, NewToken, Order, Pace, Result, Retire, Role, Root, Ticket, Token,
+    TokenKey,
+};
+use gridvault_block::{Domain, Receipt};
+use gridvault_grpc::{ClientConfig, Remote};
+use rand::prelude::*;
+
+use super::{
+    caller::Caller,
+    tap::{Tap, limited},
+    tree::Tree,
+};
+use crate::record::{Event, Need, Recorder, now};
+
+/// The gateways, as the bearer of one token reaches them.
+#[derive(Clone)]
+pub struct Account {
+    pub gateways: Arc<[(String, Arc<Remote>)]>,
+    /// That of the blocks which it writes and reads.
+    pub domain: Domain,
+}
+
+impl Account {
+    pub fn new(config: &ClientConfig, domain: Domain) -> anyhow::Result<Self> {
+        let (pass, mut gateways) = (config.pass()?, Vec::new());
+        for endpoint in &config.gateways {
+            gateways.push((endpoint.clone(), Arc::new(Remote::new(endpoint, &pass, Arc::default())?)));
+        }
+        Ok(Self { gateways: gateways.into(), domain })
+    }
+
+    pub fn tap(&self, recorder: &Arc<Recorder>, client: &str, index: usize) -> Tap {
+        let (endpoint, remote) = self.gateways[index % self.gateways.len()].clone();
+        Tap { remote, endpoint, recorder: recorder.clone(), client: client.into(), domain: self.domain }
+    }
+}
+
+/// All are confined to the keys of this run.
+pub struct Lesser {
+    /// May retire, in a domain of its own.
+    tenant: Account,
+    /// May retire, in the shared domain.
+    neighbour: Account,
+    appender: Account,
+    reader: Account,
+    /// Claims to be an administrator, with another grid's signature.
+    impostor: Account,
+    anonymous: Account,
+}
+
+fn new_token(name: String, role: Role, prefix: String, domain: Option<String>) -> Order {
+    let request = rand::random();
+    Order::CreateToken(NewToken { request, name, role, prefix, domain, longest_lock: None, room_bytes: None })
+}
+
+impl Caller {
+    pub async fn make_tokens(&mut self, config: &ClientConfig) -> anyhow::Result<Lesser> {
+        let account = |token: Option<Token>, domain| Account::new(&ClientConfig { token, ..config.clone() }, domain);
+        let mut make = async |role, has_domain: bool| {
+            let name = self.fresh_name();
+            let order = &new_token(name.clone(), role, self.load.prefix.clone(), has_domain.then_some(name));
+            let ticket = self.retry(Need::Write, |tap| async move { tap.order(order.clone()).await }).await?;
+            let Ticket::Token(token) = ticket else { anyhow::bail!("asked for a token, and got {ticket:?}") };
+            let domain = Token::claim(&token.id)?.domain;
+            account(Some(token), domain)
+        };
+        Ok(Lesser {
+            tenant: make(Role::Write, true).await?,
+            neighbour: make(Role::Write, false).await?,
+            appender: make(Role::Append, false).await?,
+            reader: make(Role::Read, false).await?,
+            impostor: account(Some(TokenKey([0; 32]).sign(&Grant::founder())), Domain::SHARED)?,
+            anonymous: account(None, Domain::SHARED)?,
+        })
+    }
+
+    /// Backs up the same files as the others do, but in another domain.
+    pub async fn tenant(&mut self, lesser: &Lesser) -> Result<()> {
+        self.account = lesser.tenant.clone();
+        if self.dice.random_ratio(1, 8) { self.revenant(true).await } else { self.backup(false).await }
+    }
+
+    pub async fn trespasser(&mut self, lesser: &Lesser) -> Result<()> {
+        let is_tenants = self.dice.random_ratio(1, 3);
+        let (owner, stranger) =
+            if is_tenants { (&lesser.tenant, &lesser.neighbour) } else { (&lesser.appender, &lesser.tenant) };
+        self.account = owner.clone();
+        let (key, tree) = (self.fresh_name().parse()?, self.fresh_tree(1));
+        let receipt = self.store(&tree).await?;
+        let root = self.retain(&key, receipt).await?;
+
+        self.cross_domains(stranger, &root, receipt).await?;
+        if !is_tenants {
+            self.exceed_role(&lesser.appender, "an append token", &root, receipt).await?;
+            self.exceed_role(&lesser.reader, "a read token", &root, receipt).await?;
+            let (request, leaf) = (self.request(&key, Some(receipt), None), self.fresh_tree(0));
+            let (block, gateway) = (self.pack(&leaf, Vec::new()), self.any_gateway().remote);
+            self.trespass("a read token to add a version", gateway.write_root(request)).await;
+            self.trespass("a read token to write a block", gateway.write(vec![block], Pace::Prompt)).await;
+        }
+        for (account, who) in [(&lesser.impostor, "a forged token"), (&lesser.anonymous, "a caller with no token")] {
+            self.exceed_role(account, who, &root, receipt).await?;
+            let gateway = self.any_gateway().remote;
+            self.trespass(&format!("{who} to read"), gateway.read(vec![root.address])).await;
+        }
+
+        self.account = owner.clone();
+        self.list(key.as_str()).await?;
+        self.read_tree(root.address).await?;
+        self.pause(1000..3000).await;
+        Ok(())
+    }
+
+    async fn exceed_role(&mut self, account: &Account, who: &str, root: &Root, receipt: Receipt) -> Result<()> {
+        self.account = account.clone();
+        let (gateway, outside) = (self.any_gateway().remote, format!("outside/{}", root.key).parse()?);
+        for (act, request) in [
+            ("retire a version", self.request(&root.key, None, Some(Retire::Only(root.version)))),
+            ("replace a version", self.request(&root.key, Some(receipt), Some(Retire::Through(root.version)))),
+            ("write outside its prefix", self.request(&outside, Some(receipt), None)),
+        ] {
+            self.trespass(&format!("{who} to {act}"), gateway.write_root(request)).await;
+        }
+        let promotion = new_token(self.fresh_name(), Role::Admin, String::new(), None);
+        self.trespass(&format!("{who} to make a token"), gateway.order(promotion)).await;
+        Ok(())
+    }
+
+    /// The stranger knows the key, the address and a genuine receipt.
+    async fn cross_domains(&mut self, stranger: &Account, root: &Root, receipt: Receipt) -> Result<()> {
+        self.account = stranger.clone();
+        let (gateway, tops) = (self.any_gateway().remote, vec![root.address]);
+        let found = |is_found: bool| is_found.then_some(()).ok_or_else(|| Error::NotFound("nothing".into()));
+        let query = async { found(gateway.query(tops.clone()).await?.iter().any(Option::is_some)) };
+        self.trespass("a hit in another domain", query).await;
+        self.trespass("a read in another domain", gateway.read(tops.clone())).await;
+        self.trespass("a lookup in another domain", gateway.look_up(root.key.clone(), None)).await;
+        let listing = ListRequest { prefix: root.key.to_string(), all_versions: true, ..ListRequest::default() };
+        let list = async { found(gateway.list(listing).await?.roots.iter().any(|listed| listed.key == root.key)) };
+        self.trespass("a listing of another domain", list).await;
+
+        let child = Tree { address: root.address, data: Default::default(), children: Vec::new() };
+        let parent = self.pack(&Tree::new(stranger.domain, Default::default(), vec![child]), vec![receipt]);
+        self.trespass("a child in another domain", gateway.write(vec![parent], Pace::Prompt)).await;
+        self.trespass("a renewal in another domain", gateway.renew(vec![receipt])).await;
+        let request = self.request(&self.key("stolen")?, Some(receipt), None);
+        self.trespass("a root over a tree of another domain", gateway.write_root(request)).await;
+        // To the stranger there is no such version, and retiring none is no error. Only the effect counts.
+        let _ = limited(gateway.write_root(self.request(&root.key, None, Some(Retire::Through(root.version))))).await;
+        Ok(())
+    }
+
+    async fn trespass<T>(&self, what: &str, call: impl Future<Output = Result<T>>) {
+        let (start, answer) = (now(), limited(call).await.map(drop));
+        self.note(start, Event::Trespass { what: what.into(), answer });
+    }
+}
