@@ -1,0 +1,166 @@
+"""Gridvault's block API from Python, with stock gRPC. docs/api.md explains each step.
+
+    python -m grpc_tools.protoc -I crates/grpc/proto --python_out=. --grpc_python_out=. gridvault.proto
+    export GRIDVAULT_CONFIG=client.toml PYTHONPATH=.
+    python examples/python/tree.py put KEY < file
+    python examples/python/tree.py get KEY > file
+    python examples/python/tree.py rm KEY
+
+Its trees are those of docs/streams.md, so `gridvault get` reads them too. To stay short, it cuts at fixed offsets and
+makes one call at a time.
+"""
+
+import os
+import struct
+import sys
+import threading
+import time
+import tomllib
+
+import blake3
+import grpc
+import zstandard
+
+import gridvault_pb2 as api
+from gridvault_pb2_grpc import BlocksStub
+
+LEAF_BYTES = 64 << 10
+CHILDREN = 32
+PATIENCE_SECONDS = 120
+# These would only be repeated. After any other code, the same request is sent again.
+FINAL = {"INVALID_ARGUMENT", "OUT_OF_RANGE", "NOT_FOUND", "PERMISSION_DENIED", "FAILED_PRECONDITION", "ABORTED", "DATA_LOSS"}
+
+
+class Grid:
+    def __init__(self, config):
+        # Gateways are known by the grid's own authority, under one name, whatever their addresses.
+        credentials = grpc.composite_channel_credentials(
+            grpc.ssl_channel_credentials(config["authority"].encode()),
+            grpc.access_token_call_credentials(config["token"]),
+        )
+        options = [("grpc.ssl_target_name_override", "gridvault"), ("grpc.max_receive_message_length", 64 << 20)]
+        self.gateways = [BlocksStub(grpc.secure_channel(at, credentials, options)) for at in config["gateways"]]
+        self.domain = self.call("Hello", api.HelloRequest()).domain
+
+    def call(self, method, request):
+        """Every call may be repeated, and any gateway answers it."""
+        give_up = time.monotonic() + PATIENCE_SECONDS
+        while True:
+            gateways = self.gateways
+            try:
+                return getattr(gateways[0], method)(request, timeout=20)
+            except grpc.RpcError as error:
+                if error.code().name in FINAL or time.monotonic() > give_up:
+                    raise
+            self.gateways = gateways[1:] + gateways[:1]
+            time.sleep(0.2)
+
+    def store(self, blocks):
+        """Takes (data, the children's receipts) for each block, and returns a receipt for each."""
+        addresses = [address_of(self.domain, data, [child.address for child in children]) for data, children in blocks]
+        answers = self.call("Query", api.QueryRequest(addresses=addresses)).answers
+        missing = [
+            api.NewBlock(address=address, children=children, packed=pack(data))
+            for address, (data, children), answer in zip(addresses, blocks, answers)
+            if not answer.HasField("receipt")
+        ]
+        written = iter(self.call("Write", api.WriteRequest(blocks=missing)).receipts if missing else [])
+        return [answer.receipt if answer.HasField("receipt") else next(written) for answer in answers]
+
+    def read(self, domain, addresses):
+        """Yields the data of the leaves under these blocks, in order."""
+        while addresses:
+            blocks = self.call("Read", api.ReadRequest(addresses=addresses)).blocks
+            for address, block in zip(addresses, blocks):
+                data = unpack(block.packed)
+                if address_of(domain, data, block.children) != address:
+                    raise ValueError(f"block {address.hex()} came back wrong")
+                yield from self.read(domain, block.children) if block.children else [data]
+            addresses = addresses[len(blocks) :]
+
+    def write_root(self, **change):
+        """All attempts bear one id and one epoch, so the change is made once."""
+        epoch = self.call("Hello", api.HelloRequest()).epoch
+        return self.call("WriteRoot", api.WriteRootRequest(id=os.urandom(16), epoch=epoch, **change)).root
+
+
+def address_of(domain, data, children):
+    key = b"gridvault block, v1\0" + struct.pack("<IQ", domain, len(children))
+    return blake3.blake3(data + b"".join(children), key=key).digest()
+
+
+def pack(data):
+    compressed = zstandard.compress(data, 1)
+    codec, payload = (api.CODEC_ZSTD, compressed) if len(compressed) < len(data) else (api.CODEC_RAW, data)
+    return api.Packed(codec=codec, data_bytes=len(data), payload=payload)
+
+
+def unpack(packed):
+    if packed.codec == api.CODEC_RAW:
+        return packed.payload
+    return zstandard.ZstdDecompressor().stream_reader(packed.payload).read(min(packed.data_bytes, 1 << 20))
+
+
+class Backup:
+    """A growing tree. It keeps a receipt only for blocks that have no parent yet, and renews those."""
+
+    def __init__(self, grid):
+        self.grid, self.lock = grid, threading.Lock()
+        self.orphans = []
+        threading.Thread(target=self.keep_receipts, daemon=True).start()
+
+    def keep_receipts(self):
+        """Runs by itself, since the input may be idle for longer than a receipt lasts."""
+        while True:
+            time.sleep(0.5)
+            with self.lock:
+                if self.orphans:
+                    oldest = min(receipt.epoch for receipt in self.orphans)
+                    if self.grid.call("Hold", api.HoldRequest(oldest=oldest)).epoch > oldest:
+                        self.orphans[:] = self.grid.call("Renew", api.RenewRequest(receipts=self.orphans)).receipts
+
+    def add(self, leaves):
+        with self.lock:
+            for receipt in self.grid.store([(leaf, []) for leaf in leaves]):
+                self.orphans.append(receipt)
+                while len(self.orphans) >= CHILDREN and self.orphans[-CHILDREN].height == self.orphans[-1].height:
+                    self.adopt(CHILDREN)
+
+    def adopt(self, count):
+        children = self.orphans[-count:]
+        data = b"gvs\x01" + b"".join(struct.pack("<BQ", child.height, child.subtree_bytes) for child in children)
+        self.orphans[-count:] = self.grid.store([(data, children)])
+
+    def retain(self, key):
+        if not self.orphans:
+            self.add([b""])
+        with self.lock:
+            if len(self.orphans) > 1:
+                self.adopt(len(self.orphans))
+            return self.grid.write_root(key=key, retain=api.Retention(receipt=self.orphans.pop()))
+
+
+def main(command, key):
+    with open(os.environ["GRIDVAULT_CONFIG"], "rb") as file:
+        grid = Grid(tomllib.load(file))
+    if command == "put":
+        backup = Backup(grid)
+        while data := sys.stdin.buffer.read(CHILDREN * LEAF_BYTES):
+            backup.add([data[at : at + LEAF_BYTES] for at in range(0, len(data), LEAF_BYTES)])
+        print("version", backup.retain(key).version)
+        return
+    root = grid.call("LookUp", api.LookUpRequest(key=key))
+    if command == "get":
+        sys.stdout.buffer.writelines(grid.read(root.domain, [root.address]))
+    else:
+        # Naming a version that we have seen spares any that is written meanwhile.
+        grid.write_root(key=key, through=root.version)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3 or sys.argv[1] not in ("put", "get", "rm"):
+        sys.exit(__doc__)
+    try:
+        main(*sys.argv[1:])
+    except grpc.RpcError as error:
+        sys.exit(f"{error.code().name}: {error.details()}")
