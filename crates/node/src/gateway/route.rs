@@ -91,9 +91,14 @@ impl Gateway {
                 let share = indexes.iter().map(|&index| items[index].clone()).collect();
                 asks.push(self.ask_leader(supernode, |leader| request(leader, share)));
             }
-            let mut worst = None;
-            for ((_, indexes), reply) in groups.iter().zip(join_all(asks).await) {
+            let (replies, mut worst) = (join_all(asks).await, None);
+            let newest = self.context.map()?;
+            let has_ended = |old: &Supernode| newest.supernodes.get(&old.prefix).is_none_or(|it| it.term != old.term);
+            for ((supernode, indexes), reply) in groups.iter().zip(replies) {
                 match reply {
+                    // No fault of this gateway's, however long it took. In a growing grid some term is always ending,
+                    // and a client that began again elsewhere would only meet the next.
+                    Err(Error::Unavailable(_)) if has_ended(supernode) => {}
                     Ok(reply) if reply.len() != indexes.len() => {
                         return Err(Fault::Malformed("it does not answer each question".into()).into());
                     }
