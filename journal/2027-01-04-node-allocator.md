@@ -26,3 +26,8 @@ memory. Tuning glibc gained a little, which two such runs cannot tell from noise
 Two things are open. The runs were short, which may count against allocators that pay once for a larger heap, so repeat
 this with a release build on a quiet machine. And a node that has just worked stays above the 40 MiB that an idle one
 should need, whichever allocator it has.
+
+## Later
+
+On a quiet machine, tuning glibc did gain, and daemons now trim the heap when they fall idle: see
+[the write path](2027-01-04-the-write-path.md).

@@ -53,7 +53,7 @@ pub trait BlockApi: Send + Sync + 'static {
 pub enum Pace {
     /// Its time is mostly round trips, as a small backup's is.
     Prompt,
-    /// It has other work meanwhile. A busy grid holds the blocks for some tens of milliseconds, to sync many at once.
+    /// It has other work meanwhile. A busy grid holds the blocks for some milliseconds, to sync many at once.
     Bulk,
 }
 

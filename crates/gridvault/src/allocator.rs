@@ -2,7 +2,7 @@
 //!
 //! By default each thread has an arena that grows to its own peak, and freed memory goes back to the kernel only to be
 //! faulted in again. A put of incompressible data to a slow grid peaked at 136 MiB that way and 96 MiB this way, and
-//! used half the system time. A node takes new data for a tenth less CPU.
+//! used half the system time. A node takes new data for about 6% less CPU.
 
 use std::{sync::Arc, time::Duration};
 

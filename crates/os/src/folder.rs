@@ -12,7 +12,6 @@ use std::{
 };
 
 use gridvault_platform::{Files, Space};
-use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
@@ -229,13 +228,6 @@ impl Files for Folder {
             *name_synced = true;
         }
         Ok(())
-    }
-
-    fn uncache(&self, name: &str, stretch: Range<u64>) {
-        let Ok(open) = self.file(name, false) else { return };
-        // Only whole pages go, so the one that the next append begins in stays.
-        let (offset, length) = (stretch.start as i64, (stretch.end - stretch.start) as i64);
-        let _ = posix_fadvise(&open.file, offset, length, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -56,9 +56,6 @@ pub trait Files: Send + Sync {
     /// Makes the file's name, length and bytes durable. After a failure, a later success proves nothing.
     fn sync(&self, name: &str) -> io::Result<()>;
 
-    /// A hint that these bytes, which have been synced, will not be read soon. Their memory is better used again.
-    fn uncache(&self, _name: &str, _stretch: Range<u64>) {}
-
     /// Atomic, replaces `to`, and is durable on return.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 

@@ -222,9 +222,13 @@ impl Journal {
             let mut frame = Vec::with_capacity(edits.iter().map(Edit::weight).sum::<usize>() + 64 * (1 + runs.len()));
             let group = Group { edits, bypassed: runs.iter().map(Bypassed::of).collect() };
             frame::append(&mut frame, &group);
-            volume.write_through(segment, offset, &frame)?;
+            volume.write(segment, offset, &frame)?;
+            volume.sync(segment)?;
             group.edits.iter().try_for_each(|edit| edit.apply(volume))?;
-            runs.iter().try_for_each(|run| volume.write_through(run.name, run.offset, &run.bytes))?;
+            for run in &runs {
+                volume.write(run.name, run.offset, &run.bytes)?;
+                volume.sync(run.name)?;
+            }
             volume.measure_space();
             Ok(frame.len() as u64)
         };

@@ -20,7 +20,6 @@ use super::{ChainFile, FileName};
 const MAX_WHOLE_BYTES: u64 = 384 << 20;
 /// Nor is any of those this long, since a leader holds the state in memory.
 const MAX_FILE_BYTES: u64 = 1 << 40;
-const WORTH_UNCACHING_BYTES: usize = 32 << 10;
 
 /// Since the process started, over all its disks.
 #[derive(Default)]
@@ -156,16 +155,6 @@ impl Volume {
     pub fn sync(&self, name: FileName) -> io::Result<()> {
         self.counters.syncs.fetch_add(1, Relaxed);
         self.change(|files| files.sync(&name.to_string()))
-    }
-
-    /// Writes and syncs bytes that will not be read soon. Fresh memory for each would cost more than the writing does.
-    pub fn write_through(&self, name: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write(name, offset, bytes)?;
-        self.sync(name)?;
-        if bytes.len() >= WORTH_UNCACHING_BYTES {
-            self.files.uncache(&name.to_string(), offset..offset + bytes.len() as u64);
-        }
-        Ok(())
     }
 
     /// Durably puts a draft in the place of `name`.
