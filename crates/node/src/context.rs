@@ -17,7 +17,7 @@ pub struct Context {
     pub network: Arc<dyn Network>,
     pub budget: Budget,
     pub shunned: Shunned,
-    /// Holders whose fragments were lately decoded sooner than they came. Their leaders may be well enough.
+    /// Holders whose disks were lately busy, or slower than decoding their fragments. Their leaders may be well enough.
     pub outrun: Shunned,
     pub pings: Pings,
     pub meter: Meter,

@@ -5,7 +5,7 @@ use std::{io, path::Path};
 use gridvault_api::TokenKey;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 
 use crate::{
@@ -36,7 +36,7 @@ impl Authority {
         if Self::exists(folder) {
             return Err(io::Error::other(format!("there is an authority in {} already", folder.display())));
         }
-        let key = KeyPair::generate().map_err(io::Error::other)?;
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(io::Error::other)?;
         let certificate = own_params(&key).self_signed(&key).map_err(io::Error::other)?.pem();
         write_secret(&folder.join(AUTHORITY_FILE), &certificate)?;
         write_secret(&folder.join(AUTHORITY_KEY_FILE), key.serialize_pem())?;
@@ -68,7 +68,7 @@ impl Authority {
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate().map_err(io::Error::other)?;
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(io::Error::other)?;
         let certificate = params.signed_by(&key, &Issuer::new(own_params(&self.key), &self.key));
 
         write_secret(&folder.join(AUTHORITY_FILE), &self.certificate)?;

@@ -42,6 +42,8 @@ impl Purpose {
     /// a millisecond is usual for a cache, and a second for a hard disk with a queue.
     fn allowance(self, usual: Option<Duration>) -> Duration {
         match (self, usual) {
+            // The disks are all behind with their queues, and asking more of them would not help.
+            (Self::Client(Reach::Around), None) => 5 * LONGEST_WAIT,
             (_, None) => LONGEST_WAIT,
             (Self::Client(_), Some(usual)) => Duration::from_millis(100) + 3 * usual,
             (Self::Background(_), Some(usual)) => LONGEST_WAIT + usual,
@@ -95,7 +97,8 @@ pub async fn copy_or_shun(
 async fn read(context: &Context, holder: Holder, pieces: Vec<Piece>, purpose: Purpose) -> Result<Pieces, Fault> {
     match purpose {
         Purpose::Client(reach) => {
-            context.ask(holder.node, &ReadFragments { holder, pieces, reach }, Duration::from_secs(10)).await
+            let patience = Duration::from_secs(if reach == Reach::Around { 30 } else { 10 });
+            context.ask(holder.node, &ReadFragments { holder, pieces, reach }, patience).await
         }
         Purpose::Background(urgency) => {
             let request = CopyFragments(ReadFragments { holder, pieces, reach: Reach::Exact }, urgency);
@@ -135,15 +138,16 @@ pub async fn gather_many(
                 let fragments = asked.iter().zip(pieces.into_fragments());
                 fragments.for_each(|(it, fragment)| gatherings[it.share].take(it.source, it.block, fragment));
             }
-            Ok(Some((holder, asked, _))) => {
+            Ok(Some((holder, asked, failure))) => {
                 watch.forget(holder);
-                context.shunned.add(holder.node);
+                let is_only_busy = matches!((purpose, failure), (Purpose::Client(_), Err(Fault::NotNow(_))));
+                if is_only_busy { &context.outrun } else { &context.shunned }.add(holder.node);
                 asked.iter().for_each(|it| gatherings[it.share].fail(it.source, it.block));
             }
             Ok(None) => break,
             Err(_) => {
                 gridvault_protocol::mark("a hedged read");
-                if watch.since.elapsed() >= LONGEST_WAIT {
+                if let Purpose::Background(_) = purpose {
                     watch.awaited.iter().for_each(|holder| context.shunned.add(holder.node));
                 }
                 watch.give_up();

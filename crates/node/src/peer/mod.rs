@@ -29,6 +29,7 @@ use tokio::sync::{RwLock, Semaphore, watch};
 use self::{
     containers::Checks,
     fill::Fills,
+    pieces::Restores,
     replica::{Promise, Replica},
     sweep::Sweeper,
 };
@@ -56,6 +57,7 @@ pub struct Peer {
     /// later term count on this disk passes through the lock once that term is in the map, which voids the release.
     claims: RwLock<()>,
     reads: Semaphore,
+    restores: Restores,
     checks: Checks,
     fills: Fills,
     sweeper: Sweeper,
@@ -87,7 +89,19 @@ impl Peer {
         let (claims, checks, fills, sweeper) = Default::default();
         let (replicas, saved_map) = (Mutex::new(replicas), watch::Sender::new(map));
         let reads = Semaphore::new(READS_AT_ONCE);
-        let peer = Arc::new(Self { store, context, tasks, replicas, saved_map, claims, reads, checks, fills, sweeper });
+        let peer = Arc::new(Self {
+            store,
+            context,
+            tasks,
+            replicas,
+            saved_map,
+            claims,
+            reads,
+            restores: Restores::default(),
+            checks,
+            fills,
+            sweeper,
+        });
         peer.tasks.spawn(peer.clone().keep_map_saved());
         peer.tasks.spawn(peer.clone().keep_swept());
         peer.tasks.spawn(peer.clone().keep_own_files_fresh());

@@ -3,7 +3,7 @@
 //! The two are kept apart. A hard disk passes over a megabyte in the time of one seek, so it is asked for long
 //! stretches, all at once, and the kernel's cache keeps them. Only the bytes that are wanted are copied out of that.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridvault_platform::MAX_MESSAGE_BYTES;
@@ -12,14 +12,36 @@ use gridvault_wire::{
     Fault,
     peer::{CopyFragments, Piece, Pieces, Reach, ReadFragments},
 };
+use tokio::sync::Semaphore;
 
 use super::{Peer, containers::container_file};
-use crate::store::{FileName, Volume};
+use crate::{
+    context::within,
+    store::{FileName, Volume},
+};
 
 /// Pieces this close together are one request to the disk.
 const MAX_GAP_BYTES: u64 = 256 << 10;
 /// A restore reads whole extents of this size, which takes a hard disk a sixth longer than one fragment.
 const EXTENT_BYTES: u64 = 256 << 10;
+
+/// Each can keep a hard disk busy for a second. More would not be faster, and would take the threads that writes need.
+const RESTORES_AT_ONCE: usize = 4;
+/// Few enough that they cannot fill their lane, which catching up shares.
+const MOST_RESTORES_WAITING: usize = 64;
+const QUEUE_PATIENCE: Duration = Duration::from_secs(20);
+
+/// The queue of the large reads that restores make. All other reads pass it by.
+pub(super) struct Restores {
+    places: Semaphore,
+    turns: Semaphore,
+}
+
+impl Default for Restores {
+    fn default() -> Self {
+        Self { places: Semaphore::new(MOST_RESTORES_WAITING), turns: Semaphore::new(RESTORES_AT_ONCE) }
+    }
+}
 
 /// The stretches of one file that are wanted, in order, each with its place in the request.
 type Wanted = Vec<(usize, Range<u64>)>;
@@ -94,10 +116,15 @@ impl Peer {
         if total_bytes(&pieces) > MAX_MESSAGE_BYTES / 2 {
             return Err(Fault::Malformed("it asks for more fragments than a reply can hold".into()));
         }
-        if reach == Reach::Around {
-            self.context.budget.note_a_reader();
+        let read = self.read(move |volume| Ok(read_pieces(volume, &pieces, reach)));
+        if reach == Reach::Exact {
+            return read.await;
         }
-        self.read(move |volume| Ok(read_pieces(volume, &pieces, reach))).await
+        self.context.budget.note_a_reader();
+        let Restores { places, turns } = &self.restores;
+        let _place = places.try_acquire().map_err(|_| Fault::NotNow("too many restores are waiting".into()))?;
+        let _turn = within(QUEUE_PATIENCE, "other restores", turns.acquire()).await?;
+        read.await
     }
 
     pub async fn copy_fragments(self: Arc<Self>, request: CopyFragments) -> Result<Pieces, Fault> {
