@@ -21,6 +21,11 @@ pub trait BlockApi: Send + Sync + 'static {
     /// A receipt for each block that is stored, with all that lies under it. The others must be written.
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>>;
 
+    /// The same question, from a caller that will soon write what is missing. It may save sending what others are.
+    async fn claim(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        Ok(self.query(addresses).await?.into_iter().map(|hit| hit.map_or(Answer::Missing, Answer::Stored)).collect())
+    }
+
     /// Returns once every block is durable on 12 nodes. After an error, any of them may have been stored.
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>>;
 
@@ -46,6 +51,20 @@ pub trait BlockApi: Send + Sync + 'static {
 
     /// Roots in the order of their keys, then of their versions.
     async fn list(&self, request: ListRequest) -> Result<Listing>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Stored(Receipt),
+    Missing,
+    /// Missing, but claimed by somebody a moment ago. Ask again before writing it, and never wait for it.
+    Expected,
+}
+
+impl Answer {
+    pub fn receipt(&self) -> Option<&Receipt> {
+        if let Self::Stored(receipt) = self { Some(receipt) } else { None }
+    }
 }
 
 /// How soon the writer needs its answer. It changes nothing that is promised.

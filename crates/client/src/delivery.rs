@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::{
     Error, Result,
-    outbox::{Load, NewLeaf, NewPointer, PERMIT_BYTES},
+    outbox::{Errand, Load, NewLeaf, NewPointer, PERMIT_BYTES},
     upload::Upload,
 };
 
@@ -31,13 +31,20 @@ struct Parcel {
 impl Upload<'_> {
     /// Returns only if the backup can no longer succeed.
     pub async fn keep_delivering(&self) -> Error {
-        let loads = stream::repeat(()).then(|()| self.outbox.next_load()).map(Ok);
-        let delivering = loads.try_for_each_concurrent(None, |(load, on_its_way)| async move {
-            let outcome = self.deliver(load).await;
-            drop(on_its_way);
-            outcome
+        let errands = stream::repeat(()).then(|()| self.outbox.next_errand()).map(Ok);
+        let running = errands.try_for_each_concurrent(None, |(errand, under_way)| async move {
+            match errand {
+                Errand::Deliver(load) => self.deliver(load).await?,
+                Errand::AskAgain(leaves) => {
+                    self.query(&Vec::from_iter(leaves.iter().map(|leaf| leaf.address))).await?;
+                    let missing = leaves.into_iter().filter(|leaf| self.ledger.is_claimed(&leaf.address));
+                    missing.for_each(|leaf| self.outbox.post_leaf(leaf));
+                }
+            }
+            drop(under_way);
+            Ok(())
         });
-        delivering.await.expect_err("the loads never end")
+        running.await.expect_err("the errands never end")
     }
 
     pub async fn deliver(&self, Load { leaves, mut pointers }: Load) -> Result<()> {

@@ -79,6 +79,10 @@ impl Ledger {
         }
     }
 
+    pub fn is_claimed(&self, address: &Address) -> bool {
+        self.entries.lock().get(address).is_some_and(|entry| entry.state == State::Claimed)
+    }
+
     pub fn oldest(&self) -> Option<Epoch> {
         self.entries.lock().values().filter_map(|entry| Some(entry.state.receipt()?.epoch)).min()
     }

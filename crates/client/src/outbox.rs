@@ -2,8 +2,10 @@
 //!
 //! Each write costs a durable batch in every supernode that it touches. On a later night only a few leaves in a wave
 //! are new, so they wait here for those of the next waves, and pointer blocks ride along with them.
+//!
+//! Leaves that another client is about to write are put off, and asked for again once there is nothing else to wait for.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::NewBlock;
@@ -20,6 +22,8 @@ pub(crate) const PERMIT_BYTES: usize = 256;
 const LOADS_IN_WINDOW: usize = 6;
 /// So long may a block wait for others.
 const LINGER: Duration = Duration::from_millis(500);
+/// By then whoever claimed a leaf has most likely written it.
+const PUT_OFF_FOR: Duration = Duration::from_millis(700);
 
 /// A leaf that has been claimed in the ledger.
 pub(crate) struct NewLeaf {
@@ -42,6 +46,11 @@ pub(crate) struct Load {
     pub pointers: Vec<NewPointer>,
 }
 
+pub(crate) enum Errand {
+    Deliver(Load),
+    AskAgain(Vec<NewLeaf>),
+}
+
 pub(crate) struct Outbox {
     load_bytes: usize,
     state: Mutex<State>,
@@ -54,12 +63,14 @@ struct State {
     bytes: usize,
     /// When `load` goes, however small it is.
     due: Option<Instant>,
+    /// With the time since when.
+    put_off: VecDeque<(Instant, NewLeaf)>,
     /// The stream has ended, or cannot go on until something is stored.
     in_a_hurry: bool,
     /// Waves that may soon add leaves.
     waves: usize,
-    /// Loads on their way, whose receipts may soon add pointer blocks.
-    loads: usize,
+    /// Errands under way, whose receipts may soon add pointer blocks.
+    errands: usize,
 }
 
 /// Keeps a hurried outbox from sending a little just before more comes.
@@ -75,6 +86,10 @@ impl Outbox {
 
     pub fn post_leaf(&self, leaf: NewLeaf) {
         self.post(leaf.data.len(), |load| load.leaves.push(leaf));
+    }
+
+    pub fn put_off(&self, leaf: NewLeaf) {
+        self.change(|state| state.put_off.push_back((Instant::now(), leaf)));
     }
 
     pub fn post_pointer(&self, pointer: NewPointer) {
@@ -94,7 +109,8 @@ impl Outbox {
     }
 
     pub fn await_more(&self) -> Awaited<'_> {
-        Awaited::new(self, |state| &mut state.waves)
+        self.state.lock().waves += 1;
+        Awaited { outbox: self, count: |state| &mut state.waves }
     }
 
     fn change(&self, change: impl FnOnce(&mut State)) {
@@ -102,22 +118,16 @@ impl Outbox {
         self.changed.notify_one();
     }
 
-    /// The load counts as on its way until what comes with it is dropped.
-    pub async fn next_load(&self) -> (Load, Awaited<'_>) {
+    /// The errand is under way until what comes with it is dropped.
+    pub async fn next_errand(&self) -> (Errand, Awaited<'_>) {
         loop {
             let due = {
-                let state = &mut *self.state.lock();
-                let is_all =
-                    state.in_a_hurry && state.waves == 0 && (state.loads == 0 || !state.load.leaves.is_empty());
-                if state.due.is_some_and(|due| is_all || state.bytes >= self.load_bytes || due <= Instant::now()) {
-                    (state.bytes, state.due) = (0, None);
-                    state.loads += 1;
-                    return (
-                        std::mem::take(&mut state.load),
-                        Awaited { outbox: self, count: |state| &mut state.loads },
-                    );
+                let mut state = self.state.lock();
+                if let Some(errand) = state.take_errand(self.load_bytes) {
+                    state.errands += 1;
+                    return (errand, Awaited { outbox: self, count: |state| &mut state.errands });
                 }
-                state.due
+                state.due.into_iter().chain(state.ask_again_at()).min()
             };
             match due {
                 Some(due) => drop(timeout_at(due, self.changed.notified()).await),
@@ -127,10 +137,26 @@ impl Outbox {
     }
 }
 
-impl<'a> Awaited<'a> {
-    fn new(outbox: &'a Outbox, count: fn(&mut State) -> &mut usize) -> Self {
-        *count(&mut outbox.state.lock()) += 1;
-        Self { outbox, count }
+impl State {
+    fn take_errand(&mut self, load_bytes: usize) -> Option<Errand> {
+        let (now, has_leaves) = (Instant::now(), !self.load.leaves.is_empty());
+        let is_all = self.in_a_hurry && self.waves == 0 && (self.errands == 0 || has_leaves);
+        let ripe = match self.ask_again_at() {
+            Some(_) if is_all && !has_leaves => self.put_off.len(),
+            Some(due) if due <= now => self.put_off.partition_point(|(since, _)| *since + PUT_OFF_FOR <= now),
+            _ => 0,
+        };
+        if ripe > 0 {
+            return Some(Errand::AskAgain(self.put_off.drain(..ripe).map(|(_, leaf)| leaf).collect()));
+        }
+        self.due.take_if(|due| is_all || self.bytes >= load_bytes || *due <= now)?;
+        self.bytes = 0;
+        Some(Errand::Deliver(std::mem::take(&mut self.load)))
+    }
+
+    /// A while after the first is ripe, so that one query serves many.
+    fn ask_again_at(&self) -> Option<Instant> {
+        self.put_off.front().map(|(since, _)| *since + PUT_OFF_FOR + LINGER)
     }
 }
 

@@ -1,13 +1,16 @@
 //! Gets receipts for a wave of pointer blocks: asks for them, then for their children, and posts only what is missing.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use gridvault_api::{MAX_ADDRESSES, NewBlock};
+use gridvault_api::{Answer, MAX_ADDRESSES, NewBlock};
 use gridvault_block::{Address, Origin, Packed, Receipt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -80,21 +83,24 @@ impl<'a> Upload<'a> {
         if at_once {
             asked.extend(unknown(parents.iter().flat_map(|parent| &parent.children)));
         }
-        self.query(&asked).await?;
+        let mut expected = self.claim(&asked).await?;
         for stored in parents.extract_if(.., |parent| parent.need.state().receipt().is_some()) {
             self.progress.done.add(stored.leaf_bytes);
         }
         if !at_once {
-            self.query(&unknown(parents.iter().flat_map(|parent| &parent.children))).await?;
+            expected = self.claim(&unknown(parents.iter().flat_map(|parent| &parent.children))).await?;
         }
 
         let missing: Vec<_> = parents.iter_mut().flat_map(Parent::claim_missing).collect();
         let is_all_new = missing.iter().map(|leaf| leaf.data.len() as u64).sum::<u64>() > wave_bytes / 8 * 7;
         self.is_all_new.store(is_all_new, Relaxed);
         for leaf in missing {
+            let is_put_off = !self.is_small && expected.contains(&leaf.address);
             // A few leaves must not pin the source's buffers while they wait.
-            let data = if is_all_new || self.is_small { leaf.data } else { Bytes::copy_from_slice(&leaf.data) };
-            self.outbox.post_leaf(NewLeaf { data, ..leaf });
+            let goes_at_once = self.is_small || (is_all_new && !is_put_off);
+            let leaf =
+                NewLeaf { data: if goes_at_once { leaf.data } else { Bytes::copy_from_slice(&leaf.data) }, ..leaf };
+            if is_put_off { self.outbox.put_off(leaf) } else { self.outbox.post_leaf(leaf) }
         }
         drop(awaited);
         try_join_all(parents.into_iter().map(|parent| self.store_pointer(parent))).await.map(drop)
@@ -142,6 +148,22 @@ impl<'a> Upload<'a> {
             self.deliver(Load { leaves: vec![leaf], pointers: Vec::new() }).await?;
         }
         top.need.state().receipt().ok_or(Error::EXPIRED)
+    }
+
+    /// Returns those that somebody else is about to write.
+    async fn claim(&self, addresses: &[Address]) -> Result<BTreeSet<Address>> {
+        let mut expected = BTreeSet::new();
+        for addresses in addresses.chunks(MAX_ADDRESSES) {
+            let answers = self.session.call(|gateway| async move {
+                self.progress.sent.add(size_of_val(addresses) as u64);
+                one_each(addresses.len(), gateway.claim(addresses.to_vec()).await?)
+            });
+            let answers = answers.await?;
+            self.ledger.record(answers.iter().filter_map(Answer::receipt).copied());
+            let answers = addresses.iter().zip(answers);
+            expected.extend(answers.filter(|(_, answer)| *answer == Answer::Expected).map(|(address, _)| address));
+        }
+        Ok(expected)
     }
 
     /// Returns how many were hits.

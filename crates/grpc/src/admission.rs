@@ -22,6 +22,8 @@ const ROOM_BYTES: usize = 192 << 20;
 const SHARE_BYTES: usize = 32 << 20;
 /// The least that a request is charged, which makes the bound on bytes one on count as well.
 const LEAST_BYTES: usize = 32 << 10;
+/// Writes up to this size have a room of their own, or a small backup would queue behind hundreds of full writes.
+const SMALL_WRITE_BYTES: usize = 512 << 10;
 const LISTING_BYTES: usize = 1 << 20;
 /// Each may have a stream's window of bytes buffered. Those beyond are told to try again.
 const MOST_WAITING: usize = 512;
@@ -34,6 +36,7 @@ const PARTS: usize = 4;
 #[derive(Clone, Copy)]
 pub enum Kind {
     Write,
+    SmallWrite,
     Read,
     Other,
     List,
@@ -46,7 +49,7 @@ impl Kind {
             // The reply's size is not known yet. An address takes 34 bytes, and its block 64 KiB on average.
             Self::Read => MAX_READ_BYTES.min(declared / 34 * (64 << 10)).max(declared),
             Self::List => LISTING_BYTES.max(declared),
-            Self::Write | Self::Other => declared,
+            Self::Write | Self::SmallWrite | Self::Other => declared,
         })
     }
 }
@@ -59,7 +62,7 @@ pub fn declared_bytes(start: &[u8]) -> usize {
     }
 }
 
-type Rooms = [Arc<Semaphore>; 4];
+type Rooms = [Arc<Semaphore>; 5];
 
 fn rooms(size: usize) -> Rooms {
     std::array::from_fn(|_| Arc::new(Semaphore::new(size)))
@@ -135,6 +138,7 @@ impl Allowance {
     }
 
     pub async fn admit(self: &Arc<Self>, share: &Share, kind: Kind, declared: usize) -> Result<Admitted, Status> {
+        let kind = if matches!(kind, Kind::Write) && declared <= SMALL_WRITE_BYTES { Kind::SmallWrite } else { kind };
         let (bytes, kind) = (kind.charge(declared) as u32, kind as usize);
         let _own_place = self.waiting[kind].try_acquire().map_err(overloaded)?;
         let _place = self.whole.waiting[kind].try_acquire().map_err(overloaded)?;

@@ -2,8 +2,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Root, RootRequest, Status,
-    StoredBlock, Ticket, Version, Welcome,
+    AdminApi, Answer, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Root, RootRequest,
+    Status, StoredBlock, Ticket, Version, Welcome,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 use hyper::{Uri, http::uri::Authority};
@@ -73,9 +73,18 @@ impl BlockApi for Remote {
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
-        let request = proto::QueryRequest { addresses: addresses.encode() };
+        let request = proto::QueryRequest { addresses: addresses.encode(), claim: false };
         let reply = self.reply(self.blocks().await?.query(request).await)?;
         reply.answers.into_iter().map(|answer| Wire::decode(answer.receipt)).collect()
+    }
+
+    async fn claim(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        let request = proto::QueryRequest { addresses: addresses.encode(), claim: true };
+        let decode = |proto::query_reply::Answer { receipt, expected }| {
+            let absent = if expected { Answer::Expected } else { Answer::Missing };
+            Ok(Option::decode(receipt)?.map_or(absent, Answer::Stored))
+        };
+        self.reply(self.blocks().await?.query(request).await)?.answers.into_iter().map(decode).collect()
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {

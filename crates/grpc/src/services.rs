@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream::BoxStream};
-use gridvault_api::{Gateway, Pace, Version};
+use gridvault_api::{Answer, Gateway, Pace, Version};
 use gridvault_block::Epoch;
 use tonic::{Request, Response, Status};
 
@@ -31,8 +31,16 @@ impl Blocks for Services {
 
     async fn query(&self, request: Request<QueryRequest>) -> Reply<QueryReply> {
         reply(async {
-            let receipts = self.0.query(Wire::decode(request.into_inner().addresses)?).await?.encode();
-            Ok(QueryReply { answers: receipts.into_iter().map(|receipt| query_reply::Answer { receipt }).collect() })
+            let QueryRequest { addresses, claim } = request.into_inner();
+            let addresses = Wire::decode(addresses)?;
+            let encode = |receipt: Option<_>, expected| query_reply::Answer { receipt: receipt.encode(), expected };
+            let answers = if claim {
+                let answers = self.0.claim(addresses).await?.into_iter();
+                answers.map(|answer| encode(answer.receipt().copied(), answer == Answer::Expected)).collect()
+            } else {
+                self.0.query(addresses).await?.into_iter().map(|receipt| encode(receipt, false)).collect()
+            };
+            Ok(QueryReply { answers })
         })
         .await
     }

@@ -10,7 +10,7 @@ use gridvault_protocol::{
 use gridvault_wire::{Fault, Request};
 use tokio::sync::watch;
 
-use crate::{budget::Budget, meter::Meter, pings::Pings, shunned::Shunned};
+use crate::{budget::Budget, expected::Expected, meter::Meter, pings::Pings, shunned::Shunned};
 
 pub struct Context {
     pub host: Arc<dyn Host>,
@@ -19,6 +19,7 @@ pub struct Context {
     pub shunned: Shunned,
     /// Holders whose disks were lately busy, or slower than decoding their fragments. Their leaders may be well enough.
     pub outrun: Shunned,
+    pub expected: Expected,
     pub pings: Pings,
     pub meter: Meter,
     map: watch::Sender<Option<Arc<Map>>>,
@@ -33,6 +34,7 @@ impl Context {
             budget: Budget::new(map.subscribe()),
             shunned: Shunned::default(),
             outrun: Shunned::default(),
+            expected: Expected::default(),
             pings: Pings::default(),
             meter: Meter::default(),
             map,

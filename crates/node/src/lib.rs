@@ -6,6 +6,7 @@
 mod budget;
 mod census;
 mod context;
+mod expected;
 mod gateway;
 mod gather;
 pub mod inspect;

@@ -7,8 +7,8 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, BlockApi, Error, Gateway, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Root, RootRequest,
-    Status, StoredBlock, Ticket, Version, Welcome,
+    AdminApi, Answer, BlockApi, Error, Gateway, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Root,
+    RootRequest, Status, StoredBlock, Ticket, Version, Welcome,
 };
 use gridvault_block::{Address, Domain, Epoch, Receipt};
 use tokio::time::sleep;
@@ -93,6 +93,10 @@ impl BlockApi for Link {
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
         self.call(|link, gateway| async move { link.judge("query", None, gateway.query(addresses).await) }).await
+    }
+
+    async fn claim(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        self.call(|link, gateway| async move { link.judge("query", None, gateway.claim(addresses).await) }).await
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridvault_api::{Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, Version};
+use gridvault_api::{Answer, Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, Version};
 use gridvault_block::{Address, Domain, Epoch, Origin, Packed, Receipt};
 use gridvault_protocol::{
     locate::Whereabouts,
@@ -24,6 +24,7 @@ requests! {
     46: List => Listing, on Ask;
     47: Suspect => (), on Control;
     48: AskRelease => Release, on Background;
+    49: Claim => Vec<Answer>, on Ask;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +33,10 @@ pub struct Query {
     pub domain: Domain,
     pub addresses: Vec<Address>,
 }
+
+/// From a client that will write what is missing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim(pub Query);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {

@@ -60,6 +60,26 @@ async fn a_backup_does_not_wait_for_ever_on_a_receipt_for_another_block() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leaves_that_another_client_has_claimed_are_sent_only_if_it_does_not() {
+    for dies in [false, true] {
+        let (grid, data) = (Grid::default(), noise("update", 20_000));
+        let (_input, first) = open_backup(&grid, &data);
+        while grid.state().claimed.is_empty() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        if dies {
+            first.abort();
+        }
+        let (input, second) = open_backup(&grid, &data);
+        sleep(A_WHILE).await;
+        drop(input);
+        let stored = second.await.unwrap();
+        assert_eq!(stored.as_ref().unwrap().new_bytes > 8000, dies);
+        assert_stored_once(&grid, stored, &data).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_root_whose_reply_is_lost_is_applied_once() {
     let grid = Grid::default();
     grid.fail(

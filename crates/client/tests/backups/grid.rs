@@ -2,7 +2,7 @@
 //! corners and to count what it sends; the simulator runs it against real nodes.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -42,6 +42,7 @@ pub struct State {
     pub held: Epoch,
     /// Writes are answered with receipts for other blocks.
     pub misnames: bool,
+    pub claimed: BTreeSet<Address>,
     versions: u64,
     answered: BTreeMap<RequestId, Option<Root>>,
     faults: Option<Faults>,
@@ -171,6 +172,16 @@ impl BlockApi for Door {
             Ok(addresses.iter().map(|address| state.receipt(*address)).collect())
         })
         .await
+    }
+
+    async fn claim(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        let receipts = self.query(addresses.clone()).await?;
+        let answer = |(address, receipt)| match receipt {
+            Some(receipt) => Answer::Stored(receipt),
+            None if self.grid.state().claimed.insert(address) => Answer::Missing,
+            None => Answer::Expected,
+        };
+        Ok(addresses.into_iter().zip(receipts).map(answer).collect())
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, _: Pace) -> Result<Vec<Receipt>> {

@@ -6,8 +6,8 @@ use std::{pin::Pin, sync::Arc};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, BlockApi, Error, Gate, Grant, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Role, Root,
-    RootRequest, Serial, Status, StoredBlock, Ticket, TokenKey, Version, Welcome,
+    AdminApi, Answer, BlockApi, Error, Gate, Grant, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Role,
+    Root, RootRequest, Serial, Status, StoredBlock, Ticket, TokenKey, Version, Welcome,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 
@@ -69,6 +69,11 @@ impl BlockApi for Guard {
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
         self.may_store()?;
         self.0.query(addresses).await
+    }
+
+    async fn claim(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        self.may_store()?;
+        self.0.claim(addresses).await
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {

@@ -14,8 +14,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use gridvault_api::{
-    BlockApi, Error, Grant, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, NewBlock,
-    Pace, Result, Root, RootRequest, StoredBlock, TokenKey, Version, Welcome,
+    Answer, BlockApi, Error, Grant, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_METADATA_BYTES, MAX_WRITE_BYTES,
+    NewBlock, Pace, Result, Root, RootRequest, StoredBlock, TokenKey, Version, Welcome,
 };
 use gridvault_block::{Address, BadBlock, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Endpoint;
@@ -23,7 +23,7 @@ use gridvault_protocol::{
     manifest::Shape,
     map::{Map, Standing},
 };
-use gridvault_wire::leader::{LookUp, Query, Renew, Upload, Write, WriteRoot};
+use gridvault_wire::leader::{Claim, LookUp, Query, Renew, Upload, Write, WriteRoot};
 
 use self::route::Retries;
 pub use self::{guard::NodeGate, holds::Holds};
@@ -107,6 +107,16 @@ impl BlockApi for Gateway {
         self.hold_for(receipts.iter().flatten());
         timing.succeeded(receipts.iter().flatten().map(|receipt| receipt.subtree.bytes));
         Ok(receipts)
+    }
+
+    async fn claim(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        self.begin(addresses.len())?;
+        let timing = self.context.meter.begin(|served| &mut served.queries);
+        let claim = |leader, addresses| Claim(Query { leader, domain: self.grant.domain, addresses });
+        let answers = self.scatter(&addresses, |address| *address, claim).await?;
+        self.hold_for(answers.iter().filter_map(Answer::receipt));
+        timing.succeeded(answers.iter().filter_map(Answer::receipt).map(|receipt| receipt.subtree.bytes));
+        Ok(answers)
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {

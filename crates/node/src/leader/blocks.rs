@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use gridvault_api::{Error, Pace};
+use gridvault_api::{Answer, Error, Pace};
 use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
 use gridvault_protocol::{
     coding::Coded,
@@ -13,7 +13,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    leader::{Locate, Located, Query, Renew, Upload, Write},
+    leader::{Claim, Locate, Located, Query, Renew, Upload, Write},
 };
 
 use super::{Leader, OPENING_PATIENCE, not_writable, sequencer::Item};
@@ -48,6 +48,16 @@ impl Leader {
             }
         }
         Ok(receipts)
+    }
+
+    pub async fn claim(self: Arc<Self>, Claim(query): Claim) -> Result<Vec<Answer>, Fault> {
+        let (addresses, receipts) = (query.addresses.clone(), self.clone().query(query).await?);
+        let answer = |(address, receipt)| match receipt {
+            Some(receipt) => Answer::Stored(receipt),
+            None if self.context.expected.note(address) => Answer::Expected,
+            None => Answer::Missing,
+        };
+        Ok(addresses.iter().zip(receipts).map(answer).collect())
     }
 
     pub async fn write(self: Arc<Self>, Write { uploads, pace, .. }: Write) -> Result<Vec<Receipt>, Fault> {

@@ -1,0 +1,40 @@
+//! The blocks that this node's leaders have lately called missing, to a client that means to write them.
+//!
+//! When thousands of machines get the same update, they all find the same new blocks within moments. This lets all but
+//! the first put off sending them. It is only a hint, and nothing waits for it: it may be lost, full or wrong.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use gridvault_block::Address;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// A block is remembered for one to two of these.
+const GENERATION: Duration = Duration::from_secs(1);
+const MOST_IN_GENERATION: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct Expected(Mutex<Generations>);
+
+#[derive(Default)]
+struct Generations {
+    young: BTreeSet<u64>,
+    old: BTreeSet<u64>,
+    born: Option<Instant>,
+}
+
+impl Expected {
+    /// Returns whether it was expected already.
+    pub fn note(&self, address: &Address) -> bool {
+        let (Generations { young, old, born }, now) = (&mut *self.0.lock(), Instant::now());
+        let age = now - *born.get_or_insert(now);
+        if age >= GENERATION || young.len() >= MOST_IN_GENERATION {
+            (*old, *born) = (std::mem::take(young), Some(now));
+            if age >= 2 * GENERATION {
+                old.clear();
+            }
+        }
+        let name = address.0.last_chunk().copied().map_or(0, u64::from_le_bytes);
+        old.contains(&name) || !young.insert(name)
+    }
+}
