@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use gridvault_block::Address;
+use gridvault_block::{Address, Domain};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -18,14 +18,14 @@ pub struct Expected(Mutex<Generations>);
 
 #[derive(Default)]
 struct Generations {
-    young: BTreeSet<u64>,
-    old: BTreeSet<u64>,
+    young: BTreeSet<(Domain, u64)>,
+    old: BTreeSet<(Domain, u64)>,
     born: Option<Instant>,
 }
 
 impl Expected {
-    /// Returns whether it was expected already.
-    pub fn note(&self, address: &Address) -> bool {
+    /// Returns whether it was expected already. No domain learns of another's claims (R1).
+    pub fn note(&self, domain: Domain, address: &Address) -> bool {
         let (Generations { young, old, born }, now) = (&mut *self.0.lock(), Instant::now());
         let age = now - *born.get_or_insert(now);
         if age >= GENERATION || young.len() >= MOST_IN_GENERATION {
@@ -34,7 +34,20 @@ impl Expected {
                 old.clear();
             }
         }
-        let name = address.0.last_chunk().copied().map_or(0, u64::from_le_bytes);
+        let name = (domain, address.0.last_chunk().copied().map_or(0, u64::from_le_bytes));
         old.contains(&name) || !young.insert(name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_claim_is_seen_only_in_its_domain_and_for_a_moment() {
+        let (expected, address) = (Expected::default(), Address([7; 32]));
+        assert_eq!([1, 1, 2].map(|domain| expected.note(Domain(domain), &address)), [false, true, false]);
+        tokio::time::sleep(2 * GENERATION).await;
+        assert!(!expected.note(Domain(1), &address));
     }
 }

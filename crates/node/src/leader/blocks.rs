@@ -51,10 +51,11 @@ impl Leader {
     }
 
     pub async fn claim(self: Arc<Self>, Claim(query): Claim) -> Result<Vec<Answer>, Fault> {
-        let (addresses, receipts) = (query.addresses.clone(), self.clone().query(query).await?);
+        let (domain, addresses) = (query.domain, query.addresses.clone());
+        let receipts = self.clone().query(query).await?;
         let answer = |(address, receipt)| match receipt {
             Some(receipt) => Answer::Stored(receipt),
-            None if self.context.expected.note(address) => Answer::Expected,
+            None if self.context.expected.note(domain, address) => Answer::Expected,
             None => Answer::Missing,
         };
         Ok(addresses.iter().zip(receipts).map(answer).collect())
