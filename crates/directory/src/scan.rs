@@ -82,10 +82,10 @@ impl Scan<'_> {
         let directory = cursor.open_directory(path)?;
         let mut names: Vec<Box<[u8]>> = Vec::new();
         for listed in Dir::new(directory.try_clone()?)? {
-            names.extend(
-                Some(listed?.file_name().to_bytes().into())
-                    .filter(|name: &Box<[u8]>| !matches!(**name, [b'.'] | [b'.', b'.'])),
-            );
+            match listed?.file_name().to_bytes() {
+                b"." | b".." => {}
+                name => names.push(name.into()),
+            }
         }
         if depth > MOST_DEPTH && !names.is_empty() {
             return Err(io::Error::other(format!("it lies more than {MOST_DEPTH} directories deep")));
