@@ -277,6 +277,10 @@ impl SimGrid {
         self.act(|grid| [grid.world.wires.cut(these, from), grid.world.wires.cut(from, these)]);
     }
 
+    pub fn set_clock_error(&self, machines: &[String], milliseconds: i64) {
+        self.act(|grid| machines.iter().for_each(|name| grid.process(name).set_clock_error(milliseconds)));
+    }
+
     pub fn ail(&self, nodes: &[String], ailment: Ailment) {
         self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|it| it.set_ailment(Some(ailment))));
     }

@@ -171,7 +171,10 @@ impl Enemy {
                     retain,
                     retire,
                     only_if,
-                    lock: None,
+                    lock: (id % 8 == 7).then_some(gridvault_api::Lock {
+                        version: (id % 16 == 7).then_some(Version(1)),
+                        until: gridvault_api::Until::After(std::time::Duration::from_secs(epoch.get())),
+                    }),
                     amend: None,
                 };
                 gateway.write_root(request).await?;

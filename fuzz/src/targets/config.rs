@@ -21,6 +21,9 @@ static NODES: LazyLock<Vec<NodeReport>> = LazyLock::new(|| {
 pub fn run(input: &[u8]) {
     let text = String::from_utf8_lossy(input);
     _ = (parse_size(&text), parse_duration(&text), text.parse::<Key>(), text.parse::<Prefix>());
+    _ = gridvault_grpc::ClientConfig::parse(&text).and_then(|config| config.pass());
+    _ = gridvault_api::Token::claim(&text);
+    assert!(text.parse().and_then(|token| gridvault_api::TokenKey([1; 32]).verify(&token)).is_err());
     _ = gridvault_grpc::Remote::new(&text, &Default::default(), Arc::default());
 
     let command = SettingsOptions::augment_args(Command::new("gridvault").no_binary_name(true));
@@ -41,5 +44,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         [format!("--{name}={}", value.trim_matches('\'')), format!("{} = {value}", name.replace('-', "_"))]
     };
     let settings = sizes.into_iter().chain(spans).chain([("slots-per-node", "4"), ("budget", "1")]).flat_map(both);
-    settings.chain(["[::1]:7412", "0110", "1h 30m"].map(String::from)).map(String::into_bytes).collect()
+    let token = gridvault_api::TokenKey([0; 32]).sign(&gridvault_api::Grant::founder());
+    let client = format!("gateways = ['a:1']\nauthority = ''\ntoken = '{}'", token.text().expose());
+    settings.chain([client, token.id]).chain(["[::1]:7412", "0110", "1h 30m"].map(String::from)).map(String::into_bytes).collect()
 }

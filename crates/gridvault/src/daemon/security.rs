@@ -34,6 +34,10 @@ impl Security {
         Ok(Acceptor(self.0.as_ref().map(|credentials| credentials.server_config(protocols)).transpose()?))
     }
 
+    pub fn gateway_acceptor(&self) -> anyhow::Result<Acceptor> {
+        Ok(Acceptor(self.0.as_ref().map(Credentials::gateway_config).transpose()?))
+    }
+
     /// For calling what only members may call.
     pub fn connector(&self, protocols: &[&str]) -> anyhow::Result<Connector> {
         Ok(Connector(self.0.as_ref().map(|credentials| credentials.peer_client_config(protocols)).transpose()?))

@@ -75,7 +75,7 @@ pub fn prepare(grid: &Grid, member: &Member) -> anyhow::Result<()> {
     ensure!(installed, "etcd is not installed; on Debian, run `apt-get install etcd-server`");
     let Some(other) = running_with_data(grid).next().filter(|_| is_rejoining(grid, member)) else { return Ok(()) };
     let credentials = grid.with_role(Role::Coordinator).find_map(|coordinator| grid.credentials(coordinator));
-    let tls = credentials.map(|folder| Credentials::load(&folder)?.peer_client_config(&[])).transpose()?;
+    let tls = credentials.map(|folder| Credentials::load(&folder)?.peer_client_config(&["http/1.1"])).transpose()?;
     let post = |action: &str, request: &Value| post(&other.endpoint(PEER_PORT), tls.clone(), action, request);
     let started = Instant::now();
     loop {

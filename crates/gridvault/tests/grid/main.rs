@@ -1,5 +1,6 @@
 //! The promises, tested on real processes through the real command line.
 
+mod access;
 mod bad_input;
 mod benchmarks;
 mod collection;
@@ -15,3 +16,4 @@ mod packaging;
 mod returning;
 mod s3;
 mod versions;
+mod siege;

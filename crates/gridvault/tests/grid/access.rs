@@ -1,0 +1,367 @@
+//! Each token is refused all that it may not do, through the raw API as well as the command line.
+
+use std::{
+    fs,
+    io::Write,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use gridvault_api::{
+    AdminApi, Amendment, BlockApi, DeedId, Error, Grant, Key, ListRequest, Lock, NewBlock, NewToken, Order, Pace,
+    RequestId, Retention, Retire, Role, RootRequest, Token, TokenKey, Until, Version,
+};
+use gridvault_block::{Block, Domain, Origin, Packed, Receipt};
+use gridvault_grpc::{ClientConfig, Remote};
+
+use crate::harness::{Grid, MIB, Outcome, data, recipe, wait_until};
+
+const HOUR: Until = Until::After(Duration::from_secs(3600));
+
+impl Grid {
+    /// Its configuration goes to `NAME.toml`.
+    pub fn token(&self, name: &str, flags: &str) -> Remote {
+        let config = self.run(&format!("token create {name} {flags}")).succeeds().stdout;
+        fs::write(self.path(&format!("{name}.toml")), config).unwrap();
+        self.gateway_as(&format!("{name}.toml"))
+    }
+
+    fn run_as(&self, name: &str, line: &str) -> Outcome {
+        self.command(&format!("--config {name}.toml {line}")).feed(&b"some bytes"[..])
+    }
+
+    fn keys_of(&self, name: &str) -> Vec<String> {
+        let lines = self.run_as(name, "ls --json --versions").json_lines();
+        lines.iter().map(|root| format!("{} {}", root["key"].as_str().unwrap(), root["version"])).collect()
+    }
+}
+
+fn key(name: &str) -> Key {
+    name.parse().unwrap()
+}
+
+fn block(domain: Domain, data: &'static str, children: &[Receipt]) -> Vec<NewBlock> {
+    let block = Block { data: data.into(), children: children.iter().map(|child| child.address).collect() };
+    let (address, origin) = (block.address(domain), Origin::default());
+    vec![NewBlock { address, children: children.to_vec(), packed: Packed::raw(block.data), origin }]
+}
+
+fn retention(name: &str, receipt: Receipt) -> RootRequest {
+    let (id, retain) = (RequestId(rand::random()), Some(Retention { receipt, metadata: Bytes::new() }));
+    RootRequest {
+        id,
+        epoch: receipt.epoch,
+        key: key(name),
+        retain,
+        retire: None,
+        only_if: None,
+        lock: None,
+        amend: None,
+    }
+}
+
+fn deletion(name: &str, receipt: Receipt, retire: Retire) -> RootRequest {
+    RootRequest { retain: None, retire: Some(retire), ..retention(name, receipt) }
+}
+
+fn refusal<T>(outcome: Result<T, Error>) -> Option<Error> {
+    outcome.err()
+}
+
+fn is_denied<T>(outcome: Result<T, Error>) -> bool {
+    matches!(outcome, Err(Error::Denied(_)))
+}
+
+/// Every call that there is, with the least role that may make it, and its error if it had one.
+async fn try_everything(gateway: &Remote, leaf: Receipt, name: &str) -> Vec<(&'static str, Role, Option<Error>)> {
+    let (first, all) = (Version(1), Retire::Through(Version(u64::MAX)));
+    let bare = || RootRequest { retain: None, ..retention(name, leaf) };
+    let lock = |version| Some(Lock { version, until: Until::At { time_ms: 1 } });
+    let amend = Some(Amendment { version: first, was: Bytes::new(), metadata: Bytes::new(), held_until_ms: 0 });
+    let root = async |request| refusal(gateway.write_root(request).await);
+    let mut tried = vec![
+        ("hello", Role::Watch, refusal(gateway.hello().await)),
+        ("status", Role::Watch, refusal(gateway.status().await)),
+        ("read", Role::Read, refusal(gateway.read(vec![leaf.address]).await)),
+        ("look up", Role::Read, refusal(gateway.look_up(key(name), None).await)),
+        ("list", Role::Read, refusal(gateway.list(ListRequest::default()).await)),
+        ("query", Role::Append, refusal(gateway.query(vec![leaf.address]).await)),
+        ("write", Role::Append, refusal(gateway.write(block(Domain::SHARED, "new", &[]), Pace::Prompt).await)),
+        ("renew", Role::Append, refusal(gateway.renew(vec![leaf]).await)),
+        ("hold", Role::Append, refusal(gateway.hold(leaf.epoch).await)),
+        ("retain", Role::Append, root(retention(name, leaf)).await),
+        ("retain and lock", Role::Append, root(RootRequest { lock: lock(None), ..retention(name, leaf) }).await),
+        ("lock", Role::Append, root(RootRequest { lock: lock(Some(first)), ..bare() }).await),
+        ("amend", Role::Admin, root(RootRequest { amend, ..bare() }).await),
+        ("reserved key", Role::Admin, root(retention(".gridvault/test", leaf)).await),
+        ("retire one", Role::Write, root(deletion(name, leaf, Retire::Only(first))).await),
+        ("replace", Role::Write, root(RootRequest { retire: Some(all), ..retention(name, leaf) }).await),
+        ("retire all", Role::Write, root(deletion(name, leaf, all)).await),
+    ];
+    let (prefix, name, node) = (String::new(), format!("made-for-{name}"), || "no-such-node".to_owned());
+    let token = NewToken {
+        request: 1,
+        name: name.clone(),
+        role: Role::Admin,
+        prefix,
+        domain: None,
+        longest_lock: None,
+        room_bytes: None,
+    };
+    for order in [
+        Order::Scrub,
+        Order::Drain { node: node() },
+        Order::Forget { node: node() },
+        Order::SetBudget { bytes_per_second: 100 << 20 },
+        Order::Preview { add: 1, drain: Vec::new() },
+        Order::CreateToken(token),
+        Order::RevokeToken { name, serial: None },
+        Order::ListTokens,
+        Order::ReadLog { after: DeedId::default() },
+        Order::Collect { audit: false },
+    ] {
+        tried.push(("an order", Role::Admin, refusal(gateway.order(order).await)));
+    }
+    tried
+}
+
+#[tokio::test]
+async fn each_role_is_refused_all_that_it_may_not_do() {
+    let grid = Grid::up("");
+    let admin = grid.gateway();
+    let leaf = admin.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
+    admin.write_root(retention("kept", leaf)).await.unwrap();
+
+    let config = ClientConfig::read(&grid.path("grid/client.toml")).unwrap();
+    let reader: Token = {
+        grid.token("honest", "--role read");
+        ClientConfig::read(&grid.path("honest.toml")).unwrap().token.unwrap()
+    };
+    let promoted = Token { id: config.token.clone().unwrap().id, ..reader };
+    for token in [None, Some(TokenKey([0; 32]).sign(&Grant::founder())), Some(promoted), "a.b".parse().ok()] {
+        fs::write(grid.path("forged.toml"), ClientConfig { token, ..config.clone() }.text().unwrap()).unwrap();
+        for (call, _, refusal) in try_everything(&grid.gateway_as("forged.toml"), leaf, "kept").await {
+            assert!(matches!(refusal, Some(Error::Denied(_))), "{call} without a good token: {refusal:?}");
+        }
+        grid.run_as("forged", "get kept").exits(77);
+    }
+
+    for role in Role::ALL {
+        let name = format!("is-{role}");
+        let gateway = grid.token(&name, &format!("--role {role}"));
+        admin.write_root(retention(&name, leaf)).await.unwrap();
+        for (call, least, refusal) in try_everything(&gateway, leaf, &name).await {
+            assert_eq!(matches!(refusal, Some(Error::Denied(_))), role < least, "{role}, {call}: {refusal:?}");
+        }
+        let survives = admin.look_up(key(&name), Some(Version(1))).await.is_ok();
+        assert_eq!(survives, role < Role::Write, "{role}");
+    }
+
+    let lines = [
+        (Role::Watch, "status"),
+        (Role::Read, "ls"),
+        (Role::Read, "get cli"),
+        (Role::Read, "verify cli"),
+        (Role::Append, "put cli"),
+        (Role::Append, "lock cli --for 1ms"),
+        (Role::Write, "expire cli --keep-last 1"),
+        (Role::Write, "put cli --replace"),
+        (Role::Write, "rm cli"),
+        (Role::Admin, "verify"),
+        (Role::Admin, "gc"),
+        (Role::Admin, "budget 100MiB"),
+        (Role::Admin, "node drain node-01"),
+        (Role::Admin, "node forget node-01"),
+        (Role::Admin, "token create another --role admin"),
+        (Role::Admin, "token revoke honest"),
+        (Role::Admin, "token list"),
+        (Role::Admin, "log"),
+    ];
+    for role in [Role::Watch, Role::Read, Role::Append, Role::Write] {
+        grid.run_as("is-admin", "put cli").succeeds();
+        for (least, line) in lines {
+            grid.run_as(&format!("is-{role}"), line).exits(if role < least { 77 } else { 0 });
+        }
+    }
+    assert!(admin.look_up(key("kept"), None).await.is_ok());
+}
+
+#[tokio::test]
+async fn nothing_crosses_a_prefix_or_a_domain() {
+    let grid = Grid::up("");
+    let confined = grid.token("db", "--role write --prefix db/");
+    let leaf = confined.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
+    grid.gateway().write_root(retention("dbx", leaf)).await.unwrap();
+    for (call, least, refusal) in try_everything(&confined, leaf, "dbx").await {
+        let names_no_key = ["hello", "read", "list", "query", "write", "renew", "hold"].contains(&call);
+        assert_eq!(matches!(refusal, Some(Error::Denied(_))), !names_no_key, "{call} ({least}): {refusal:?}");
+    }
+    grid.run_as("db", "put db/a").succeeds();
+    for line in ["put dbx", "get dbx", "get absent", "rm dbx", "ls dbx", "status"] {
+        grid.run_as("db", line).exits(77);
+    }
+    assert_eq!(grid.keys_of("db"), ["db/a 1"]);
+
+    let [red, blue] = ["red", "blue"].map(|name| grid.token(name, &format!("--role write --domain {name}")));
+    grid.token("red-too", "--role append --domain red");
+    grid.token("shared", "--role write");
+    let new_bytes = |name: &str, key: &str| {
+        let put = grid.command(&format!("--config {name}.toml put {key} --json")).feed(recipe(1, MIB).stream());
+        put.json()["new_bytes"].as_u64().unwrap()
+    };
+    let everything = new_bytes("shared", "plain");
+    assert_eq!([new_bytes("red", "r"), new_bytes("blue", "b"), new_bytes("red-too", "r")], [everything, everything, 0]);
+    assert_eq!(grid.keys_of("red"), ["r 1", "r 2"]);
+    assert_eq!(grid.keys_of("shared"), ["db/a 1", "dbx 1", "plain 1"]);
+    for (name, line) in [("blue", "get r"), ("blue", "rm r"), ("blue", "get r --version 1"), ("shared", "get r")] {
+        grid.run_as(name, line).exits(3);
+    }
+    grid.run_as("blue", "status").exits(77);
+
+    let [of_red, of_blue] = [red.hello().await.unwrap().domain, blue.hello().await.unwrap().domain];
+    let secret = red.write(block(of_red, "secret", &[]), Pace::Prompt).await.unwrap()[0];
+    let own = blue.write(block(of_blue, "secret", &[]), Pace::Prompt).await.unwrap()[0];
+    assert_ne!(secret.address, own.address);
+    assert_eq!(blue.query(vec![secret.address]).await, Ok(vec![None]));
+    assert!(matches!(blue.read(vec![secret.address]).await, Err(Error::NotFound(_))));
+    for stolen in [secret, Receipt { domain: of_blue, ..secret }] {
+        assert!(matches!(blue.renew(vec![stolen]).await, Err(Error::Invalid(_))));
+        assert!(matches!(blue.write(block(of_blue, "", &[stolen]), Pace::Prompt).await, Err(Error::Invalid(_))));
+        assert!(matches!(blue.write_root(retention("loot", stolen)).await, Err(Error::Invalid(_))));
+    }
+    for guess in ["secret", "not stored"] {
+        assert!(matches!(blue.write(block(of_red, guess, &[]), Pace::Prompt).await, Err(Error::Invalid(_))));
+    }
+
+    // Under the same name, another domain neither hides a backup nor retires it.
+    for name in ["r", "plain"] {
+        let all = Some(Retire::Through(Version(u64::MAX)));
+        blue.write_root(RootRequest { retire: all, ..retention(name, own) }).await.unwrap();
+    }
+    assert_eq!(grid.keys_of("red"), ["r 1", "r 2"]);
+    for restored in [grid.run_as("red", "get r"), grid.run("get plain"), grid.run("get b")] {
+        assert!(restored.succeeds().stdout == data(recipe(1, MIB)));
+    }
+    grid.run("rm b").succeeds();
+    grid.run_as("blue", "get b").exits(3);
+}
+
+#[tokio::test]
+async fn a_lock_binds_everybody_until_it_ends() {
+    let grid = Grid::up("");
+    let client = grid.token("client", "--role append --longest-lock 2h --room 64KiB");
+    grid.run_as("client", "put ledger").succeeds();
+    grid.run_as("client", "put ledger --lock-for 1h").succeeds();
+    grid.run_as("client", "put ledger --lock-for 3h").exits(77);
+    grid.kill_all();
+    grid.up_again();
+
+    for line in ["rm ledger", "rm ledger --version 2", "put ledger --replace", "lock ledger --for 1s"] {
+        grid.command(line).feed(&b"ransom"[..]).exits(77);
+    }
+    let admin = grid.gateway();
+    let leaf = admin.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
+    let (locked, bare) = (Version(2), || RootRequest { retain: None, ..retention("ledger", leaf) });
+    let was = admin.look_up(key("ledger"), Some(locked)).await.unwrap().metadata;
+    let amend = Some(Amendment { version: locked, metadata: was.clone(), was, held_until_ms: 0 });
+    admin.write_root(RootRequest { amend, ..bare() }).await.unwrap();
+    let lift = Some(Lock { version: Some(locked), until: Until::At { time_ms: 0 } });
+    assert!(is_denied(admin.write_root(RootRequest { lock: lift, ..bare() }).await));
+    assert!(is_denied(admin.write_root(deletion("ledger", leaf, Retire::Only(locked))).await));
+    let extension = Some(Lock { version: Some(locked), until: HOUR });
+    client.write_root(RootRequest { lock: extension, ..bare() }).await.unwrap();
+    assert_eq!(grid.keys_of("client"), ["ledger 1", "ledger 2"]);
+
+    grid.run_as("client", "put ledger").succeeds();
+    grid.run("expire ledger --keep-last 1").succeeds();
+    grid.run("gc").succeeds();
+    assert_eq!(grid.keys_of("client"), ["ledger 2", "ledger 3"]);
+    assert_eq!(grid.run("get ledger --version 2").succeeds().stdout, b"some bytes");
+
+    grid.run_as("client", "put brief --lock-for 1s").succeeds();
+    wait_until("the lock has ended", || grid.run("rm brief").code == Some(0));
+
+    // Roots cannot be piled up without end, and others are not kept out by the attempt.
+    let leaf = client.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
+    let retain = Some(Retention { receipt: leaf, metadata: vec![0; 8 << 10].into() });
+    let mut taken = 0;
+    while !is_denied(client.write_root(RootRequest { retain: retain.clone(), ..retention("pile", leaf) }).await) {
+        taken += 1;
+        assert!(taken <= 8);
+    }
+    admin.write_root(retention("pile", leaf)).await.unwrap();
+}
+
+fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+#[tokio::test]
+async fn a_revoked_token_is_ended_on_every_node_and_all_is_on_record() {
+    let grid = Grid::up("");
+    grid.token("thief", "--role write");
+    grid.run("token create thief --role read").exits(1);
+    grid.run_as("thief", "put loot").succeeds();
+    grid.run_as("thief", "rm loot").succeeds();
+    let config = ClientConfig::read(&grid.path("thief.toml")).unwrap();
+    let connect = |endpoint: &String| Remote::new(endpoint, &config.pass().unwrap(), Arc::default()).unwrap();
+    let open: Vec<_> = config.gateways.iter().map(connect).collect();
+    for gateway in &open {
+        gateway.hello().await.unwrap();
+    }
+    let (mut backup, before) = (grid.command("--config thief.toml put open").spawn(), grid.status().blocks);
+    backup.stdin.as_mut().unwrap().write_all(&data(recipe(1, 64 * MIB))).unwrap();
+    wait_until("the backup is under way", || grid.status().blocks > before);
+
+    grid.run("token revoke thief").succeeds();
+    for gateway in &open {
+        // The first call may find only that its connection has been closed.
+        assert!(gateway.hello().await.is_err());
+        while !is_denied(gateway.hello().await.inspect(|_| panic!("a revoked token was let in"))) {}
+    }
+    wait_until("the backup has ended, with its input still open", || backup.try_wait().unwrap().is_some());
+    assert_eq!(backup.wait().unwrap().code(), Some(77));
+
+    // The name can be used again, and a lost registry does not bring the old token back.
+    fs::rename(grid.path("thief.toml"), grid.path("old.toml")).unwrap();
+    grid.token("thief", "--role read");
+    grid.kill(&grid.names("coordinator"));
+    crate::harness::wipe(&grid.folder_of("coordinator-1"));
+    grid.local("rebuild").succeeds();
+    grid.kill_all();
+    grid.up_again();
+    grid.run_as("old", "ls").exits(77);
+    grid.run_as("thief", "ls").succeeds();
+
+    grid.run("token revoke admin").exits(1);
+    grid.run("token create heir --role admin --authority grid/authority --out heir.toml").succeeds();
+    grid.run_as("heir", "token revoke admin").succeeds();
+    grid.run("ls").exits(77);
+    let log = String::from_utf8(grid.run_as("heir", "log").succeeds().stdout).unwrap();
+    let deeds = log.lines().map(|line| line.split_whitespace().skip(1).collect::<Vec<_>>().join(" "));
+    assert_eq!(
+        deeds.filter(|deed| !deed.contains("s3")).collect::<Vec<_>>(),
+        [
+            "admin created the write token thief",
+            "thief retired loot version 1 (10 B)",
+            "admin revoked the token thief",
+            "admin created the read token thief",
+            "(authority) created the admin token heir",
+            "heir revoked the token admin",
+        ]
+    );
+
+    let is_private = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o077 == 0;
+    for path in ["heir.toml", "grid/client.toml", "grid/authority", "grid/config", "grid/data", "grid/logs"] {
+        assert!(is_private(&grid.path(path)), "{path}");
+    }
+    let secret = config.token.unwrap().secret;
+    for path in ["grid/logs", "grid/data"].iter().flat_map(|folder| files_under(&grid.path(folder))) {
+        let text = String::from_utf8_lossy(&fs::read(&path).unwrap_or_default()).into_owned();
+        assert!(!text.contains(secret.expose()) && !text.contains("PRIVATE KEY"), "{}", path.display());
+    }
+}

@@ -1,0 +1,78 @@
+//! A lock lasts as long as it was set for, whatever a few clocks say, and whoever leads.
+
+use std::time::Duration;
+
+use gridvault_api::{Error, Lock, Order, RequestId, Retire, Root, RootRequest, Until};
+use gridvault_sim::{Blow, Shape, SimGrid};
+
+const LENGTH: Duration = Duration::from_secs(120);
+const YEAR_MS: i64 = 365 * 24 * 3600 * 1000;
+
+fn request(grid: &SimGrid, root: &Root, id: u8) -> RootRequest {
+    let (id, epoch, key) = (RequestId([id; 16]), grid.epoch(), root.key.clone());
+    RootRequest { id, epoch, key, retain: None, retire: None, only_if: None, lock: None, amend: None }
+}
+
+fn send(grid: &SimGrid, request: &RootRequest) -> Result<Option<Root>, Error> {
+    grid.call(&grid.peers()[0], async |gateway| gateway.write_root(request.clone()).await)
+}
+
+fn lock(grid: &SimGrid, root: &Root) {
+    let lock = Some(Lock { version: Some(root.version), until: Until::After(LENGTH) });
+    send(grid, &RootRequest { lock, ..request(grid, root, 0) }).unwrap();
+}
+
+fn deletion(grid: &SimGrid, root: &Root, id: u8) -> RootRequest {
+    RootRequest { retire: Some(Retire::Through(root.version)), ..request(grid, root, id) }
+}
+
+#[test]
+fn four_wrong_clocks_neither_shorten_a_lock_nor_make_it_last_for_ever() {
+    for (when_locking, afterwards) in [(-YEAR_MS, 0), (0, YEAR_MS), (-YEAR_MS, YEAR_MS), (YEAR_MS, -YEAR_MS)] {
+        let grid = SimGrid::new(7, Shape::default());
+        let root = grid.back_up("ledger", &grid.data(1000));
+        // The leader, which is also the gateway, three more peers, and every coordinator.
+        let wrong = [&grid.peers()[..4], &grid.coordinators()].concat();
+        grid.set_clock_error(&wrong, when_locking);
+        lock(&grid, &root);
+        grid.set_clock_error(&wrong, afterwards);
+        grid.wait(LENGTH - Duration::from_secs(5));
+        assert!(matches!(send(&grid, &deletion(&grid, &root, 1)), Err(Error::Denied(_))));
+        assert!(grid.restore("ledger").is_ok());
+        grid.wait(Duration::from_secs(10));
+        assert_eq!(send(&grid, &deletion(&grid, &root, 2)), Ok(None));
+    }
+}
+
+#[test]
+fn a_lock_outlives_its_leader_and_a_moment_in_which_every_clock_was_wrong() {
+    let grid = SimGrid::new(7, Shape::default());
+    let root = grid.back_up("ledger", &grid.data(1000));
+    lock(&grid, &root);
+    // The chain keeps no clock of its own that could be pushed ahead for good.
+    grid.set_clock_error(&grid.nodes(), YEAR_MS);
+    let other = grid.back_up("other", &grid.data(1000));
+    lock(&grid, &other);
+    grid.set_clock_error(&grid.nodes(), 0);
+
+    let leader = grid.peers()[..1].to_vec();
+    grid.strike(&leader, Blow::PowerCut);
+    grid.revive(&leader);
+    grid.settle();
+    grid.carry_out(Order::Collect { audit: true });
+    assert!(matches!(send(&grid, &deletion(&grid, &root, 1)), Err(Error::Denied(_))));
+    assert!(grid.restore("ledger").is_ok());
+}
+
+#[test]
+fn a_late_copy_of_a_refused_deletion_does_nothing() {
+    let grid = SimGrid::new(7, Shape::default());
+    let root = grid.back_up("ledger", &grid.data(1000));
+    lock(&grid, &root);
+    grid.wait(LENGTH - Duration::from_secs(1));
+    let refused = deletion(&grid, &root, 1);
+    assert!(matches!(send(&grid, &refused), Err(Error::Denied(_))));
+    grid.wait(Duration::from_secs(2));
+    assert!(send(&grid, &refused).is_err());
+    assert!(grid.restore("ledger").is_ok());
+}
