@@ -56,7 +56,7 @@ fn a_lock_outlives_its_leader_and_a_moment_in_which_every_clock_was_wrong() {
     grid.set_clock_error(&grid.nodes(), 0);
 
     let leader = grid.peers()[..1].to_vec();
-    grid.strike(&leader, Blow::PowerCut);
+    grid.strike(&leader, Blow::Kill);
     grid.revive(&leader);
     grid.settle();
     grid.carry_out(Order::Collect { audit: true });

@@ -22,6 +22,7 @@ pub trait End {
     type Side: Send + Sync + 'static;
 
     fn process<'c, 'i>(&'c mut self, incoming: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Self::Side>;
+    fn has_more_to_say(&self) -> bool;
     fn finish(self) -> Result<(ExtractedSecrets, KernelConnection<Self::Side>), rustls::Error>;
 }
 
@@ -32,6 +33,10 @@ macro_rules! ends {
 
             fn process<'c, 'i>(&'c mut self, incoming: &'i mut [u8]) -> UnbufferedStatus<'c, 'i, $side> {
                 self.process_tls_records(incoming)
+            }
+
+            fn has_more_to_say(&self) -> bool {
+                self.wants_write()
             }
 
             fn finish(self) -> Result<(ExtractedSecrets, KernelConnection<$side>), rustls::Error> {
@@ -64,7 +69,9 @@ pub async fn shake_hands<S: AsyncRead + AsyncWrite + Unpin>(
         shown.drain(..discard);
         if let Some(error) = failure {
             // The alert tells the other end why.
-            while let Ok(ConnectionState::EncodeTlsData(mut data)) = end.process(&mut []).state {
+            while end.has_more_to_say()
+                && let Ok(ConnectionState::EncodeTlsData(mut data)) = end.process(&mut shown).state
+            {
                 encode(&mut outgoing, |room| data.encode(room))?;
             }
             let _ = socket.write_all(&outgoing).await;
