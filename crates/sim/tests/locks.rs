@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Error, Lock, Order, RequestId, Retire, Root, RootRequest, Until};
+use gridvault_api::{Error, Lock, Order, RequestId, Retention, Retire, Root, RootRequest, Until};
 use gridvault_sim::{Blow, Shape, SimGrid};
 
 const LENGTH: Duration = Duration::from_secs(120);
@@ -17,9 +17,17 @@ fn send(grid: &SimGrid, request: &RootRequest) -> Result<Option<Root>, Error> {
     grid.call(&grid.peers()[0], async |gateway| gateway.write_root(request.clone()).await)
 }
 
-fn lock(grid: &SimGrid, root: &Root) {
-    let lock = Some(Lock { version: Some(root.version), until: Until::After(LENGTH) });
-    send(grid, &RootRequest { lock, ..request(grid, root, 0) }).unwrap();
+/// Retains a tree under a lock. This and the deletions go past the ledger, which does not know of locks.
+fn lock(grid: &SimGrid, name: &str) -> Root {
+    let tree = grid.back_up(&format!("source of {name}"), &grid.data(1000));
+    let receipt = grid.call(&grid.peers()[0], async |gateway| gateway.query(vec![tree.address]).await).unwrap()[0];
+    let retain = receipt.map(|receipt| Retention { receipt, metadata: Default::default() });
+    let (key, lock) = (name.parse().unwrap(), Some(Lock { version: None, until: Until::After(LENGTH) }));
+    send(grid, &RootRequest { key, retain, lock, ..request(grid, &tree, 0) }).unwrap().unwrap()
+}
+
+fn is_kept(grid: &SimGrid, root: &Root) -> bool {
+    grid.call(&grid.peers()[0], async |gateway| gateway.look_up(root.key.clone(), None).await).as_ref() == Ok(root)
 }
 
 fn deletion(grid: &SimGrid, root: &Root, id: u8) -> RootRequest {
@@ -30,15 +38,14 @@ fn deletion(grid: &SimGrid, root: &Root, id: u8) -> RootRequest {
 fn four_wrong_clocks_neither_shorten_a_lock_nor_make_it_last_for_ever() {
     for (when_locking, afterwards) in [(-YEAR_MS, 0), (0, YEAR_MS), (-YEAR_MS, YEAR_MS), (YEAR_MS, -YEAR_MS)] {
         let grid = SimGrid::new(7, Shape::default());
-        let root = grid.back_up("ledger", &grid.data(1000));
         // The leader, which is also the gateway, three more peers, and every coordinator.
         let wrong = [&grid.peers()[..4], &grid.coordinators()].concat();
         grid.set_clock_error(&wrong, when_locking);
-        lock(&grid, &root);
+        let root = lock(&grid, "ledger");
         grid.set_clock_error(&wrong, afterwards);
         grid.wait(LENGTH - Duration::from_secs(5));
         assert!(matches!(send(&grid, &deletion(&grid, &root, 1)), Err(Error::Denied(_))));
-        assert!(grid.restore("ledger").is_ok());
+        assert!(is_kept(&grid, &root));
         grid.wait(Duration::from_secs(10));
         assert_eq!(send(&grid, &deletion(&grid, &root, 2)), Ok(None));
     }
@@ -47,12 +54,10 @@ fn four_wrong_clocks_neither_shorten_a_lock_nor_make_it_last_for_ever() {
 #[test]
 fn a_lock_outlives_its_leader_and_a_moment_in_which_every_clock_was_wrong() {
     let grid = SimGrid::new(7, Shape::default());
-    let root = grid.back_up("ledger", &grid.data(1000));
-    lock(&grid, &root);
+    let root = lock(&grid, "ledger");
     // The chain keeps no clock of its own that could be pushed ahead for good.
     grid.set_clock_error(&grid.nodes(), YEAR_MS);
-    let other = grid.back_up("other", &grid.data(1000));
-    lock(&grid, &other);
+    lock(&grid, "other");
     grid.set_clock_error(&grid.nodes(), 0);
 
     let leader = grid.peers()[..1].to_vec();
@@ -61,18 +66,17 @@ fn a_lock_outlives_its_leader_and_a_moment_in_which_every_clock_was_wrong() {
     grid.settle();
     grid.carry_out(Order::Collect { audit: true });
     assert!(matches!(send(&grid, &deletion(&grid, &root, 1)), Err(Error::Denied(_))));
-    assert!(grid.restore("ledger").is_ok());
+    assert!(is_kept(&grid, &root));
 }
 
 #[test]
 fn a_late_copy_of_a_refused_deletion_does_nothing() {
     let grid = SimGrid::new(7, Shape::default());
-    let root = grid.back_up("ledger", &grid.data(1000));
-    lock(&grid, &root);
+    let root = lock(&grid, "ledger");
     grid.wait(LENGTH - Duration::from_secs(1));
     let refused = deletion(&grid, &root, 1);
     assert!(matches!(send(&grid, &refused), Err(Error::Denied(_))));
     grid.wait(Duration::from_secs(2));
     assert!(send(&grid, &refused).is_err());
-    assert!(grid.restore("ledger").is_ok());
+    assert!(is_kept(&grid, &root));
 }

@@ -46,5 +46,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let settings = sizes.into_iter().chain(spans).chain([("slots-per-node", "4"), ("budget", "1")]).flat_map(both);
     let token = gridvault_api::TokenKey([0; 32]).sign(&gridvault_api::Grant::founder());
     let client = format!("gateways = ['a:1']\nauthority = ''\ntoken = '{}'", token.text().expose());
-    settings.chain([client, token.id]).chain(["[::1]:7412", "0110", "1h 30m"].map(String::from)).map(String::into_bytes).collect()
+    settings
+        .chain([client, token.id])
+        .chain(["[::1]:7412", "0110", "1h 30m"].map(String::from))
+        .map(String::into_bytes)
+        .collect()
 }

@@ -57,12 +57,17 @@ static ENDS: LazyLock<Ends> = LazyLock::new(|| {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         socket.set_nodelay(true).unwrap();
-        tokio::spawn(gridvault_grpc::serve(listener, Arc::new(gridvault_api::OpenGate(Arc::new(Shelf::default()))), Default::default()));
+        tokio::spawn(gridvault_grpc::serve(
+            listener,
+            Arc::new(gridvault_api::OpenGate(Arc::new(Shelf::default()))),
+            Default::default(),
+        ));
         let (to_server, connection) = handshake(TokioExecutor::new(), TokioIo::new(socket)).await.unwrap();
         tokio::spawn(connection);
 
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let client = Remote::new(&listener.local_addr().unwrap().to_string(), &Default::default(), Arc::default()).unwrap();
+        let client =
+            Remote::new(&listener.local_addr().unwrap().to_string(), &Default::default(), Arc::default()).unwrap();
         tokio::spawn(pose_as_gateway(listener));
         (to_server, client)
     });

@@ -9,6 +9,7 @@ mod grpc;
 mod map;
 mod node;
 mod registry;
+mod tls;
 mod tree;
 mod wires;
 
@@ -20,7 +21,7 @@ pub struct Target {
 
 impl Target {
     pub fn has_varints(&self) -> bool {
-        !["clients", "tree", "wires", "config"].contains(&self.name)
+        !["clients", "tree", "wires", "tls", "config"].contains(&self.name)
     }
 }
 
@@ -31,4 +32,4 @@ macro_rules! targets {
 }
 
 pub static TARGETS: &[Target] =
-    &targets![grpc, clients, block, tree, catalog, framing, node, wires, disk, chain, map, registry, config];
+    &targets![grpc, clients, block, tree, catalog, tls, framing, node, wires, disk, chain, map, registry, config];

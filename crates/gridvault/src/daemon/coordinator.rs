@@ -111,6 +111,7 @@ impl RegistryOptions {
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
+        super::security::keep_new_files_private();
         match self {
             Self::Run { file, options } => super::run(THREADS, serve(options::load(file.as_deref(), *options)?)),
             Self::Rebuild { file, nodes, force, credentials, insecure, registry } => {

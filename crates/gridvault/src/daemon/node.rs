@@ -79,6 +79,7 @@ pub struct Options {
 
 impl Run {
     pub fn run(self) -> anyhow::Result<()> {
+        super::security::keep_new_files_private();
         let options = options::load(self.file.as_deref(), self.options)?;
         ensure!(!options.disks.is_empty(), "a node needs somewhere to keep its data; pass --disk FOLDER");
         let security = Security::load(options.credentials.as_deref(), options.insecure)?;

@@ -48,3 +48,8 @@ impl Security {
         Ok(TcpNetwork::with_tls(self.connector(&[])?, acceptor))
     }
 }
+
+/// Disks and the registry hold backups, and the key for receipts.
+pub fn keep_new_files_private() {
+    nix::sys::stat::umask(nix::sys::stat::Mode::from_bits_truncate(0o077));
+}

@@ -356,7 +356,7 @@ async fn a_revoked_token_is_ended_on_every_node_and_all_is_on_record() {
     );
 
     let is_private = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o077 == 0;
-    for path in ["heir.toml", "grid/client.toml", "grid/authority", "grid/config", "grid/data", "grid/logs"] {
+    for path in ["heir.toml", "grid/client.toml", "grid/authority", "grid/config", "grid/data/node-01", "grid/logs"] {
         assert!(is_private(&grid.path(path)), "{path}");
     }
     let secret = config.token.unwrap().secret;
@@ -364,4 +364,47 @@ async fn a_revoked_token_is_ended_on_every_node_and_all_is_on_record() {
         let text = String::from_utf8_lossy(&fs::read(&path).unwrap_or_default()).into_owned();
         assert!(!text.contains(secret.expose()) && !text.contains("PRIVATE KEY"), "{}", path.display());
     }
+}
+
+#[tokio::test]
+async fn a_full_grid_keeps_its_reserve_and_tells_no_domain_of_another() {
+    let grid = Grid::up("--node-capacity 16MiB");
+    let enemy = grid.token("enemy", "--role append --domain enemy");
+    let domain = enemy.hello().await.unwrap().domain;
+    let own = enemy.write(block(domain, "own", &[]), Pace::Prompt).await.unwrap()[0];
+    let admin = grid.gateway();
+    let mut secrets = admin.write(block(Domain::SHARED, "secret", &[]), Pace::Prompt).await.unwrap();
+    for _ in 0..30 {
+        secrets
+            .extend(admin.write(block(Domain::SHARED, "", &secrets[secrets.len() - 1..]), Pace::Prompt).await.unwrap());
+    }
+    grid.command("--config enemy.toml put rubbish --timeout 3s").feed(recipe(1, 1024 * MIB).stream()).exits(75);
+
+    let is_full = async |address| {
+        let guess = NewBlock { address, ..block(domain, "guess", &[]).remove(0) };
+        enemy.write(vec![guess], Pace::Prompt).await == Err(Error::Full)
+    };
+    let mut asked = 0;
+    for secret in secrets {
+        let mut neighbour = secret.address;
+        neighbour.0[31] ^= 1;
+        if let [true, alike, true] = [is_full(neighbour).await, is_full(secret.address).await, is_full(neighbour).await]
+        {
+            assert!(alike, "the refusal gave away that another domain has the block");
+            asked += 1;
+        }
+    }
+    assert!(asked > 0);
+
+    let retain = Some(Retention { receipt: own, metadata: vec![0; 8 << 10].into() });
+    let pile = |number: u32| RootRequest { retain: retain.clone(), ..retention(&format!("pile/{}", number / 16), own) };
+    let mut taken = 0;
+    while enemy.write_root(pile(taken)).await != Err(Error::Full) {
+        taken += 1;
+        assert!(taken < 500, "roots are taken without end");
+    }
+    grid.run("token revoke enemy").succeeds();
+    grid.run("expire pile/ --keep-last 1").succeeds();
+    grid.run("gc").succeeds();
+    grid.assert_restores(&[grid.back_up("afterwards", recipe(2, 16 * MIB))]);
 }

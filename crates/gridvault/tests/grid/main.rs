@@ -15,5 +15,5 @@ mod nights;
 mod packaging;
 mod returning;
 mod s3;
-mod versions;
 mod siege;
+mod versions;

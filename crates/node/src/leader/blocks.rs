@@ -72,7 +72,11 @@ impl Leader {
         let is_hit =
             |upload: &Upload| matches!(self.offer(&state, upload.shape.domain, &upload.address), Offer::Hit(_));
         let uploads: Vec<_> = uploads.into_iter().map(|upload| (is_hit(&upload), upload)).collect();
-        if self.peers.any_full() && !uploads.iter().all(|(_, upload)| self.is_sound(&state, &upload.address)) {
+        // The address has not been checked yet, and the answer must not tell whether another domain has it.
+        let is_stored = |Upload { address, shape, .. }: &Upload| {
+            state.entry(shape.domain, address).is_some() && self.is_sound(&state, address)
+        };
+        if self.peers.any_full() && !uploads.iter().all(|(_, upload)| is_stored(upload)) {
             return Err(Error::Full.into());
         }
 

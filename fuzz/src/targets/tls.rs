@@ -1,0 +1,51 @@
+//! The bytes that a stranger sends to a port with TLS: in place of the handshake, in the middle of it, or after it.
+
+use std::sync::LazyLock;
+
+use gridvault_tls::{Acceptor, Authority, Connector, Credentials, Holder};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, duplex},
+    runtime::{Builder, Runtime},
+};
+
+static ENDS: LazyLock<(Runtime, Connector, Acceptor)> = LazyLock::new(|| {
+    let folder = tempfile::tempdir().unwrap();
+    Authority::create(folder.path()).unwrap().issue("n", &[], Holder::Member, folder.path()).unwrap();
+    let own = Credentials::load(folder.path()).unwrap();
+    let ends = (Connector(own.peer_client_config(&[]).ok()), Acceptor(own.peer_server_config().ok()));
+    (Builder::new_current_thread().build().unwrap(), ends.0, ends.1)
+});
+
+pub fn run(input: &[u8]) {
+    let Some((moment, input)) = input.split_first() else { return };
+    let (runtime, connector, acceptor) = &*ENDS;
+    let (mut near, far) = duplex(input.len() + (64 << 10));
+    let stranger = async move {
+        if moment % 3 == 0 {
+            connector.connect(&mut near).await.unwrap();
+        }
+        _ = near.write_all(input).await;
+        _ = near.shutdown().await;
+        near
+    };
+    let port = async {
+        let stream = if moment % 3 == 1 { connector.connect(far).await } else { acceptor.accept(far).await };
+        assert_eq!(stream.is_ok(), moment % 3 == 0, "only a member gets through");
+        if let Ok(mut stream) = stream {
+            assert!(stream.read(&mut [0; 100]).await.is_err(), "nothing can be forged");
+        }
+    };
+    runtime.block_on(futures::future::join(stranger, port));
+}
+
+/// A genuine hello, and the genuine answer to it.
+pub fn seeds() -> Vec<Vec<u8>> {
+    let (runtime, connector, acceptor) = &*ENDS;
+    let (mut hello, mut answer) = (Vec::new(), Vec::new());
+    runtime.block_on(async {
+        _ = connector.connect(tokio::io::join(&[][..], &mut hello)).await;
+        _ = acceptor.accept(tokio::io::join(&hello[..], &mut answer)).await;
+    });
+    let record = [&[23, 3, 3, 0, 20][..], &[0; 20]].concat();
+    [(0, &record), (1, &answer), (2, &hello)].map(|(moment, bytes)| [&[moment], &bytes[..], &record].concat()).into()
+}
