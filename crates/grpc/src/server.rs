@@ -11,7 +11,7 @@ use gridvault_tls::{Acceptor, Guest, Lobby};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use hyper::{
     Request, Response,
-    body::{Frame, Incoming},
+    body::{Body as _, Frame, Incoming},
     header::{AUTHORIZATION, HeaderValue},
     server::conn::http2,
     service::service_fn,
@@ -181,6 +181,10 @@ impl Caller {
             Ok::<_, Status>(Frame::data(data))
         });
         let reply = bearer.route(Request::from_parts(head, Body::new(StreamBody::new(body))), MAX_REQUEST_BYTES).await;
+        // An error is headers alone, and must be seen to be: gRPC's own libraries take an empty body for a broken one.
+        if reply.body().is_end_stream() {
+            return Ok(reply);
+        }
         let cover = move |frame: Result<Frame<_>, Status>| match frame?.into_data() {
             Ok(bytes) => room.cover(bytes).map(Frame::data),
             Err(trailers) => Ok(trailers),
