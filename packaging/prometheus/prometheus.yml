@@ -5,6 +5,7 @@ rule_files:
 scrape_configs:
   # One job for the whole grid: the rules match nodes with their coordinators by it.
   - job_name: gridvault
+    scrape_interval: 15s
     scheme: https
     tls_config:
       ca_file: /etc/prometheus/gridvault-authority.pem

@@ -26,7 +26,9 @@ pub fn from_status(status: Status, gateway: &str) -> Error {
     let message = status.message().to_owned();
     match status.code() {
         Code::InvalidArgument | Code::OutOfRange => Error::Invalid(message),
-        Code::Unimplemented => Error::Invalid(format!("{gateway} does not know this call; is it an older version?")),
+        Code::Unimplemented => Error::Invalid(
+            format!("{gateway} does not know this call; is it of another release? {message}").trim_end().into(),
+        ),
         Code::NotFound => Error::NotFound(message),
         Code::PermissionDenied | Code::Unauthenticated => Error::Denied(message),
         Code::FailedPrecondition => Error::Expired,

@@ -154,6 +154,9 @@ impl Caller {
     }
 
     async fn answer(&self, request: Request<Incoming>) -> Result<Response<Body>, Status> {
+        if !request.uri().path().starts_with("/gridvault.v1.") {
+            return Err(Status::unimplemented("this gateway serves only version 1 of the API, gridvault.v1"));
+        }
         let bearer = self.bearer(request.headers().get(AUTHORIZATION))?;
         let call = bearer.allowance.call()?;
         let kind = match request.uri().path() {

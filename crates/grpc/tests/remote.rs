@@ -262,6 +262,18 @@ async fn malformed_requests_are_invalid_and_do_no_harm() {
 }
 
 #[tokio::test]
+async fn a_client_of_another_version_is_told_which_is_served() {
+    let (endpoint, _) = serve(&Arc::default()).await;
+    let socket = TokioIo::new(TcpStream::connect(&endpoint).await.unwrap());
+    let (mut sender, driver) = hyper::client::conn::http2::handshake(TokioExecutor::new(), socket).await.unwrap();
+    tokio::spawn(driver);
+    let request = hyper::Request::post(format!("http://{endpoint}/gridvault.v2.Blocks/Hello"));
+    let reply = sender.send_request(request.body(http_body_util::Empty::<Bytes>::new()).unwrap()).await.unwrap();
+    let status = tonic::Status::from_header_map(reply.headers()).unwrap();
+    assert!(status.code() == tonic::Code::Unimplemented && status.message().contains("only version 1"), "{status}");
+}
+
+#[tokio::test]
 async fn too_many_writes_wait_and_hold_up_nothing_else() {
     let mirror = Arc::new(Mirror { writes_held: watch::Sender::new(true), ..Mirror::default() });
     let (endpoint, _) = serve(&mirror).await;

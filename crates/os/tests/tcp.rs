@@ -150,3 +150,25 @@ async fn callers_that_freeze_in_mid_frame_take_no_room_in_the_lane() {
     }
     peer.answers(Lane::Write).await;
 }
+
+#[tokio::test]
+async fn a_caller_of_another_version_is_told_ours_and_tells_its_user() {
+    let (listener, network) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpNetwork::new());
+    let endpoint = listener.local_addr().unwrap().to_string();
+    let mut caller = TcpStream::connect(&endpoint).await.unwrap();
+    tokio::spawn(async move { TcpNetwork::new().serve(listener, endpoint, Arc::new(Echo::default())).await });
+    caller.write_all(b"gvpeer\0\x63\x05 and a request").await.unwrap();
+    let mut refusal = Vec::new();
+    caller.read_to_end(&mut refusal).await.unwrap();
+    assert_eq!(refusal[..8], GREETING[..8]);
+
+    let later = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = later.local_addr().unwrap().to_string();
+    refusal[7] = 99;
+    let refuse = async {
+        let (mut socket, _) = later.accept().await.unwrap();
+        socket.write_all(&refusal).await.map(|()| socket)
+    };
+    let (_open, reply) = tokio::join!(refuse, network.call(&endpoint, Lane::Ask, "hello".into()));
+    assert!(reply.unwrap_err().to_string().contains("its peer protocol is version 99"));
+}

@@ -7,6 +7,7 @@ mod disk;
 mod framing;
 mod grpc;
 mod map;
+mod monitor;
 mod node;
 mod registry;
 mod tls;
@@ -21,7 +22,7 @@ pub struct Target {
 
 impl Target {
     pub fn has_varints(&self) -> bool {
-        !["clients", "tree", "wires", "tls", "config"].contains(&self.name)
+        !["clients", "tree", "wires", "tls", "config", "monitor"].contains(&self.name)
     }
 }
 
@@ -31,5 +32,6 @@ macro_rules! targets {
     };
 }
 
-pub static TARGETS: &[Target] =
-    &targets![grpc, clients, block, tree, catalog, tls, framing, node, wires, disk, chain, map, registry, config];
+pub static TARGETS: &[Target] = &targets![
+    grpc, monitor, clients, block, tree, catalog, tls, framing, node, wires, disk, chain, map, registry, config
+];

@@ -71,7 +71,7 @@ pub enum NodeOrder {
         #[arg(long)]
         no_wait: bool,
     },
-    /// Give up a dead node, and rebuild what it held elsewhere
+    /// Give up a dead node, or the failed disks of a live one, and rebuild what they held elsewhere
     Forget { name: String },
     /// Restart nodes one at a time, each only once the grid is whole again
     Roll(super::roll::Args),
@@ -118,7 +118,9 @@ impl NodeOrder {
             }
             Self::Forget { name } => {
                 order_node(client, Order::Forget { node: name.clone() }).await?;
-                note(format_args!("Gave up {name}. `gridvault status --wait 1h` returns once its data is rebuilt."));
+                let is_up = client.status().await.is_ok_and(|now| now.nodes.iter().any(|it| it.name == name && it.up));
+                let what = if is_up { format!("the failed disks of {name}") } else { name };
+                note(format_args!("Gave up {what}. `gridvault status --wait 1h` returns once the data is rebuilt."));
             }
         }
         Ok(())

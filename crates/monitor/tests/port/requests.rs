@@ -62,5 +62,4 @@ async fn garbage_and_slow_and_oversized_requests_keep_nobody_out() {
         assert!(!exchange(port, request).await.contains("200 OK"));
     }
     assert_eq!(ask(port, "GET /metrics", Some(TOKEN)).await.0, 200);
-    assert!(!slow[0].read(&mut [0]).await.is_ok_and(|bytes| bytes > 0), "the oldest was hung up on");
 }

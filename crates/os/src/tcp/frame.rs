@@ -1,15 +1,18 @@
 //! The bytes on a connection. The caller opens with the magic and a lane's number. From then on both sides send
 //! frames: a length in 4 bytes and a call's number in 8, both little-endian, and then the request or the reply.
+//!
+//! A caller of another version is sent [`refusal`] in place of a frame. That much must hold in every version.
 
 use std::io;
 
 use bytes::Bytes;
-use gridvault_platform::{Lane, MAX_MESSAGE_BYTES};
+use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, OtherVersion};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::lanes::{self, LANES};
 
-const MAGIC: &[u8; 8] = b"gvpeer\0\x01";
+const MAGIC: [u8; 7] = *b"gvpeer\0";
+const VERSION: u8 = 1;
 /// A length is believed only this far. Beyond it, the buffer grows as the bytes really arrive.
 const FIRST_BUFFER_BYTES: usize = 256 << 10;
 const GROWTH: usize = 8;
@@ -31,6 +34,10 @@ impl Frame {
         let length = from.read_u32_le().await? as usize;
         let call = from.read_u64_le().await?;
         if length > MAX_MESSAGE_BYTES {
+            let header = [&(length as u32).to_le_bytes()[..], &call.to_le_bytes()].concat();
+            if let Some([version, ..]) = header.strip_prefix(&MAGIC) {
+                OtherVersion::check("its peer protocol", *version, VERSION)?;
+            }
             return Err(garbage("a frame is too long"));
         }
         let mut body = Vec::new();
@@ -47,15 +54,23 @@ impl Frame {
 }
 
 pub fn greeting(lane: Lane) -> Vec<u8> {
-    [&MAGIC[..], &[lanes::number(lane) as u8]].concat()
+    [&MAGIC[..], &[VERSION, lanes::number(lane) as u8]].concat()
+}
+
+/// As long as a frame's header.
+pub fn refusal() -> Vec<u8> {
+    [&MAGIC[..], &[VERSION, 0, 0, 0, 0]].concat()
 }
 
 pub async fn read_greeting(from: &mut (impl AsyncRead + Unpin)) -> io::Result<Lane> {
-    let mut greeting = [0; MAGIC.len() + 1];
+    let mut greeting = [0; MAGIC.len() + 2];
     from.read_exact(&mut greeting).await?;
-    let [magic @ .., number] = greeting;
-    let lane = LANES.get(usize::from(number)).filter(|_| magic == *MAGIC);
-    lane.copied().ok_or_else(|| garbage("the caller is not a process of a grid, or is of another version"))
+    let [magic @ .., version, number] = greeting;
+    if magic != MAGIC {
+        return Err(garbage("the caller is not a process of a grid"));
+    }
+    OtherVersion::check("the caller's peer protocol", version, VERSION)?;
+    LANES.get(usize::from(number)).copied().ok_or_else(|| garbage("there is no such lane"))
 }
 
 fn garbage(what: &str) -> io::Error {

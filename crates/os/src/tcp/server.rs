@@ -8,7 +8,7 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use gridvault_platform::Lane;
 use gridvault_tls::{Acceptor, Guest, Lobby};
 use tokio::{
-    io::AsyncRead,
+    io::{AsyncRead, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     task::JoinSet,
     time::sleep,
@@ -53,8 +53,15 @@ pub async fn accept(listener: TcpListener, tls: Acceptor, lanes: Arc<Lanes>) {
 
 async fn converse(socket: TcpStream, tls: &Acceptor, guest: Guest, lanes: &Lanes) -> io::Result<Infallible> {
     let greeting = async {
-        let (mut reader, writer) = stream::accept(socket, tls).await?;
-        Ok((frame::read_greeting(&mut reader).await?, reader, writer))
+        let (mut reader, mut writer) = stream::accept(socket, tls).await?;
+        let lane = frame::read_greeting(&mut reader).await;
+        if lane.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::Unsupported) {
+            writer.write_all(&frame::refusal()).await?;
+            writer.shutdown().await?;
+            // To close with its requests unread would reset the connection, and might take the refusal with it.
+            tokio::io::copy(&mut reader, &mut tokio::io::sink()).await?;
+        }
+        Ok((lane?, reader, writer))
     };
     let (lane, reader, writer) = guest.prove(greeting).await?;
     let replies = Arc::new(Outbox::default());
