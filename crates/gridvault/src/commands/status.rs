@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use gridvault_api::{Error, Health, NodeStatus, Status, SupernodeStatus};
 use gridvault_client::{Client, Options};
+use gridvault_protocol::SLOTS;
 use tokio::time::{Instant, sleep};
 
 use super::console::{self, count, print, size, table};
@@ -187,7 +188,11 @@ fn supernode_row(supernode: &SupernodeStatus) -> Vec<String> {
 /// The one thing that most needs doing.
 fn advice(status: &Status) -> Option<&'static str> {
     let is_missed = |node: &NodeStatus| !node.up && !node.drained;
-    Some(if status.lost_blocks > 0 || status.health == Health::Unavailable {
+    Some(if status.nodes.iter().filter(|node| !node.drained).count() < SLOTS {
+        "Writes need 12 nodes, and fewer are left. Add new ones, with empty disks."
+    } else if !status.nodes.iter().any(is_missed) && status.lost_blocks > 0 {
+        "Some blocks are lost. `gridvault verify` names the backups affected; put them again, or retire them."
+    } else if status.lost_blocks > 0 || status.health == Health::Unavailable {
         "Some data cannot be read. Bring back the nodes that are down; `gridvault verify` names the backups affected."
     } else if status.collection.audit_failed {
         "An audit disagreed with the reference counts, so no block is being deleted. Keep the nodes' logs."
