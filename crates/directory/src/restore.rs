@@ -89,7 +89,12 @@ impl Restore {
         }
         let mut firsts = HashMap::new();
         for index in chosen {
-            let first = entries[index].link.as_ref().map_or(index, |inode| *firsts.entry(inode).or_insert(index));
+            // During a backup, the inode of a file that is removed may go to another.
+            let Entry { link, modified, .. } = &entries[index];
+            let identity = link
+                .as_ref()
+                .map(|link| (link, modified.as_nanoseconds(), entries[index].file().map(|file| file.bytes)));
+            let first = identity.map_or(index, |identity| *firsts.entry(identity).or_insert(index));
             match entries[index].kind {
                 _ if first != index => links.push((index, first)),
                 Kind::Directory => directories.push(index),
