@@ -118,7 +118,9 @@ pub fn table(rows: &[Vec<String>], numeric: &[usize]) -> String {
 }
 
 /// A pipe of the usual 64 KiB spends its time waking its two ends. Anything else refuses, which is fine.
-pub fn widen_pipe(file: &std::fs::File) {
+pub fn widen_pipe(file: &std::fs::File) -> bool {
     #[cfg(target_os = "linux")]
-    let _ = nix::fcntl::fcntl(file, nix::fcntl::FcntlArg::F_SETPIPE_SZ(1 << 20));
+    return nix::fcntl::fcntl(file, nix::fcntl::FcntlArg::F_SETPIPE_SZ(1 << 20)).is_ok();
+    #[cfg(not(target_os = "linux"))]
+    false
 }

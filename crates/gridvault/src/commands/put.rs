@@ -4,7 +4,7 @@ use std::{
     os::fd::AsFd,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
@@ -37,7 +37,7 @@ pub struct Terms {
     replace: bool,
     /// Until then nobody, an administrator included, can retire this version
     #[arg(long, value_name = "DURATION", value_parser = crate::units::parse_duration)]
-    lock_for: Option<std::time::Duration>,
+    lock_for: Option<Duration>,
 }
 
 impl Terms {
@@ -61,8 +61,8 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let bar = console::bar(file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len()));
     let progress = options.progress.clone();
 
-    console::widen_pipe(&file);
-    let pieces = gridvault_os::pieces(file, client.options().piece_bytes());
+    let source = Source { is_wide_pipe: console::widen_pipe(&file), file };
+    let pieces = gridvault_os::pieces(source, client.options().piece_bytes());
     let started = Instant::now();
     let update = |bar: &indicatif::ProgressBar| {
         bar.set_position(progress.done_bytes());
@@ -101,5 +101,24 @@ fn open(path: Option<&Path>) -> anyhow::Result<File> {
             File::open(path).with_context(|| format!("cannot open {}", path.display()))
         }
         None => Ok(io::stdin().as_fd().try_clone_to_owned().context("cannot read stdin")?.into()),
+    }
+}
+
+/// `tar` and `pg_dump` write a few KiB at a time, and would have to wake us for each. So a pipe is left to fill a little.
+struct Source {
+    file: File,
+    is_wide_pipe: bool,
+}
+
+impl io::Read for Source {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        const PLENTY_BYTES: usize = 256 << 10;
+        /// Too short for any but the fastest writer to fill the pipe, and that one gives plenty.
+        const PAUSE: Duration = Duration::from_micros(250);
+        let bytes = self.file.read(into)?;
+        if self.is_wide_pipe && into.len() > PLENTY_BYTES && (1..PLENTY_BYTES).contains(&bytes) {
+            std::thread::sleep(PAUSE);
+        }
+        Ok(bytes)
     }
 }
