@@ -113,7 +113,7 @@ pub fn run(input: &[u8]) {
         match method {
             0 => drop(client.hello().await),
             1 => drop(client.query(addresses).await),
-            2 => drop(client.write(Vec::new()).await),
+            2 => drop(client.write(Vec::new(), gridvault_api::Pace::Bulk).await),
             3 => drop(client.renew(Vec::new()).await),
             4 => drop(client.hold(Epoch::FIRST).await),
             5 => drop(client.read(addresses).await),
@@ -146,7 +146,15 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let packed = Some(Packed { codec: 1, data_bytes: 16, payload: short.clone() });
     let (addresses, receipts) = (vec![address.clone()], vec![receipt.clone()]);
     let block = NewBlock { address: address.clone(), children: receipts.clone(), packed: packed.clone(), origin: 7 };
-    let root = Root { key: key.clone(), version: 1, address, subtree_bytes: 1, time_ms: 1, metadata: short.clone() };
+    let root = Root {
+        key: key.clone(),
+        version: 1,
+        address,
+        subtree_bytes: 1,
+        time_ms: 1,
+        metadata: short.clone(),
+        ..Root::default()
+    };
     let retain = Some(Retention { receipt: Some(receipt.clone()), metadata: short.clone() });
     let retire = Some(write_root_request::Retire::Only(1));
     let after = Some(list_request::After { key: key.clone(), version: 1 });
@@ -154,9 +162,13 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let status = Status { nodes: vec![Default::default()], supernodes: vec![Default::default()], ..Default::default() };
     let messages = [
         (0, HelloReply { domain: 1, epoch: 1, gateways: vec!["a:1".into()] }.encode_to_vec()),
-        (1, QueryRequest { addresses: addresses.clone() }.encode_to_vec()),
-        (1, QueryReply { answers: vec![query_reply::Answer { receipt: Some(receipt) }] }.encode_to_vec()),
-        (2, WriteRequest { blocks: vec![block] }.encode_to_vec()),
+        (1, QueryRequest { addresses: addresses.clone(), claim: true }.encode_to_vec()),
+        (
+            1,
+            QueryReply { answers: vec![query_reply::Answer { receipt: Some(receipt), expected: false }] }
+                .encode_to_vec(),
+        ),
+        (2, WriteRequest { blocks: vec![block], bulk: true }.encode_to_vec()),
         (3, RenewRequest { receipts }.encode_to_vec()),
         (4, HoldRequest { oldest: 1 }.encode_to_vec()),
         (5, ReadReply { blocks: vec![StoredBlock { children: addresses, packed }] }.encode_to_vec()),

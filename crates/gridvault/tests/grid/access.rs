@@ -88,6 +88,7 @@ async fn try_everything(gateway: &Remote, leaf: Receipt, name: &str) -> Vec<(&'s
         ("read", Role::Read, refusal(gateway.read(vec![leaf.address]).await)),
         ("look up", Role::Read, refusal(gateway.look_up(key(name), None).await)),
         ("list", Role::Read, refusal(gateway.list(ListRequest::default()).await)),
+        ("claim", Role::Append, refusal(gateway.claim(vec![leaf.address]).await)),
         ("query", Role::Append, refusal(gateway.query(vec![leaf.address]).await)),
         ("write", Role::Append, refusal(gateway.write(block(Domain::SHARED, "new", &[]), Pace::Prompt).await)),
         ("renew", Role::Append, refusal(gateway.renew(vec![leaf]).await)),
@@ -196,7 +197,7 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     let leaf = confined.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     grid.gateway().write_root(retention("dbx", leaf)).await.unwrap();
     for (call, least, refusal) in try_everything(&confined, leaf, "dbx").await {
-        let names_no_key = ["hello", "read", "list", "query", "write", "renew", "hold"].contains(&call);
+        let names_no_key = ["hello", "read", "list", "query", "claim", "write", "renew", "hold"].contains(&call);
         assert_eq!(matches!(refusal, Some(Error::Denied(_))), !names_no_key, "{call} ({least}): {refusal:?}");
     }
     grid.run_as("db", "put db/a").succeeds();
