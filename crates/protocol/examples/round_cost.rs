@@ -14,7 +14,7 @@ use gridvault_protocol::{
     coding::Payload,
     manifest::{ContainerId, Link, Location, Manifest, Record, Shape},
     map::{Position, Term},
-    round::{Changes, Phase, Round, Sending, add_children},
+    round::{Changes, Phase, Round, Sending, add_children, sum},
     state::State,
 };
 
@@ -101,12 +101,12 @@ impl Grid {
             let mut inboxes = vec![Changes::new(); SUPERNODES];
             loop {
                 let mut next = vec![Changes::new(); SUPERNODES];
-                for ((round, state), inbox) in rounds.iter_mut().zip(&self.states).zip(&inboxes) {
+                for ((round, state), inbox) in rounds.iter_mut().zip(&self.states).zip(inboxes) {
                     let Sending { mut changes, parents } =
                         round.level(state, phase, inbox).expect("the counts are right");
                     parents.iter().for_each(|parent| add_children(&mut changes, &self.children[parent]));
-                    for (address, change) in changes {
-                        *next[supernode(&address)].entry(address).or_default() += change;
+                    for (address, change) in sum(changes) {
+                        next[supernode(&address)].push((address, change));
                         messages += 1;
                     }
                 }

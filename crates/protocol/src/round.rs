@@ -4,9 +4,9 @@
 //! of what it was sent before, so the result is the same whoever computes it, however often, and however the
 //! addresses are divided among supernodes at the time (R18).
 
-use std::collections::{BTreeMap, btree_map};
+use std::collections::BTreeMap;
 
-use gridvault_block::Address;
+use gridvault_block::{Address, Epoch};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -25,11 +25,17 @@ pub enum Phase {
 }
 
 /// By how much the counts of blocks change: up or down, as the phase says.
-pub type Changes = BTreeMap<Address, u64>;
+pub type Changes = Vec<(Address, u64)>;
 
-pub fn add(changes: &mut Changes, address: Address, change: u64) {
-    let sum = changes.entry(address).or_default();
-    *sum = sum.saturating_add(change);
+/// Puts changes in the order of their addresses, with one for each.
+pub fn sum(mut changes: Changes) -> Changes {
+    changes.sort_unstable_by_key(|(address, _)| *address);
+    changes.dedup_by(|(address, change), (kept, sum)| {
+        *sum = sum.saturating_add(if address == kept { *change } else { 0 });
+        address == kept
+    });
+    changes.shrink_to_fit();
+    changes
 }
 
 /// What a supernode sends in one level.
@@ -45,7 +51,7 @@ pub fn add_children(changes: &mut Changes, children: &[Address]) {
     let mut children = children.to_vec();
     children.sort_unstable();
     children.dedup();
-    children.into_iter().for_each(|child| add(changes, child, 1));
+    changes.extend(children.into_iter().map(|child| (child, 1)));
 }
 
 /// The counts are wrong. The round cannot finish, so the epoch stays open and nothing more is killed.
@@ -60,16 +66,28 @@ pub enum Abort {
 #[derive(Clone, Debug, Default)]
 pub struct Round {
     phase: Option<Phase>,
-    tallies: BTreeMap<Address, Visited>,
+    epoch: Epoch,
+    tallies: Tallies,
     /// The audit's own, which start from nothing.
-    recount: BTreeMap<Address, Visited>,
+    recount: Tallies,
 }
+
+/// The blocks that each pass was the first to visit, in the order of their addresses. After a first night that is
+/// every block, and a tree of them would take three times the memory.
+#[derive(Clone, Debug, Default)]
+struct Tallies(Vec<Vec<Visited>>);
 
 /// What the round needs of a block. In a large index a lookup is most of what a round costs, so each gets one.
 #[derive(Clone, Debug)]
 struct Visited {
-    frozen: Tally,
-    tally: Tally,
+    address: Address,
+    count: u64,
+    counted: bool,
+    /// By this round.
+    condemned: bool,
+    frozen_count: u64,
+    frozen_counted: bool,
+    frozen_condemned: bool,
     leaf: bool,
     /// In the epoch before, which makes it wanted.
     touched: bool,
@@ -81,77 +99,113 @@ impl Round {
     }
 
     /// Applies what was sent to this supernode in the level before, and returns what it sends in this one.
-    pub fn level(&mut self, state: &State, phase: Phase, received: &Changes) -> Result<Sending, Abort> {
-        let mut sent = Sending::default();
-        if self.phase.replace(phase) != Some(phase) {
-            sent.changes = from_roots(state, phase);
+    pub fn level(&mut self, state: &State, phase: Phase, received: Changes) -> Result<Sending, Abort> {
+        let (mut sent, is_first) = (Sending::default(), self.phase.replace(phase) != Some(phase));
+        let tallies = if phase == Phase::Audit { &mut self.recount } else { &mut self.tallies };
+        if is_first {
+            (self.epoch, sent.changes) = (state.epoch(), from_roots(state, phase));
             // Blocks touched two epochs ago were kept by that touch alone, unless something has come to point at them.
-            for (address, entry) in state.index.touched(if phase == Phase::Down { 2 } else { 1 }) {
-                self.visit(state, phase, (address, Some(entry)), 0, &mut sent.parents)?;
-            }
+            let touched = state.index.touched(if phase == Phase::Down { 2 } else { 1 });
+            tallies.pass(state, phase, touched.map(|(address, entry)| (address, Some(entry), 0)), &mut sent.parents)?;
         }
-        for (address, change) in received {
-            self.visit(state, phase, (*address, None), *change, &mut sent.parents)?;
-        }
+        let received = sum(received).into_iter().map(|(address, change)| (address, None, change));
+        tallies.pass(state, phase, received, &mut sent.parents)?;
         sent.parents.sort_unstable();
         Ok(sent)
     }
 
-    fn visit(
-        &mut self,
-        state: &State,
-        phase: Phase,
-        (address, known): (Address, Option<Entry>),
-        change: u64,
-        parents: &mut Vec<Address>,
-    ) -> Result<(), Abort> {
-        let visited = if phase == Phase::Audit { &mut self.recount } else { &mut self.tallies };
-        let entry = match visited.entry(address) {
-            btree_map::Entry::Occupied(visited) => visited.into_mut(),
-            btree_map::Entry::Vacant(unvisited) => {
-                let stored = known.or_else(|| state.index.get(&address)).ok_or(Abort::UnknownChild(address))?;
-                let tally = if phase == Phase::Audit { Tally::default() } else { stored.tally };
-                let (leaf, touched) = (stored.shape.is_leaf(), stored.touched[1]);
-                unvisited.insert(Visited { frozen: stored.tally, tally, leaf, touched })
-            }
-        };
-        let tally = &mut entry.tally;
-        if phase == Phase::Down {
-            tally.count = tally.count.checked_sub(change).ok_or(Abort::NegativeCount(address))?;
-            let wanted = tally.count > 0 || entry.touched;
-            if tally.counted && !wanted {
-                *tally = Tally { count: 0, counted: false, condemned: Some(state.epoch()) };
-                parents.extend((!entry.leaf).then_some(address));
-            }
-        } else {
-            tally.count = tally.count.saturating_add(change);
-            if !tally.counted {
-                if tally.condemned.is_some() && !entry.leaf {
-                    crate::mark("a revived subtree");
-                }
-                *tally = Tally { counted: true, condemned: None, ..*tally };
-                parents.extend((!entry.leaf).then_some(address));
-            }
-        }
-        Ok(())
-    }
-
     /// The tallies that have changed, as absolute values.
     pub fn verdict(&self) -> impl Iterator<Item = (Address, Tally)> {
-        let changed = self.tallies.iter().filter(|(_, visited)| visited.tally != visited.frozen);
-        changed.map(|(address, visited)| (*address, visited.tally))
+        let changed = self.tallies.0.iter().flatten().filter(|visited| visited.has_changed());
+        changed.map(|&Visited { address, count, counted, condemned, .. }| {
+            (address, Tally { count, counted, condemned: condemned.then_some(self.epoch) })
+        })
     }
 
     /// The first block for which the audit, if there was one, disagrees with the verdict in `state`.
     pub fn disputed(&self, state: &State) -> Option<Address> {
         let mut entries = state.index.range(..).take_while(|_| self.phase == Some(Phase::Audit));
+        let mut passes: Vec<_> = self.recount.0.iter().map(|pass| pass.iter().peekable()).collect();
         let disputed = entries.find(|(address, entry)| {
-            let judged = entry.judged();
-            let recounted = self.recount.get(address).map(|visited| visited.tally).unwrap_or_default();
-            let wrongly_condemned = recounted.counted && judged.condemned.is_some();
-            (judged.count, judged.counted) != (recounted.count, recounted.counted) || wrongly_condemned
+            let recounted = passes.iter_mut().find_map(|pass| pass.next_if(|visited| visited.address == *address));
+            let (judged, (count, counted)) =
+                (entry.judged(), recounted.map_or((0, false), |it| (it.count, it.counted)));
+            (judged.count, judged.counted) != (count, counted) || (counted && judged.condemned.is_some())
         });
         disputed.map(|(address, _)| address)
+    }
+}
+
+impl Tallies {
+    /// Changes the counts of blocks that come in order, some with their entries, and notes those that pass it on.
+    fn pass(
+        &mut self,
+        state: &State,
+        phase: Phase,
+        blocks: impl Iterator<Item = (Address, Option<Entry>, u64)>,
+        parents: &mut Vec<Address>,
+    ) -> Result<(), Abort> {
+        let mut new = Vec::new();
+        let mut earlier: Vec<_> = self.0.iter_mut().map(|pass| pass.iter_mut().peekable()).collect();
+        for (address, entry, change) in blocks {
+            let known = earlier.iter_mut().find_map(|pass| {
+                while pass.next_if(|visited| visited.address < address).is_some() {}
+                pass.next_if(|visited| visited.address == address)
+            });
+            let visited = match known {
+                Some(visited) => visited,
+                None => {
+                    let entry = entry.or_else(|| state.index.get(&address)).ok_or(Abort::UnknownChild(address))?;
+                    new.push_mut(Visited::new(address, &entry, phase))
+                }
+            };
+            if visited.change(phase, change)? && !visited.leaf {
+                parents.push(address);
+            }
+        }
+        new.shrink_to_fit();
+        self.0.extend((!new.is_empty()).then_some(new));
+        Ok(())
+    }
+}
+
+impl Visited {
+    fn new(address: Address, entry: &Entry, phase: Phase) -> Self {
+        let Tally { count, counted, condemned } = if phase == Phase::Audit { Tally::default() } else { entry.tally };
+        Self {
+            address,
+            count,
+            counted,
+            condemned: false,
+            frozen_count: count,
+            frozen_counted: counted,
+            frozen_condemned: condemned.is_some(),
+            leaf: entry.shape.is_leaf(),
+            touched: entry.touched[1],
+        }
+    }
+
+    /// Returns whether its children's counts must follow.
+    fn change(&mut self, phase: Phase, change: u64) -> Result<bool, Abort> {
+        let was_counted = self.counted;
+        if phase == Phase::Down {
+            self.count = self.count.checked_sub(change).ok_or(Abort::NegativeCount(self.address))?;
+            let wanted = self.count > 0 || self.touched;
+            if self.counted && !wanted {
+                (self.counted, self.condemned) = (false, true);
+            }
+        } else {
+            self.count = self.count.saturating_add(change);
+            if !self.counted && self.frozen_condemned && !self.leaf {
+                crate::mark("a revived subtree");
+            }
+            self.counted = true;
+        }
+        Ok(self.counted != was_counted)
+    }
+
+    fn has_changed(&self) -> bool {
+        self.condemned || (self.count, self.counted) != (self.frozen_count, self.frozen_counted)
     }
 }
 
@@ -168,7 +222,7 @@ fn from_roots(state: &State, phase: Phase) -> Changes {
         // Changes under different keys do not cancel: a split may put those keys in different supernodes.
         let sign = if phase == Phase::Up { 1 } else { -1 };
         for (top, change) in state.roots.frozen_changes().filter(|(_, change)| change.signum() == sign) {
-            add(&mut sent, top, change.unsigned_abs());
+            sent.push((top, change.unsigned_abs()));
         }
     }
     sent

@@ -267,11 +267,11 @@ impl Grid<'_> {
                 }
                 let (addresses, mut received) = (self.supernodes[index].state.prefix.addresses(), Changes::new());
                 for sent in self.supernodes.iter().filter_map(|sender| Some(&sender.sent[number.checked_sub(1)?])) {
-                    sent.range(addresses.clone()).for_each(|(to, change)| *received.entry(*to).or_default() += change);
+                    received.extend(sent.iter().filter(|(to, _)| addresses.contains(to)));
                 }
                 let Supernode { state, round, sent } = &mut self.supernodes[index];
                 let Sending { mut changes, parents } =
-                    round.level(state, phase, &received).expect("no round is aborted");
+                    round.level(state, phase, received).expect("no round is aborted");
                 let World { addresses, children, .. } = self.world;
                 for (_, children) in addresses.iter().zip(children).filter(|(address, _)| parents.contains(address)) {
                     add_children(&mut changes, &children.iter().map(|child| addresses[*child]).collect::<Vec<_>>());

@@ -94,7 +94,7 @@ pub fn examine(state: &State) {
     let mut round = Round::default();
     for phase in [Phase::Up, Phase::Down, Phase::Audit] {
         let mut changes = Changes::new();
-        while let Ok(sent) = round.level(state, phase, &changes) {
+        while let Ok(sent) = round.level(state, phase, changes) {
             // The others would go to other supernodes.
             changes = sent.changes.into_iter().filter(|(address, _)| state.index.get(address).is_some()).collect();
             if changes.is_empty() {

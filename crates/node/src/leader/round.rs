@@ -1,6 +1,13 @@
 //! A leader's part in collection: entering epochs, and working through the levels of a round.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_block::{Address, Epoch};
@@ -9,7 +16,7 @@ use gridvault_protocol::{
     map::{self, NodeId},
     prefix::Prefix,
     region::Region,
-    round::{Changes, Phase, Round, Sending, add, add_children},
+    round::{Changes, Phase, Round, Sending, add_children, sum},
     state::State,
 };
 use gridvault_wire::{
@@ -26,16 +33,20 @@ const CHANGES_PER_MESSAGE: usize = 1 << 15;
 const PARENTS_AT_ONCE: usize = 2048;
 const PULLS_AT_ONCE: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A round can take as much memory as the index, and its epoch lasts for hours. So it is forgotten this long after its
+/// verdict. Should a straggler need it after all, the coordinator has everyone run it again.
+const FORGET_AFTER: Duration = Duration::from_secs(30);
 
-type Sent = Arc<[(Address, u64)]>;
+type Sent = Arc<Changes>;
 
 #[derive(Default)]
 pub struct Rounds {
     /// Held while a level is worked out.
     round: tokio::sync::Mutex<Round>,
-    /// What this supernode has sent in each level so far, in the order of the addresses. It is kept until the epoch
-    /// ends, so that another's new leader can replay its part (R18).
+    /// What this supernode has sent in each level so far, in the order of the addresses. It is kept for a while
+    /// after the verdict, so that another's new leader can replay its part (R18).
     sent: Mutex<(Epoch, Vec<Sent>)>,
+    requests: AtomicU64,
 }
 
 impl Rounds {
@@ -85,13 +96,13 @@ impl Leader {
         if state.collection.has_verdict() {
             gridvault_protocol::mark("a rerun round");
         } else {
-            let tallies = self.compute_with(&mut round, move |round| round.verdict().collect::<Vec<_>>()).await;
-            let mut parts: Vec<_> = tallies.chunks(CHANGES_PER_MESSAGE).collect();
-            let last = parts.pop().unwrap_or_default();
-            for part in parts {
-                self.record(Record::Verdict { epoch, tallies: part.to_vec(), last: false }).await?;
+            let mut verdict = round.verdict().peekable();
+            let mut last = false;
+            while !last {
+                let tallies = verdict.by_ref().take(CHANGES_PER_MESSAGE).collect();
+                last = verdict.peek().is_none();
+                self.record(Record::Verdict { epoch, tallies, last }).await?;
             }
-            self.record(Record::Verdict { epoch, tallies: last.to_vec(), last: true }).await?;
         }
 
         let state = self.frozen(epoch).await?;
@@ -101,11 +112,21 @@ impl Leader {
         if let Some(block) = disputed {
             tracing::error!(%block, %epoch, "the audit disagrees with a block's count, so killing stops");
         }
+        self.tasks.spawn(self.clone().forget_unless_asked(self.rounds.requests.load(Relaxed)));
         Ok(Conclusion { audit_agrees: disputed.is_none() })
+    }
+
+    async fn forget_unless_asked(self: Arc<Self>, requests: u64) {
+        tokio::time::sleep(FORGET_AFTER).await;
+        let mut round = self.rounds.round.lock().await;
+        if self.rounds.requests.load(Relaxed) == requests {
+            (*round, *self.rounds.sent.lock()) = Default::default();
+        }
     }
 
     async fn work_through(&self, epoch: Epoch, levels: &[Level]) -> Result<tokio::sync::MutexGuard<'_, Round>, Fault> {
         let mut round = within(PATIENCE, "the level before", self.rounds.round.lock()).await?;
+        self.rounds.requests.fetch_add(1, Relaxed);
         let state = self.frozen(epoch).await?;
         if self.rounds.sent.lock().0 != epoch || !round.has_begun() {
             (*round, *self.rounds.sent.lock()) = (Round::default(), (epoch, Vec::new()));
@@ -118,13 +139,13 @@ impl Leader {
             let received = self.receive(epoch, number.saturating_sub(1) as u32, senders).await?;
             self.context.budget.spend(size_of::<Address>() * received.len(), Urgency::High).await;
             let (state, phase) = (state.clone(), *phase);
-            match self.compute_with(&mut round, move |round| round.level(&state, phase, &received)).await {
+            match self.compute_with(&mut round, move |round| round.level(&state, phase, received)).await {
                 Ok(sending) => {
                     // If this fails or is dropped, the round is a level ahead of what it has sent, and begins anew.
                     let ahead = std::mem::take(&mut *round);
                     let sent = self.add_children(sending).await?;
                     *round = ahead;
-                    self.rounds.sent.lock().1.push(sent.into_iter().collect());
+                    self.rounds.sent.lock().1.push(sent.into());
                 }
                 Err(abort) => {
                     tracing::error!(%abort, %epoch, "the round is aborted, and nothing more will be collected");
@@ -147,7 +168,7 @@ impl Leader {
             };
             changes = self.context.host.compute(add).await;
         }
-        Ok(changes)
+        Ok(self.context.host.compute(|| sum(changes)).await)
     }
 
     async fn compute_with<T: Send + 'static>(
@@ -177,7 +198,7 @@ impl Leader {
         let mut pulls = stream::iter(pulls).map(pull).buffer_unordered(PULLS_AT_ONCE);
         let mut received = Changes::new();
         while let Some(changes) = pulls.try_next().await? {
-            changes.into_iter().for_each(|(address, change)| add(&mut received, address, change));
+            received.extend(changes);
         }
         Ok(received)
     }
@@ -205,11 +226,15 @@ impl Roster {
             sent.ok_or_else(|| Fault::NotNow("a new leader has yet to replay its part of the round".into()))
         };
         let sent = leaders.into_iter().map(sent_by).collect::<Result<Vec<_>, _>>()?;
+        let mut skip = skip as usize;
         let shares = sent.iter().flat_map(|sent| {
             let rest = &sent[sent.partition_point(|(address, _)| address < prefix.addresses().start())..];
-            &rest[..rest.partition_point(|(address, _)| prefix.contains(address))]
+            let share = &rest[..rest.partition_point(|(address, _)| prefix.contains(address))];
+            let skipped = skip.min(share.len());
+            skip -= skipped;
+            &share[skipped..]
         });
-        let mut theirs = shares.skip(skip as usize).copied();
+        let mut theirs = shares.copied();
         Ok(Pulled { changes: theirs.by_ref().take(CHANGES_PER_MESSAGE).collect(), more: theirs.next().is_some() })
     }
 }

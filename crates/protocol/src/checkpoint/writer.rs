@@ -75,7 +75,10 @@ impl Writer {
     pub fn new(id: u64, state: State, last: Reader, kept: usize, mut delta: Delta) -> Self {
         delta.addresses.sort_unstable();
         delta.addresses.dedup();
-        let entry_bytes = last.bytes(kept, ENTRIES).saturating_add(ROW_BYTES * delta.addresses.len() as u64);
+        let entry_bytes = match kept {
+            0 => state.index.memory_bytes() as u64,
+            _ => last.bytes(kept, ENTRIES).saturating_add(ROW_BYTES * delta.addresses.len() as u64),
+        };
         let new_children = delta.children.values().map(|children| children.len() as u64).sum();
         let children_bytes = last.bytes(kept, CHILDREN).saturating_add(new_children);
         let entries = Part::cut(state.prefix, entry_bytes).map(Step::Entries);
