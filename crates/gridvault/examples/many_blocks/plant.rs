@@ -46,7 +46,7 @@ struct Bed {
 
 pub fn plant(dir: &Path, backups: u64) -> Result<()> {
     let mut disks = BTreeMap::new();
-    for path in fs::read_dir(dir.join("data"))?.flatten().map(|node| node.path().join("disk-0")) {
+    for path in fs::read_dir(dir.join("data"))?.flatten().map(|node| node.path().join("disk-1")) {
         if path.exists() {
             let disk = Inspector::recover(OsDisk::open(&path)?.files())?;
             disks.insert(disk.id().context("a disk has no identity")?, (path, disk));
