@@ -25,6 +25,11 @@ use crate::context::within;
 const MAX_BATCH_BYTES: usize = 8 << 20;
 /// A batch this large gains little by waiting for the beat.
 const WORTHWHILE_BYTES: usize = 4 << 20;
+/// A record costs a leader about as much time as this many bytes of a block. Without it, a batch of tiny blocks would
+/// take a second.
+const RECORD_WEIGHT: usize = 1024;
+/// Applying more than this takes milliseconds, for which the node's other work should not wait.
+const MAX_QUICK_RECORDS: usize = 512;
 const MAX_WAITING_BYTES: usize = 32 << 20;
 const MAX_WAITING_PROPOSALS: usize = 4096;
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -46,17 +51,18 @@ pub enum Item {
 impl Item {
     /// Roughly what it adds to a batch, before coding.
     fn weight(&self) -> usize {
-        128 + match self {
-            Self::Block { shape, coded, .. } => coded.payload.packed_bytes as usize + 32 * shape.children().len(),
-            Self::Record(Record::Root { request, .. }) => {
-                request.key.as_str().len() + request.retain.as_ref().map_or(0, |retention| retention.metadata.len())
+        RECORD_WEIGHT
+            + match self {
+                Self::Block { shape, coded, .. } => coded.payload.packed_bytes as usize + 32 * shape.children().len(),
+                Self::Record(Record::Root { request, .. }) => {
+                    request.key.as_str().len() + request.retain.as_ref().map_or(0, |retention| retention.metadata.len())
+                }
+                Self::Record(Record::Verdict { tallies, .. }) => 64 * tallies.len(),
+                Self::Record(Record::Rewrite { copies, .. } | Record::Lost(copies) | Record::Whole(copies)) => {
+                    64 * copies.len()
+                }
+                Self::Record(_) => 0,
             }
-            Self::Record(Record::Verdict { tallies, .. }) => 64 * tallies.len(),
-            Self::Record(Record::Rewrite { copies, .. } | Record::Lost(copies) | Record::Whole(copies)) => {
-                64 * copies.len()
-            }
-            Self::Record(_) => 0,
-        }
     }
 }
 
@@ -256,7 +262,8 @@ impl Leader {
         let slow = |record: &Record| {
             matches!(record, Record::Advance { .. } | Record::Verdict { .. } | Record::Rewrite { .. })
         };
-        let (is_slow, mut next) = (manifest.records.iter().any(slow), State::clone(state));
+        let is_slow = manifest.records.len() > MAX_QUICK_RECORDS || manifest.records.iter().any(slow);
+        let mut next = State::clone(state);
         let apply = move || (next.apply(&manifest), Arc::new(next));
         let outcomes;
         (outcomes, *state) = if is_slow { self.context.host.compute(apply).await } else { apply() };

@@ -160,6 +160,7 @@ impl Index {
         self.reach(location);
     }
 
+    /// It begins as touched.
     pub(super) fn insert(&mut self, address: Address, shape: &Shape, location: Location) {
         if let Some(tail) = &mut self.tail {
             tail.blocks.push_back(address);

@@ -133,6 +133,7 @@ impl State {
         self.index.extend(location);
         if self.honours(receipt) && self.index.get(&address).is_none() {
             self.index.insert(address, shape, location);
+            return Outcome::Touched(self.epoch());
         }
         self.touch(address, receipt)
     }

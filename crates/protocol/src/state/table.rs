@@ -36,6 +36,8 @@ pub struct Table {
 struct Shard {
     base: Page,
     recent: Page,
+    /// A bit for each recent row, which spares most lookups that page and its two cache misses.
+    filter: [u64; 4],
 }
 
 /// The entries of some range of addresses, ready to be part of a table.
@@ -67,13 +69,20 @@ impl Shards {
             let last = leading(&rest[each.min(rest.len()) - 1].0);
             let own;
             (own, rest) = rest.split_at(rest.partition_point(|(address, _)| leading(address) <= last));
-            shards.push((leading(first), Shard { base: Page::new(own), recent: Page::default() }));
+            shards.push((leading(first), Shard { base: Page::new(own), ..Shard::default() }));
         }
         Self(shards)
     }
 }
 
 impl Shard {
+    #[inline]
+    fn get(&self, address: &Address) -> Option<&[u8]> {
+        let (word, bit) = filter_bit(address);
+        let recent = if self.filter[word] & bit != 0 { self.recent.get(address) } else { None };
+        recent.or_else(|| self.base.get(address))
+    }
+
     fn rows(&self) -> impl Iterator<Item = Row<'_>> {
         overlay(self.base.rows(), self.recent.rows())
     }
@@ -81,6 +90,10 @@ impl Shard {
     fn marked(&self) -> impl Iterator<Item = Row<'_>> {
         overlay(self.base.marked(), self.recent.rows()).filter(|(_, bytes)| Entry::is_marked(bytes))
     }
+}
+
+fn filter_bit(Address([.., last]): &Address) -> (usize, u64) {
+    (usize::from(last / 64), 1 << (last % 64))
 }
 
 impl Table {
@@ -96,7 +109,7 @@ impl Table {
     #[inline]
     pub fn get(&self, address: &Address) -> Option<Entry> {
         let (_, shard) = self.shard_of(leading(address))?;
-        Entry::read(shard.recent.get(address).or_else(|| shard.base.get(address))?, self.calendar)
+        Entry::read(shard.get(address)?, self.calendar)
     }
 
     pub fn range(&self, addresses: impl RangeBounds<Address>) -> impl Iterator<Item = (Address, Entry)> {
@@ -141,6 +154,7 @@ impl Table {
         recent.extend(overlay(shard.recent.rows(), new));
         if recent.len() <= MAX_RECENT_ROWS {
             shard.recent = Page::new(&recent);
+            entries.iter().map(|(address, _)| filter_bit(address)).for_each(|(word, bit)| shard.filter[word] |= bit);
         } else {
             let mut rows = Vec::with_capacity(shard.base.len() + recent.len());
             rows.extend(overlay(shard.base.rows(), recent));
