@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use gridvault_api::{self as api, StoredBlock};
-use gridvault_block::{Address, Block, Domain};
+use gridvault_block::{Address, Block, Codec, Domain};
 use tokio::sync::oneshot;
 
 use crate::{Error, Result, gateways::Turn, session::Session};
@@ -43,14 +44,29 @@ pub(crate) async fn fetch(session: &Session, wanted: &[Wanted]) -> Result<Fetche
         let unread = &distinct[fetched.blocks.len()..];
         let addresses: Vec<_> = unread.iter().map(|(address, _)| *address).collect();
         fetched.turn = session.client.gateways.current().0;
-        let stored = read_some(session, &addresses).await?;
+        let mut stored = read_some(session, &addresses).await?;
+        stored.truncate(addresses.len());
         let as_described = unread.iter().zip(&stored).all(|((_, bytes), block)| has_size(block, *bytes));
+        if as_described {
+            shed_padding(&mut stored);
+        }
         fetched.blocks.extend(addresses.into_iter().zip(stored));
         if !as_described {
             break;
         }
     }
     Ok(fetched)
+}
+
+/// Zstd lets one byte be packed into a megabyte, so a batch of small leaves could weigh far more than the window.
+fn shed_padding(reply: &mut [StoredBlock]) {
+    if reply.iter().any(|block| block.packed.bytes.len() > block.packed.data_bytes as usize + 1024) {
+        // All are copied, since they share the reply's memory. One that does not unpack now fails its check later.
+        for StoredBlock { packed, .. } in reply {
+            let data = packed.unpack().map(|data| Bytes::copy_from_slice(&data)).unwrap_or_default();
+            (packed.codec, packed.bytes) = (Codec::Raw, data);
+        }
+    }
 }
 
 impl Fetched {
@@ -120,4 +136,24 @@ fn has_size(block: &StoredBlock, bytes: Option<u64>) -> bool {
 
 pub(crate) fn not_as_described(address: Address) -> Error {
     Error::Broken(format!("block {address} is not the leaf that its parent describes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use gridvault_block::Packed;
+
+    use super::*;
+
+    #[test]
+    fn a_padded_block_waits_without_its_padding() {
+        let (block, skipped) = (Block::leaf(vec![7; 100]), 500_000u32);
+        let packed = Packed::new(&block.data);
+        let frames = [&packed.bytes[..], &[0x50, 0x2a, 0x4d, 0x18], &skipped.to_le_bytes(), &vec![0; skipped as usize]];
+        let mut reply =
+            [StoredBlock { children: Vec::new(), packed: Packed { bytes: frames.concat().into(), ..packed } }];
+        shed_padding(&mut reply);
+        let [stored] = reply;
+        assert_eq!(stored.packed.bytes.len(), 100);
+        assert!(stored.verify(Domain::SHARED, block.address(Domain::SHARED)).is_ok());
+    }
 }

@@ -22,6 +22,9 @@ fn gaps_read_as_zeros_and_reads_stop_at_the_end() {
     files.sync("a/b/c").unwrap();
     assert_eq!(files.read("a/b/c", 1, 10).unwrap(), b"\0xy");
     assert_eq!(files.read("a/b/c", u64::MAX, 10).unwrap(), b"");
+    let mut buffer = [9; 4];
+    files.prefetch("a/b/c", &[0..3 << 20, 5..5]);
+    assert_eq!((files.read_into("a/b/c", 1, &mut buffer).unwrap(), &buffer), (3, b"\0xy\t"));
     assert_eq!(files.list().unwrap(), [("a.1".into(), 3), ("a/b/c".into(), 4)]);
     assert_eq!(files.read("a/none", 0, 1).unwrap_err().kind(), ErrorKind::NotFound);
 }

@@ -115,6 +115,19 @@ async fn a_put_reads_only_a_window_ahead_of_the_grid() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_get_reads_only_a_window_ahead_of_its_reader() {
+    let grid = Grid::default();
+    let root = put(&grid.client(), &noise("ahead", 2_000_000)).await.unwrap().root;
+    let reads = || grid.state().calls.iter().filter(|call| **call == "read").count();
+    let mut download = grid.client().get(&root, 0..root.bytes);
+    download.next().await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(3600)).await;
+    let ahead = reads();
+    while download.next().await.unwrap().is_some() {}
+    assert!(ahead * 2_000_000 / reads() < 2 * WINDOW_BYTES, "{ahead} of {}", reads());
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_input_that_fails_leaves_no_root() {
     let grid = Grid::default();
     let pieces = || [Ok(noise("half", 50_000).into()), Err(std::io::ErrorKind::BrokenPipe.into())].into_iter();
