@@ -16,7 +16,7 @@ not built.
 **State is in persistent maps** (`imbl`), and each acknowledged batch publishes a new snapshot. Queries take no lock
 for longer than it takes to clone a pointer; checkpoints and rounds read an old snapshot for as long as they like;
 nothing is copied to freeze an epoch. The price is memory: an entry is well over the 64 bytes a block that we aim for.
-The index is behind `state/index.rs`, so that a compact table can take its place.
+The index is behind `state/index.rs`, so that a compact table can take its place. ([One has](2027-01-04-the-index.md).)
 
 ## Where we depart from the first design, and why the promises hold
 
@@ -33,6 +33,7 @@ The index is behind `state/index.rs`, so that a compact table can take its place
   what chains do not: the receipt key, the formers and the settings.
 - **No deputy is kept warm.** A new leader loads the checkpoint and log from its own disk, and a stand-in copies both before
   it takes a batch. That is fast for small supernodes and will not meet 3 s for one of 20 million blocks.
+  ([Since changed.](2027-01-04-joining-without-the-checkpoint.md))
 
 ## One journal per disk
 

@@ -6,7 +6,7 @@ use gridvault_sim::{GROWTH_SEEDS, Marks, growth_steps, run_seed, run_seeds};
 use tracing::level_filters::LevelFilter;
 
 /// A run that never came near these would prove nothing about them.
-const RACES: [&str; 10] = [
+const RACES: [&str; 13] = [
     "a hit in the condemning epoch",
     "a revived subtree",
     "a spared block",
@@ -17,6 +17,9 @@ const RACES: [&str; 10] = [
     "an unconfirmed batch",
     "a healed block",
     "a hedged read",
+    "a checkpoint that keeps older runs",
+    "a checkpoint fetched after joining",
+    "a run shared with a child",
 ];
 
 fn weather<'a>(seeds: Range<u64>, races: impl IntoIterator<Item = &'a str>) {

@@ -157,6 +157,9 @@ impl Peer {
         if let Some(base) = &base {
             self.obtain(replica, base, source, urgency).await?;
         }
+        if log.start() < own.start() {
+            gridvault_protocol::mark("a log put back behind an older checkpoint");
+        }
         if base == own.base { Ok(()) } else { self.rebase(replica, seat, (log, bytes)).await }
     }
 

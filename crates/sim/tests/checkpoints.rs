@@ -1,0 +1,93 @@
+//! R3: stories in which a disk has joined a term with the log alone, and has yet to get the checkpoint behind it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use gridvault_api::Health;
+use gridvault_protocol::prefix::Prefix;
+use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_wire::peer::{AskBases, CheckpointStep, Checkpointing, Compare, ReadRun};
+
+const A_WHILE: Duration = Duration::from_secs(5);
+
+/// With a backup that only the checkpoint knows of.
+fn trimmed(change: impl FnOnce(&mut Shape)) -> (SimGrid, Bytes) {
+    let mut shape = Shape::default();
+    shape.settings.rebuild_after = Duration::from_secs(1);
+    change(&mut shape);
+    let grid = SimGrid::new(7, shape);
+    let ledger = grid.data(40_000);
+    grid.back_up("monday", &ledger);
+    grid.wait(2 * A_WHILE);
+    grid.assert_reached("a checkpoint");
+    (grid, ledger)
+}
+
+/// Returns the peer that was killed, and its stand-in.
+fn replace(grid: &SimGrid, number: usize) -> [String; 2] {
+    let before = grid.peers();
+    grid.strike(&before[number..=number], Blow::Kill);
+    grid.wait_for_map(|_| !grid.peers().contains(&before[number]));
+    [before[number].clone(), grid.peers().into_iter().find(|peer| !before.contains(peer)).unwrap()]
+}
+
+fn has_state(grid: &SimGrid, node: &str) -> bool {
+    matches!(grid.platter(node).state(Prefix::ALL), Ok(Some(_)))
+}
+
+#[test]
+fn a_failover_waits_for_no_checkpoint_to_be_copied() {
+    let (grid, ledger) = trimmed(|_| {});
+    grid.hold(Leg::Request, |_, _: ReadRun| true);
+    let [_, stand_in] = replace(&grid, 0);
+    let diary = grid.data(500);
+    grid.back_up("tuesday", &diary);
+    assert!(!has_state(&grid, &stand_in));
+    assert_eq!([grid.restore("monday"), grid.restore("tuesday")], [Ok(ledger), Ok(diary)]);
+}
+
+#[test]
+fn a_stand_in_without_the_checkpoint_is_behind_and_its_former_keeps_its_own() {
+    let (grid, _) = trimmed(|_| {});
+    grid.hold(Leg::Request, |_, _: ReadRun| true);
+    let [former, stand_in] = replace(&grid, 5);
+    grid.wait(A_WHILE);
+    grid.revive(std::slice::from_ref(&former));
+    grid.wait(A_WHILE);
+    assert!(grid.peers().contains(&stand_in) && !has_state(&grid, &stand_in) && has_state(&grid, &former));
+    assert_eq!(grid.call(&stand_in, async |gateway| gateway.status().await).unwrap().health, Health::Degraded);
+
+    grid.let_go();
+    grid.settle();
+    assert!(grid.peers().iter().all(|peer| has_state(&grid, peer)));
+}
+
+#[test]
+fn a_stand_in_gives_up_a_checkpoint_that_nobody_in_reach_has() {
+    let (grid, ledger) = trimmed(|_| {});
+    let ahead = grid.peers().remove(3);
+    let (trims, compares) = (ahead.clone(), ahead.clone());
+    grid.hold(Leg::Request, move |to, Checkpointing(_, step)| to != trims && matches!(step, CheckpointStep::Trim(_)));
+    grid.back_up("tuesday", &grid.data(40_000));
+    grid.wait(2 * A_WHILE);
+    // The stand-in copies the log of the one peer that has trimmed it, and can get no run from that.
+    grid.hold(Leg::Request, move |to, _: Compare| to != compares);
+    grid.hold(Leg::Request, move |to, _: AskBases| to == ahead);
+    let [_, stand_in] = replace(&grid, 5);
+    grid.wait(A_WHILE);
+    grid.assert_reached("a log put back behind an older checkpoint");
+    assert!(has_state(&grid, &stand_in));
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn the_children_of_a_split_copy_no_checkpoint() {
+    let (grid, ledger) = trimmed(|shape| (shape.nodes, shape.settings.split_at_bytes) = (12, 100 << 10));
+    grid.hold(Leg::Request, |_, _: ReadRun| true);
+    (0..4).for_each(|day| _ = grid.back_up(&day.to_string(), &grid.data(40_000)));
+    grid.wait_for_map(|map| map.supernodes.len() > 1);
+    grid.settle();
+    grid.assert_reached("a run shared with a child");
+    assert!(!grid.has_reached("a held request"));
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
