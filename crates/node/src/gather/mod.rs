@@ -123,7 +123,7 @@ pub async fn gather_many(
     purpose: Purpose,
 ) -> Vec<Result<Packed, Shortfall>> {
     let is_avoided = |node| context.shunned.contains(node) || context.outrun.contains(node);
-    let begin = |(supernode, locations): &(_, Vec<_>)| Gathering::new(*supernode, locations, is_avoided);
+    let begin = |&(supernode, ref locations): &(_, Vec<_>)| Gathering::new(supernode, locations, is_avoided);
     let mut gatherings: Vec<_> = shares.iter().map(begin).collect();
     let (mut calls, mut watch) = (FuturesUnordered::new(), Watch::new());
     while !gatherings.iter().all(Gathering::is_complete) {
