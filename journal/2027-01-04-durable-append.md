@@ -28,7 +28,7 @@ but a container would no longer be a file: reads would need a table of extents, 
 ## The choice
 
 Both. It takes new data as fast as syncing containers does, with the journal's count of syncs on a later night. It wrote
-1.4 to 1.6 GB where the journal alone wrote 2.5.
+1.4 to 1.6 GB for a first night of 2 GiB, where the journal alone wrote 2.5.
 
 On a hard disk the sum goes the other way: a sync takes as long as writing 2 MB, and no batch brings a disk that much. So
 a disk whose quickest commit has taken over 3 ms is never bypassed.
