@@ -11,8 +11,8 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_api::{
-    AdminApi, Amendment, BlockApi, DeedId, Error, Grant, Key, ListRequest, Lock, NewBlock, NewToken, Order, Pace,
-    RequestId, Retention, Retire, Role, RootRequest, Token, TokenKey, Until, Version,
+    AdminApi, Amendment, Answer, BlockApi, DeedId, Error, Grant, Key, ListRequest, Lock, NewBlock, NewToken, Order,
+    Pace, RequestId, Retention, Retire, Role, RootRequest, Token, TokenKey, Until, Version,
 };
 use gridvault_block::{Block, Domain, Origin, Packed, Receipt};
 use gridvault_grpc::{ClientConfig, Remote};
@@ -90,6 +90,7 @@ async fn try_everything(gateway: &Remote, leaf: Receipt, name: &str) -> Vec<(&'s
         ("list", Role::Read, refusal(gateway.list(ListRequest::default()).await)),
         ("claim", Role::Append, refusal(gateway.claim(vec![leaf.address]).await)),
         ("query", Role::Append, refusal(gateway.query(vec![leaf.address]).await)),
+        ("claim", Role::Append, refusal(gateway.claim(vec![leaf.address]).await)),
         ("write", Role::Append, refusal(gateway.write(block(Domain::SHARED, "new", &[]), Pace::Prompt).await)),
         ("renew", Role::Append, refusal(gateway.renew(vec![leaf]).await)),
         ("hold", Role::Append, refusal(gateway.hold(leaf.epoch).await)),
@@ -227,6 +228,9 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     let own = blue.write(block(of_blue, "secret", &[]), Pace::Prompt).await.unwrap()[0];
     assert_ne!(secret.address, own.address);
     assert_eq!(blue.query(vec![secret.address]).await, Ok(vec![None]));
+    let unwritten = block(of_red, "unwritten", &[])[0].address;
+    red.claim(vec![unwritten]).await.unwrap();
+    assert_eq!(blue.claim(vec![secret.address, unwritten]).await, Ok(vec![Answer::Missing; 2]));
     assert!(matches!(blue.read(vec![secret.address]).await, Err(Error::NotFound(_))));
     for stolen in [secret, Receipt { domain: of_blue, ..secret }] {
         assert!(matches!(blue.renew(vec![stolen]).await, Err(Error::Invalid(_))));

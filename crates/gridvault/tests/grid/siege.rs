@@ -3,7 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use gridvault_api::Error;
+use gridvault_api::{BlockApi, Error};
 use gridvault_grpc::ClientConfig;
 use gridvault_os::TcpNetwork;
 use gridvault_platform::{Lane, Network};
@@ -93,7 +93,10 @@ async fn garbage_slow_and_oversized_requests_on_every_port_harm_no_other_client(
     let memory_before = memory_bytes(&grid, "node-01");
 
     // Nonsense inside TLS, on every port, from someone who has a token.
-    let ports: Vec<_> = ["node-01", "coordinator-1"].iter().flat_map(|name| endpoints_of(&grid, name)).collect();
+    let s3 = std::fs::read_to_string(grid.path("grid/s3.env")).unwrap();
+    let s3 = s3.lines().find_map(|line| line.strip_prefix("AWS_ENDPOINT_URL=")?.split('/').nth(2)).unwrap().to_owned();
+    let ports: Vec<_> =
+        ["node-01", "coordinator-1"].iter().flat_map(|name| endpoints_of(&grid, name)).chain([s3]).collect();
     let call = |method, body: &[u8]| [PREFACE, &enemy.call(0, method, body, true)].concat();
     let whole = call("Query", &message(34, &[&[0x0a, 32][..], &[7; 32]].concat()));
     let mut inputs = vec![
@@ -110,15 +113,18 @@ async fn garbage_slow_and_oversized_requests_on_every_port_harm_no_other_client(
         call("NoSuchMethod", &message(0, b"")),
     ];
     inputs.extend((0..whole.len()).step_by(7).map(|length| whole[..length].to_vec()));
+    // Only with a member's certificate does it get as far as the peers' own framing.
+    let member = Credentials::load(&grid.path("grid/config/node-02")).unwrap();
+    let member = Enemy { tls: Connector(member.peer_client_config(&[]).ok()), authorization: String::new() };
     let mut open = Vec::new();
-    for port in &ports {
-        open.extend(join_all(inputs.iter().map(|input| enemy.say(port, input))).await.into_iter().flatten());
+    for (port, speaker) in ports.iter().flat_map(|port| [(port, &enemy), (port, &member)]) {
+        open.extend(join_all(inputs.iter().map(|input| speaker.say(port, input))).await.into_iter().flatten());
     }
 
     // More calls that never end, or whose replies are never read, than the gateway has room for.
-    let bytes = grid.gateway_as("enemy.toml");
-    let large = gridvault_api::BlockApi::look_up(&bytes, "large".parse().unwrap(), None).await.unwrap();
-    let top = gridvault_api::BlockApi::read(&bytes, vec![large.address]).await.unwrap().remove(0);
+    let own = grid.gateway_as("enemy.toml");
+    let large = own.look_up("large".parse().unwrap(), None).await.unwrap();
+    let top = own.read(vec![large.address]).await.unwrap().remove(0);
     let addresses = [&[0x0a, 32][..], &top.children[0].0].concat().repeat(400);
     for (method, body, is_complete) in [
         ("Write", message(4 << 20, &[0; 10_000]), false),
@@ -145,7 +151,10 @@ async fn garbage_slow_and_oversized_requests_on_every_port_harm_no_other_client(
     victim("put unharmed").feed(recipe(2, 16 * MIB).stream()).succeeds();
     assert!(victim("get unharmed").run().succeeds().stdout == data(recipe(2, 16 * MIB)));
     assert_eq!(victim("ls --json").run().json_lines().len(), 2);
-    let overloaded = gridvault_api::BlockApi::query(&bytes, Vec::new()).await;
+    for port in [&ports[2], &ports[4], &ports[5]] {
+        assert!(answers_http(port).await, "{port}");
+    }
+    let overloaded = own.query(Vec::new()).await;
     assert!(matches!(overloaded, Err(Error::Unavailable(_))), "the enemy has not used up its own room: {overloaded:?}");
     assert!(memory_bytes(&grid, "node-01") < memory_before + 512 * MIB);
     assert!(grid.processes().iter().all(|process| process.pid.is_some()));
@@ -199,4 +208,11 @@ fn without_certificate(member: Arc<rustls::ClientConfig>, client: &ClientConfig)
     let own = client_config(client.authority.as_ref().unwrap(), &[]).unwrap();
     config.client_auth_cert_resolver = own.client_auth_cert_resolver.clone();
     Arc::new(config)
+}
+
+/// Monitoring and S3 both take plain HTTP from this machine.
+async fn answers_http(port: &str) -> bool {
+    let (mut socket, mut reply) = (TcpStream::connect(port).await.unwrap(), [0; 5]);
+    socket.write_all(b"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
+    matches!(timeout(Duration::from_secs(5), socket.read_exact(&mut reply)).await, Ok(Ok(_))) && reply == *b"HTTP/"
 }
