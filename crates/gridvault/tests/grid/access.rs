@@ -1,4 +1,6 @@
 //! Each token is refused all that it may not do, through the raw API as well as the command line.
+//!
+//! Commands block the test's thread, so connections need another, or the gateway would take them for dead.
 
 use std::{
     fs,
@@ -130,7 +132,7 @@ async fn try_everything(gateway: &Remote, leaf: Receipt, name: &str) -> Vec<(&'s
     tried
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn each_role_is_refused_all_that_it_may_not_do() {
     let grid = Grid::up("");
     let admin = grid.gateway();
@@ -188,10 +190,10 @@ async fn each_role_is_refused_all_that_it_may_not_do() {
             grid.run_as(&format!("is-{role}"), line).exits(if role < least { 77 } else { 0 });
         }
     }
-    assert!(admin.look_up(key("kept"), None).await.is_ok());
+    admin.look_up(key("kept"), None).await.unwrap();
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn nothing_crosses_a_prefix_or_a_domain() {
     let grid = Grid::up("");
     let confined = grid.token("db", "--role write --prefix db/");
@@ -254,7 +256,7 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     grid.run_as("blue", "get b").exits(3);
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_lock_binds_everybody_until_it_ends() {
     let grid = Grid::up("");
     let client = grid.token("client", "--role append --longest-lock 2h --room 64KiB");
@@ -305,7 +307,7 @@ fn files_under(folder: &Path) -> Vec<PathBuf> {
     entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_revoked_token_is_ended_on_every_node_and_all_is_on_record() {
     let grid = Grid::up("");
     grid.token("thief", "--role write");
@@ -371,7 +373,7 @@ async fn a_revoked_token_is_ended_on_every_node_and_all_is_on_record() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_full_grid_keeps_its_reserve_and_tells_no_domain_of_another() {
     let grid = Grid::up("--node-capacity 16MiB");
     let enemy = grid.token("enemy", "--role append --domain enemy");
