@@ -21,6 +21,7 @@ use crate::{
     errors::InS3Terms,
     http::{Seat, check_signed_headers},
     memory::Memory,
+    names,
     record::Record,
 };
 
@@ -137,6 +138,11 @@ impl S3Access for Callers {
         let length = request.headers().get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
         let unknown = if request.headers().contains_key("transfer-encoding") { u64::MAX } else { 0 };
         let document_bytes = length.unwrap_or(unknown).min(MOST_XML_BYTES as u64);
+
+        if !is_streamed && document_bytes > 0 {
+            // Or a token that has been revoked could still hold memory, by sending its document slowly.
+            caller.clerk.look_up(&names::bucket("")?, None).await.if_found()?;
+        }
 
         let extensions = request.extensions_mut();
         extensions.get::<Arc<Seat>>().map_or(Ok(()), |seat| seat.take(caller.grant.serial))?;

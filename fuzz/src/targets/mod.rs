@@ -10,6 +10,7 @@ mod map;
 mod monitor;
 mod node;
 mod registry;
+mod s3;
 mod tls;
 mod tree;
 mod wires;
@@ -33,5 +34,5 @@ macro_rules! targets {
 }
 
 pub static TARGETS: &[Target] = &targets![
-    grpc, monitor, clients, block, tree, catalog, tls, framing, node, wires, disk, chain, map, registry, config
+    grpc, s3, monitor, clients, block, tree, catalog, tls, framing, node, wires, disk, chain, map, registry, config
 ];

@@ -1,0 +1,206 @@
+//! The S3 port: any request, properly signed, to the real endpoint, over a grid whose roots have any metadata.
+//!
+//! The parts of an input are the method and the path, the query, the headers, the body, and that metadata.
+
+use std::{
+    net::SocketAddr,
+    sync::{Arc, LazyLock},
+    time::{Duration, SystemTime},
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use gridvault_api::*;
+use gridvault_block::{Address, Domain, Epoch, Packed, Receipt, ReceiptKey, Subtree};
+use gridvault_client::{Client, Options};
+use gridvault_os::OsHost;
+use hmac::{Hmac, KeyInit, Mac};
+use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    runtime::Runtime,
+};
+
+use crate::input::{join, split};
+
+const KEY: TokenKey = TokenKey([1; 32]);
+const DATA: &[u8] = b"every object's data";
+static METADATA: Mutex<Bytes> = Mutex::new(Bytes::new());
+
+static ENDPOINT: LazyLock<(Runtime, SocketAddr)> = LazyLock::new(|| {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let address = runtime.block_on(async {
+        let (host, listener) = (OsHost::current(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let client = Client::new(host, vec!["any".into()], |_| Ok(Arc::new(Agreeable)), Options::default());
+        let endpoint = gridvault_s3::Endpoint {
+            token_key: KEY,
+            connect: Box::new(move |_| client.clone()),
+            tls: Default::default(),
+            memory_bytes: 1 << 30,
+            abandon_after: Duration::MAX,
+            domain: Some("s3".into()),
+        };
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(endpoint.serve(listener));
+        address
+    });
+    (runtime, address)
+});
+
+pub fn run(input: &[u8]) {
+    let [line, query, headers, body, metadata] = split(input)[..] else { return };
+    *METADATA.lock() = Bytes::copy_from_slice(metadata);
+    let [line, query, headers] = [line, query, headers].map(String::from_utf8_lossy);
+    let request = [signed(&line, &query, &headers, body.len()).as_bytes(), body].concat();
+    let (runtime, address) = &*ENDPOINT;
+    runtime.block_on(async {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        socket.set_zero_linger().unwrap();
+        if socket.write_all(&request).await.is_ok() {
+            // A request that promises more than it has is rightly waited for.
+            _ = tokio::time::timeout(Duration::from_millis(200), socket.read_to_end(&mut Vec::new())).await;
+        }
+    });
+}
+
+/// The signature is right if the path and the query are already in their canonical form.
+fn signed(line: &str, query: &str, headers: &str, body_bytes: usize) -> String {
+    let hex = |bytes: &[u8]| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
+    let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string().replace(['-', ':'], "");
+    let (Token { id, secret }, scope) = (KEY.sign(&Grant::founder()), format!("{}/r/s3/aws4_request", &time[..8]));
+    let usual =
+        format!("host:h\nx-amz-date:{time}\nx-amz-content-sha256:UNSIGNED-PAYLOAD\ncontent-length:{body_bytes}");
+    let headers: std::collections::BTreeMap<_, _> =
+        usual.lines().chain(headers.lines()).filter_map(|header| header.split_once(':')).collect();
+    let names = headers.keys().copied().collect::<Vec<_>>().join(";");
+    let listed: String = headers.iter().map(|(name, value)| format!("{name}:{value}\n")).collect();
+    let canonical = [&line.replacen(' ', "\n", 1), query, &listed, &names, headers["x-amz-content-sha256"]].join("\n");
+    let text = format!("AWS4-HMAC-SHA256\n{time}\n{scope}\n{}", hex(&Sha256::digest(canonical)));
+    let sign = |key: Vec<u8>, text: &str| {
+        Hmac::<Sha256>::new_from_slice(&key).unwrap().chain_update(text).finalize().into_bytes().to_vec()
+    };
+    let signature = hex(&scope.split('/').chain([&*text]).fold(format!("AWS4{}", secret.expose()).into(), sign));
+    let authorization =
+        format!("AWS4-HMAC-SHA256 Credential={id}/{scope}, SignedHeaders={names}, Signature={signature}");
+    format!("{line}?{query} HTTP/1.1\n{listed}connection:close\nauthorization:{authorization}\n\n")
+        .replace('\n', "\r\n")
+}
+
+/// Has every key, and takes every change.
+struct Agreeable;
+
+fn root(key: Key) -> Root {
+    let metadata = match key.as_str().split('/').nth(2).filter(|_| key.is_reserved()) {
+        Some("buckets") => Bytes::from_static(b"gvb\x01\0\x01\x01\0"),
+        Some("parts") => [&b"gvp\x01"[..], &[0; 17]].concat().into(),
+        _ => METADATA.lock().clone(),
+    };
+    let (domain, bytes, token) = (Domain::SHARED, DATA.len() as u64, Serial(0));
+    let (version, address) = (Version(1), Address::of(domain, &[], DATA));
+    Root {
+        key,
+        version,
+        address,
+        bytes,
+        time_ms: u64::MAX,
+        metadata,
+        domain,
+        token,
+        locked_until_ms: 0,
+        held_until_ms: 0,
+    }
+}
+
+#[async_trait]
+impl BlockApi for Agreeable {
+    async fn hello(&self) -> Result<Welcome> {
+        Ok(Welcome { domain: Domain::SHARED, epoch: Epoch::FIRST, gateways: Vec::new() })
+    }
+
+    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
+        let sign =
+            |address| ReceiptKey([0; 32]).sign(address, Domain::SHARED, Subtree { height: 0, bytes: 0 }, Epoch::FIRST);
+        Ok(addresses.into_iter().map(sign).map(Some).collect())
+    }
+
+    async fn write(&self, _: Vec<NewBlock>, _: Pace) -> Result<Vec<Receipt>> {
+        unreachable!("every block is a hit")
+    }
+
+    async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
+        Ok(receipts)
+    }
+
+    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
+        Ok(oldest)
+    }
+
+    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+        Ok(vec![StoredBlock { children: Vec::new(), packed: Packed::raw(DATA.into()) }; addresses.len()])
+    }
+
+    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
+        Ok(Some(root(request.key)))
+    }
+
+    async fn look_up(&self, key: Key, _: Option<Version>) -> Result<Root> {
+        Ok(root(key))
+    }
+
+    async fn list(&self, request: ListRequest) -> Result<Listing> {
+        let keys = ["00001", "a/b", "ü"].into_iter().filter_map(|rest| (request.prefix.clone() + rest).parse().ok());
+        let is_due = |key: &Key| request.after.as_ref().is_none_or(|(after, _)| key > after);
+        Ok(Listing { roots: keys.filter(is_due).map(root).collect(), more: false })
+    }
+}
+
+#[async_trait]
+impl AdminApi for Agreeable {
+    async fn status(&self) -> Result<Status> {
+        unreachable!("the endpoint does not ask")
+    }
+
+    async fn order(&self, _: Order) -> Result<Ticket> {
+        unreachable!("the endpoint gives none")
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let object = [&b"gvo\x01"[..], &[0; 19], b"\x01\0\x04abcd\0\x01\x07expires\x01x\0\0\0\x01\x02\x09\0"].concat();
+    let upload = [&b"gvu\x01"[..], &object[4..], &[0; 4]].concat();
+    let (id, part) = (format!("uploadId={:032}", 0), format!("partNumber=1&uploadId={:032}", 0));
+    let parts = format!(
+        "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>\"{:032}\"</ETag></Part></CompleteMultipartUpload>",
+        0
+    );
+    let lock = "x-amz-object-lock-mode:GOVERNANCE\nx-amz-object-lock-retain-until-date:2999-01-01T00:00:00Z";
+    let trailer = "x-amz-content-sha256:STREAMING-UNSIGNED-PAYLOAD-TRAILER\nx-amz-decoded-content-length:4\nx-amz-trailer:x-amz-checksum-crc32";
+    let retention =
+        "<Retention><Mode>COMPLIANCE</Mode><RetainUntilDate>2999-01-01T00:00:00Z</RetainUntilDate></Retention>";
+    let requests = [
+        ("GET /", "max-buckets=1", "", ""),
+        ("GET /bkt", "delimiter=%2F&encoding-type=url&list-type=2&max-keys=2&prefix=a&start-after=a", "", ""),
+        ("GET /bkt", "key-marker=a%2Fb&max-keys=1&version-id-marker=null&versions=", "", ""),
+        ("GET /bkt", "key-marker=a&upload-id-marker=0&uploads=", "", ""),
+        ("POST /bkt", "delete=", "", "<Delete><Object><Key>a</Key><VersionId>1</VersionId></Object></Delete>"),
+        ("GET /bkt/a", "", "range:bytes=1-5\nif-modified-since:Mon, 04 Jan 2027 00:00:00 GMT", ""),
+        ("GET /bkt/a", "partNumber=2&response-expires=Mon%2C%2004%20Jan%202027%2000%3A00%3A00%20GMT", "", ""),
+        ("HEAD /a", "versionId=1", "host:bkt.s3\nx-amz-checksum-mode:ENABLED", ""),
+        ("PUT /bkt/a", "", &format!("{lock}\nx-amz-tagging:a=b\nif-match:*"), "text"),
+        ("PUT /bkt/a", "", trailer, "4\r\ntext\r\n0\r\nx-amz-checksum-crc32:O4unxw==\r\n\r\n"),
+        ("PUT /bkt/a", "", "x-amz-copy-source:bkt/b?versionId=1\nx-amz-checksum-algorithm:SHA1", ""),
+        ("PUT /bkt/a", "retention=", "", retention),
+        ("DELETE /bkt/a", "", "", ""),
+        ("POST /bkt/a", "uploads=", "x-amz-checksum-algorithm:CRC32\nx-amz-checksum-type:FULL_OBJECT", ""),
+        ("PUT /bkt/a", &part, "x-amz-copy-source:bkt/b\nx-amz-copy-source-range:bytes=1-5", ""),
+        ("GET /bkt/a", &id, "", ""),
+        ("POST /bkt/a", &id, "", &parts),
+    ];
+    let seed = |(line, query, headers, body): (&str, &str, &str, &str)| {
+        let metadata = if query.contains("uploadId") { &upload } else { &object };
+        join([line.as_bytes(), query.as_bytes(), headers.as_bytes(), body.as_bytes(), metadata].map(Vec::from))
+    };
+    requests.map(seed).into()
+}
