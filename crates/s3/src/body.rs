@@ -22,6 +22,7 @@ use s3s::{
 use tokio::{task::spawn_blocking, time::timeout};
 
 use crate::{
+    caller::Caller,
     checksum::{Algorithm, Checksum, Hasher},
     errors::{InS3Terms, unlisted},
     http::Backlog,
@@ -30,6 +31,7 @@ use crate::{
 /// S3's limit for one request.
 const MOST_BYTES: u64 = 5 << 30;
 const PIECE_BYTES: usize = 1 << 20;
+const FIRST_PIECE_BYTES: usize = 128 << 10;
 /// A client holds memory while it sends, so each piece must arrive within this.
 const PIECE_PATIENCE: Duration = Duration::from_secs(120);
 /// Less than this is hashed sooner than it is handed to another thread.
@@ -87,15 +89,17 @@ impl Body {
     }
 
     /// After an error the tree has no root, and the grid collects it.
-    pub async fn store(mut self, client: &Client, key: &Key) -> S3Result<Received> {
+    pub async fn store(mut self, caller: &Caller, key: &Key) -> S3Result<Received> {
         let mut digests = Digests::new(self.algorithm);
-        let pieces = stream::try_unfold((&mut self, &mut digests), |(body, digests)| async {
-            let piece = timeout(PIECE_PATIENCE, body.next_piece()).await;
-            let piece = piece.unwrap_or_else(|_| Err(s3_error!(RequestTimeout, "the body came too slowly")));
-            let Some(piece) = piece.map_err(io::Error::other)? else { return Ok(None) };
-            digests.update(piece.clone()).await.map_err(io::Error::other)?;
-            Ok(Some((piece, (body, digests))))
+        // A client that only promises much gets no room for it. A chunk, though, may need all of that room.
+        let must_show = self.is_large() && !self.headers.contains_key("x-amz-decoded-content-length");
+        let first = if must_show { self.next_piece(FIRST_PIECE_BYTES, &mut digests).await? } else { None };
+        let (client, _room) = caller.memory.transfer(&caller.client, self.bytes).await?;
+        let rest = stream::try_unfold((&mut self, &mut digests), |(body, digests)| async {
+            let piece = body.next_piece(PIECE_BYTES, digests).await.map_err(io::Error::other)?;
+            Ok(piece.map(|piece| (piece, (body, digests))))
         });
+        let pieces = stream::iter(first.map(Ok)).chain(rest);
         let receipt = client.store(key, pieces).await.s3()?;
         let (md5, checksum) = digests.finish().await?;
         if self.md5.is_some_and(|expected| expected != md5) {
@@ -115,9 +119,18 @@ impl Body {
         }
     }
 
+    async fn next_piece(&mut self, most_bytes: usize, digests: &mut Digests) -> S3Result<Option<Bytes>> {
+        let piece = timeout(PIECE_PATIENCE, self.gather(most_bytes)).await;
+        let piece = piece.map_err(|_| s3_error!(RequestTimeout, "the body came too slowly"))??;
+        if let Some(piece) = &piece {
+            digests.update(piece.clone()).await?;
+        }
+        Ok(piece)
+    }
+
     /// `None` only after the stream's own end, which is where `s3s` checks a signed payload.
-    async fn next_piece(&mut self) -> S3Result<Option<Bytes>> {
-        let wanted = self.left_bytes.min(PIECE_BYTES as u64) as usize;
+    async fn gather(&mut self, most_bytes: usize) -> S3Result<Option<Bytes>> {
+        let wanted = self.left_bytes.min(most_bytes as u64) as usize;
         let mut piece = BytesMut::with_capacity(wanted);
         while piece.len() < wanted || wanted == 0 && self.rest.is_empty() {
             if self.rest.is_empty() {

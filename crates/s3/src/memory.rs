@@ -18,43 +18,54 @@ const NARROW_BYTES: u64 = 4 << 20;
 const SLACK_BYTES: u64 = 8 << 20;
 /// Enough for a few transfers.
 const LEAST_BYTES: u64 = 64 << 20;
+/// A request that needs no more than this never waits behind those that do.
+const SMALL_BYTES: u64 = 4 << 20;
 
 #[derive(Clone)]
 pub struct Memory {
+    permits: usize,
     all: Arc<Semaphore>,
     /// Those of one token, so that no token can take all.
     own: Arc<Semaphore>,
-    own_permits: usize,
+    /// The part of those that its large requests may take.
+    own_large: Arc<Semaphore>,
 }
 
 /// Gives its memory back when it is dropped.
 pub struct Room {
-    _permits: [OwnedSemaphorePermit; 2],
+    _permits: Vec<OwnedSemaphorePermit>,
 }
 
 impl Memory {
     pub fn new(bytes: u64) -> Self {
         let permits = (bytes.clamp(LEAST_BYTES, 1 << 46) / PERMIT_BYTES) as usize;
-        let own_permits = permits / 4 * 3;
-        Self { all: Arc::new(Semaphore::new(permits)), own: Arc::new(Semaphore::new(own_permits)), own_permits }
+        Self::for_a_token(permits, Arc::new(Semaphore::new(permits)))
     }
 
     pub fn for_another_token(&self) -> Self {
-        Self { own: Arc::new(Semaphore::new(self.own_permits)), ..self.clone() }
+        Self::for_a_token(self.permits, self.all.clone())
+    }
+
+    fn for_a_token(permits: usize, all: Arc<Semaphore>) -> Self {
+        let [own, own_large] = [6, 5].map(|eighths| Arc::new(Semaphore::new(permits / 8 * eighths)));
+        Self { permits, all, own, own_large }
     }
 
     pub async fn room(&self, bytes: u64) -> S3Result<Room> {
-        let permits = (bytes.div_ceil(PERMIT_BYTES) as usize).min(self.own_permits) as u32;
-        let both = async {
-            let own = self.own.clone().acquire_many_owned(permits).await.ok()?;
-            Some(Room { _permits: [own, self.all.clone().acquire_many_owned(permits).await.ok()?] })
+        let permits = (bytes.div_ceil(PERMIT_BYTES) as usize).min(self.permits / 8 * 5) as u32;
+        let taking = async {
+            let mut taken = Vec::new();
+            for share in (bytes > SMALL_BYTES).then_some(&self.own_large).into_iter().chain([&self.own, &self.all]) {
+                taken.push(share.clone().acquire_many_owned(permits).await.ok()?);
+            }
+            Some(Room { _permits: taken })
         };
-        timeout(PATIENCE, both).await.ok().flatten().ok_or_else(|| s3_error!(SlowDown, "the endpoint is busy"))
+        timeout(PATIENCE, taking).await.ok().flatten().ok_or_else(|| s3_error!(SlowDown, "the endpoint is busy"))
     }
 
     /// Room to move so many bytes, and a client that keeps within it.
     pub async fn transfer(&self, client: &Client, bytes: u64) -> S3Result<(Client, Room)> {
-        let is_plentiful = self.own.available_permits().min(self.all.available_permits()) > self.own_permits / 2;
+        let is_plentiful = self.own_large.available_permits().min(self.all.available_permits()) > self.permits / 3;
         let window = if is_plentiful { WIDE_BYTES } else { NARROW_BYTES };
         // A small one is held twice, raw and packed.
         let room = self.room(bytes.saturating_mul(2).saturating_add(1).min(window + SLACK_BYTES)).await?;
@@ -67,12 +78,12 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_greedy_token_is_slowed_down_and_leaves_room_for_others() {
-        let (greedy, other) = (Memory::new(LEAST_BYTES), |it: &Memory| it.for_another_token());
+    async fn large_requests_leave_room_for_small_ones_and_for_other_tokens() {
+        let (greedy, transfer) = (Memory::new(LEAST_BYTES), NARROW_BYTES + SLACK_BYTES);
         let all_that_it_can = greedy.room(u64::MAX).await.unwrap();
-        assert_eq!(greedy.room(1).await.err().unwrap().code().as_str(), "SlowDown");
-        assert!(other(&greedy).room(NARROW_BYTES + SLACK_BYTES).await.is_ok());
+        assert_eq!(greedy.room(transfer).await.err().unwrap().code().as_str(), "SlowDown");
+        assert!(greedy.room(SMALL_BYTES).await.is_ok() && greedy.for_another_token().room(transfer).await.is_ok());
         drop(all_that_it_can);
-        assert!(greedy.room(1).await.is_ok());
+        assert!(greedy.room(transfer).await.is_ok());
     }
 }

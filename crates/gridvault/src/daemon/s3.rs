@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{listen, node::GATEWAY_LISTEN, options, security::Security};
 use crate::{
-    allocator,
     connect::{self, GridArgs},
     units::{Size, Span},
 };
@@ -80,7 +79,6 @@ impl Command {
         match self {
             Self::Run { file, options } => {
                 let options = options::load(file.as_deref(), *options)?;
-                allocator::tune_for_streaming();
                 super::run(gridvault_os::cores().min(MOST_THREADS), serve(options))
             }
             Self::Env => {

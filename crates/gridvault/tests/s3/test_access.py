@@ -129,5 +129,8 @@ class Hostile(Case):
     def test_garbage_and_dawdlers_harm_nobody(self):
         for number in range(300):
             self.open().sendall([b"", b"GET / HTTP/1.1\r\nHost", os.urandom(3000)][number % 3])
-        self.put("a", b"text", by=connect())
-        self.assertEqual(self.get("a"), b"text")
+        url = urllib.parse.urlsplit(self.s3.generate_presigned_url("put_object", {"Bucket": self.bucket, "Key": "slow"}))
+        for _ in range(100):
+            self.open().sendall(f"PUT {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\nContent-Length: {1 << 30}\r\n\r\nx".encode())
+        self.put("a", data := os.urandom(9 * MIB), by=connect())
+        self.assertEqual(self.get("a"), data)

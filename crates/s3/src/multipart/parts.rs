@@ -70,10 +70,7 @@ pub async fn upload(
         }
         (wanted, sent) => wanted.or(sent),
     };
-    let received = {
-        let (client, _room) = caller.memory.transfer(&caller.client, body.bytes).await?;
-        body.store(&client, &key).await?
-    };
+    let received = body.store(caller, &key).await?;
     let part = Part { md5: received.md5, checksum: received.checksum };
     part.retain(caller, &key, received.receipt).await?;
     let mut headers = HeaderMap::new();

@@ -127,10 +127,7 @@ pub async fn put(caller: &Caller, mut request: S3Request<PutObjectInput>) -> S3R
         }
         Ok(bucket)
     };
-    let received = async {
-        let (client, _room) = caller.memory.transfer(&caller.client, bytes).await?;
-        body.store(&client, &draft.key).await
-    };
+    let received = body.store(caller, &draft.key);
     let (bucket, received) = if is_large { (bucket.await?, received.await?) } else { try_join!(bucket, received)? };
 
     let mut headers = HeaderMap::new();
