@@ -90,6 +90,7 @@ coordinators, and adding and draining nodes. Only the whole grid's power losses 
 supernodes, from 32. The first 1,230 s were judged while it ran (1,289,296 entries), and broke no promise. But `check` took
 8 s for the first record, under 40 s for that part, and had not finished the whole after 13 minutes, when the machines had
 to be given up. Something in it grows much faster than the record. That must be mended, and the hour run again.
+[It has been since.](2027-01-04-the-judged-hour.md)
 
 In its first half hour three backups ended with expired receipts, which the checker allows with a hold of 3 s. Two came just
 after a node had been cut off from the coordinators alone. We take it that its gateway went on handing out stale receipts, and

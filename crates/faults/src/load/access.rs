@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use gridvault_api::{
-    AdminApi, BlockApi, Error, Grant, ListRequest, NewToken, Order, Pace, Result, Retire, Role, Root, Ticket, Token,
-    TokenKey,
+    AdminApi, Answer, BlockApi, Error, Grant, ListRequest, NewToken, Order, Pace, Result, Retire, Role, Root, Ticket,
+    Token, TokenKey,
 };
 use gridvault_block::{Domain, Receipt};
 use gridvault_grpc::{ClientConfig, Remote};
@@ -141,6 +141,9 @@ impl Caller {
         let found = |is_found: bool| is_found.then_some(()).ok_or_else(|| Error::NotFound("nothing".into()));
         let query = async { found(gateway.query(tops.clone()).await?.iter().any(Option::is_some)) };
         self.trespass("a hit in another domain", query).await;
+        let claim =
+            async { found(gateway.claim(tops.clone()).await?.iter().any(|hit| matches!(hit, Answer::Stored(_)))) };
+        self.trespass("a claim in another domain", claim).await;
         self.trespass("a read in another domain", gateway.read(tops.clone())).await;
         self.trespass("a lookup in another domain", gateway.look_up(root.key.clone(), None)).await;
         let listing = ListRequest { prefix: root.key.to_string(), all_versions: true, ..ListRequest::default() };
@@ -158,7 +161,7 @@ impl Caller {
         Ok(())
     }
 
-    async fn trespass<T>(&self, what: &str, call: impl Future<Output = Result<T>>) {
+    pub async fn trespass<T>(&self, what: &str, call: impl Future<Output = Result<T>>) {
         let (start, answer) = (now(), limited(call).await.map(drop));
         self.note(start, Event::Trespass { what: what.into(), answer });
     }

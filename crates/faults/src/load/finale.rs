@@ -20,7 +20,8 @@ impl Caller {
 
         self.note(now(), Event::FinalRead);
         let roots = self.list(&self.load.prefix.clone()).await.unwrap_or_default();
-        let share = roots.len().div_ceil(8).max(1);
+        // An hour leaves tens of thousands, and each reader has the same time however many there are.
+        let share = roots.len().div_ceil(8).clamp(1, 500);
         let readers = roots.chunks(share).enumerate().map(|(number, roots)| {
             let mut reader = Caller::new(&self.load, format!("final-{number}"));
             let give_up = now() + self.load.options.settle_seconds * SECOND;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Condition, Error, Lock, Result, Retire, RootRequest, Until, Version};
+use gridvault_api::{BlockApi, Condition, Error, Lock, Result, Retire, RootRequest, Until, Version};
 use rand::prelude::*;
 
 use super::caller::Caller;
@@ -42,7 +42,12 @@ impl Caller {
             RootRequest { lock: lock(None).filter(|_| is_born_locked), ..self.request(&key, Some(receipt), None) };
         let Some(root) = self.send(&request).await? else { return Ok(()) };
         let (only, through) = (Some(Retire::Only(root.version)), Some(Retire::Through(root.version)));
-        if !is_born_locked {
+        if is_born_locked {
+            let lock = Some(Lock { version: Some(root.version), until: Until::After(Duration::from_millis(1)) });
+            let (request, gateway) =
+                (RootRequest { lock, ..self.request(&key, None, None) }, self.any_gateway().remote);
+            self.trespass("a lock to be shortened", gateway.write_root(request)).await;
+        } else {
             let locking = RootRequest { lock: lock(Some(root.version)), ..self.request(&key, None, None) };
             let (retiring, mut rival) = (self.request(&key, None, only), self.companion());
             // Either may win.

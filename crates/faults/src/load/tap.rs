@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Root, RootRequest, Status,
-    StoredBlock, Ticket, Version, Welcome,
+    AdminApi, Answer, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Root, RootRequest,
+    Status, StoredBlock, Ticket, Version, Welcome,
 };
 use gridvault_block::{Address, Domain, Epoch, Receipt};
 use gridvault_grpc::Remote;
@@ -86,6 +86,15 @@ impl BlockApi for Tap {
         self.record(self.remote.query(addresses), |answer| Event::Query {
             ids,
             answer: answer.map(|hits| hits.iter().map(|hit| hit.as_ref().map(Held::from)).collect()),
+        })
+        .await
+    }
+
+    async fn claim(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        let ids = ids(&addresses);
+        self.record(self.remote.claim(addresses), |answer| Event::Query {
+            ids,
+            answer: answer.map(|answers| answers.iter().map(|answer| answer.receipt().map(Held::from)).collect()),
         })
         .await
     }

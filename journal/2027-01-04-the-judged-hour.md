@@ -1,0 +1,73 @@
+# The hour, judged
+
+[The first hour](2027-01-04-the-fault-test.md) on separate machines had no verdict: the checker had not finished after 13
+minutes, and the record was lost with the machines. So we ran it again, on f8a62e8, and mended the checker meanwhile.
+
+## The run
+
+24 nodes in 4 racks, 2 more that joined, 3 with etcd and a coordinator, all of one core; and `load --teams 2` for 3,680 s on a
+machine that was spared. Epochs were 3 s. This commit has neither TLS nor the later write path, so the hour must be repeated.
+
+There were about 100 faults: real power loss on single nodes, on 3 at once (6 times) and on all 29 machines at once (6 times);
+kills and freezes; full, partial and one-way partitions; delay, loss, reordering and duplicates; slow, full, empty, old and
+rotten disks, each also on 3 nodes at once; clock jumps of an hour and a year; no etcd quorum; no coordinator; 2 nodes added
+and 2 drained. Only the whole grid's power losses were given as excuses. For about 280 s, after the 38th minute, we were late and
+there was no fault. Twice a disk was spared, since the grid was no longer healthy when its turn came.
+
+**Every promise was kept,** by the new checker and by the old one.
+
+| Entries | Root writes | Backups | Epochs | Splits | Roots and blocks read at the end |
+|---|---|---|---|---|---|
+| 3,027,200 | 150,552 | 14,543 | 723 | 35 | 17,690 and 448,313, which is all that the grid held |
+
+Three more backups ended with expired receipts, which a hold of 3 s allows. No process crashed or panicked, as far as we can
+tell: at the end two machines gave I/O errors on their system disks, so their logs could not be read.
+
+## The checker
+
+| Entries | Old | New |
+|---|---|---|
+| 957,783 | 5.4 s | 4.5 s |
+| 1,699,548 | 12.7 s | 8.8 s |
+| 2,562,614 | 34.1 s | 14.6 s |
+| The same, with one stale root planted near the end; both name its line | 27.9 s | 12.1 s |
+| 3,027,200 | 37.5 s | 20.7 s |
+
+These are CPU seconds, of one run each. Two things grew faster than the record:
+
+- For each version it looked through all of the key's requests for the first deletion. That is now one pass.
+- The search could add a version before a lower one, and found out only when the lower one's call ended. With 48 writes that
+  overlap and are answered in reverse, it gave up on a sound record. Versions only rise, so now it tries no other order.
+
+Its limit on dead ends no longer counts the steps themselves. A new test compares the search with its plain definition on
+200,000 random histories, and every planted record is rejected as before.
+
+**We did not reproduce the 13 minutes.** The old checker was about three to five times slower on that day's smaller records
+too, and those two faults explain some of the rest. We feared that a real violation had sent the search back through the whole
+history, but the planted one cost it nothing. That lost hour stays without a verdict.
+
+The final read took 135 s of the 180 that it is given. A faster grid leaves more roots, so there are now more readers for them.
+
+## New promises
+
+Conditions and locks are part of the same exact search, as a key's state is still a function of which steps were taken. A
+conflict could be caused by a version that nobody ever saw. So conditional writers have a key to themselves, on which such a
+version stops everybody until it is seen. What a token may not do is left out of a key's history: if it has any effect, no
+order explains the record. The new stories were added to the old ones, so a seed's clients are not quite those of before.
+
+Runs on one machine, with all kinds of fault and a load average of 20 to 150 from other work:
+
+| Seed | Seconds | With | Entries | Faults | Found |
+|---|---|---|---|---|---|
+| 1 | 70 | conditions, locks | 39,053 | 10 | Nothing |
+| 2 | 60 | and TLS, roles, domains | 6,109 | 6 | Nothing |
+| 1 | 12 | the same; `load` alone, on 24 nodes | 9,119 | 0 | Nothing |
+| 3 | 240 | and claims, `--regroup-after 0s`, on 15d16e5 | 75,075 | 23 | Nothing |
+
+No build that is broken on purpose has been tried against the new promises; only planted records have.
+
+## What Python found
+
+The first run of [the example](../examples/python/tree.py) got every error as `UNKNOWN`. A gateway ended an error's reply with an
+empty data frame, which our own client forgives and gRPC's C library does not, so such clients would have retried what
+was final. bd8a665 mended it, and `scripts/python-example` is in CI.
