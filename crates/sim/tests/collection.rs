@@ -5,7 +5,8 @@ use std::time::Duration;
 use gridvault_api::Order;
 use gridvault_block::Epoch;
 use gridvault_protocol::map::Settings;
-use gridvault_sim::{Blow, Shape, SimGrid};
+use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_wire::peer::Fill;
 
 fn with(change: impl FnOnce(&mut Settings)) -> SimGrid {
     let mut shape = Shape::default();
@@ -83,4 +84,40 @@ fn a_grid_grows_and_drains_while_nodes_die() {
     grid.scrap(&[leaving]);
     grid.strike(&grid.peers()[..3], Blow::PowerOff);
     assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn a_compaction_that_finds_no_room_waits_and_fails_no_disk() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, disk_bytes: 8 << 20, ..Shape::default() });
+    let (kept, old) = (grid.data(100_000), grid.data(100_000));
+    // At once, so that they share containers.
+    let backups = [("kept", &kept), ("old", &old)].map(|(name, data)| grid.begin_back_up(name, data, Duration::ZERO));
+    backups.into_iter().for_each(|backup| drop(grid.finish(backup).unwrap()));
+    grid.retire("old");
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.order(Order::Collect { audit: false });
+    grid.wait(Duration::from_secs(120));
+    grid.ail(&grid.nodes(), Ailment::Crowded(250_000));
+    grid.let_go();
+    grid.wait(Duration::from_secs(10));
+    grid.assert_reached("a container that has no room");
+    let status = grid.call(&grid.nodes()[0], async |gateway| gateway.status().await).unwrap();
+    assert!(status.nodes.iter().all(|node| node.failed_disks == 0));
+
+    grid.calm();
+    grid.collect();
+    assert_eq!(grid.restore("kept"), Ok(kept));
+}
+
+#[test]
+fn writes_that_are_in_flight_when_the_grid_fills_fail_no_disk() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, disk_bytes: 1 << 20, ..Shape::default() });
+    let ledger = grid.data(5_000);
+    grid.back_up("ledger", &ledger);
+    let begin = |number| grid.begin_back_up(&format!("filler {number}"), &grid.data(400_000), Duration::ZERO);
+    let backups: Vec<_> = (0..48).map(begin).collect();
+    assert!(backups.into_iter().filter_map(|backup| grid.finish(backup).err()).count() > 0, "the grid has filled");
+    let status = grid.call(&grid.nodes()[0], async |gateway| gateway.status().await).unwrap();
+    assert!(status.nodes.iter().all(|node| node.failed_disks == 0));
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
 }

@@ -232,7 +232,12 @@ impl Peer {
 
     async fn install(&self, seat: &Seat, container: ContainerId, bytes: Vec<u8>) -> Result<(), Fault> {
         let draft = self.store.draft();
-        self.store.run(move |volume| volume.write(draft, 0, &bytes)).await?;
+        let room = self.store.claim_for_container(bytes.len()).await?;
+        let write = move |volume: &Volume| {
+            let _room = room;
+            volume.write(draft, 0, &bytes).map(|()| volume.measure_space())
+        };
+        self.store.run(write).await?;
         self.store.install(draft, FileName::Chain(seat.prefix, ChainFile::Container(container, seat.slot))).await?;
         // If the term has ended meanwhile, nobody may come to count on this file, or to say that it is not needed.
         if self.claim(seat).await.is_err() {

@@ -123,6 +123,7 @@ impl Peer {
             }
         };
 
+        let _room = fragments.as_ref().map(|it| self.store.claim_for_batch(it.bytes.len())).transpose()?;
         let end = offset + manifest.len() as u64;
         let mut edits = vec![Edit::Write { name: log_file(seat.prefix), offset, bytes: manifest }];
         let mut run = None;

@@ -24,7 +24,7 @@ use self::journal::{Journal, Request};
 pub use self::{
     journal::{Edit, Run, replay},
     name::{ChainFile, FileName},
-    volume::{Counters, Volume},
+    volume::{Claim, Counters, Volume},
 };
 use crate::tasks::Tasks;
 
@@ -160,11 +160,35 @@ impl Store {
             || space.free_bytes < GIB.min(space.total_bytes / 8) + headroom
     }
 
+    /// Leaders hear that a disk is full only after their next batch, and all of them may send one at once.
+    pub fn claim_for_batch(&self, bytes: usize) -> Result<Claim, Fault> {
+        // It may pass through the journal.
+        match self.volume.claim(2 * bytes as u64, 16) {
+            Ok(claim) => Ok(claim),
+            // That ends the term, and the next takes no new blocks.
+            Err(_) if self.is_full() => Err(Fault::Disk("it has no room for the batch".into())),
+            Err(claim) if claim.is_alone => Ok(claim),
+            Err(_) => Err(Fault::NotNow("other batches may take the disk's last room".into())),
+        }
+    }
+
+    /// A container may take more of the reserve than a batch, since compaction is what frees space.
+    pub async fn claim_for_container(&self, bytes: usize) -> Result<Claim, Fault> {
+        self.measure_space().await;
+        self.volume.claim(bytes as u64, 32).map_err(|_| {
+            gridvault_protocol::mark("a container that has no room");
+            Fault::NotNow("the disk has no room for a container".into())
+        })
+    }
+
     /// Whether it failed only for want of space, and has some again. Any other failure lasts until a restart.
     pub fn may_recover(&self) -> bool {
         let for_space = self.volume.failure().is_some_and(|error| error.kind() == io::ErrorKind::StorageFull);
         let space = self.volume.space();
-        for_space && space.free_bytes > (256 << 20).min(space.total_bytes / 64)
+        // A new mount begins by deleting these.
+        let drafts = || self.volume.names().into_iter().filter(|name| matches!(name, FileName::Draft(_)));
+        let drafted = || drafts().filter_map(|draft| self.volume.length(draft)).sum::<u64>();
+        for_space && space.free_bytes + drafted() > (256 << 20).min(space.total_bytes / 64)
     }
 
     /// Waits for the jobs of a failed store. Those that come later change nothing.

@@ -34,7 +34,23 @@ pub struct Volume {
     files: Arc<dyn Files>,
     counters: Arc<Counters>,
     ledger: Mutex<Ledger>,
+    /// By the fragments that are being written just now.
+    claimed_bytes: AtomicU64,
     failure: OnceLock<io::Error>,
+}
+
+/// To be kept until the write is done, and the space has been measured again.
+pub struct Claim {
+    volume: Arc<Volume>,
+    bytes: u64,
+    /// No other was held when it was made.
+    pub is_alone: bool,
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.volume.claimed_bytes.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 struct Ledger {
@@ -51,7 +67,7 @@ impl Volume {
         let lengths: BTreeMap<_, _> = files.list()?.into_iter().filter_map(ours).collect();
         let state_bytes = lengths.iter().filter(|(name, _)| is_state(**name)).map(|(_, length)| length).sum();
         let ledger = Ledger { used_bytes: lengths.values().sum(), state_bytes, lengths, space: files.space()? };
-        Ok(Self { files, counters, ledger: Mutex::new(ledger), failure: OnceLock::new() })
+        Ok(Self { files, counters, ledger: Mutex::new(ledger), claimed_bytes: 0.into(), failure: OnceLock::new() })
     }
 
     pub fn length(&self, name: FileName) -> Option<u64> {
@@ -143,6 +159,14 @@ impl Volume {
         self.counters.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.ledger.lock().resize(name, |length| Some(length.unwrap_or(0).max(offset + bytes.len() as u64)));
         Ok(())
+    }
+
+    /// Room for a write, if that and all others under way would leave `1 / share` of the file system, or enough of a
+    /// large one. A write must be refused before it fails: a failed disk deletes nothing, and never has room again.
+    pub fn claim(self: &Arc<Self>, bytes: u64, share: u64) -> Result<Claim, Claim> {
+        let (claimed, space) = (self.claimed_bytes.fetch_add(bytes, Relaxed) + bytes, self.space());
+        let claim = Claim { volume: self.clone(), bytes, is_alone: claimed == bytes };
+        if space.free_bytes >= claimed + space.total_bytes.min(8 << 30) / share { Ok(claim) } else { Err(claim) }
     }
 
     pub fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {
