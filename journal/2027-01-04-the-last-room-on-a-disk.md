@@ -19,3 +19,10 @@ space when a failed disk is considered for a new mount, which deletes them.
 
 Not built: letting a failed disk delete. Its journal could then bring back pieces of a deleted file. And a file of
 ballast, which is the same reserve at the price of writing it. Checkpoints take no claim; the reserve has room for them.
+
+## What is left
+
+A story in the simulator, with 48 backups of tiny blocks at once on disks of 1 MiB, still fails disks. We did not find
+which write does it; there manifests, verdicts and checkpoints, which take no claim, outweigh the fragments. The story
+takes two minutes and does not pass, so it is not among the tests. It is in the commit that brought the claims, as
+`writes_that_are_in_flight_when_the_grid_fills_fail_no_disk`. So the claim for batches has no test of its own yet.
