@@ -111,11 +111,13 @@ impl Object {
             if description == self.description {
                 return Ok(self);
             }
+            // A hold that was set through the block API is not S3's to lift.
+            let foreign = Some(self.root.held_until_ms).filter(|&until| until > self.description.holds.until_ms());
             let amendment = Amendment {
                 version: *version,
                 was: metadata.clone(),
                 metadata: description.encode()?,
-                held_until_ms: description.holds.until_ms(),
+                held_until_ms: description.holds.until_ms().max(foreign.unwrap_or(0)),
             };
             let change = Change { amend: Some(amendment), ..Change::default() };
             if caller.warden.change(key, change).await.unless_overtaken()?.is_some() {
