@@ -63,6 +63,7 @@ Runs on one machine, with all kinds of fault and a load average of 20 to 150 fro
 | 2 | 60 | and TLS, roles, domains | 6,109 | 6 | Nothing |
 | 1 | 12 | the same; `load` alone, on 24 nodes | 9,119 | 0 | Nothing |
 | 3 | 240 | and claims, `--regroup-after 0s`, on 15d16e5 | 75,075 | 23 | Nothing |
+| 4 | 240 | the same, on cf1969e | 94,067 | 18 | Nothing |
 
 No build that is broken on purpose has been tried against the new promises; only planted records have.
 
