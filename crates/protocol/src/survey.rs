@@ -19,6 +19,8 @@ use crate::{
 /// R8: a disk that has been mounted again counts as caught up once this much of each slot, the newest, has been read
 /// and verified. If any of that has rotted, all of the slot must be. Otherwise scrubbing sees to the rest.
 const SAMPLE_BYTES: u64 = 128 << 20;
+/// Verifying a fragment costs at least as much as reading this many bytes, so the sample of tiny ones is smaller.
+const LEAST_FRAGMENT_COST: u64 = 512;
 
 /// What one disk has of one slot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,7 +121,7 @@ pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS
             continue;
         }
         let sampled = newer_bytes < SAMPLE_BYTES;
-        newer_bytes += u64::from(container.length);
+        newer_bytes += u64::from(container.length).max(u64::from(container.blocks) * LEAST_FRAGMENT_COST);
         let mut finding =
             Finding { id, container, sound_blocks, owners: [Standing::Lacks; SLOTS], spread: [None; SLOTS] };
         for (slot, holdings) in holdings.iter().enumerate() {

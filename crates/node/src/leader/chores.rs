@@ -28,11 +28,18 @@ use tokio::time::Instant;
 
 use super::Leader;
 
-/// Listing a container's blocks takes a pass over the index, so one pass lists them for this many chores.
+/// Listing a container's blocks takes a pass over the index, so one pass lists them for many chores: for this part of
+/// all blocks, which costs 3 bytes for each that is stored, or else for a number that costs little.
+const BLOCKS_PER_LISTED: usize = 32;
+const LEAST_LISTED: usize = 1 << 17;
+/// And for at most this many chores, or more in a supernode that has so many containers for each.
 const CHORES_PER_SURVEY: usize = 64;
+const CONTAINERS_PER_CHORE: usize = 32;
 const CHORES_AT_ONCE: usize = 3;
-/// No new chore is begun after this long, since something more pressing may have come up.
+/// No new chore is begun after this long, since something more pressing may have come up. It is longer
+/// in a large supernode, or most of the time would go into listing.
 const SHIFT: Duration = Duration::from_secs(2);
+const SHIFT_PER_LISTING: u32 = 8;
 /// Long, because a peer's work waits for its budget.
 const PATIENCE: Duration = Duration::from_secs(90);
 
@@ -63,15 +70,25 @@ impl Leader {
         let is_reexamination = |chore: &Chore| matches!(chore, Chore::Reexamine(_));
         let must = chores.iter().rposition(is_reexamination).map_or(0, |last| last + 1);
         let must = if chores.first().is_some_and(is_reexamination) { must } else { 0 };
-        chores.truncate(CHORES_PER_SURVEY.max(must));
+        let mut room = (state.index.len() / BLOCKS_PER_LISTED).max(LEAST_LISTED);
+        let fits = |chore: &&Chore| {
+            let containers = containers_of(chore).iter().filter_map(|id| state.index.containers().get(id));
+            let left = room.saturating_sub(containers.map(|container| container.blocks as usize).sum());
+            std::mem::replace(&mut room, left) > 0
+        };
+        let most = CHORES_PER_SURVEY.max(state.index.containers().len() / CONTAINERS_PER_CHORE);
+        let fitting = chores.iter().take(most).take_while(fits).count();
+        chores.truncate(fitting.max(must));
+        let listing_began = Instant::now();
         let (listed, containers) = (state.clone(), chores.iter().flat_map(containers_of).copied().collect());
         let contents = self.context.host.compute(move || list_contents(&listed, containers)).await;
 
+        let shift = SHIFT.max(SHIFT_PER_LISTING * listing_began.elapsed());
         let (began, mut done) = (Instant::now(), Done::default());
         let (mut waiting, mut running) = (chores.iter().enumerate(), FuturesUnordered::new());
         loop {
             while running.len() < CHORES_AT_ONCE
-                && let Some((_, chore)) = waiting.next().filter(|(index, _)| *index < must || began.elapsed() < SHIFT)
+                && let Some((_, chore)) = waiting.next().filter(|(index, _)| *index < must || began.elapsed() < shift)
             {
                 let (state, contents) = (&state, &contents);
                 running.push(async move { (chore, self.do_chore(state, contents, chore).await) });
