@@ -17,6 +17,9 @@ A container without room is tried again later. A batch without room waits if tha
 refused, which ends its term like any peer's failure; the next term knows that the disk is full. Drafts count as free
 space when a failed disk is considered for a new mount, which deletes them.
 
+With the claims (`e659426`), the run with 24 MiB failed no disk in three tries. It left 2 to 4 MiB free on each, collected
+267 to 271 MiB, and took writes again.
+
 Not built: letting a failed disk delete. Its journal could then bring back pieces of a deleted file. And a file of
 ballast, which is the same reserve at the price of writing it. Checkpoints take no claim; the reserve has room for them.
 
@@ -24,5 +27,5 @@ ballast, which is the same reserve at the price of writing it. Checkpoints take 
 
 A story in the simulator, with 48 backups of tiny blocks at once on disks of 1 MiB, still fails disks. We did not find
 which write does it; there manifests, verdicts and checkpoints, which take no claim, outweigh the fragments. The story
-takes two minutes and does not pass, so it is not among the tests. It is in the commit that brought the claims, as
+takes two minutes and does not pass, so it is not among the tests. It is in `e659426`, as
 `writes_that_are_in_flight_when_the_grid_fills_fail_no_disk`. So the claim for batches has no test of its own yet.

@@ -21,6 +21,9 @@ The figures for the whole grid come from the active coordinator too. From every 
 costing a status. The price is that those alerts are blind without a coordinator, so its absence is itself a critical
 alert. The page is served by nodes, and needs none.
 
+With the port open and nobody asking, each of 16 idle nodes held 20 to 23 MiB and used 0.2 to 0.3% of a core, both when
+new and 45 s after some backups and restores. The coordinator held 19 MiB and used about 2%.
+
 ## The port
 
 Metrics need a token, since the count of duplicate bytes would tell one domain about another's data. The role `watch`
