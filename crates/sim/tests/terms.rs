@@ -1,6 +1,12 @@
 //! Stories in which one of the rules for chains and terms is all that keeps a promise.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use gridvault_api::{Error, Health, Key, NewBlock, Order, Pace, RequestId, Retention, RootRequest};
@@ -14,6 +20,7 @@ use gridvault_protocol::{
 use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
 use gridvault_wire::{
     control::Fence,
+    leader::Write,
     peer::{Append, CheckLog, CheckpointStep, Checkpointing, Fill, Join, Joined, Seat},
 };
 
@@ -678,4 +685,17 @@ fn r8_a_rebuilt_map_keeps_the_orders_that_the_nodes_have_heard_of() {
     grid.lose_and_rebuild_registry();
     assert_eq!(orders(&grid.map()), orders(&given));
     assert_eq!(grid.settle().nodes.iter().filter(|node| node.drained).count(), 1);
+}
+
+#[test]
+fn a_write_that_was_lost_on_its_way_is_not_sent_again_long_after() {
+    let grid = grid();
+    let (peers, data, is_first) = (grid.peers(), grid.data(500), AtomicBool::new(true));
+    let block = leaf(&data, Packed::raw(data.clone()));
+    grid.hold(Leg::Request, move |_, _: Write| is_first.swap(false, Relaxed));
+    // The term ends, and the leader stays.
+    grid.strike(&peers[11..], Blow::Kill);
+    assert!(write(&grid, &peers[1], &block).is_err());
+    grid.wait(Duration::from_secs(60));
+    assert!(!is_offered(&grid, &peers[1], block.address));
 }

@@ -16,6 +16,8 @@ use crate::context::Context;
 const PATIENCE: Duration = Duration::from_secs(30);
 /// After this the fault may be this gateway's own, and the client had better try another.
 const RETRY_FOR: Duration = Duration::from_millis(1700);
+/// After this its caller may be long gone, and what was sent again would only be garbage.
+const FOLLOW_FOR: Duration = Duration::from_secs(5);
 
 pub struct Retries<'a> {
     context: &'a Context,
@@ -96,9 +98,9 @@ impl Gateway {
             let has_ended = |old: &Supernode| newest.supernodes.get(&old.prefix).is_none_or(|it| it.term != old.term);
             for ((supernode, indexes), reply) in groups.iter().zip(replies) {
                 match reply {
-                    // No fault of this gateway's, however long it took. In a growing grid some term is always ending,
-                    // and a client that began again elsewhere would only meet the next.
-                    Err(Error::Unavailable(_)) if has_ended(supernode) => {}
+                    // No fault of this gateway's. In a growing grid some term is always ending, and a client that began
+                    // again elsewhere would only meet the next.
+                    Err(Error::Unavailable(_)) if has_ended(supernode) && retries.began.elapsed() < FOLLOW_FOR => {}
                     Ok(reply) if reply.len() != indexes.len() => {
                         return Err(Fault::Malformed("it does not answer each question".into()).into());
                     }
