@@ -48,4 +48,5 @@ keeps the data. Writing and running the guide found these:
 - Each machine needed its own file of options, only to name itself.
 - A registry's file of a later format was called damaged, with the advice to empty it. A disk's identity of a later
   format was safe only if its other fields still parsed.
+- The guide had a lost disk given up with `node forget`. The grid does that by itself, and in one run was quicker.
 - The guide's first draft retired, in a loop, all that `verify` listed. That includes backups that merely timed out.
