@@ -113,15 +113,16 @@ impl<'a> Gathering<'a> {
         self.let_down = true;
     }
 
-    pub fn finish(self) -> Vec<Result<Packed, Shortfall>> {
-        let decode = |block: Block| {
+    /// Returns the work of putting the blocks together, which can be done on any thread.
+    pub fn finish(self) -> impl Iterator<Item = Result<Packed, Shortfall>> + Send + use<> {
+        let Self { sources, blocks, .. } = self;
+        blocks.into_iter().map(move |block| {
             block.location.payload.decode(&block.fragments).ok_or_else(|| {
-                let silent = self.sources.iter().zip(&block.asked).filter(|(_, asked)| **asked != Asked::Answered);
+                let silent = sources.iter().zip(&block.asked).filter(|(_, asked)| **asked != Asked::Answered);
                 let silent =
                     silent.map(|(seat, _)| *seat).filter(|seat| block.fragments[usize::from(seat.slot)].is_none());
                 Shortfall { found: block.found, silent: silent.collect() }
             })
-        };
-        self.blocks.into_iter().map(decode).collect()
+        })
     }
 }

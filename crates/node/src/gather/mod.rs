@@ -158,7 +158,12 @@ pub async fn gather_many(
     drop(calls);
     watch.overdue.iter().for_each(|holder| context.outrun.add(holder.node));
     join_all(gatherings.iter().filter(|it| !it.rotten.is_empty()).map(|it| report_rot(context, it))).await;
-    gatherings.into_iter().flat_map(Gathering::finish).collect()
+    let blocks = gatherings.into_iter().map(Gathering::finish).collect::<Vec<_>>().into_iter().flatten();
+    match purpose {
+        // Megabytes, and it is the gateway's thread that bounds one restore.
+        Purpose::Client(Reach::Around) => context.host.compute(|| blocks.collect()).await,
+        _ => blocks.collect(),
+    }
 }
 
 /// One fragment of a request, by its indexes.
