@@ -7,10 +7,12 @@ use gridvault_protocol::{
     amendment::Amendment,
     map::{Map, NodeId},
 };
-use gridvault_wire::{Fault, Request};
+use gridvault_wire::{Fault, Request, peer::Ping};
 use tokio::sync::watch;
 
 use crate::{budget::Budget, expected::Expected, meter::Meter, pings::Pings, shunned::Shunned};
+
+const PING_PATIENCE: Duration = Duration::from_millis(1200);
 
 pub struct Context {
     pub host: Arc<dyn Host>,
@@ -20,7 +22,7 @@ pub struct Context {
     /// Holders whose disks were lately busy, or slower than decoding their fragments. Their leaders may be well enough.
     pub outrun: Shunned,
     pub expected: Expected,
-    pub pings: Pings,
+    pings: Pings,
     pub meter: Meter,
     map: watch::Sender<Option<Arc<Map>>>,
 }
@@ -80,6 +82,13 @@ impl Context {
             self.offer_map(Arc::new(amended));
         }
         self.map().map_or(0, |map| map.version)
+    }
+
+    /// Returns once the node no longer answers pings.
+    pub async fn until_silent(&self, node: NodeId) -> Fault {
+        let fault = self.pings.until_silent(node, || self.ask(node, &Ping, PING_PATIENCE)).await;
+        self.shunned.add(node);
+        fault
     }
 
     pub async fn ask<R: Request>(&self, node: NodeId, request: &R, patience: Duration) -> Result<R::Reply, Fault> {
