@@ -42,9 +42,13 @@ out again. Our buffer in front of it saved the system calls, and was one more co
 and copies each record in both directions, so we did not try it. Part of the 25 was handshakes: certificates were on
 P-384 by a library's default, and are now on P-256. The two changes were not measured apart.
 
-`tls/records.rs` takes the connection over after rustls's handshake, by the API that exists for TLS in the kernel. It
-seals and opens in place and copies once. That is cryptographic code of our own, so it is kept small: one version, one
-cipher, and every key from rustls. It is tested against rustls in both roles and across key updates, Python's gRPC
-talks to it, and it has a fuzz target. etcd, browsers and S3, which need other versions and ciphers, stay with rustls's.
+Our records (`tls/records.rs` in `48dfcde`) took the connection over after rustls's handshake, by the API that exists for
+TLS in the kernel, and sealed and opened in place.
+
+## The choice
+
+**rustls's own records.** Ours won two points of CPU in eleven, some of which belong to P-256, and still missed the aim.
+That does not pay for 480 lines of cryptographic code that nobody has audited, on every port of a store of last copies.
+The 5.7% above is therefore not the figure of the code as it stands: [docs/performance.md](../docs/performance.md) has that.
 
 TLS in the kernel would save the last copy, but needs a module that many machines and containers lack.

@@ -8,12 +8,9 @@ use std::{
 
 use gridvault_api::TokenKey;
 use rustls::{
-    ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, SupportedCipherSuite,
+    ClientConfig, ConfigBuilder, RootCertStore, ServerConfig,
     client::{Resumption, WantsClientCert},
-    crypto::{
-        CryptoProvider,
-        aws_lc_rs::{self, cipher_suite::*, kx_group},
-    },
+    crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier},
     sign::{CertifiedKey, SingleCertAndKey},
@@ -24,28 +21,21 @@ use crate::{
     files::{about, read_public, read_secret},
 };
 
-/// For the grid's own protocols: the cheapest cipher, which every TLS 1.3 has, and which `records.rs` speaks.
-static OWN: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| provider(vec![TLS13_AES_128_GCM_SHA256]));
-
-/// For the others. TLS 1.2 is for etcd 3.4, and for older clients of S3.
-static GENERAL: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    provider(vec![
-        TLS13_AES_128_GCM_SHA256,
-        TLS13_AES_256_GCM_SHA384,
-        TLS13_CHACHA20_POLY1305_SHA256,
-        TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
-        TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
-    ])
+/// The cheapest first. TLS 1.2 is for etcd 3.4, and for older clients of S3.
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    use aws_lc_rs::{cipher_suite::*, kx_group};
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![
+            TLS13_AES_128_GCM_SHA256,
+            TLS13_AES_256_GCM_SHA384,
+            TLS13_CHACHA20_POLY1305_SHA256,
+            TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
+            TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
+        ],
+        kx_groups: vec![kx_group::X25519, kx_group::X25519MLKEM768, kx_group::SECP256R1],
+        ..aws_lc_rs::default_provider()
+    })
 });
-
-fn provider(cipher_suites: Vec<SupportedCipherSuite>) -> Arc<CryptoProvider> {
-    let kx_groups = vec![kx_group::X25519, kx_group::X25519MLKEM768, kx_group::SECP256R1];
-    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..aws_lc_rs::default_provider() })
-}
-
-fn is_own(provider: &Arc<CryptoProvider>) -> bool {
-    Arc::ptr_eq(provider, &OWN)
-}
 
 #[derive(Clone)]
 pub struct Credentials {
@@ -64,7 +54,7 @@ impl Credentials {
             roots(&authority)?;
             // The parser's own message could quote the key.
             let key = PrivateKeyDer::from_pem_slice(&key).map_err(|_| io::Error::other("its key is damaged"))?;
-            let own = CertifiedKey::from_der(certificates(&certificate)?, key, &GENERAL).map_err(io::Error::other)?;
+            let own = CertifiedKey::from_der(certificates(&certificate)?, key, &PROVIDER).map_err(io::Error::other)?;
             let token_key = token_key.try_into().map_err(|_| io::Error::other("its key for tokens is damaged"))?;
             Ok(Self { authority, own: Arc::new(own.into()), token_key: TokenKey(token_key) })
         };
@@ -80,61 +70,45 @@ impl Credentials {
         &self.token_key
     }
 
-    /// For browsers and clients of S3. `protocols` are those of ALPN, such as `h2`.
+    /// For a port that anybody may call. `protocols` are those of ALPN, such as `h2`.
     pub fn server_config(&self, protocols: &[&str]) -> io::Result<Arc<ServerConfig>> {
-        self.serve(&GENERAL, WebPkiClientVerifier::no_client_auth(), protocols)
-    }
-
-    /// For the public API.
-    pub fn gateway_config(&self) -> io::Result<Arc<ServerConfig>> {
-        self.serve(&OWN, WebPkiClientVerifier::no_client_auth(), &["h2"])
+        self.serve(WebPkiClientVerifier::no_client_auth(), protocols)
     }
 
     /// For a port that only the grid's members may call.
     pub fn peer_server_config(&self) -> io::Result<Arc<ServerConfig>> {
-        let members = WebPkiClientVerifier::builder_with_provider(roots(&self.authority)?, OWN.clone());
-        self.serve(&OWN, members.build().map_err(io::Error::other)?, &[])
+        let members = WebPkiClientVerifier::builder_with_provider(roots(&self.authority)?, PROVIDER.clone());
+        self.serve(members.build().map_err(io::Error::other)?, &[])
     }
 
-    /// For calling another member, which has no ALPN, or else etcd.
+    /// For calling another member, or etcd.
     pub fn peer_client_config(&self, protocols: &[&str]) -> io::Result<Arc<ClientConfig>> {
-        let provider = if protocols.is_empty() { &OWN } else { &GENERAL };
-        Ok(finish(trusting(provider, &self.authority)?.with_client_cert_resolver(self.own.clone()), protocols))
+        Ok(finish(trusting(&self.authority)?.with_client_cert_resolver(self.own.clone()), protocols))
     }
 
-    fn serve(
-        &self,
-        provider: &Arc<CryptoProvider>,
-        callers: Arc<dyn ClientCertVerifier>,
-        protocols: &[&str],
-    ) -> io::Result<Arc<ServerConfig>> {
-        let builder = ServerConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions();
+    fn serve(&self, callers: Arc<dyn ClientCertVerifier>, protocols: &[&str]) -> io::Result<Arc<ServerConfig>> {
+        let builder = ServerConfig::builder_with_provider(PROVIDER.clone()).with_safe_default_protocol_versions();
         let mut config =
             builder.map_err(io::Error::other)?.with_client_cert_verifier(callers).with_cert_resolver(self.own.clone());
         config.alpn_protocols = protocols.iter().map(|protocol| protocol.as_bytes().into()).collect();
-        config.enable_secret_extraction = is_own(provider);
         // Connections last long, and the next is usually to another node.
         (config.send_tls13_tickets, config.session_storage) = (0, Arc::new(NoServerSessionStorage {}));
         Ok(Arc::new(config))
     }
 }
 
-/// For a client of a member, which trusts this authority's certificate and no other.
+/// For a client, which trusts this authority's certificate and no other.
 pub fn client_config(authority: &str, protocols: &[&str]) -> io::Result<Arc<ClientConfig>> {
-    Ok(finish(trusting(&OWN, authority)?.with_no_client_auth(), protocols))
+    Ok(finish(trusting(authority)?.with_no_client_auth(), protocols))
 }
 
-fn trusting(
-    provider: &Arc<CryptoProvider>,
-    authority: &str,
-) -> io::Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
-    let builder = ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions();
+fn trusting(authority: &str) -> io::Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
+    let builder = ClientConfig::builder_with_provider(PROVIDER.clone()).with_safe_default_protocol_versions();
     Ok(builder.map_err(io::Error::other)?.with_root_certificates(roots(authority)?))
 }
 
 fn finish(mut config: ClientConfig, protocols: &[&str]) -> Arc<ClientConfig> {
     config.alpn_protocols = protocols.iter().map(|protocol| protocol.as_bytes().into()).collect();
-    config.enable_secret_extraction = is_own(config.crypto_provider());
     config.resumption = Resumption::disabled();
     Arc::new(config)
 }

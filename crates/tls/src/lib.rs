@@ -6,9 +6,7 @@
 mod authority;
 mod credentials;
 mod files;
-mod handshake;
 mod lobby;
-mod records;
 mod stream;
 
 pub use authority::{Authority, Holder};

@@ -8,21 +8,19 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
-use rustls::{ClientConfig, ServerConfig, client::UnbufferedClientConnection, server::UnbufferedServerConnection};
+use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::{either::Either, io::poll_read_buf};
 
-use crate::{SERVER_NAME, handshake::shake_hands, records::Records};
+use crate::SERVER_NAME;
 
 const READ_AHEAD_BYTES: usize = 96 << 10;
 /// As much as one system call takes: 64 records.
 const UNSENT_BYTES: usize = 1 << 20;
 
-/// Plain, or with our own records if the configuration allows its secrets to be extracted, or else with rustls's.
-///
 /// What is written may stay in it until it is flushed.
-pub type Stream<S> = Either<S, Either<Box<Records<S>>, Box<TlsStream<ReadAhead<S>>>>>;
+pub type Stream<S> = Either<S, Box<TlsStream<ReadAhead<S>>>>;
 
 /// The default adds no TLS.
 #[derive(Clone, Default)]
@@ -36,13 +34,9 @@ impl Connector {
     pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(&self, socket: S) -> io::Result<Stream<S>> {
         let Some(config) = self.0.clone() else { return Ok(Either::Left(socket)) };
         let name = SERVER_NAME.try_into().map_err(io::Error::other)?;
-        if config.enable_secret_extraction {
-            let end = UnbufferedClientConnection::new(config, name).map_err(io::Error::other)?;
-            return Ok(Either::Right(Either::Left(Box::new(shake_hands(end, socket).await.map_err(explain)?))));
-        }
         let mut stream = TlsConnector::from(config).connect(name, ReadAhead::new(socket)).await.map_err(explain)?;
         stream.get_mut().1.set_buffer_limit(Some(UNSENT_BYTES));
-        Ok(Either::Right(Either::Right(Box::new(stream.into()))))
+        Ok(Either::Right(Box::new(stream.into())))
     }
 }
 
@@ -50,13 +44,9 @@ impl Acceptor {
     /// It waits for as long as the caller likes. See [`crate::Lobby`].
     pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(&self, socket: S) -> io::Result<Stream<S>> {
         let Some(config) = self.0.clone() else { return Ok(Either::Left(socket)) };
-        if config.enable_secret_extraction {
-            let end = UnbufferedServerConnection::new(config).map_err(io::Error::other)?;
-            return Ok(Either::Right(Either::Left(Box::new(shake_hands(end, socket).await?))));
-        }
         let mut stream = TlsAcceptor::from(config).accept(ReadAhead::new(socket)).await?;
         stream.get_mut().1.set_buffer_limit(Some(UNSENT_BYTES));
-        Ok(Either::Right(Either::Right(Box::new(stream.into()))))
+        Ok(Either::Right(Box::new(stream.into())))
     }
 }
 

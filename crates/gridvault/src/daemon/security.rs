@@ -35,7 +35,7 @@ impl Security {
     }
 
     pub fn gateway_acceptor(&self) -> anyhow::Result<Acceptor> {
-        Ok(Acceptor(self.0.as_ref().map(Credentials::gateway_config).transpose()?))
+        Ok(Acceptor(self.0.as_ref().map(|own| own.server_config(&["h2"])).transpose()?))
     }
 
     /// For calling what only members may call.
