@@ -50,6 +50,10 @@ Before and after, with `--regroup-after 5s`, one run each. The machine was overl
 |---|---|---|---|---|
 | f8a62e8 | 80.7 (18) | 127.2 (12) | 122.4 (10) | 83.4 (20) |
 | 8e284ec | 10.9 (33) | 26.2 (49) | 26.8 (42) | 6.8 (217) |
+| d654f2f, less overloaded | 11.3 (96) | 27.3 (43) | 28.3 (41) | 7.0 (206) |
+
+We guessed that the aged figure was all the shared system image. But a stream without one, of half the size, took 19.7.
+Nor do we know why it is 27 here and was 19 at f01772c.
 
 ## The choice
 
@@ -68,7 +72,7 @@ block located twice. Reading around is ten lines in the peer, and the kernel bou
 
 ## Open
 
-- An aged restore from hard disks is not 70% as fast as a regrouped fresh one: 64% in the model, and less on the real grid.
+- An aged restore from hard disks is not 70% as fast as a regrouped fresh one: 64% in the model, and 45% on the real grid.
 - A block that many streams share lies with the first that wrote it, and is a seek for all the others.
 - While it regroups, a peer reads 16 containers for each that it writes, and counts on its cache. That was not
   measured with less memory than data.
