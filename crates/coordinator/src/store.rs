@@ -6,7 +6,7 @@ use gridvault_platform::{MAX_MESSAGE_BYTES, OtherVersion, Registry, RegistryErro
 use gridvault_protocol::map::Map;
 
 pub const MAP_KEY: &str = "map";
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Store {

@@ -29,7 +29,7 @@ pub use self::{
 use crate::tasks::Tasks;
 
 /// Raised with every change to the files that an older node would misread.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const MAX_WAITING_COMMITS: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
