@@ -32,6 +32,6 @@ pub fn run(input: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let values = moments().into_iter().take(4).map(|(map, _)| pack(&encode(&map)));
     // zstd's frames may follow each other, so a few bytes of them go a long way.
-    let bomb = [vec![1], zstd::bulk::compress(&vec![0; 16 << 20], 1).unwrap().repeat(5)].concat();
+    let bomb = [vec![2], zstd::bulk::compress(&vec![0; 16 << 20], 1).unwrap().repeat(5)].concat();
     values.chain([bomb]).map(|value| [&[0, 1][..], &1u64.to_le_bytes(), &value].concat()).collect()
 }
