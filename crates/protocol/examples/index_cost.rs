@@ -1,25 +1,17 @@
 //! What one supernode's index costs, with entries like those of real blocks of 64 KiB.
 //!
-//! `cargo run --release -p gridvault-protocol --example index_cost -- BLOCKS [packed|tree|disk]`
+//! `cargo run --release -p gridvault-protocol --example index_cost -- BLOCKS`
 //!
-//! Memory is what the process has resident, so it includes what the allocator wastes. `tree` is a persistent map of
-//! plain structs. `disk` keeps sorted runs in files, and only a Bloom filter and the first key of each page in memory.
+//! Memory is what the process has resident, so it includes what the allocator wastes.
 
-use std::{
-    collections::BTreeMap,
-    fs::File,
-    io::{BufWriter, Write},
-    os::unix::fs::FileExt,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::Instant,
-};
+use std::{ops::Bound, time::Instant};
 
 use gridvault_block::{Address, Codec, Domain, Origin, Subtree};
 use gridvault_protocol::{
     checkpoint::{Delta, Reader, Run, Writer},
     coding::Payload,
     manifest::{ContainerId, Link, Location, Manifest, Record, Shape, Tally},
-    map::{Position, Term},
+    map::{DiskId, Holder, NodeId, Position, Term},
     prefix::Prefix,
     state::State,
 };
@@ -39,7 +31,7 @@ fn address(number: u64) -> Address {
 
 /// Leaves of 16 to 112 KiB, which pack to between a quarter and all of that, and a pointer block for every 64.
 fn block(number: u64) -> (Shape, Location) {
-    let digest = xxh3_64_with_seed(&number.to_le_bytes(), 4);
+    let digest = block_digest(number);
     let data_bytes = (16 << 10) + (digest % (96 << 10)) as u32;
     let payload =
         Payload { codec: Codec::Zstd, data_bytes, packed_bytes: data_bytes / (1 + (digest >> 62) as u32), digest };
@@ -82,7 +74,9 @@ fn apply(state: &mut State, records: Vec<Record>) {
     state.apply(&Manifest { link, records });
 }
 
-fn packed(blocks: u64, empty: f64) {
+fn main() {
+    let blocks = std::env::args().nth(1).and_then(|blocks| blocks.parse().ok()).expect("a number of blocks");
+    let empty = resident_bytes();
     let memory = |when: &str, state: &State| {
         let (resident, pages) = ((resident_bytes() - empty) / blocks as f64, state.index.memory_bytes() as f64);
         println!("{when}: {resident:.1} bytes a block, of which pages {:.1}", pages / blocks as f64);
@@ -103,9 +97,9 @@ fn packed(blocks: u64, empty: f64) {
 
     let epoch = state.epoch();
     time("a tally", blocks, || {
-        let mut from = std::ops::Bound::Unbounded;
+        let mut from = Bound::Unbounded;
         while let tallies @ [.., (last, _)] = &counted(&state, from)[..] {
-            from = std::ops::Bound::Excluded(*last);
+            from = Bound::Excluded(*last);
             apply(&mut state, vec![Record::Verdict { epoch, tallies: tallies.to_vec(), last: false }]);
         }
     });
@@ -132,130 +126,12 @@ fn packed(blocks: u64, empty: f64) {
     let loaded = time("loading it on one thread", blocks, || checkpoint.load(&read).expect("it is sound"));
     assert!(loaded == state);
     let [child, _] = prefix.children().expect("it is short");
-    let holder = gridvault_protocol::map::Holder {
-        node: gridvault_protocol::map::NodeId(0),
-        disk: gridvault_protocol::map::DiskId(0),
-    };
+    let holder = Holder { node: NodeId(0), disk: DiskId(0) };
     let open = Record::Open { prefix: child, peers: Box::new([holder; _]), previous_acknowledged: true };
     time("narrowing it to a child", blocks, || apply(&mut state, vec![open]));
 }
 
-fn counted(state: &State, from: std::ops::Bound<Address>) -> Vec<(Address, Tally)> {
-    let blocks = state.index.range((from, std::ops::Bound::Unbounded)).take(1 << 15);
+fn counted(state: &State, from: Bound<Address>) -> Vec<(Address, Tally)> {
+    let blocks = state.index.range((from, Bound::Unbounded)).take(1 << 15);
     blocks.map(|(address, _)| (address, Tally { count: 1, counted: true, condemned: None })).collect()
-}
-
-// The other candidates.
-
-fn tree(blocks: u64, empty: f64) {
-    let (mut entries, mut touched) = (imbl::OrdMap::new(), imbl::OrdSet::new());
-    time("an insertion", blocks, || {
-        for first in (0..blocks).step_by(BATCH_BLOCKS as usize) {
-            let _snapshot = (entries.clone(), touched.clone());
-            for number in first..blocks.min(first + BATCH_BLOCKS) {
-                entries.insert(address(number), (block(number), Tally::default()));
-                touched.insert(address(number));
-            }
-        }
-    });
-    println!("all new: {:.1} bytes a block", (resident_bytes() - empty) / blocks as f64);
-    look_up(blocks, |address| entries.get(address).map(|((_, location), _)| location.payload.digest));
-}
-
-const ROW_BYTES: usize = 64;
-const PAGE_ROWS: usize = 64;
-const MEMTABLE_ROWS: usize = 1 << 16;
-static READS: AtomicU64 = AtomicU64::new(0);
-
-type DiskRow = [u8; ROW_BYTES];
-
-struct DiskRun {
-    file: File,
-    rows: usize,
-    firsts: Vec<Address>,
-    /// 16 bits a key, all of a key's in one word.
-    filter: Vec<u64>,
-}
-
-impl DiskRun {
-    fn write(count: usize, rows: impl Iterator<Item = DiskRow>) -> Self {
-        let path = std::env::temp_dir().join(format!("index-cost-{}", std::process::id()));
-        let file = File::options().read(true).write(true).create_new(true).open(&path).expect("a scratch file");
-        std::fs::remove_file(path).expect("it is ours");
-        let (mut firsts, mut filter, mut to) = (Vec::new(), vec![0; count / 4 + 1], BufWriter::new(&file));
-        for (index, row) in rows.enumerate() {
-            let address = Address(*row.first_chunk().expect("it begins with one"));
-            firsts.extend((index % PAGE_ROWS == 0).then_some(address));
-            let (word, bits) = Self::bits(&address, filter.len());
-            filter[word] |= bits;
-            to.write_all(&row).expect("there is room");
-        }
-        to.into_inner().expect("there is room");
-        Self { file, rows: count, firsts, filter }
-    }
-
-    fn bits(address: &Address, words: usize) -> (usize, u64) {
-        let word = u64::from_le_bytes(address.0[8..16].try_into().expect("a word")) % words as u64;
-        (word as usize, address.0[16..22].iter().fold(0, |bits, byte| bits | 1 << (byte % 64)))
-    }
-
-    fn read(&self, first: usize, count: usize) -> Vec<DiskRow> {
-        let mut rows = vec![[0; ROW_BYTES]; count.min(self.rows - first)];
-        self.file.read_exact_at(rows.as_flattened_mut(), (first * ROW_BYTES) as u64).expect("it was written");
-        rows
-    }
-
-    fn rows(&self) -> impl Iterator<Item = DiskRow> {
-        (0..self.rows).step_by(4096).flat_map(|first| self.read(first, 4096))
-    }
-
-    fn get(&self, address: &Address) -> Option<DiskRow> {
-        let (word, bits) = Self::bits(address, self.filter.len());
-        (self.filter[word] & bits == bits).then_some(())?;
-        let page = self.firsts.partition_point(|first| first <= address).checked_sub(1)?;
-        READS.fetch_add(1, Relaxed);
-        let rows = self.read(page * PAGE_ROWS, PAGE_ROWS);
-        rows.binary_search_by(|row| row[..32].cmp(&address.0)).ok().map(|found| rows[found])
-    }
-}
-
-fn disk(blocks: u64, empty: f64) {
-    let (mut runs, mut recent) = (Vec::<DiskRun>::new(), BTreeMap::<Address, DiskRow>::new());
-    time("an insertion", blocks, || {
-        for number in 0..blocks {
-            let mut row = [0; ROW_BYTES];
-            row[..32].copy_from_slice(&address(number).0);
-            row[32..40].copy_from_slice(&block(number).1.payload.digest.to_le_bytes());
-            recent.insert(address(number), row);
-            if recent.len() == MEMTABLE_ROWS {
-                let mut new = DiskRun::write(recent.len(), std::mem::take(&mut recent).into_values());
-                while let Some(old) = runs.pop_if(|old| old.rows <= 2 * new.rows) {
-                    let (mut older, mut newer) = (old.rows().peekable(), new.rows().peekable());
-                    let merged = std::iter::from_fn(move || {
-                        older.next_if(|old| newer.peek().is_none_or(|new| old < new)).or_else(|| newer.next())
-                    });
-                    new = DiskRun::write(old.rows + new.rows, merged);
-                }
-                runs.push(new);
-            }
-        }
-    });
-    println!("all new: {:.1} bytes a block, in {} runs", (resident_bytes() - empty) / blocks as f64, runs.len());
-    look_up(blocks, |address| {
-        let row = recent.get(address).copied().or_else(|| runs.iter().rev().find_map(|run| run.get(address)))?;
-        Some(u64::from_le_bytes(row[32..40].try_into().expect("a word")))
-    });
-    println!(
-        "{:.3} reads for a hit and a miss, all from the kernel's cache",
-        READS.load(Relaxed) as f64 / LOOKUPS as f64
-    );
-}
-
-fn main() {
-    let blocks = std::env::args().nth(1).and_then(|blocks| blocks.parse().ok()).expect("a number of blocks");
-    match std::env::args().nth(2).as_deref() {
-        Some("tree") => tree(blocks, resident_bytes()),
-        Some("disk") => disk(blocks, resident_bytes()),
-        _ => packed(blocks, resident_bytes()),
-    }
 }
