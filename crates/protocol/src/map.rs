@@ -70,8 +70,10 @@ pub struct Map {
     pub receipt_key: ReceiptKey,
     pub settings: Settings,
     /// These two share with earlier maps what has not changed, so a copy or a comparison costs only what has.
+    #[serde(deserialize_with = "crate::state::read_map")]
     pub nodes: OrdMap<NodeId, Member>,
     /// Their prefixes cover every address once.
+    #[serde(deserialize_with = "crate::state::read_map")]
     pub supernodes: OrdMap<Prefix, Supernode>,
     pub collection: Collection,
     pub scrub: Scrub,

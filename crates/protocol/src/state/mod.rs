@@ -197,7 +197,7 @@ impl State {
 }
 
 /// imbl would allocate for as many entries as the bytes claim to have, before reading one.
-fn read_map<'de, D, K, V>(from: D) -> Result<OrdMap<K, V>, D::Error>
+pub(crate) fn read_map<'de, D, K, V>(from: D) -> Result<OrdMap<K, V>, D::Error>
 where
     D: Deserializer<'de>,
     K: Deserialize<'de> + Ord + Clone,
