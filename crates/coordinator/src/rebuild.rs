@@ -18,7 +18,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     ask,
-    control::{Probe, SavedMap},
+    control::{LastLook, Probe, SavedMap},
 };
 
 use crate::store::{Store, StoreError};
@@ -100,10 +100,8 @@ pub async fn rebuild(
         None => store.reserve().await?.ok_or(RebuildError::Overtaken)?,
     };
     // Waiting for the silent took long, and a map may have been on its way. Ours must not take a term back.
-    let probe = Probe::default();
-    let reports = join_all(answered.values().map(|endpoint| ask(network, endpoint, &probe, LAST_LOOK))).await;
-    let unchanged = reports.iter().flatten().map(|report| report.map.is_none_or(|(_, version)| version <= map.version));
-    if unchanged.filter(|unchanged| *unchanged).count() < answered.len() {
+    let versions = join_all(answered.values().map(|endpoint| ask(network, endpoint, &LastLook, LAST_LOOK))).await;
+    if !versions.into_iter().all(|version| version.is_ok_and(|version| version <= map.version)) {
         return Err(RebuildError::Overtaken);
     }
     map.version = (map.version / GENERATION + 1).saturating_mul(GENERATION);

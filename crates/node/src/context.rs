@@ -6,8 +6,10 @@ use gridvault_platform::{Host, Network, Platform};
 use gridvault_protocol::{
     amendment::Amendment,
     map::{Map, NodeId},
+    steering::GENERATION,
 };
 use gridvault_wire::{Fault, Request, peer::Ping};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{budget::Budget, expected::Expected, meter::Meter, pings::Pings, shunned::Shunned};
@@ -25,6 +27,8 @@ pub struct Context {
     pings: Pings,
     pub meter: Meter,
     map: watch::Sender<Option<Arc<Map>>>,
+    /// The version that a rebuild of the registry last saw here.
+    shown_to_rebuild: Mutex<Option<u64>>,
 }
 
 impl Context {
@@ -40,6 +44,7 @@ impl Context {
             pings: Pings::default(),
             meter: Meter::default(),
             map,
+            shown_to_rebuild: Mutex::default(),
         }
     }
 
@@ -72,6 +77,21 @@ impl Context {
             }
             newer
         });
+    }
+
+    /// The same for a map from another node, which must not bring back a term that a rebuild has left out.
+    pub fn offer_hearsay(&self, offered: Arc<Map>) {
+        let shown = self.shown_to_rebuild.lock();
+        let kept = shown.filter(|shown| self.map().is_ok_and(|map| map.version == *shown));
+        if kept.is_none_or(|kept| offered.version / GENERATION > kept / GENERATION) {
+            gridvault_protocol::mark("a map that came from another node");
+            self.offer_map(offered);
+        }
+    }
+
+    pub fn show_map_to_rebuild(&self) -> Result<u64, Fault> {
+        let mut shown = self.shown_to_rebuild.lock();
+        Ok(*shown.insert(self.map()?.version))
     }
 
     /// Takes those that are news, if they fit, and returns the version of the map.

@@ -9,7 +9,7 @@ use gridvault_platform::Service;
 use gridvault_wire::{
     Incoming, Request,
     access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadTokens},
-    control::{Adopt, Amend, Fence, Probe, SavedMap},
+    control::{Adopt, Amend, Fence, LastLook, Probe, SavedMap},
     leader::{AskRelease, Claim, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
         Append, AskBases, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping,
@@ -43,6 +43,7 @@ impl Service for Node {
             ReadClock => |_request| Ok(self.context.host.wall_clock_ms()),
             KnowsRevoked => |request| self.until_revoked(request).await,
             Amend => |request| Ok(self.context.amend_map(&request.0)),
+            LastLook => |_request| self.context.show_map_to_rebuild(),
             SavedMap => |request| Ok(self.context.map().ok().filter(|map| map.version > request.after)),
 
             Fence => |request| self.peer(request.holder)?.fence(request).await,

@@ -226,3 +226,30 @@ fn a_handover_that_the_last_coordinator_told_to_few_is_finished_without_it() {
         }
     }
 }
+
+#[test]
+fn a_map_that_a_rebuild_has_missed_does_not_spread_afterwards() {
+    let scene = Scene::new();
+    let (grid, told) = (&scene.grid, scene.peers[4..5].to_vec());
+    let only = told[0].clone();
+    grid.hold_maps(move |to, map| is_handing_over(map) && to != only);
+    scene.begin(Change::Move);
+    grid.wait(Duration::from_millis(50));
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&told, Blow::Freeze);
+    grid.lose_and_rebuild_registry();
+    assert!(!is_handing_over(&grid.map()), "the rebuilt map has the term before");
+
+    // The one node that knows of the next term is back before any coordinator is.
+    grid.revive(&told);
+    grid.wait(Duration::from_secs(5));
+    let late = grid.data(1_000);
+    let is_acknowledged = grid.try_back_up("late", &late).is_ok();
+    grid.revive(&grid.coordinators());
+    grid.wait(Duration::from_secs(10));
+    grid.calm();
+    scene.assert_whole();
+    if is_acknowledged {
+        assert_eq!(grid.restore("late"), Ok(late));
+    }
+}

@@ -23,6 +23,7 @@ requests! {
     6: Adopt => (), on Append;
     7: Amend => u64, on Control;
     8: Recall => Vec<Sample>, on Background;
+    9: LastLook => u64, on Control;
 }
 
 /// To every coordinator, from a node that has not been probed lately. Those that stand by may ignore it.
@@ -60,6 +61,13 @@ pub struct SavedMap {
     /// Only if its version is higher than this.
     pub after: u64,
 }
+
+/// R8: the version of a node's map, just before a lost registry is rebuilt.
+///
+/// A node that was not heard may have a newer map, whose terms the rebuilt one lacks. So for as long as this node keeps
+/// its map, it takes only a rebuilt one from other nodes. A restart may forget that: a new mount joins no older term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LastLook;
 
 /// R5: has a disk durably refuse all further batches of a term. The reply is where its log ends.
 ///
