@@ -54,14 +54,7 @@ impl Context {
 
     /// The present map if it passes `test`, or else the first that does.
     pub async fn map_where(&self, test: impl Fn(&Map) -> bool) -> Arc<Map> {
-        let mut maps = self.map.subscribe();
-        loop {
-            if let Some(map) = maps.borrow_and_update().clone().filter(|map| test(map)) {
-                return map;
-            }
-            // The sender is ours, so this cannot fail.
-            let _ = maps.changed().await;
-        }
+        first_where(&self.map, |map| test(map)).await
     }
 
     pub async fn map_after(&self, version: u64) -> Arc<Map> {
@@ -121,4 +114,16 @@ impl Context {
 /// Gives up on `work` after `patience`, with a reason that names what was being waited for.
 pub async fn within<T>(patience: Duration, what: &str, work: impl Future<Output = T>) -> Result<T, Fault> {
     tokio::time::timeout(patience, work).await.map_err(|_| Fault::NotNow(format!("still waiting for {what}")))
+}
+
+/// The present value if it passes `test`, or else the first that does.
+pub async fn first_where<T: Clone>(values: &watch::Sender<Option<T>>, test: impl Fn(&T) -> bool) -> T {
+    let mut values = values.subscribe();
+    loop {
+        if let Some(value) = values.borrow_and_update().clone().filter(&test) {
+            return value;
+        }
+        // The sender is borrowed, so this cannot fail.
+        let _ = values.changed().await;
+    }
 }

@@ -83,8 +83,7 @@ impl Inspector {
 
     /// Each container that is kept under `chain`, with its slot.
     pub fn containers(&self, chain: Prefix) -> Vec<(ContainerId, u8)> {
-        let container = |(file, _)| if let ChainFile::Container(id, slot) = file { Some((id, slot)) } else { None };
-        self.0.files_of(chain).into_iter().filter_map(container).collect()
+        self.0.containers_of(chain)
     }
 
     /// For each of a supernode's `locations`, whether the disk has a good fragment of it for this slot.

@@ -37,7 +37,7 @@ use self::{
     sequencer::{Proposal, Sequencer},
 };
 use crate::{
-    context::{Context, within},
+    context::{Context, first_where, within},
     peer::Peer,
     tasks::Tasks,
 };
@@ -151,14 +151,7 @@ impl Leader {
 
     /// The chain now if it passes `test`, or else as soon as it does.
     async fn chain_where(&self, test: impl Fn(&Chain) -> bool) -> Chain {
-        let mut chains = self.chain.subscribe();
-        loop {
-            if let Some(chain) = chains.borrow_and_update().clone().filter(&test) {
-                return chain;
-            }
-            // The sender is ours, so this cannot fail.
-            let _ = chains.changed().await;
-        }
+        first_where(&self.chain, test).await
     }
 
     /// For reading, which a term allows before all 12 have joined it.

@@ -103,8 +103,7 @@ impl Peer {
         let not_now = |why: &str| Fault::NotNow(why.into());
         // Lets a late batch finish, of a term that this map has ended. No other will be taken.
         drop(self.replica(chain).pen.lock().await);
-        let container = |(file, _)| if let ChainFile::Container(id, slot) = file { Some((id, slot)) } else { None };
-        let files: Vec<_> = self.store.volume.files_of(chain).into_iter().filter_map(container).collect();
+        let files = self.store.volume.containers_of(chain);
         let ask = async |heir: &Supernode| {
             let (node, leader) = heir.leader().ok_or_else(|| not_now("there is no leader"))?;
             let request =

@@ -11,7 +11,7 @@ use std::{
 };
 
 use gridvault_platform::{Files, Space};
-use gridvault_protocol::prefix::Prefix;
+use gridvault_protocol::{manifest::ContainerId, prefix::Prefix};
 use parking_lot::Mutex;
 
 use super::{ChainFile, FileName};
@@ -87,6 +87,12 @@ impl Volume {
             _ => None,
         };
         files.map_while(of_chain).collect()
+    }
+
+    /// The containers among those, each with its slot.
+    pub fn containers_of(&self, chain: Prefix) -> Vec<(ContainerId, u8)> {
+        let container = |(file, _)| if let ChainFile::Container(id, slot) = file { Some((id, slot)) } else { None };
+        self.files_of(chain).into_iter().filter_map(container).collect()
     }
 
     /// Every chain that has a file here.
