@@ -6,7 +6,10 @@ use bytes::Bytes;
 use gridvault_api::Health;
 use gridvault_protocol::prefix::Prefix;
 use gridvault_sim::{Blow, Leg, Shape, SimGrid};
-use gridvault_wire::peer::{AskBases, CheckpointStep, Checkpointing, Compare, ReadRun};
+use gridvault_wire::{
+    Fault,
+    peer::{AskBases, CheckLog, CheckpointStep, Checkpointing, Compare, ReadRun, Seat},
+};
 
 const A_WHILE: Duration = Duration::from_secs(5);
 
@@ -90,4 +93,22 @@ fn the_children_of_a_split_copy_no_checkpoint() {
     grid.assert_reached("a run shared with a child");
     assert!(!grid.has_reached("a held request"));
     assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+/// Checks that shared the budget with all those before them would hardly ever end.
+#[test]
+fn a_check_that_outlasts_its_request_is_not_begun_a_second_time() {
+    let (grid, _) = trimmed(|_| {});
+    grid.hold(Leg::Request, |_, _: ReadRun| true);
+    let [_, stand_in] = replace(&grid, 5);
+    grid.wait(A_WHILE);
+    let (map, supernode) = (grid.map(), grid.supernode());
+    let slot = supernode.slots.iter().position(|slot| map.nodes[&slot.owner.node].card.name == stand_in).unwrap();
+    let seat =
+        Seat { holder: supernode.slots[slot].owner, prefix: Prefix::ALL, term: supernode.term, slot: slot as u8 };
+    assert!(matches!(grid.ask(&stand_in, &CheckLog(seat)), Err(Fault::NotNow(_))));
+
+    grid.let_go();
+    grid.settle();
+    assert!(has_state(&grid, &stand_in));
 }

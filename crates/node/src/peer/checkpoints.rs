@@ -74,6 +74,7 @@ impl Peer {
         // Fetching a large checkpoint may outlast the request.
         let check = async move {
             let (replica, pass) = (self.known_replica(seat.prefix)?, self.scrub_pass());
+            let _alone = replica.checking.try_lock().map_err(|_| Fault::NotNow("it is still being checked".into()))?;
             self.complete_base(&replica, seat, Some(Urgency::High)).await?;
             let log = replica.log();
             for run in log.runs() {

@@ -41,6 +41,8 @@ pub struct Replica {
     pub pen: Arc<tokio::sync::Mutex<()>>,
     /// Held by whoever adds runs or changes the base, which takes too long for the pen. It is taken first.
     pub shelf: tokio::sync::Mutex<()>,
+    /// Held while the log is checked. That may outlast many requests, and a second check would halve its budget.
+    pub checking: tokio::sync::Mutex<()>,
     /// Only for use inside a job of the disk.
     pub finder: Mutex<Finder>,
     /// Follows the files: nothing is noted here before it is durable.
@@ -65,8 +67,8 @@ pub struct Notes {
 
 impl Replica {
     pub fn new(chain: Prefix) -> Self {
-        let (pen, shelf, finder, notes) = Default::default();
-        Self { chain, pen, shelf, finder, notes }
+        let (pen, shelf, checking, finder, notes) = Default::default();
+        Self { chain, pen, shelf, checking, finder, notes }
     }
 
     pub fn load(volume: &Volume, chain: Prefix) -> Self {
