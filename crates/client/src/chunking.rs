@@ -44,7 +44,7 @@ impl Chunking {
     }
 
     /// The length of the leaf that `data` begins with, or `None` if that depends on what follows.
-    fn first_leaf(self, data: &[u8], at_end: bool) -> Option<usize> {
+    pub fn first_leaf(self, data: &[u8], at_end: bool) -> Option<usize> {
         let (shortest, furthest) = (self.mean_leaf_bytes / 2, self.mean_leaf_bytes * 3 / 2);
         if data.len() < furthest {
             // A cut within reach of the end would depend on where that is, and only make more blocks of a small stream.
