@@ -17,6 +17,7 @@ const STUMBLE: Duration = Duration::from_millis(400);
 /// After a restart. Each offence under the same mount doubles it.
 const PROBATION: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: u32 = 6;
+const STRAGGLING_OFFENCES: u32 = 5;
 /// Offences are forgiven after this long without another.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(120);
 /// Long enough for a client to move from a dead gateway to another.
@@ -131,6 +132,14 @@ impl Watch {
             record.offences = (record.offences + 1).min(MAX_DOUBLINGS);
         }
         record.probation_ends = now + PROBATION * (1 << record.offences);
+    }
+
+    /// A slow disk stays slow for longer than a frozen one stays frozen, and each trial of it holds up every backup.
+    pub fn straggled(&mut self, holder: Holder) {
+        self.offend(holder);
+        let Some(record) = self.records.get_mut(&holder) else { return };
+        record.offences = record.offences.max(STRAGGLING_OFFENCES);
+        record.probation_ends = Instant::now() + PROBATION * (1 << record.offences);
     }
 
     pub fn outlook(&self, map: &Map) -> Outlook {

@@ -36,7 +36,8 @@ impl NodeReport {
         let same_chain = |(now, before): (&ChainReport, &ChainReport)| {
             let progress = |it: &ChainReport| it.contents.map(|it| (it.epoch, it.inherited_bytes > 0));
             let standing = |it: &ChainReport| (it.prefix, it.term, it.condition, it.isolated, progress(it));
-            (standing(now), &now.laggards, &now.survey) == (standing(before), &before.laggards, &before.survey)
+            (standing(now), &now.laggards, &now.stragglers, &now.survey)
+                == (standing(before), &before.laggards, &before.stragglers, &before.survey)
         };
         (&self.card, self.map, self.leading.len()) != (&before.card, before.map, before.leading.len())
             || !self.disks.iter().map(disk).eq(before.disks.iter().map(disk))
@@ -64,6 +65,8 @@ pub struct ChainReport {
     pub condition: Condition,
     /// Slots that have kept a batch, or the term's opening, waiting long after 9 others answered.
     pub laggards: Vec<u8>,
+    /// Slots that answer, but far later than the others, batch after batch.
+    pub stragglers: Vec<u8>,
     /// Fewer than 9 peers have answered for a long time: the fault may be the leader's.
     pub isolated: bool,
     /// `None` until the leader has loaded the supernode's state.

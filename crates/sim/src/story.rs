@@ -72,6 +72,16 @@ impl SimGrid {
         self.begin(name, |user| async move { user.back_up_from(&key, &content, source, false).await })
     }
 
+    /// Begins a small backup, which must succeed, and yields how long it took.
+    pub fn begin_timed_back_up(&self, name: &str) -> JoinHandle<Duration> {
+        let (key, content) = (key(name), self.data(4 << 10));
+        self.begin(name, |user| async move {
+            let began = tokio::time::Instant::now();
+            user.back_up(&key, &content).await.unwrap_or_else(|error| panic!("{key} was not backed up: {error}"));
+            began.elapsed()
+        })
+    }
+
     /// The newest version, or why there is none to be had.
     pub fn restore(&self, name: &str) -> Result<Bytes, String> {
         self.with(async |user| {

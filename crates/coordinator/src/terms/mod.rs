@@ -78,6 +78,7 @@ pub struct Due {
     cause: Cause,
     complaint: bool,
     offenders: Vec<Holder>,
+    stragglers: Vec<Holder>,
     hand_over: bool,
 }
 
@@ -182,20 +183,25 @@ impl Terms {
                 let full = outlook.disk(old.owner).is_some_and(|disk| disk.full);
                 old.owner != new.owner && (full || cause.slow.contains(index))
             });
-            let mut offenders: Vec<_> = replaced.map(|((old, _), _)| old.owner).collect();
+            let straggles = |index: &u8| outlook.chain(supernode).is_some_and(|chain| chain.stragglers.contains(index));
+            let (mut offenders, mut stragglers) = (Vec::new(), Vec::new());
+            for ((old, _), index) in replaced {
+                if straggles(&index) { &mut stragglers } else { &mut offenders }.push(old.owner);
+            }
             offenders.extend(cause.depose.then_some(supernode.leading_slot().owner));
             let complaint = broken || cause.depose || !cause.slow.is_empty();
             let hand_over = !complaint && case.stage == Stage::Running && steering::may_hand_over(outlook, supernode);
-            due.push(Due { supernode: supernode.clone(), cause, complaint, offenders, hand_over });
+            due.push(Due { supernode: supernode.clone(), cause, complaint, offenders, stragglers, hand_over });
         }
         due
     }
 
     /// Returns the term to fence, unless the next draft can simply hand it over.
     pub fn begin(&mut self, due: Due, watch: &mut Watch) -> Option<(Supernode, Cause)> {
-        let Due { supernode, cause, complaint, offenders, hand_over } = due;
+        let Due { supernode, cause, complaint, offenders, stragglers, hand_over } = due;
         tracing::info!(prefix = ?supernode.prefix, term = supernode.term.0, complaint, hand_over, ?cause, "ending a term");
         offenders.into_iter().for_each(|holder| watch.offend(holder));
+        stragglers.into_iter().for_each(|holder| watch.straggled(holder));
         if let Some(case) = self.cases.get_mut(&supernode.prefix) {
             let stage = if hand_over { Stage::HandOver } else { Stage::Ending };
             (case.stage, case.cause, case.complaint) = (stage, cause.clone(), complaint);
@@ -220,7 +226,7 @@ impl Terms {
 fn is_general_stall(map: &Map, outlook: &Outlook) -> bool {
     let mut blamed = BTreeSet::new();
     for (supernode, chain) in map.supernodes.values().filter_map(|one| Some((one, outlook.chain(one)?))) {
-        let indices = chain.laggards.iter().chain(chain.isolated.then_some(&supernode.leader));
+        let indices = chain.laggards.iter().chain(&chain.stragglers).chain(chain.isolated.then_some(&supernode.leader));
         let slots = indices.filter_map(|index| supernode.slots.get(usize::from(*index)));
         blamed.extend(slots.filter(|slot| outlook.serves(slot)).map(|slot| slot.owner.node));
     }
@@ -289,8 +295,11 @@ impl Case {
         }
         let broken = condition == Some(Condition::Broken);
         let Some(since) = self.troubled_since.filter(|since| since.elapsed() >= patience) else {
+            // A straggler gets a stand-in if there is one. The term works, so it is never held against the leader.
+            let stragglers = chain.filter(|_| patience.is_zero()).map(|chain| chain.stragglers.clone());
             // If its terms keep breaking, the fault may be the leader's.
-            return (Cause { depose: broken && self.streak >= 2, ..Cause::default() }, broken);
+            let depose = broken && self.streak >= 2;
+            return (Cause { slow: stragglers.unwrap_or_default(), depose, wish: None }, broken);
         };
         if isolated {
             slow = vec![supernode.leader];

@@ -143,6 +143,7 @@ impl Script {
                 term: supernode.term,
                 condition: Condition::Open,
                 laggards: (0..12).filter(|index| actor(slots[usize::from(*index)]).slow).collect(),
+                stragglers: Vec::new(),
                 isolated: false,
                 contents: Some(Contents { epoch: map.collection.epoch, ..Contents::default() }),
                 survey: Some(Survey { spreads, caught_up: slots.map(|slot| slot.home.is_none()), ..Survey::default() }),

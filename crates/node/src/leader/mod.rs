@@ -7,6 +7,7 @@ mod access;
 mod beat;
 mod blocks;
 mod chores;
+mod lateness;
 mod peers;
 mod reconciler;
 mod roots;
@@ -178,6 +179,7 @@ impl Leader {
             term: self.supernode.term,
             condition,
             laggards,
+            stragglers: self.peers.stragglers(),
             isolated,
             contents,
             survey,

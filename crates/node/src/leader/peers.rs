@@ -27,6 +27,7 @@ use gridvault_wire::{
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
+use super::lateness::Lateness;
 use crate::context::Context;
 
 /// A request that has had no answer for this long is sent again.
@@ -45,6 +46,8 @@ pub struct Peers {
     full: [AtomicBool; SLOTS],
     broken: AtomicBool,
     wait: Mutex<Option<Wait>>,
+    lateness: Mutex<Lateness>,
+    usual: Mutex<Option<Duration>>,
     confirmations_begun: AtomicU64,
     /// The number of the last round of confirmations that succeeded. One runs at a time, for all who wait.
     confirmed: tokio::sync::Mutex<u64>,
@@ -69,6 +72,8 @@ impl Peers {
             full: Default::default(),
             broken: AtomicBool::new(false),
             wait: Mutex::new(None),
+            lateness: Mutex::default(),
+            usual: Mutex::default(),
             confirmations_begun: AtomicU64::new(0),
             confirmed: tokio::sync::Mutex::new(0),
         }
@@ -115,16 +120,21 @@ impl Peers {
         pace: Pace,
     ) -> Result<(), Fault> {
         let (manifest, mut fragments) = (Bytes::from(frame::encode(manifest)), fragments.into_iter().flatten());
+        let began = Instant::now();
         let append = async |request: Append| {
             let slot = usize::from(request.seat.slot);
             self.note_full(slot, self.insist(request.seat, &request).await? == Room::Full);
             self.heard_from(slot, None);
-            Ok(())
+            Ok::<_, Fault>(began.elapsed())
         };
         self.begin_waiting();
         let requests =
             self.seats.map(|seat| Append { seat, manifest: manifest.clone(), fragments: fragments.next(), pace });
-        try_join_all(requests.map(append)).await.map(drop)
+        let times = try_join_all(requests.map(append)).await?;
+        self.lateness.lock().note_batch(&times);
+        let mut usual = self.usual.lock();
+        *usual = Some((usual.unwrap_or(LAG / 8) * 7 + began.elapsed()) / 8);
+        Ok(())
     }
 
     /// Sends a closing batch. A peer that has it may have joined the next term and refuse a repeat, which must not keep
@@ -203,10 +213,16 @@ impl Peers {
             let moving = wait.awaited.iter().filter(|seen| seen.is_none_or(|seen| seen.elapsed() < ISOLATED_AFTER));
             return (Vec::new(), moving.count() < QUORUM);
         };
-        let allowance = LAG.max(2 * (ninth - wait.began));
+        let usual = self.usual.lock().filter(|_| candidate("follow"));
+        let allowance = usual.map_or(LAG, |usual| (8 * usual).clamp(LAG / 6, LAG)).max(2 * (ninth - wait.began));
         let lags =
             |slot: &u8| wait.awaited[usize::from(*slot)].is_some_and(|seen| seen.max(ninth).elapsed() > allowance);
         ((0..SLOTS as u8).filter(lags).collect(), false)
+    }
+
+    /// The slots that answer, but late time after time.
+    pub fn stragglers(&self) -> Vec<u8> {
+        if candidate("sum") { self.lateness.lock().stragglers() } else { Vec::new() }
     }
 
     fn begin_waiting(&self) {
@@ -223,4 +239,9 @@ impl Peers {
             }
         }
     }
+}
+
+/// For the comparison only: `XS=follow` or `XS=sum`.
+fn candidate(name: &str) -> bool {
+    std::env::var("XS").is_ok_and(|chosen| chosen == name)
 }

@@ -19,6 +19,8 @@ pub struct SimDisk {
 pub enum Ailment {
     /// Each job takes up to a second.
     Slow,
+    /// Each job takes up to so many milliseconds.
+    Sluggish(u64),
     /// No job runs.
     Stalled,
     /// Something else has taken all but this many bytes of the file system.
@@ -143,7 +145,11 @@ impl Disk for Mounted {
         }
         let disk = self.disk.clone();
         self.process.spawn(async move {
-            let longest = if disk.ailment() == Some(Ailment::Slow) { 1000 } else { 7 };
+            let longest = match disk.ailment() {
+                Some(Ailment::Slow) => 1000,
+                Some(Ailment::Sluggish(longest)) => longest,
+                _ => 7,
+            };
             sleep(disk.world.dice.millis(1..=longest)).await;
             while disk.ailment() == Some(Ailment::Stalled) {
                 sleep(Duration::from_millis(250)).await;
