@@ -1,7 +1,7 @@
 //! Which peers are late so regularly that a stand-in would be better.
 //!
 //! A disk that takes half a second over every batch never misses a deadline, and yet sets the pace of every backup. So
-//! lateness adds up from batch to batch. One long wait says little, and counts for no more than a short one.
+//! lateness adds up from batch to batch, and each batch in time forgives an eighth. One long wait is never enough.
 
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ impl Lateness {
         let Some(&ninth) = sorted.get(QUORUM - 1) else { return };
         for (sum, &time) in self.0.iter_mut().zip(times) {
             let is_late = time > 3 * ninth + GRACE;
-            *sum = if is_late { *sum + (time - ninth).min(MOST_AT_ONCE) } else { *sum * 3 / 4 };
+            *sum = if is_late { *sum + (time - ninth).min(MOST_AT_ONCE) } else { *sum * 7 / 8 };
         }
     }
 

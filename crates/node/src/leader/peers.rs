@@ -47,7 +47,6 @@ pub struct Peers {
     broken: AtomicBool,
     wait: Mutex<Option<Wait>>,
     lateness: Mutex<Lateness>,
-    usual: Mutex<Option<Duration>>,
     confirmations_begun: AtomicU64,
     /// The number of the last round of confirmations that succeeded. One runs at a time, for all who wait.
     confirmed: tokio::sync::Mutex<u64>,
@@ -73,7 +72,6 @@ impl Peers {
             broken: AtomicBool::new(false),
             wait: Mutex::new(None),
             lateness: Mutex::default(),
-            usual: Mutex::default(),
             confirmations_begun: AtomicU64::new(0),
             confirmed: tokio::sync::Mutex::new(0),
         }
@@ -132,8 +130,6 @@ impl Peers {
             self.seats.map(|seat| Append { seat, manifest: manifest.clone(), fragments: fragments.next(), pace });
         let times = try_join_all(requests.map(append)).await?;
         self.lateness.lock().note_batch(&times);
-        let mut usual = self.usual.lock();
-        *usual = Some((usual.unwrap_or(LAG / 8) * 7 + began.elapsed()) / 8);
         Ok(())
     }
 
@@ -213,8 +209,7 @@ impl Peers {
             let moving = wait.awaited.iter().filter(|seen| seen.is_none_or(|seen| seen.elapsed() < ISOLATED_AFTER));
             return (Vec::new(), moving.count() < QUORUM);
         };
-        let usual = self.usual.lock().filter(|_| candidate("follow"));
-        let allowance = usual.map_or(LAG, |usual| (8 * usual).clamp(LAG / 6, LAG)).max(2 * (ninth - wait.began));
+        let allowance = LAG.max(2 * (ninth - wait.began));
         let lags =
             |slot: &u8| wait.awaited[usize::from(*slot)].is_some_and(|seen| seen.max(ninth).elapsed() > allowance);
         ((0..SLOTS as u8).filter(lags).collect(), false)
@@ -222,7 +217,7 @@ impl Peers {
 
     /// The slots that answer, but late time after time.
     pub fn stragglers(&self) -> Vec<u8> {
-        if candidate("sum") { self.lateness.lock().stragglers() } else { Vec::new() }
+        self.lateness.lock().stragglers()
     }
 
     fn begin_waiting(&self) {
@@ -239,9 +234,4 @@ impl Peers {
             }
         }
     }
-}
-
-/// For the comparison only: `XS=follow` or `XS=sum`.
-fn candidate(name: &str) -> bool {
-    std::env::var("XS").is_ok_and(|chosen| chosen == name)
 }

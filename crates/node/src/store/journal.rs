@@ -213,7 +213,7 @@ impl Journal {
     }
 
     async fn commit(&mut self, mut edits: Vec<Edit>, mut runs: Vec<Run>) -> Result<(), Fault> {
-        if self.quickest > QUICK_SYNC || std::env::var_os("XQ").is_some() {
+        if self.quickest > QUICK_SYNC {
             edits.extend(runs.drain(..).map(|Run { name, offset, bytes }| Edit::Write { name, offset, bytes }));
         }
         self.touched.extend(edits.iter().map(Edit::name).chain(runs.iter().map(|run| run.name)));
