@@ -135,6 +135,7 @@ impl Terms {
         }
         self.cases.retain(|prefix, _| map.supernodes.contains_key(prefix));
         let patience = if is_general_stall(map, outlook) { GENERAL_STALL_PATIENCE } else { Duration::ZERO };
+        let stragglers = if patience.is_zero() { stragglers(map, outlook) } else { BTreeSet::new() };
         let changing = map.supernodes.values().filter(|supernode| {
             let open = outlook.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open);
             self.cases.get(&supernode.prefix).is_none_or(|case| {
@@ -167,7 +168,7 @@ impl Terms {
             if !case.may_end(map, outlook, watch, supernode) {
                 continue;
             }
-            let (mut cause, broken) = case.complaints(outlook, supernode, patience);
+            let (mut cause, broken) = case.complaints(outlook, supernode, patience, &stragglers);
             let cannot_close = |before: &Predecessor| !before.slots.iter().all(|slot| outlook.serves(slot));
             let broken = broken || supernode.predecessor.as_deref().is_some_and(cannot_close);
             let next = steering::successor(map, outlook, layout, supernode, &cause);
@@ -183,11 +184,8 @@ impl Terms {
                 let full = outlook.disk(old.owner).is_some_and(|disk| disk.full);
                 old.owner != new.owner && (full || cause.slow.contains(index))
             });
-            let straggles = |index: &u8| outlook.chain(supernode).is_some_and(|chain| chain.stragglers.contains(index));
-            let (mut offenders, mut stragglers) = (Vec::new(), Vec::new());
-            for ((old, _), index) in replaced {
-                if straggles(&index) { &mut stragglers } else { &mut offenders }.push(old.owner);
-            }
+            let (stragglers, mut offenders): (_, Vec<_>) =
+                replaced.map(|((old, _), _)| old.owner).partition(|holder| stragglers.contains(holder));
             offenders.extend(cause.depose.then_some(supernode.leading_slot().owner));
             let complaint = broken || cause.depose || !cause.slow.is_empty();
             let hand_over = !complaint && case.stage == Stage::Running && steering::may_hand_over(outlook, supernode);
@@ -221,6 +219,16 @@ impl Terms {
             (Some(end), Some(before)) => Stage::Rescued((before.prefix, before.term), end),
         };
     }
+}
+
+/// What one leader has found holds for all: a slow node cannot see it in the supernodes that it leads itself.
+fn stragglers(map: &Map, outlook: &Outlook) -> BTreeSet<Holder> {
+    let mut holders = BTreeSet::new();
+    for (supernode, chain) in map.supernodes.values().filter_map(|one| Some((one, outlook.chain(one)?))) {
+        let slots = chain.stragglers.iter().filter_map(|index| supernode.slots.get(usize::from(*index)));
+        holders.extend(slots.filter(|slot| outlook.serves(slot)).map(|slot| slot.owner));
+    }
+    holders
 }
 
 fn is_general_stall(map: &Map, outlook: &Outlook) -> bool {
@@ -274,7 +282,13 @@ impl Case {
     }
 
     /// What the leader has against its term, as far as it is time to listen, and whether the term is broken.
-    fn complaints(&mut self, outlook: &Outlook, supernode: &Supernode, patience: Duration) -> (Cause, bool) {
+    fn complaints(
+        &mut self,
+        outlook: &Outlook,
+        supernode: &Supernode,
+        patience: Duration,
+        stragglers: &BTreeSet<Holder>,
+    ) -> (Cause, bool) {
         if self.stage != Stage::Running {
             return (self.cause.clone(), self.complaint);
         }
@@ -296,10 +310,10 @@ impl Case {
         let broken = condition == Some(Condition::Broken);
         let Some(since) = self.troubled_since.filter(|since| since.elapsed() >= patience) else {
             // A straggler gets a stand-in if there is one. The term works, so it is never held against the leader.
-            let stragglers = chain.filter(|_| patience.is_zero()).map(|chain| chain.stragglers.clone());
+            let slow = (0..).zip(&supernode.slots).filter(|(_, slot)| stragglers.contains(&slot.owner));
             // If its terms keep breaking, the fault may be the leader's.
             let depose = broken && self.streak >= 2;
-            return (Cause { slow: stragglers.unwrap_or_default(), depose, wish: None }, broken);
+            return (Cause { slow: slow.map(|(index, _)| index).collect(), depose, wish: None }, broken);
         };
         if isolated {
             slow = vec![supernode.leader];

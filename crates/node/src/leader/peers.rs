@@ -71,7 +71,7 @@ impl Peers {
             full: Default::default(),
             broken: AtomicBool::new(false),
             wait: Mutex::new(None),
-            lateness: Mutex::default(),
+            lateness: Mutex::new(Lateness::new()),
             confirmations_begun: AtomicU64::new(0),
             confirmed: tokio::sync::Mutex::new(0),
         }
