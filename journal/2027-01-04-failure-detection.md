@@ -9,7 +9,7 @@ is quick to blame will flap on a one-way cut, or blame everybody when the troubl
 ## What we chose
 
 Only this design was built. Keeping the next term prepared in advance was not tried, since finding the failure takes
-longer than ending the term.
+longer than ending the term. [A slow peer](2027-01-04-a-slow-peer.md) measures that, and tries two other designs.
 
 - **Two witnesses.** The coordinator probes every 200 ms: a refused connection is death, and so is a second of silence.
   Leaders report peers that keep a batch waiting, which catches slow disks and cuts that the coordinator cannot see.
