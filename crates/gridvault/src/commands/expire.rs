@@ -54,9 +54,11 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
     if args.together {
         roots.sort_by_key(|root| root.time_ms);
     }
+    // Or one domain's versions would push out another's, which it cannot even see.
+    roots.sort_by_key(|root| root.domain);
     let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let mut expired = Vec::new();
-    for series in roots.chunk_by(|a, b| args.together || a.key == b.key) {
+    for series in roots.chunk_by(|a, b| a.domain == b.domain && (args.together || a.key == b.key)) {
         for (root, mut reasons) in series.iter().zip(policy.reasons(series)) {
             reasons.extend(root.is_locked(now_ms).then_some("locked"));
             print(verdict(root, &reasons, args.json))?;
