@@ -22,6 +22,10 @@ pub fn object(bucket: &str, name: &str) -> S3Result<Key> {
     }
 }
 
+pub fn bucket_of(object: &Key) -> &str {
+    object.as_str().split('/').next().unwrap_or_default()
+}
+
 pub fn bucket(name: &str) -> S3Result<Key> {
     key(format!("{BUCKETS}{name}"))
 }

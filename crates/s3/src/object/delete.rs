@@ -101,6 +101,13 @@ impl Deletion {
             let found = Object::look_up(caller, key, self.version_id.as_deref()).await?;
             self.expectation.check(found.as_ref())?;
             let Some(mut object) = found else { return Ok(None) };
+            // Versioning may have been enabled since the request began, and this version be one that it promised to keep.
+            if self.version_id.is_none()
+                && !object.description.is_null
+                && bucket::settings(caller, names::bucket_of(key)).await?.versioning != Versioning::Never
+            {
+                break;
+            }
             if self.bypasses_governance && caller.grant.role == Role::Admin && !object.description.holds.is_legal() {
                 let lift = |it: &Object| {
                     let holds = Holds { governed_until_ms: 0, ..it.description.holds };

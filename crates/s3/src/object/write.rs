@@ -93,6 +93,10 @@ impl Draft {
             };
             self.expectation.check(newest.as_ref())?;
             let version = newest.map(|object| object.root.version);
+            // A body may take hours. Only what was there before versioning was last seen unchanged may be retired.
+            if replaces && version.is_some() {
+                replaces = bucket::settings(caller, names::bucket_of(&self.key)).await?.versioning == versioning;
+            }
             change.retire = match version.filter(|_| replaces) {
                 Some(_) if versioning == Versioning::Suspended => {
                     Object::null_version(caller, &self.key).await?.map(|null| Retire::Only(null.root.version))
