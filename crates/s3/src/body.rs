@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// S3's limit for one request.
-const MOST_BYTES: u64 = 5 << 30;
+pub const MOST_BYTES: u64 = 5 << 30;
 const PIECE_BYTES: usize = 1 << 20;
 const FIRST_PIECE_BYTES: usize = 128 << 10;
 /// A client holds memory while it sends, so each piece must arrive within this.

@@ -65,13 +65,14 @@ pub async fn complete(
 async fn join(caller: &Caller, input: &CompleteMultipartUploadInput, headers: &HeaderMap) -> S3Result<Object> {
     let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
     let (upload, bucket) = futures::try_join!(Upload::look_up(caller, &name), bucket::settings(caller, &input.bucket))?;
-    let made = || async {
-        let newest = Object::look_up(caller, &name.object, None).await?;
-        Ok::<_, S3Error>(newest.filter(|object| object.description.upload.as_ref() == Some(&name.id)))
-    };
+    let chosen = input.multipart_upload.as_ref().and_then(|upload| upload.parts.as_deref()).unwrap_or_default();
+    let etag = etag_of(chosen);
+    // The upload may also have been completed from other parts than these.
+    let is_it =
+        |Object { description, .. }: &Object| description.upload.as_ref() == Some(&name.id) && description.etag == etag;
+    let made = || async { Ok::<_, S3Error>(Object::look_up(caller, &name.object, None).await?.filter(is_it)) };
     let Some((upload, record)) = upload else { return made().await?.ok_or_else(|| s3_error!(NoSuchUpload)) };
     let joining = async {
-        let chosen = input.multipart_upload.as_ref().and_then(|upload| upload.parts.as_deref()).unwrap_or_default();
         let (client, _room) = caller.memory.transfer(&caller.client, u64::MAX).await?;
         let parts = choose(caller, &name, chosen).await?;
         let sizes: Vec<u64> = parts.iter().map(|(_, root)| root.bytes).collect();
@@ -81,10 +82,8 @@ async fn join(caller: &Caller, input: &CompleteMultipartUploadInput, headers: &H
             return Err(s3_error!(InvalidRequest, "the parts add up to {bytes} bytes"));
         }
         let checksum = checksum(&upload, &parts, headers)?;
-        let (mut description, mut md5) = (upload.description.clone(), Md5::new());
-        parts.iter().for_each(|(part, _)| md5.update(&part.md5));
-        description.etag = Digest { bytes: md5.finalize(), parts: parts.len() as u16 };
-        (description.checksum, description.upload) = (checksum, Some(name.id.clone()));
+        let mut description = upload.description.clone();
+        (description.etag, description.checksum, description.upload) = (etag, checksum, Some(name.id.clone()));
         description.set_parts(&sizes);
 
         let (key, expectation) = (name.object.clone(), Expectation::given(headers)?);
@@ -104,6 +103,15 @@ async fn join(caller: &Caller, input: &CompleteMultipartUploadInput, headers: &H
         tracing::warn!(%error, "the parts of a completed upload are left for the sweep");
     }
     Ok(object)
+}
+
+/// The object's ETag, if its parts are what they are said to be.
+fn etag_of(chosen: &[CompletedPart]) -> Digest {
+    let mut md5 = Md5::new();
+    for etag in chosen.iter().filter_map(|part| part.e_tag.as_ref()) {
+        md5.update(&hex_simd::decode_to_vec(etag.value()).unwrap_or_default());
+    }
+    Digest { bytes: md5.finalize(), parts: chosen.len() as u16 }
 }
 
 async fn choose(caller: &Caller, name: &UploadName, chosen: &[CompletedPart]) -> S3Result<Vec<(Part, Root)>> {

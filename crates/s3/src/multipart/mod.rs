@@ -43,6 +43,10 @@ impl Upload {
     async fn look_up(caller: &Caller, name: &UploadName) -> S3Result<Option<(Self, Root)>> {
         caller.may(Role::Append, name.object.as_str())?;
         let record = caller.clerk.look_up(&name.record()?, None).await.if_found()?;
+        if record.as_ref().is_some_and(|record| record.token != caller.grant.serial) {
+            // To abort it, or to complete it with fewer parts, destroys what another has sent.
+            caller.may(Role::Write, name.object.as_str())?;
+        }
         Ok(record.and_then(|record| Some((Self::of(&record)?, record))))
     }
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Upload;
 use crate::{
-    body::{Body, digests_of},
+    body::{Body, MOST_BYTES, digests_of},
     caller::Caller,
     checksum::{Checksum, with_checksum},
     errors::InS3Terms,
@@ -84,6 +84,9 @@ pub async fn copy(caller: &Caller, input: UploadPartCopyInput) -> S3Result<Uploa
     let key = key_of(&name, input.part_number)?;
     let ((upload, _), source) = futures::try_join!(Upload::find(caller, &name), source_of!(caller, input))?;
     let range = input.copy_source_range.map_or(Ok(0..source.root.bytes), |it| within(&it, source.root.bytes))?;
+    if range.end - range.start > MOST_BYTES {
+        return Err(s3_error!(EntityTooLarge, "a part has at most 5 GiB"));
+    }
 
     let (client, _room) = caller.memory.transfer(&caller.client, range.end - range.start).await?;
     let digests = match upload.algorithm {
