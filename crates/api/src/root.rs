@@ -19,6 +19,10 @@ pub const MAX_LISTED: usize = 1000;
 /// takes an administrator, or a token that was made for them.
 pub const RESERVED_KEYS: &str = ".gridvault/";
 
+/// Clients take a version whose metadata begins with this to mean that its key has been deleted, as S3's delete markers
+/// do. It hides the versions before it, so it takes the right to retire them.
+pub const DELETE_MARKER: &[u8] = b"gvo\x01\x01";
+
 /// The name of a backup: 1 to [`MAX_KEY_BYTES`] bytes of UTF-8, without NUL.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join, stream};
-use gridvault_api::{Key, Root};
+use gridvault_api::{Key, Root, Serial};
 use gridvault_client::{Client, Piece, PutOptions, Stored};
 use tokio::sync::mpsc;
 
@@ -31,6 +31,9 @@ pub struct BackupOptions {
     pub one_file_system: bool,
     /// Read even the files that have not changed since the key's newest backup.
     pub read_all: bool,
+    /// Build only on a backup that this token wrote. Whoever forged one could otherwise choose what unchanged files hold
+    /// in all that follow, long after being revoked.
+    pub token: Option<Serial>,
 }
 
 /// An acknowledged backup. It is complete unless one of the problems is a loss.
@@ -82,8 +85,11 @@ impl Backup<'_> {
     }
 
     async fn previous(&self) -> Result<Option<(Root, Encoded)>> {
+        let is_own = |root: &Root| self.options.token.is_none_or(|token| token == root.token);
         match self.client.look_up(self.key, None).await {
-            Ok(root) if is_directory(&root) => Encoded::fetch(self.client, &root).await.map(|old| Some((root, old))),
+            Ok(root) if is_directory(&root) && is_own(&root) => {
+                Encoded::fetch(self.client, &root).await.map(|old| Some((root, old)))
+            }
             Err(error) if !error.is_not_found() => Err(error.into()),
             _ => Ok(None),
         }

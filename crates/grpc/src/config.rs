@@ -2,7 +2,7 @@
 
 use std::{fs, io, path::Path};
 
-use gridvault_api::Token;
+use gridvault_api::{Grant, Token};
 use gridvault_tls::Connector;
 use hyper::header::HeaderValue;
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,11 @@ impl ClientConfig {
             io::Error::other(format!("it is not a client's configuration: line {line}: {why}"))
         })?;
         if config.gateways.is_empty() { Err(io::Error::other("it names no gateways")) } else { Ok(config) }
+    }
+
+    /// What its token says that it allows.
+    pub fn grant(&self) -> Option<Grant> {
+        Token::claim(&self.token.as_ref()?.id).ok()
     }
 
     /// With the token in it.

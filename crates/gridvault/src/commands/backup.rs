@@ -48,6 +48,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         exclusions: exclusions(&args)?,
         one_file_system: args.one_file_system,
         read_all: args.read_all,
+        token: grid.config()?.grant().map(|grant| grant.serial),
     };
 
     let started = Instant::now();

@@ -10,6 +10,7 @@ mod lock;
 mod log;
 pub mod orders;
 mod put;
+mod release;
 mod remove;
 mod restore;
 mod roll;
@@ -37,6 +38,8 @@ pub enum Command {
     Rm(remove::Args),
     /// Keep a version from being retired, or keep it so for longer
     Lock(lock::Args),
+    /// Lift a version's hold, such as S3's legal hold or governance mode. A lock stays
+    Release(release::Args),
     /// Retire the versions that a retention policy does not keep
     Expire(expire::Args),
     /// Read and check one backup, or scrub the whole grid
@@ -63,11 +66,12 @@ impl Command {
             Self::Restore(args) => restore::run(&grid.client()?, args).await,
             Self::Files(args) => files::run(&grid.client()?, args).await,
             Self::Ls(args) => list::run(&grid.client()?, args).await,
-            Self::Rm(args) => remove::run(&grid.client()?, args).await,
+            Self::Rm(args) => remove::run(grid, args).await,
             Self::Expire(args) => expire::run(&grid.client()?, args).await,
             Self::Verify(args) => verify::run(&grid.client()?, args).await,
             Self::Status(args) => status::run(&grid.client()?, args).await,
             Self::Lock(args) => lock::run(&grid.client()?, args).await,
+            Self::Release(args) => release::run(&grid.client()?, args).await,
             Self::Token(command) => token::run(grid, command).await,
             Self::Log(args) => log::run(&grid.client()?, args).await,
             Self::Gc(args) => orders::gc(&grid.client()?, args).await,

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::Context;
-use gridvault_api::{Key, Token, Until};
+use gridvault_api::{Key, Until};
 use gridvault_client::{Client, PutOptions, Stored};
 use gridvault_grpc::Traffic;
 use serde_json::json;
@@ -44,7 +44,7 @@ impl Terms {
     pub fn prepare(&self, grid: &GridArgs, key: &Key, traffic: &Arc<Traffic>) -> anyhow::Result<(Client, PutOptions)> {
         let config = grid.config()?;
         // The grid would refuse too, but only after the whole backup had been sent.
-        if let Some(grant) = config.token.as_ref().and_then(|token| Token::claim(&token.id).ok()) {
+        if let Some(grant) = config.grant() {
             let allowed = if self.replace { grant.may_retire(key) } else { grant.may_retain(key) };
             allowed.with_context(|| format!("cannot store {}", console::shown(key)))?;
         }

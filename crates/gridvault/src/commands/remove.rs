@@ -1,8 +1,8 @@
 use anyhow::Context;
 use gridvault_api::{Key, Retire, Version};
-use gridvault_client::Client;
 
 use super::console::{note, shown};
+use crate::connect::GridArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -13,8 +13,12 @@ pub struct Args {
     version: Option<u64>,
 }
 
-pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
-    let key = shown(&args.key);
+pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
+    let (client, key) = (grid.client()?, shown(&args.key));
+    // The grid would refuse too, but only if there is such a key.
+    if let Some(grant) = grid.config()?.grant() {
+        grant.may_retire(&args.key).with_context(|| format!("cannot remove {key}"))?;
+    }
     match client.remove(&args.key, args.version.map(Version)).await.with_context(|| format!("cannot remove {key}"))? {
         Retire::Only(version) => note(format_args!("Retired {key} version {version}")),
         Retire::Through(version) => note(format_args!("Retired {key} up to version {version}")),

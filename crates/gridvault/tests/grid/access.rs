@@ -13,8 +13,8 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_api::{
-    AdminApi, Amendment, Answer, BlockApi, DeedId, Error, Grant, Key, ListRequest, Lock, NewBlock, NewToken, Order,
-    Pace, RequestId, Retention, Retire, Role, RootRequest, Token, TokenKey, Until, Version,
+    AdminApi, Amendment, Answer, BlockApi, DELETE_MARKER, DeedId, Error, Grant, Key, ListRequest, Lock, NewBlock,
+    NewToken, Order, Pace, RequestId, Retention, Retire, Role, RootRequest, Token, TokenKey, Until, Version,
 };
 use gridvault_block::{Block, Domain, Origin, Packed, Receipt};
 use gridvault_grpc::{ClientConfig, Remote};
@@ -83,6 +83,7 @@ async fn try_everything(gateway: &Remote, leaf: Receipt, name: &str) -> Vec<(&'s
     let bare = || RootRequest { retain: None, ..retention(name, leaf) };
     let lock = |version| Some(Lock { version, until: Until::At { time_ms: 1 } });
     let amend = Some(Amendment { version: first, was: Bytes::new(), metadata: Bytes::new(), held_until_ms: 0 });
+    let marker = Some(Retention { receipt: leaf, metadata: DELETE_MARKER.into() });
     let root = async |request| refusal(gateway.write_root(request).await);
     let mut tried = vec![
         ("hello", Role::Watch, refusal(gateway.hello().await)),
@@ -101,6 +102,7 @@ async fn try_everything(gateway: &Remote, leaf: Receipt, name: &str) -> Vec<(&'s
         ("lock", Role::Append, root(RootRequest { lock: lock(Some(first)), ..bare() }).await),
         ("amend", Role::Admin, root(RootRequest { amend, ..bare() }).await),
         ("reserved key", Role::Admin, root(retention(".gridvault/test", leaf)).await),
+        ("delete marker", Role::Write, root(RootRequest { retain: marker, ..bare() }).await),
         ("retire one", Role::Write, root(deletion(name, leaf, Retire::Only(first))).await),
         ("replace", Role::Write, root(RootRequest { retire: Some(all), ..retention(name, leaf) }).await),
         ("retire all", Role::Write, root(deletion(name, leaf, all)).await),
@@ -174,6 +176,7 @@ async fn each_role_is_refused_all_that_it_may_not_do() {
         (Role::Write, "expire cli --keep-last 1"),
         (Role::Write, "put cli --replace"),
         (Role::Write, "rm cli"),
+        (Role::Admin, "release kept"),
         (Role::Admin, "verify"),
         (Role::Admin, "gc"),
         (Role::Admin, "budget 100MiB"),
@@ -190,6 +193,7 @@ async fn each_role_is_refused_all_that_it_may_not_do() {
             grid.run_as(&format!("is-{role}"), line).exits(if role < least { 77 } else { 0 });
         }
     }
+    grid.run_as("is-append", "rm absent").exits(77);
     admin.look_up(key("kept"), None).await.unwrap();
 }
 
@@ -254,6 +258,13 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     }
     grid.run("rm b").succeeds();
     grid.run_as("blue", "get b").exits(3);
+
+    // Nor does it have an administrator retire it unawares.
+    grid.run("expire r --keep-last 2").succeeds();
+    grid.run("expire r --keep-last 2 --together").succeeds();
+    grid.run_as("red", "put r").succeeds();
+    grid.run("put r --replace").succeeds();
+    assert_eq!(grid.keys_of("red"), ["r 1", "r 2", "r 4"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -174,6 +174,11 @@ fn later_nights_read_and_store_only_what_has_changed() {
     let live: u64 = grid.run("backup fresh in --json").json()["bytes"].as_u64().unwrap();
     assert!(back_up()["bytes"].as_u64().unwrap() < live / 4 * 5);
     assert_restores(&grid, "many");
+
+    // What another token has written may be forged, and is not built on.
+    grid.run("token create heir --role append --out heir.toml").succeeds();
+    let read_files = || grid.run("--config heir.toml backup many in --json").json()["read_files"].clone();
+    assert_eq!([read_files(), read_files()], [600, 0]);
 }
 
 #[test]

@@ -46,6 +46,15 @@ class Tokens(Case):
             self.call("put_bucket_versioning", by=appender, VersioningConfiguration={"Status": "Suspended"})
         self.assertEqual(run("put", f".gridvault/s3/buckets/{self.bucket}", "--config", config, data=b"").returncode, 77)
 
+    def test_an_appender_spoils_no_upload_of_another(self):
+        owner, other = (connect(new_token("--role", "append")[2]) for _ in range(2))
+        upload = {"UploadId": self.call("create_multipart_upload", "a", by=owner)["UploadId"]}
+        parts = {"Parts": [{"PartNumber": 1, "ETag": self.call("upload_part", "a", by=owner, PartNumber=1, **upload)["ETag"]}]}
+        for operation, more in [("upload_part", {"PartNumber": 1}), ("complete_multipart_upload", {"MultipartUpload": parts}), ("abort_multipart_upload", {})]:
+            with self.refused("AccessDenied"):
+                self.call(operation, "a", by=other, **upload, **more)
+        self.call("abort_multipart_upload", "a", by=owner, **upload)
+
     def test_a_prefix_confines(self):
         tenant = connect(new_token("--role", "write", "--prefix", f"{self.bucket}/own/")[2])
         self.put("other")

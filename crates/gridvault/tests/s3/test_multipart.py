@@ -46,6 +46,8 @@ class Multipart(Case):
         etag = hashlib.md5(hashlib.md5(first).digest() + hashlib.md5(last).digest()).hexdigest()
         for _ in range(2):
             self.assertEqual(self.complete("a", upload, parts, Headers={"If-None-Match": "*"})["ETag"], f'"{etag}-2"')
+        with self.refused("NoSuchUpload"):
+            self.complete("a", upload, [parts[0], unused])
         reply = self.call("get_object", "a", PartNumber=2)
         self.assertEqual((reply["Body"].read(), reply["PartsCount"], reply["Metadata"]), (last, 2, {"m": "1"}))
         self.assertEqual((self.get("a"), self.leftovers()), (first + last, []))

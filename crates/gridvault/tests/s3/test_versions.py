@@ -1,6 +1,8 @@
+import http.client
+import urllib.parse
 from datetime import datetime, timedelta, timezone
 
-from common import Case, connect, gridvault, new_token, roots, run
+from common import MIB, Case, connect, gridvault, new_token, roots, run
 
 
 def in_days(days):
@@ -50,6 +52,17 @@ class Versions(Case):
         self.call("delete_object", "a")
         self.assertEqual(self.history(), [("a", kept, False)])
 
+    def test_a_put_that_began_before_versioning_retires_nothing_that_it_keeps(self):
+        url = urllib.parse.urlsplit(self.s3.generate_presigned_url("put_object", {"Bucket": self.bucket, "Key": "a"}))
+        slow = http.client.HTTPConnection(url.netloc)
+        slow.request("PUT", f"{url.path}?{url.query}", headers={"Content-Length": 2 * MIB, "Expect": "100-continue"})
+        self.assertIn(b" 100 ", slow.sock.recv(1024))
+        self.keep_versions()
+        kept = self.put("a", b"kept")["VersionId"]
+        slow.send(bytes(2 * MIB))
+        self.assertEqual(slow.getresponse().status, 200)
+        self.assertEqual((self.get("a"), self.get("a", VersionId=kept)), (bytes(2 * MIB), b"kept"))
+
     def test_a_lock_needs_a_bucket_that_has_them(self):
         with self.refused("InvalidRequest"):
             self.put("a", ObjectLockMode="COMPLIANCE", ObjectLockRetainUntilDate=in_days(1))
@@ -95,6 +108,17 @@ class Locks(Case):
             self.retain("GOVERNANCE", 1)
         self.call("delete_object", "a", VersionId=version, BypassGovernanceRetention=True)
         self.assertEqual(roots(self.bucket), [])
+
+    def test_a_hold_in_another_domain_can_be_released(self):
+        tenant, key = connect(new_token("--role", "append", "--domain", self.bucket)[2]), f"{self.bucket}/a"
+        self.call("create_bucket", by=tenant, **self.bucket_options)
+        self.put("a", by=tenant, ObjectLockLegalHoldStatus="ON")
+        gridvault("release", key)
+        self.assertNotIn("ObjectLockLegalHoldStatus", self.call("head_object", "a", by=tenant))
+        self.call("put_object_legal_hold", "a", by=tenant, LegalHold={"Status": "ON"})
+        self.assertEqual(run("rm", key).returncode, 77)
+        gridvault("release", key)
+        gridvault("rm", key)
 
     def test_a_bucket_locks_what_asks_for_nothing(self):
         configuration = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": {"Mode": "COMPLIANCE", "Days": 1}}}

@@ -6,8 +6,8 @@ use std::{pin::Pin, sync::Arc};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, Answer, BlockApi, Error, Gate, Grant, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Role,
-    Root, RootRequest, Serial, Status, StoredBlock, Ticket, TokenKey, Version, Welcome,
+    AdminApi, Answer, BlockApi, DELETE_MARKER, Error, Gate, Grant, Key, ListRequest, Listing, NewBlock, Order, Pace,
+    Result, Role, Root, RootRequest, Serial, Status, StoredBlock, Ticket, TokenKey, Version, Welcome,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 
@@ -98,7 +98,8 @@ impl BlockApi for Guard {
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
         let grant = self.grant()?;
-        if request.retire.is_some() {
+        if request.retire.is_some() || request.retain.as_ref().is_some_and(|it| it.metadata.starts_with(DELETE_MARKER))
+        {
             grant.may_retire(&request.key)?;
         }
         if request.amend.is_some() {

@@ -154,6 +154,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_grid_knows_a_delete_marker_when_it_sees_one() {
+        for is_delete_marker in [false, true] {
+            let metadata = Description { is_delete_marker, is_null: true, ..Description::default() }.encode().unwrap();
+            assert_eq!(metadata.starts_with(gridvault_api::DELETE_MARKER), is_delete_marker);
+        }
+    }
+
+    #[test]
     fn parts_are_found_by_their_numbers() {
         let mut description = Description::default();
         description.set_parts(&[5, 5, 7, 1]);

@@ -188,7 +188,8 @@ pub async fn set_retention(caller: &Caller, input: PutObjectRetentionInput) -> S
     let bypasses = input.bypass_governance_retention == Some(true) && caller.grant.role == Role::Admin;
     let govern = |object: &Object| {
         let holds = object.description.holds;
-        if holds.governed_until_ms > now_ms().max(until_ms) && !bypasses {
+        // Even if it seems to have run out: the endpoint's clock is only one.
+        if holds.governed_until_ms > until_ms && !bypasses {
             return Err(s3_error!(AccessDenied, "only an administrator who bypasses governance can shorten it"));
         }
         // The hold makes way only for a lock that lasts as long.

@@ -41,7 +41,12 @@ pub struct Object {
 
 impl From<Root> for Object {
     fn from(root: Root) -> Self {
-        Self { description: Description::of(&root).unwrap_or_else(|| Description::of_a_backup(&root)), root }
+        let mut description = Description::of(&root).unwrap_or_else(|| Description::of_a_backup(&root));
+        // Holds that the grid does not keep have been released, or were made up by the root's writer.
+        if description.holds.until_ms() > root.held_until_ms {
+            description.holds = Default::default();
+        }
+        Self { description, root }
     }
 }
 
