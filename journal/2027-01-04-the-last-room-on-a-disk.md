@@ -23,9 +23,10 @@ With the claims (`e659426`), the run with 24 MiB failed no disk in three tries. 
 Not built: letting a failed disk delete. Its journal could then bring back pieces of a deleted file. And a file of
 ballast, which is the same reserve at the price of writing it. Checkpoints take no claim; the reserve has room for them.
 
-## What is left
+## The manifest
 
-A story in the simulator, with 48 backups of tiny blocks at once on disks of 1 MiB, still fails disks. We did not find
-which write does it; there manifests, verdicts and checkpoints, which take no claim, outweigh the fragments. The story
-takes two minutes and does not pass, so it is not among the tests. It is in `e659426`, as
-`writes_that_are_in_flight_when_the_grid_fills_fail_no_disk`. So the claim for batches has no test of its own yet.
+A story in the simulator, with 48 backups of tiny blocks at once on disks of 1 MiB, still failed disks, and for a while it was
+left out. The write was a manifest of 465 KB, which took no claim: it fitted into the journal of all 12 peers and then not into
+their logs, and every new mount failed on it again. A batch with blocks now claims for its manifest too, and one that is alone
+must still leave a thirty-second. The story passes as it was written, in 112 s, so it is marked to be ignored, and a smaller
+one that failed before runs in its place. Batches of records alone, such as verdicts, still take no claim.

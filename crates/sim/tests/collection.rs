@@ -108,3 +108,27 @@ fn a_compaction_that_finds_no_room_waits_and_fails_no_disk() {
     grid.collect();
     assert_eq!(grid.restore("kept"), Ok(kept));
 }
+
+/// The blocks are tiny, so a batch's manifest outweighs its fragments.
+fn fill_at_once(disk_bytes: u64, backups: usize, bytes: usize) {
+    let grid = SimGrid::new(7, Shape { nodes: 12, disk_bytes, ..Shape::default() });
+    let ledger = grid.data(5_000);
+    grid.back_up("ledger", &ledger);
+    let begin = |number| grid.begin_back_up(&format!("filler {number}"), &grid.data(bytes), Duration::ZERO);
+    let backups: Vec<_> = (0..backups).map(begin).collect();
+    assert!(backups.into_iter().filter_map(|backup| grid.finish(backup).err()).count() > 0, "the grid has filled");
+    let status = grid.call(&grid.nodes()[0], async |gateway| gateway.status().await).unwrap();
+    assert!(status.nodes.iter().all(|node| node.failed_disks == 0));
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
+}
+
+#[test]
+#[ignore = "takes two minutes"]
+fn writes_that_are_in_flight_when_the_grid_fills_fail_no_disk() {
+    fill_at_once(1 << 20, 48, 400_000);
+}
+
+#[test]
+fn a_manifest_that_has_no_room_fails_no_disk() {
+    fill_at_once(128 << 10, 6, 400_000);
+}

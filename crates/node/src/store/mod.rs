@@ -162,12 +162,17 @@ impl Store {
 
     /// Leaders hear that a disk is full only after their next batch, and all of them may send one at once.
     pub fn claim_for_batch(&self, bytes: usize) -> Result<Claim, Fault> {
+        let no_room = || Fault::Disk("it has no room for the batch".into());
         // It may pass through the journal.
         match self.volume.claim(2 * bytes as u64, 16) {
             Ok(claim) => Ok(claim),
             // That ends the term, and the next takes no new blocks.
-            Err(_) if self.is_full() => Err(Fault::Disk("it has no room for the batch".into())),
-            Err(claim) if claim.is_alone => Ok(claim),
+            Err(_) if self.is_full() => Err(no_room()),
+            // No wait would help. It may take more of the reserve, but never more than there is.
+            Err(claim) if claim.is_alone => {
+                drop(claim);
+                self.volume.claim(2 * bytes as u64, 32).map_err(|_| no_room())
+            }
             Err(_) => Err(Fault::NotNow("other batches may take the disk's last room".into())),
         }
     }
