@@ -65,7 +65,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(300), discover: true, chunking: Chunking::STANDARD, window_bytes: 40 << 20 }
+        Self { timeout: Duration::from_secs(300), discover: true, chunking: Chunking::STANDARD, window_bytes: 36 << 20 }
     }
 }
 

@@ -9,6 +9,7 @@ mod list;
 mod lock;
 mod log;
 pub mod orders;
+mod pipe;
 mod put;
 mod release;
 mod remove;

@@ -61,8 +61,11 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let bar = console::bar(file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len()));
     let progress = options.progress.clone();
 
-    let source = Source { is_wide_pipe: console::widen_pipe(&file), file };
-    let pieces = gridvault_os::pieces(source, client.options().piece_bytes());
+    let piece_bytes = client.options().piece_bytes();
+    let pieces: Box<dyn Iterator<Item = _> + Send> = match console::widen_pipe(&file) {
+        true => Box::new(super::pipe::pieces(file, piece_bytes)?),
+        false => Box::new(gridvault_os::pieces(file, piece_bytes)),
+    };
     let started = Instant::now();
     let update = |bar: &indicatif::ProgressBar| {
         bar.set_position(progress.done_bytes());
@@ -101,24 +104,5 @@ fn open(path: Option<&Path>) -> anyhow::Result<File> {
             File::open(path).with_context(|| format!("cannot open {}", path.display()))
         }
         None => Ok(io::stdin().as_fd().try_clone_to_owned().context("cannot read stdin")?.into()),
-    }
-}
-
-/// `tar` and `pg_dump` write a few KiB at a time, and would have to wake us for each. So a pipe is left to fill a little.
-struct Source {
-    file: File,
-    is_wide_pipe: bool,
-}
-
-impl io::Read for Source {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        const PLENTY_BYTES: usize = 256 << 10;
-        /// Too short for any but the fastest writer to fill the pipe, and that one gives plenty.
-        const PAUSE: Duration = Duration::from_micros(250);
-        let bytes = self.file.read(into)?;
-        if self.is_wide_pipe && into.len() > PLENTY_BYTES && (1..PLENTY_BYTES).contains(&bytes) {
-            std::thread::sleep(PAUSE);
-        }
-        Ok(bytes)
     }
 }
