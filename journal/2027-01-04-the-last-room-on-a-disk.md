@@ -21,12 +21,25 @@ With the claims (`e659426`), the run with 24 MiB failed no disk in three tries. 
 267 to 271 MiB, and took writes again.
 
 Not built: letting a failed disk delete. Its journal could then bring back pieces of a deleted file. And a file of
-ballast, which is the same reserve at the price of writing it. Checkpoints take no claim; the reserve has room for them.
+ballast, which is the same reserve at the price of writing it.
 
-## The manifest
+## Tiny blocks
 
-A story in the simulator, with 48 backups of tiny blocks at once on disks of 1 MiB, still failed disks, and for a while it was
-left out. The write was a manifest of 465 KB, which took no claim: it fitted into the journal of all 12 peers and then not into
-their logs, and every new mount failed on it again. A batch with blocks now claims for its manifest too, and one that is alone
-must still leave a thirty-second. The story passes as it was written, in 112 s, so it is marked to be ignored, and a smaller
-one that failed before runs in its place. Batches of records alone, such as verdicts, still take no claim.
+A story with 48 backups of tiny blocks at once, on disks of 1 MiB, still failed disks. It was taken out of the tests
+for a while, which was wrong, and is back unchanged: `writes_that_are_in_flight_when_the_grid_fills_fail_no_disk`.
+
+The write was one batch's manifest: 465,071 bytes, once in the journal and once in the log, on a disk that was 14% full.
+The claim counted only the fragments. Counting the manifest too (`77b5768`) saved the disks, but a refusal ends the term,
+and the next leader may build the same batch again, since the disk is not full. The story then passed in 112 s. So:
+
+- A peer's reply to a batch says how many bytes it can spare, and no longer only whether it is full. The figure leaves
+  the headroom for a checkpoint.
+- A leader builds no batch beyond the least of those figures. Blocks that do not fit wait for the next batch, and are
+  refused as `Full` if they do not fit in that alone. Before, all that had been let in was written, up to 32 MiB.
+- The claim remains for several leaders who go by the same figure. A batch that is alone must leave a thirty-second.
+- Each piece of a checkpoint takes a claim, which must leave a sixty-fourth.
+
+The price: one request that needs more than a sixteenth of a file system may be refused before the disk counts as full.
+
+Still without a claim are batches with no fragments, logs that are copied or trimmed, promises and maps. Refusing
+those would stop a full grid from deleting, so they live on the reserve.

@@ -29,6 +29,8 @@ pub struct Inventory {
     /// The disk has joined the term of the leader that asked.
     pub joined: bool,
     pub full: bool,
+    /// What a batch's new blocks may take of it.
+    pub spare_bytes: u64,
     pub containers: BTreeMap<ContainerId, Held>,
     /// As [`Held::checked`], for the log and its checkpoint. `None` while the disk lacks any run of that.
     pub log_checked: Option<u64>,
@@ -40,7 +42,16 @@ pub struct Inventory {
 impl Inventory {
     pub fn empty(mount: Mount) -> Self {
         let (containers, checkpoint) = Default::default();
-        Self { mount, joined: false, full: false, containers, log_checked: None, log_bytes: 0, checkpoint }
+        Self {
+            mount,
+            joined: false,
+            full: false,
+            spare_bytes: 0,
+            containers,
+            log_checked: None,
+            log_bytes: 0,
+            checkpoint,
+        }
     }
 
     fn whole(&self, id: ContainerId, container: &Container) -> Option<Held> {

@@ -123,7 +123,6 @@ fn fill_at_once(disk_bytes: u64, backups: usize, bytes: usize) {
 }
 
 #[test]
-#[ignore = "takes two minutes"]
 fn writes_that_are_in_flight_when_the_grid_fills_fail_no_disk() {
     fill_at_once(1 << 20, 48, 400_000);
 }
@@ -131,4 +130,25 @@ fn writes_that_are_in_flight_when_the_grid_fills_fail_no_disk() {
 #[test]
 fn a_manifest_that_has_no_room_fails_no_disk() {
     fill_at_once(128 << 10, 6, 400_000);
+}
+
+/// Their records outweigh their fragments, and four leaders draw on the room of the same disks.
+#[test]
+fn r13_a_grid_that_is_full_of_tiny_blocks_collects_them_and_takes_backups_again() {
+    let mut shape = Shape { nodes: 12, disk_bytes: 1 << 20, ..Shape::default() };
+    shape.settings.slots_per_node = 4;
+    let grid = SimGrid::new(7, shape);
+    let ledger = grid.data(5_000);
+    grid.back_up("ledger", &ledger);
+    let names: Vec<_> = (0..24).map(|number| format!("filler {number}")).collect();
+    let backups: Vec<_> =
+        names.iter().map(|name| grid.begin_back_up(name, &grid.data(60_000), Duration::ZERO)).collect();
+    let made: Vec<_> = backups.into_iter().filter_map(|backup| grid.finish(backup).ok()).collect();
+    grid.assert_reached("blocks that were waiting when a disk filled");
+
+    made.iter().for_each(|root| grid.retire(root.key.as_str()));
+    grid.collect();
+    grid.back_up("tuesday", &grid.data(60_000));
+    assert!(grid.settle().nodes.iter().all(|node| node.failed_disks == 0));
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
 }

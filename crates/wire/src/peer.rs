@@ -84,10 +84,10 @@ pub struct Fragments {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Room {
-    Enough,
-    /// The leader should take no new blocks. What it does send is still stored, out of the disk's reserve.
-    Full,
+pub struct Room {
+    /// What the next batch's new blocks may take of the disk, and 0 if that is full. Other records are still stored,
+    /// out of its reserve.
+    pub spare_bytes: u64,
 }
 
 /// R7: succeeds if the disk has joined the term and has not been fenced.

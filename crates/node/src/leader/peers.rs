@@ -22,7 +22,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault, Request,
-    peer::{Append, Confirm, Fragments, Join, Joined, Room, Seat},
+    peer::{Append, Confirm, Fragments, Join, Joined, Seat},
 };
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
@@ -43,7 +43,7 @@ pub struct Peers {
     /// An owner that was down when the term was made can never join it.
     pub mounted: [bool; SLOTS],
     joined: watch::Sender<[bool; SLOTS]>,
-    full: [AtomicBool; SLOTS],
+    spare_bytes: [AtomicU64; SLOTS],
     broken: AtomicBool,
     wait: Mutex<Option<Wait>>,
     lateness: Mutex<Lateness>,
@@ -68,7 +68,7 @@ impl Peers {
             seats: std::array::from_fn(seat),
             mounted: slots.each_ref().map(|slot| slot.mount.is_some()),
             joined: watch::Sender::default(),
-            full: Default::default(),
+            spare_bytes: [u64::MAX; SLOTS].map(AtomicU64::new),
             broken: AtomicBool::new(false),
             wait: Mutex::new(None),
             lateness: Mutex::new(Lateness::new()),
@@ -121,7 +121,7 @@ impl Peers {
         let began = Instant::now();
         let append = async |request: Append| {
             let slot = usize::from(request.seat.slot);
-            self.note_full(slot, self.insist(request.seat, &request).await? == Room::Full);
+            self.note_room(slot, self.insist(request.seat, &request).await?.spare_bytes);
             self.heard_from(slot, None);
             Ok::<_, Fault>(began.elapsed())
         };
@@ -194,12 +194,17 @@ impl Peers {
         self.broken.load(Relaxed)
     }
 
-    pub fn note_full(&self, slot: usize, full: bool) {
-        self.full[slot].store(full, Relaxed);
+    pub fn note_room(&self, slot: usize, spare_bytes: u64) {
+        self.spare_bytes[slot].store(spare_bytes, Relaxed);
+    }
+
+    /// What a batch's new blocks may take of each disk, going by what the fullest last said.
+    pub fn spare_bytes(&self) -> u64 {
+        self.spare_bytes.iter().map(|spare| spare.load(Relaxed)).min().unwrap_or(0)
     }
 
     pub fn any_full(&self) -> bool {
-        self.full.iter().any(|full| full.load(Relaxed))
+        self.spare_bytes() == 0
     }
 
     /// The slots that keep the chain waiting, and whether so many do that the fault may be the leader's own.

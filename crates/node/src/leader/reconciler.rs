@@ -233,7 +233,7 @@ impl Leader {
             if had_joined[slot] && !inventory.joined {
                 self.peers.give_up(&Fault::Misdirected);
             }
-            self.peers.note_full(slot, inventory.full);
+            self.peers.note_room(slot, inventory.spare_bytes);
             (holdings[slot].owner, holdings[slot].silent) = (Some(inventory), false);
         }
         let heard = holdings.iter().filter(|slot| slot.owner.is_some()).count();

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
-use gridvault_api::Pace;
+use gridvault_api::{Error, Pace};
 use gridvault_block::{Address, Epoch, Origin};
 use gridvault_protocol::{
     SLOTS,
@@ -28,6 +28,8 @@ const WORTHWHILE_BYTES: usize = 4 << 20;
 /// A record costs a leader about as much time as this many bytes of a block. Without it, a batch of tiny blocks would
 /// take a second.
 const RECORD_WEIGHT: usize = 1024;
+/// A block's record is no longer than this, besides its children.
+const BLOCK_RECORD_BYTES: u64 = 128;
 /// Applying more than this takes milliseconds, for which the node's other work should not wait.
 const MAX_QUICK_RECORDS: usize = 512;
 const MAX_WAITING_BYTES: usize = 32 << 20;
@@ -64,6 +66,12 @@ impl Item {
                 Self::Record(_) => 0,
             }
     }
+
+    /// The room that it needs on each disk. All may pass through the journal, and a record calls for headroom too.
+    fn disk_bytes(&self) -> u64 {
+        let Self::Block { shape, coded, .. } = self else { return 0 };
+        2 * u64::from(coded.payload.fragment_bytes()) + 3 * (BLOCK_RECORD_BYTES + 32 * shape.children().len() as u64)
+    }
 }
 
 /// What came of an item, and where its fragments went if they were stored.
@@ -72,7 +80,7 @@ pub type Applied = (Outcome, Option<Location>);
 pub struct Proposal {
     items: Vec<Item>,
     pace: Pace,
-    reply: oneshot::Sender<Vec<Applied>>,
+    reply: oneshot::Sender<Result<Vec<Applied>, Fault>>,
     room: OwnedSemaphorePermit,
 }
 
@@ -154,7 +162,7 @@ impl Leader {
             applied.await.ok()
         };
         let applied = within(PATIENCE, "a supernode's peers", self.tasks.unless_ended(propose)).await?;
-        applied.flatten().ok_or(Fault::Fenced)
+        applied.flatten().unwrap_or(Err(Fault::Fenced))
     }
 
     pub(super) async fn record(&self, record: Record) -> Result<Outcome, Fault> {
@@ -173,11 +181,12 @@ impl Leader {
     ) -> Result<Infallible, Fault> {
         let mut closing = self.sequencer.closing.subscribe();
         let mut beat = Beat::new();
+        let mut left_over = None;
         loop {
             let closing_at = *closing.borrow_and_update();
             if let Some(position) = closing_at {
                 // Those who are waiting go on to the next leader at once.
-                drop(proposals);
+                drop((proposals, left_over));
                 let link = Link { position, previous: state.position };
                 self.peers.close(link).await;
                 gridvault_protocol::mark("a term that is handed over");
@@ -186,14 +195,24 @@ impl Leader {
             let mut next = tokio::select! {
                 biased;
                 _ = closing.changed() => continue,
+                proposal = async { left_over.take() }, if left_over.is_some() => proposal,
                 proposal = proposals.recv() => Some(proposal.ok_or(Fault::Fenced)?),
                 () = tokio::time::sleep(IDLE), if state.index.has_tail() => None,
             };
             let mut batch = Batch::default();
             let mut waiting = Vec::new();
             let mut due = beat.next(self.context.host.wall_clock_ms());
-            while let Some(Proposal { items, pace, reply, room }) = next {
-                if !reply.is_closed() {
+            while let Some(proposal) = next {
+                let fits = self.find_room(&mut batch, &state, &proposal.items);
+                if !fits && !waiting.is_empty() {
+                    left_over = Some(proposal);
+                    break;
+                }
+                let Proposal { items, pace, reply, room } = proposal;
+                if !fits {
+                    gridvault_protocol::mark("blocks that were waiting when a disk filled");
+                    drop(reply.send(Err(Error::Full.into())));
+                } else if !reply.is_closed() {
                     let placed: Vec<_> = items.into_iter().map(|item| self.add(&mut batch, &state, item)).collect();
                     batch.weight += room.num_permits();
                     waiting.push((reply, placed, room));
@@ -213,9 +232,20 @@ impl Leader {
             let mut outcomes = self.commit(&mut state, batch, pace).await?.into_iter();
             for (reply, placed, _room) in waiting {
                 let applied = placed.into_iter().zip(&mut outcomes).map(|(location, outcome)| (outcome, location));
-                drop(reply.send(applied.collect()));
+                drop(reply.send(Ok(applied.collect())));
             }
         }
+    }
+
+    /// R13: thousands of blocks may have been let in before a disk said that it was nearly full.
+    fn find_room(&self, batch: &mut Batch, state: &State, items: &[Item]) -> bool {
+        let disk_bytes = batch.disk_bytes + items.iter().map(Item::disk_bytes).sum::<u64>();
+        let is_new = |item: &Item| matches!(item, Item::Block { address, .. } if !self.is_sound(state, address));
+        if disk_bytes > self.peers.spare_bytes() {
+            return !items.iter().any(is_new);
+        }
+        batch.disk_bytes = disk_bytes;
+        true
     }
 
     /// Adds one record, and returns where the item's fragments go if they are needed.
@@ -279,6 +309,7 @@ struct Batch {
     blocks: Vec<(Location, Coded)>,
     addresses: BTreeSet<Address>,
     weight: usize,
+    disk_bytes: u64,
 }
 
 impl Batch {

@@ -219,8 +219,11 @@ impl Peer {
     }
 
     async fn write_piece(&self, file: FileName, offset: u64, piece: bytes::Bytes) -> Result<(), Fault> {
+        let room = self.store.claim_for_checkpoint(piece.len())?;
         let write = move |volume: &Volume| {
+            let _room = room;
             volume.write(file, offset, &piece)?;
+            volume.measure_space();
             if offset > 0 && offset.is_multiple_of(SYNC_EVERY_BYTES) { volume.sync(file) } else { Ok(()) }
         };
         self.store.run(write).await

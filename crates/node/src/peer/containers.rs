@@ -65,8 +65,8 @@ pub(crate) fn container_file(volume: &Volume, prefix: Prefix, container: Contain
 impl Peer {
     pub async fn take_inventory(self: Arc<Self>, TakeInventory(seat): TakeInventory) -> Result<Inventory, Fault> {
         self.claim(&seat).await?;
-        let (mount, full) = (self.store.mount, self.store.is_full());
-        let mut inventory = Inventory { full, ..Inventory::empty(mount) };
+        let (mount, spare_bytes) = (self.store.mount, self.store.spare_bytes());
+        let mut inventory = Inventory { full: spare_bytes == 0, spare_bytes, ..Inventory::empty(mount) };
         for chain in seat.prefix.lineage() {
             for (file, length) in self.store.volume.files_of(chain) {
                 if let ChainFile::Container(id, slot) = file

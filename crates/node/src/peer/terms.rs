@@ -189,6 +189,6 @@ impl Peer {
     }
 
     fn room(&self) -> Room {
-        if self.store.is_full() { Room::Full } else { Room::Enough }
+        Room { spare_bytes: self.store.spare_bytes() }
     }
 }

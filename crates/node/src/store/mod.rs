@@ -31,6 +31,10 @@ use crate::tasks::Tasks;
 /// Raised with every change to the files that an older node would misread.
 const FORMAT: u32 = 2;
 const MAX_WAITING_COMMITS: usize = 1024;
+/// Each kind of write leaves this part of the file system. Those that lead to more space may go further.
+const LEFT_BY_BATCHES: u64 = 16;
+const LEFT_BY_CONTAINERS: u64 = 32;
+const LEFT_BY_CHECKPOINTS: u64 = 64;
 
 #[derive(Serialize, Deserialize)]
 struct Identity {
@@ -160,18 +164,24 @@ impl Store {
             || space.free_bytes < GIB.min(space.total_bytes / 8) + headroom
     }
 
+    /// What a batch may take and still leave the headroom for a checkpoint. It is 0 just when the disk is full.
+    pub fn spare_bytes(&self) -> u64 {
+        let spare = self.volume.room(LEFT_BY_BATCHES).saturating_sub(2 * self.volume.state_bytes());
+        if self.is_full() { 0 } else { spare.max(1) }
+    }
+
     /// Leaders hear that a disk is full only after their next batch, and all of them may send one at once.
     pub fn claim_for_batch(&self, bytes: usize) -> Result<Claim, Fault> {
         let no_room = || Fault::Disk("it has no room for the batch".into());
         // It may pass through the journal.
-        match self.volume.claim(2 * bytes as u64, 16) {
+        match self.volume.claim(2 * bytes as u64, LEFT_BY_BATCHES) {
             Ok(claim) => Ok(claim),
-            // That ends the term, and the next takes no new blocks.
+            // That ends the term, and the next begins by hearing how much room there is.
             Err(_) if self.is_full() => Err(no_room()),
             // No wait would help. It may take more of the reserve, but never more than there is.
             Err(claim) if claim.is_alone => {
                 drop(claim);
-                self.volume.claim(2 * bytes as u64, 32).map_err(|_| no_room())
+                self.volume.claim(2 * bytes as u64, LEFT_BY_CONTAINERS).map_err(|_| no_room())
             }
             Err(_) => Err(Fault::NotNow("other batches may take the disk's last room".into())),
         }
@@ -180,9 +190,16 @@ impl Store {
     /// A container may take more of the reserve than a batch, since compaction is what frees space.
     pub async fn claim_for_container(&self, bytes: usize) -> Result<Claim, Fault> {
         self.measure_space().await;
-        self.volume.claim(bytes as u64, 32).map_err(|_| {
+        self.volume.claim(bytes as u64, LEFT_BY_CONTAINERS).map_err(|_| {
             gridvault_protocol::mark("a container that has no room");
             Fault::NotNow("the disk has no room for a container".into())
+        })
+    }
+
+    pub fn claim_for_checkpoint(&self, bytes: usize) -> Result<Claim, Fault> {
+        self.volume.claim(bytes as u64, LEFT_BY_CHECKPOINTS).map_err(|_| {
+            gridvault_protocol::mark("a checkpoint that has no room");
+            Fault::NotNow("the disk has no room for a checkpoint".into())
         })
     }
 

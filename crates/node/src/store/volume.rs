@@ -34,7 +34,7 @@ pub struct Volume {
     files: Arc<dyn Files>,
     counters: Arc<Counters>,
     ledger: Mutex<Ledger>,
-    /// By the fragments that are being written just now.
+    /// By the batches, containers and checkpoints that are being written just now.
     claimed_bytes: AtomicU64,
     failure: OnceLock<io::Error>,
 }
@@ -167,12 +167,18 @@ impl Volume {
         Ok(())
     }
 
-    /// Room for a write, if that and all others under way would leave `1 / share` of the file system, or enough of a
-    /// large one. A write must be refused before it fails: a failed disk deletes nothing, and never has room again.
+    /// What is free besides `1 / share` of the file system, or enough of a large one.
+    pub fn room(&self, share: u64) -> u64 {
+        let space = self.space();
+        space.free_bytes.saturating_sub(space.total_bytes.min(8 << 30) / share)
+    }
+
+    /// Succeeds if a write and all others under way fit in that room. A write must be refused before it fails: a failed
+    /// disk deletes nothing, and never has room again.
     pub fn claim(self: &Arc<Self>, bytes: u64, share: u64) -> Result<Claim, Claim> {
-        let (claimed, space) = (self.claimed_bytes.fetch_add(bytes, Relaxed) + bytes, self.space());
+        let claimed = self.claimed_bytes.fetch_add(bytes, Relaxed) + bytes;
         let claim = Claim { volume: self.clone(), bytes, is_alone: claimed == bytes };
-        if space.free_bytes >= claimed + space.total_bytes.min(8 << 30) / share { Ok(claim) } else { Err(claim) }
+        if claimed <= self.room(share) { Ok(claim) } else { Err(claim) }
     }
 
     pub fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {
