@@ -11,13 +11,17 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridvault_api::{Gateway, Order};
+use gridvault_api::{Gateway, Grant, NewToken, Order, Role, TokenKey, Until, Version};
 use gridvault_client::{Chunking, Client, Options, PutOptions};
 use gridvault_coordinator::{Coordinator, CoordinatorConfig, rebuild};
 use gridvault_node::{Node, NodeConfig};
 use gridvault_platform::{Host, Job, Lane, Network, Platform, ProcessUsage, Unreachable};
-use gridvault_protocol::map::{Card, Settings};
+use gridvault_protocol::{
+    map::{Card, Settings},
+    trend::Span,
+};
 use gridvault_sim::world::{Blow, Process, SimDisk, SimRegistry, World};
+use gridvault_wire::{ask, control::Recall};
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, RngSeed},
@@ -27,6 +31,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const COORDINATOR: &str = "coordinator";
 pub const DISK_BYTES: u64 = 16 << 20;
+pub const TOKEN_KEY: TokenKey = TokenKey([7; 32]);
 
 /// Runs `script` on virtual time. The same input gives the same run.
 pub fn simulate<T>(script: impl AsyncFnOnce(&Arc<World>) -> T) -> T {
@@ -148,6 +153,11 @@ impl Machine {
         Self::start(world, name, SimDisk::new(world, name.into(), DISK_BYTES), 0, tap).await.unwrap()
     }
 
+    /// As the bearer of a token has it.
+    pub fn gateway(&self, grant: Grant) -> Arc<dyn Gateway> {
+        self.node.gate(Some(TOKEN_KEY)).gateway(grant)
+    }
+
     /// What a reader of the disk would see just now.
     pub fn files(&self) -> Image {
         let files = self.disk.mount(&Process::new(&self.process.world, "reader")).files();
@@ -192,6 +202,26 @@ impl Grid {
         self.client.get_bytes(&self.client.look_up(&key.parse().unwrap(), None).await?).await
     }
 
+    /// Tokens, a lock, and the deeds that they leave in the log.
+    async fn administer(&self) {
+        let (name, admin) = (String::from("t"), self.machines[0].gateway(Grant::founder()));
+        let (prefix, domain, longest_lock) = ("p".into(), Some("d".into()), Some(Duration::from_secs(1)));
+        let token = NewToken {
+            request: 1,
+            name: name.clone(),
+            role: Role::Write,
+            prefix,
+            domain,
+            longest_lock,
+            room_bytes: None,
+        };
+        _ = admin.order(Order::CreateToken(token)).await;
+        _ = self.client.lock(&"b".parse().unwrap(), Version(1), Until::After(Duration::from_secs(60))).await;
+        _ = self.client.remove(&"b".parse().unwrap(), None).await;
+        _ = admin.order(Order::RevokeToken { name, serial: None }).await;
+        _ = admin.order(Order::ReadLog { after: Default::default() }).await;
+    }
+
     /// A few seconds in which every kind of message is sent. Any step may fail. `pause` is called between them.
     pub async fn live_a_little(&mut self, mut pause: impl FnMut(&Self)) {
         let world = self.machines[0].process.world.clone();
@@ -200,6 +230,7 @@ impl Grid {
         pause(self);
         _ = self.back_up("b", 4000).await;
         _ = self.client.remove(&"a".parse().unwrap(), None).await;
+        self.administer().await;
         _ = self.client.order(Order::Collect { audit: true }).await;
         rest(1000).await;
         pause(self);
@@ -224,6 +255,8 @@ impl Grid {
             _ = gateway.renew(receipts.into_iter().flatten().collect()).await;
         }
         let operator = Process::new(&world, "operator");
+        let network = tapped(&operator, self.tap.clone()).network;
+        _ = ask(&*network, COORDINATOR, &Recall(Span::Minutes), Duration::from_secs(1)).await;
         let registry = SimRegistry::new(&world, |_, _| {}).connect(&operator);
         _ = rebuild(tapped(&operator, self.tap.clone()), registry, vec![node_name(0)], false).await;
         pause(self);

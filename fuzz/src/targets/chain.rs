@@ -107,12 +107,15 @@ pub fn examine(state: &State) {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let requests = super::node::requests_to(3).into_iter().filter(|request| request[1] == Append::KIND);
+    let requests = super::node::requests().into_iter().filter(|request| request[1] == Append::KIND);
     let appends = requests.filter_map(|request| decode::<Append>(&request[2..]));
     let batches: Vec<Manifest> = appends.filter_map(|append| decode(&append.manifest)).collect();
     let (mut state, mut log, mut seeds) = (State::default(), Vec::new(), Vec::new());
+    let mut loadable = 0;
     for (index, manifest) in batches.iter().enumerate() {
         let parts = parts_of(&state, &log).unwrap_or(vec![Vec::new(); 4]);
+        let files = vec![parts.iter().flat_map(|part| seal(part)).collect()];
+        loadable += usize::from(open(&files, &parts[2], seal(&parts[3]).len()).is_some());
         let next = batches[index..].iter().take(4).map(|manifest| encode(&manifest.records));
         seeds.push(join(parts.into_iter().chain(next)));
         if manifest.link.previous == state.position {
@@ -120,5 +123,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
             log.push(manifest);
         }
     }
+    assert!(loadable > 0, "the seeds no longer follow the format of a run");
     seeds
 }

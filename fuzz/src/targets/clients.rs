@@ -5,15 +5,15 @@ use std::{sync::Arc, time::Duration};
 use arbitrary::{Arbitrary, Unstructured};
 use bytes::Bytes;
 use gridvault_api::{
-    Condition, Gateway, Health, Key, ListRequest, NewBlock, Order, Pace, RequestId, Result, Retention, Retire,
-    RootRequest, Version,
+    Amendment, Condition, DeedId, Gateway, Grant, Health, Key, ListRequest, NewBlock, NewToken, Order, Pace, RequestId,
+    Result, Retention, Retire, Role, RootRequest, Serial, Ticket, Until, Version,
 };
 use gridvault_block::{Address, Codec, Domain, Epoch, Origin, Packed, Receipt};
 use gridvault_protocol::map::Settings;
 use tokio::time::sleep;
 
 use crate::{
-    grid::{Grid, node_name, settings, simulate},
+    grid::{Grid, Machine, TOKEN_KEY, node_name, settings, simulate},
     input::extreme,
 };
 
@@ -94,6 +94,29 @@ enum Call {
         forget: bool,
     },
     Wait(u8),
+    Claim(u8, Number),
+    Lock {
+        key: u8,
+        version: Number,
+        until: (bool, Number),
+    },
+    Amend {
+        key: u8,
+        version: Number,
+        metadata: Number,
+        held_until: Number,
+    },
+    /// With `bear`, the later calls are made under it.
+    Token {
+        name: u8,
+        role: u8,
+        confined: bool,
+        longest_lock: Option<Number>,
+        room: Option<Number>,
+        bear: bool,
+    },
+    Revoke(u8, Option<Number>),
+    ReadLog(Number, Number),
 }
 
 fn key(number: u8) -> Key {
@@ -101,12 +124,27 @@ fn key(number: u8) -> Key {
     key.parse().unwrap()
 }
 
-struct Enemy {
+/// One that does nothing.
+fn blank_request(id: u8, epoch: Epoch, key: Key) -> RootRequest {
+    RootRequest {
+        id: RequestId([id; 16]),
+        epoch,
+        key,
+        retain: None,
+        retire: None,
+        only_if: None,
+        lock: None,
+        amend: None,
+    }
+}
+
+struct Enemy<'a> {
+    machine: &'a Machine,
     gateway: Arc<dyn Gateway>,
     receipts: Vec<Receipt>,
 }
 
-impl Enemy {
+impl Enemy<'_> {
     fn held(&self, Held(back): Held) -> Receipt {
         self.receipts[self.receipts.len() - 1 - usize::from(back) % self.receipts.len()]
     }
@@ -173,28 +211,17 @@ impl Enemy {
                     only_if,
                     lock: (id % 8 == 7).then_some(gridvault_api::Lock {
                         version: (id % 16 == 7).then_some(Version(1)),
-                        until: gridvault_api::Until::After(std::time::Duration::from_secs(epoch.get())),
+                        until: Until::After(Duration::from_secs(epoch.get())),
                     }),
                     amend: None,
                 };
                 gateway.write_root(request).await?;
             }
             Call::Roots(held, keys) => {
-                let (receipt, id) = (self.held(held), RequestId([keys; 16]));
+                let receipt = self.held(held);
                 for key in (0..keys % 8).map(key) {
                     let retain = Some(Retention { receipt, metadata: Bytes::new() });
-                    gateway
-                        .write_root(RootRequest {
-                            id,
-                            epoch: receipt.epoch,
-                            key,
-                            retain,
-                            retire: None,
-                            only_if: None,
-                            lock: None,
-                            amend: None,
-                        })
-                        .await?;
+                    gateway.write_root(RootRequest { retain, ..blank_request(keys, receipt.epoch, key) }).await?;
                 }
             }
             Call::LookUp(name, version) => {
@@ -216,6 +243,48 @@ impl Enemy {
                 gateway.order(if forget { Order::Forget { node } } else { Order::Drain { node } }).await?;
             }
             Call::Wait(time) => sleep(Duration::from_millis(time.into())).await,
+            Call::Claim(byte, times) => drop(gateway.claim(vec![Address([byte; 32]); times.count()]).await?),
+            Call::Lock { key: name, version, until: (at, time) } => {
+                let until =
+                    if at { Until::At { time_ms: time.get() } } else { Until::After(Duration::from_secs(time.get())) };
+                let lock = Some(gridvault_api::Lock { version: Some(Version(version.get())), until });
+                gateway
+                    .write_root(RootRequest { lock, ..blank_request(time.0, self.held(Held(0)).epoch, key(name)) })
+                    .await?;
+            }
+            Call::Amend { key: name, version, metadata, held_until } => {
+                let amend = Some(Amendment {
+                    version: Version(version.get()),
+                    was: Bytes::new(),
+                    metadata: vec![0; metadata.count()].into(),
+                    held_until_ms: held_until.get(),
+                });
+                let blank = blank_request(held_until.0, self.held(Held(0)).epoch, key(name));
+                gateway.write_root(RootRequest { amend, ..blank }).await?;
+            }
+            Call::Token { name, role, confined, longest_lock, room, bear } => {
+                let token = NewToken {
+                    request: name.into(),
+                    name: format!("t{}", name % 4),
+                    role: [Role::Read, Role::Append, Role::Write, Role::Admin][usize::from(role % 4)],
+                    prefix: if confined { "k1".into() } else { String::new() },
+                    domain: (role >= 192).then(|| "d".into()),
+                    longest_lock: longest_lock.map(|seconds| Duration::from_secs(seconds.get())),
+                    room_bytes: room.map(Number::get),
+                };
+                if let Ticket::Token(token) = gateway.order(Order::CreateToken(token)).await?
+                    && bear
+                {
+                    self.gateway = self.machine.gateway(TOKEN_KEY.verify(&token).expect("it is the grid's own"));
+                }
+            }
+            Call::Revoke(name, serial) => {
+                let serial = serial.map(|serial| Serial(serial.get() as u32));
+                gateway.order(Order::RevokeToken { name: format!("t{}", name % 4), serial }).await?;
+            }
+            Call::ReadLog(time, nonce) => {
+                gateway.order(Order::ReadLog { after: DeedId { time_ms: time.get(), nonce: nonce.get() } }).await?;
+            }
         }
         Ok(())
     }
@@ -233,7 +302,8 @@ pub fn run(input: &[u8]) {
     simulate(async |world| {
         let grid = Grid::start(world, 12, Settings { slots_per_node: 2, ..settings() }, Arc::new(|_| {})).await;
         let honest = grid.back_up("honest", 100).await.unwrap();
-        let mut enemy = Enemy { gateway: grid.machines[0].node.gateway(), receipts: Vec::new() };
+        let machine = &grid.machines[0];
+        let mut enemy = Enemy { machine, gateway: machine.gateway(Grant::founder()), receipts: Vec::new() };
         enemy.write(Vec::new(), Packed::raw(honest.clone().into()), 1).await.unwrap();
         for call in calls {
             _ = enemy.call(call).await;

@@ -112,6 +112,7 @@ pub fn run(input: &[u8]) {
         let (addresses, key) = (vec![Address([0; 32])], "key".parse().unwrap());
         match method {
             0 => drop(client.hello().await),
+            1 if manner & 2 != 0 => drop(client.claim(addresses).await),
             1 => drop(client.query(addresses).await),
             2 => drop(client.write(Vec::new(), gridvault_api::Pace::Bulk).await),
             3 => drop(client.renew(Vec::new()).await),
@@ -177,6 +178,14 @@ pub fn seeds() -> Vec<Vec<u8>> {
             WriteRootRequest { id: short, epoch: 1, key: key.clone(), retain, retire, ..Default::default() }
                 .encode_to_vec(),
         ),
+        (
+            10,
+            document(
+                r#"{"create_token": {"request": 1, "name": "t", "role": "write", "longest_lock": {"secs": 1, "nanos": 1}}}"#,
+            ),
+        ),
+        (10, document(r#"{"read_log": {"after": {"time_ms": 1, "nonce": 1}}}"#)),
+        (10, document(r#"{"token": "AEAAK.00"}"#)),
         (7, root.encode_to_vec()),
         (8, ListRequest { prefix: key, all_versions: true, after, limit: 1, ..Default::default() }.encode_to_vec()),
         (8, ListReply { roots: vec![root], more: true }.encode_to_vec()),

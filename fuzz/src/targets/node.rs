@@ -2,8 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
+use gridvault_block::{Address, Domain};
 use gridvault_platform::Service;
-use gridvault_wire::{Request, control::Probe, peer::Append};
+use gridvault_wire::{
+    Request,
+    control::Probe,
+    peer::{Append, Find, Seat},
+};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -11,7 +16,8 @@ use crate::{
     input::{bodies, decode, encode, join, seal, split},
 };
 
-const NODE: usize = 3;
+/// It must be one of the first supernode's twelve peers, which the seeds of `chain` check.
+const NODE: usize = 2;
 
 pub fn run(input: &[u8]) {
     simulate(async |world| {
@@ -42,9 +48,9 @@ fn with_manifest(request: &[u8], change: impl Fn(&[u8]) -> Option<Vec<u8>>) -> V
 }
 
 /// Without heartbeats and repetitions.
-pub fn requests_to(node: usize) -> Vec<Vec<u8>> {
+pub fn requests() -> Vec<Vec<u8>> {
     let is_heartbeat = |message: &Message| message.kind == Probe::KIND && message.bytes.len() < 32;
-    let asked = RECORDING.messages.iter().filter(|message| message.callee == node_name(node) && !message.is_reply);
+    let asked = RECORDING.messages.iter().filter(|message| message.callee == node_name(NODE) && !message.is_reply);
     let mut requests = Vec::new();
     for message in asked.filter(|message| !is_heartbeat(message)) {
         let request = with_manifest(&message.bytes, |frame| Some(bodies(frame)?.concat()));
@@ -56,12 +62,17 @@ pub fn requests_to(node: usize) -> Vec<Vec<u8>> {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let requests = requests_to(NODE);
+    let requests = requests();
     let beginnings = [4, 8, 16, 32, 64].map(|count| join(requests.iter().take(count).cloned()));
     // The first map and the first term, then one request of each kind that any node was sent.
     let asked = RECORDING.messages.iter().filter(|message| !message.is_reply).map(|message| message.bytes.to_vec());
     let kinds: std::collections::BTreeMap<_, _> =
         asked.chain(requests.iter().rev().cloned()).map(|bytes| (bytes[1], bytes)).collect();
     let singles = kinds.into_values().map(|last| join(requests.iter().take(4).cloned().chain([last])));
-    singles.chain(beginnings).collect()
+    // A grid that has its leaders never asks this.
+    let first_batch = requests.iter().find(|request| request[1] == Append::KIND).expect("the node is a peer");
+    let Seat { holder, prefix, .. } = decode(&first_batch[2..]).unwrap();
+    let find = Find { holder, prefix, domain: Domain::SHARED, addresses: vec![Address([0; 32])] };
+    let find = join(requests.iter().take(16).cloned().chain([encode(&(gridvault_wire::VERSION, Find::KIND, find))]));
+    singles.chain(beginnings).chain([find]).collect()
 }
