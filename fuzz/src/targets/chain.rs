@@ -9,7 +9,7 @@ use gridvault_protocol::{
     checkpoint::{Checkpoint, Delta, Reader, Run, Writer},
     frame,
     locate::{Mentions, Search},
-    manifest::{Link, Manifest},
+    manifest::{Link, Manifest, Record},
     map::Position,
     round::{Changes, Phase, Round},
     state::State,
@@ -26,7 +26,7 @@ pub fn run(input: &[u8]) {
     let [entries, children, rest, directory, batches @ ..] = &split(input)[..] else { return };
     let mut files = vec![[entries, children, rest, directory].map(|part| seal(part)).concat()];
     let loaded = open(&files, rest, seal(directory).len());
-    let kept = usize::from(loaded.is_some());
+    let mut kept = usize::from(loaded.is_some());
     let (mut state, last) = loaded.unwrap_or_default();
     let addresses: Vec<_> = state.index.range(..).map(|(address, _)| address).collect();
     let found = last.whereabouts(&reader(&files), &addresses).unwrap_or_default();
@@ -35,6 +35,12 @@ pub fn run(input: &[u8]) {
     for records in batches.iter().filter_map(|batch| decode(batch)) {
         let position = Position { number: state.position.number.wrapping_add(1), ..state.position };
         let manifest = Manifest { link: Link { position, previous: state.position }, records };
+        // The children of a split keep their parent's runs. A chain that widened again would find dropped entries there.
+        let opened = |record: &Record| if let Record::Open { prefix, .. } = record { Some(*prefix) } else { None };
+        let prefixes: Vec<_> = [state.prefix].into_iter().chain(manifest.records.iter().filter_map(opened)).collect();
+        if !prefixes.is_sorted_by(|before, after| before.covers(*after)) {
+            kept = 0;
+        }
         state.apply(&manifest);
         search.scan(&manifest);
         mentions.scan(0, &manifest);
@@ -44,7 +50,6 @@ pub fn run(input: &[u8]) {
 
     // No leader widens its prefix, or stores a block that lies outside it.
     let is_sane = prefix.covers(state.prefix) && state.index.range(..).all(|(it, _)| state.prefix.contains(&it));
-    let kept = if prefix == state.prefix { kept } else { 0 };
     let writer = Writer::new(1, state.clone(), last, kept, delta);
     if let Some(checkpoint) = write(writer, &mut files).filter(|_| is_sane) {
         assert!(checkpoint.load(&reader(&files)).unwrap() == state, "R3: a checkpoint carries the whole state");

@@ -6,6 +6,7 @@ use gridvault_tls::{Acceptor, Authority, Connector, Credentials, Holder};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, duplex},
     runtime::{Builder, Runtime},
+    sync::oneshot,
 };
 
 static ENDS: LazyLock<(Runtime, Connector, Acceptor)> = LazyLock::new(|| {
@@ -20,9 +21,12 @@ pub fn run(input: &[u8]) {
     let Some((moment, input)) = input.split_first() else { return };
     let (runtime, connector, acceptor) = &*ENDS;
     let (mut near, far) = duplex(input.len() + (64 << 10));
+    let (accepted, until_accepted) = oneshot::channel::<()>();
     let stranger = async move {
         if moment % 3 == 0 {
             connector.connect(&mut near).await.unwrap();
+            // Bytes that came with the handshake's last would spoil that instead.
+            _ = until_accepted.await;
         }
         _ = near.write_all(input).await;
         _ = near.shutdown().await;
@@ -31,6 +35,7 @@ pub fn run(input: &[u8]) {
     let port = async {
         let stream = if moment % 3 == 1 { connector.connect(far).await } else { acceptor.accept(far).await };
         assert_eq!(stream.is_ok(), moment % 3 == 0, "only a member gets through");
+        drop(accepted);
         if let Ok(mut stream) = stream {
             assert!(stream.read(&mut [0; 100]).await.is_err(), "nothing can be forged");
         }
