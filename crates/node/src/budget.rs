@@ -83,3 +83,30 @@ impl Budget {
         None
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long it takes, to the nearest tenth of a second, to do a second's worth of work.
+    async fn tenths(urgency: Urgency, is_busy: bool) -> u64 {
+        let (budget, began) = (Budget::new(watch::channel(None).1), Instant::now());
+        for _ in 0..1000 {
+            if is_busy {
+                budget.yield_to_clients();
+            }
+            budget.spend(Settings::default().budget_bytes_per_second as usize / 1000, urgency).await;
+        }
+        // This waits until all of the debt is paid.
+        budget.spend(0, Urgency::Low).await;
+        (began.elapsed().as_secs_f64() * 10.0).round() as u64
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn r13_the_more_urgent_pay_less_and_all_give_way_to_backups() {
+        assert_eq!(tenths(Urgency::Normal, false).await, 10);
+        assert_eq!(tenths(Urgency::High, false).await, 5);
+        assert_eq!(tenths(Urgency::Critical, false).await, 1);
+        assert_eq!(tenths(Urgency::Normal, true).await, 30);
+    }
+}
