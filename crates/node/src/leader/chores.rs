@@ -70,7 +70,10 @@ impl Leader {
         let is_reexamination = |chore: &Chore| matches!(chore, Chore::Reexamine(_));
         let must = chores.iter().rposition(is_reexamination).map_or(0, |last| last + 1);
         let must = if chores.first().is_some_and(is_reexamination) { must } else { 0 };
-        let mut room = (state.index.len() / BLOCKS_PER_LISTED).max(LEAST_LISTED);
+        // A scheduled scrub comes last, is in no hurry, and is nearly always under way. So it holds less memory.
+        let unhurried = matches!(chores.first(), Some(Chore::Fill { urgency: Urgency::Low, .. }));
+        let at_once = if unhurried { 1 } else { CHORES_AT_ONCE };
+        let mut room = (state.index.len() / BLOCKS_PER_LISTED * at_once / CHORES_AT_ONCE).max(LEAST_LISTED);
         let fits = |chore: &&Chore| {
             let containers = containers_of(chore).iter().filter_map(|id| state.index.containers().get(id));
             let left = room.saturating_sub(containers.map(|container| container.blocks as usize).sum());
@@ -87,7 +90,7 @@ impl Leader {
         let (began, mut done) = (Instant::now(), Done::default());
         let (mut waiting, mut running) = (chores.iter().enumerate(), FuturesUnordered::new());
         loop {
-            while running.len() < CHORES_AT_ONCE
+            while running.len() < at_once
                 && let Some((_, chore)) = waiting.next().filter(|(index, _)| *index < must || began.elapsed() < shift)
             {
                 let (state, contents) = (&state, &contents);
@@ -296,6 +299,9 @@ fn list_contents(state: &State, containers: BTreeSet<ContainerId>) -> Contents {
             contents.entry(entry.location.container).or_default().push((address, entry.location));
         }
     }
-    contents.values_mut().for_each(|blocks| blocks.sort_unstable_by_key(|(_, location)| location.offset));
+    for blocks in contents.values_mut() {
+        blocks.sort_unstable_by_key(|(_, location)| location.offset);
+        blocks.shrink_to_fit();
+    }
     contents
 }
