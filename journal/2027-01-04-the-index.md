@@ -18,8 +18,8 @@ An address is 32 bytes and the digest of its packing 8, which leaves 24 for all 
 
 ## Three candidates
 
-`cargo run --release -p gridvault-protocol --example index_cost -- 4000000 packed|tree|disk` at e28a916, the last commit
-with all three (they came in 4bd53aa). Entries are like those of 64 KiB blocks. Three runs on a quiet machine, side by
+`cargo run --release -p gridvault-protocol --example index_cost -- 4000000 packed|tree|disk` at e28a916 (the other two
+came in 4bd53aa and went in 5358e11). Entries are like those of 64 KiB blocks. Three runs on a quiet machine, side by
 side; each lookup is of a random block, and so misses the processor's caches.
 
 | | Resident bytes a block | A hit, ns | A miss, ns | An insertion, µs | Reads for a hit |
