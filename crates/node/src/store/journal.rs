@@ -104,8 +104,9 @@ impl Bypassed {
     fn cut_off_if_torn(&self, volume: &Volume) -> io::Result<()> {
         let Some(length) = volume.length(self.name).filter(|length| *length > self.offset) else { return Ok(()) };
         let there = volume.read(self.name, self.offset, (length - self.offset).min(self.length.into()) as usize);
-        if there.is_ok_and(|bytes| xxh3_64(&bytes) == self.checksum) {
-            return Ok(());
+        if let Some(bytes) = there.ok().filter(|bytes| xxh3_64(bytes) == self.checksum) {
+            // After a failed sync they may be only in the cache, marked as clean, where no later sync would find them.
+            return volume.write(self.name, self.offset, &bytes);
         }
         gridvault_protocol::mark("a torn run that had bypassed the journal");
         volume.set_length(self.name, self.offset)
