@@ -72,7 +72,8 @@ fn rooms(size: usize) -> Rooms {
 pub struct Admission {
     room: Rooms,
     waiting: Rooms,
-    allowances: Mutex<BTreeMap<Serial, Weak<Allowance>>>,
+    /// By token and by the size of its part, since the S3 endpoint makes amendments as an administrator under any serial.
+    allowances: Mutex<BTreeMap<(Serial, usize), Weak<Allowance>>>,
 }
 
 /// One token's part of it.
@@ -100,12 +101,12 @@ impl Admission {
     }
 
     pub fn allowance(self: &Arc<Self>, grant: &Grant) -> Arc<Allowance> {
+        let parts = if grant.role == Role::Admin { 1 } else { PARTS };
         let mut allowances = self.allowances.lock();
-        if let Some(allowance) = allowances.get(&grant.serial).and_then(Weak::upgrade) {
+        if let Some(allowance) = allowances.get(&(grant.serial, parts)).and_then(Weak::upgrade) {
             return allowance;
         }
         allowances.retain(|_, allowance| allowance.strong_count() > 0);
-        let parts = if grant.role == Role::Admin { 1 } else { PARTS };
         let part = |whole: usize| Arc::new(Semaphore::new(whole / parts));
         let allowance = Arc::new(Allowance {
             whole: self.clone(),
@@ -115,7 +116,7 @@ impl Admission {
             connections: part(MOST_CONNECTIONS),
             calls: part(MOST_CALLS),
         });
-        allowances.insert(grant.serial, Arc::downgrade(&allowance));
+        allowances.insert((grant.serial, parts), Arc::downgrade(&allowance));
         allowance
     }
 }
@@ -169,5 +170,18 @@ struct Covered {
 impl AsRef<[u8]> for Covered {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_does_not_inherit_the_part_of_an_administrator_who_acts_for_it() {
+        let admission = Admission::new();
+        let _warden = admission.allowance(&Grant::founder());
+        let own = admission.allowance(&Grant { role: Role::Append, ..Grant::founder() });
+        assert_eq!(own.connections.available_permits(), MOST_CONNECTIONS / PARTS);
     }
 }
