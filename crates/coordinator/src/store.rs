@@ -7,6 +7,8 @@ use gridvault_protocol::map::Map;
 
 pub const MAP_KEY: &str = "map";
 const FORMAT: u8 = 2;
+/// A map names the same disks again and again. Below this level, zstd cannot remember thousands of them.
+const LEVEL: i32 = 3;
 const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Store {
@@ -62,7 +64,7 @@ impl Store {
 
 /// What the registry holds under [`MAP_KEY`].
 pub fn encode_map(map: &Map) -> Result<Vec<u8>, StoreError> {
-    let packed = zstd::bulk::compress(&postcard::to_stdvec(map).map_err(format_error)?, 1).map_err(format_error)?;
+    let packed = zstd::bulk::compress(&postcard::to_stdvec(map).map_err(format_error)?, LEVEL).map_err(format_error)?;
     Ok([&[FORMAT], &packed[..]].concat())
 }
 
