@@ -61,13 +61,14 @@ pub async fn keep_current(shared: &Shared, node: NodeId, outdated: &Notify) {
 
 /// Returns the version that the node then has.
 async fn deliver(shared: &Shared, node: NodeId, has: u64, map: &Arc<Map>) -> Result<u64, Fault> {
+    let slack = shared.watch.lock().slack.factor();
     // Even an empty one is worth sending. The heartbeat may be older than the last delivery.
     let (amend, endpoint) = (shared.history.lock().since(has), map.endpoint(node).ok_or(Fault::Misdirected)?);
-    let now = ask(shared.network(), endpoint, &amend, AMEND_PATIENCE).await?;
+    let now = ask(shared.network(), endpoint, &amend, AMEND_PATIENCE * slack.into()).await?;
     if now >= map.version {
         return Ok(now);
     }
     let _turn = shared.deliveries.acquire().await;
-    let probe = Probe { coordinator: Some(shared.coordinator.config.name.clone()), map: Some(shared.map()) };
+    let probe = Probe { coordinator: Some(shared.coordinator.config.name.clone()), map: Some(shared.map()), slack };
     Ok(version(&call(shared, map, node, probe, PATIENCE).await?))
 }

@@ -11,6 +11,7 @@ mod probe;
 mod rebuild;
 mod round;
 mod schedule;
+mod slack;
 mod store;
 mod terms;
 mod watch;

@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{active::Shared, delivery};
+use crate::{active::Shared, delivery, slack};
 
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// While no backup could be kept waiting. It is still within what a node, and [`crate::watch`], take for prompt.
@@ -32,12 +32,21 @@ async fn probe(shared: &Shared, node: NodeId, outdated: &Notify) {
         let (map, sent) = (shared.map(), Instant::now());
         // A stranger at a dead node's address must not think itself probed, or it would never register.
         let coordinator = was_up.then(|| shared.coordinator.config.name.clone());
-        let answer = call(shared, &map, node, Probe { coordinator, map: None }, SILENCE).await;
+        let probe = Probe { coordinator, map: None, slack: shared.watch.lock().slack.factor() };
+        let answer = tokio::select! {
+            biased;
+            answer = call(shared, &map, node, probe, SILENCE * slack::MOST.into()) => answer,
+            fault = silence(shared) => Err(fault),
+        };
         let is_up = answer.is_ok();
         match answer {
             Ok(report) => {
                 let version = version(&report);
-                shared.watch.lock().heard(node, report);
+                let mut watch = shared.watch.lock();
+                if was_up && !watch.has_stumbled_since(sent) {
+                    watch.slack.answered(node, sent.elapsed());
+                }
+                watch.heard(node, report);
                 if version < map.version {
                     outdated.notify_one();
                 }
@@ -58,6 +67,16 @@ async fn probe(shared: &Shared, node: NodeId, outdated: &Notify) {
             sleep(if is_idle { PROBE_IDLY_EVERY } else { PROBE_EVERY }).await;
         }
     }
+}
+
+/// Returns when a probe has gone unanswered for too long, by the slack of that moment.
+async fn silence(shared: &Shared) -> Fault {
+    let mut waited = 0;
+    while waited < shared.watch.lock().slack.factor() {
+        sleep(SILENCE).await;
+        waited += 1;
+    }
+    Fault::Unreachable(format!("it did not answer within {:?}", SILENCE * waited.into()))
 }
 
 pub async fn call(

@@ -10,6 +10,8 @@ use gridvault_protocol::{
 };
 use tokio::time::Instant;
 
+use crate::slack::Slack;
+
 /// A node that has been quiet this long is not yet down, but nothing new is staked on it.
 const DOUBTED_AFTER: Duration = Duration::from_millis(700);
 /// A longer gap between two pulses means that this process was paused.
@@ -31,6 +33,7 @@ const IDLE_AFTER: Duration = Duration::from_secs(20);
 pub struct Watch {
     /// Of the nodes that are up.
     pub reports: BTreeMap<NodeId, NodeReport>,
+    pub slack: Slack,
     heard: BTreeMap<NodeId, Instant>,
     down_since: BTreeMap<NodeId, Instant>,
     records: BTreeMap<Holder, Record>,
@@ -57,6 +60,7 @@ impl Watch {
     pub fn new() -> Self {
         Self {
             reports: BTreeMap::new(),
+            slack: Slack::default(),
             heard: BTreeMap::new(),
             down_since: BTreeMap::new(),
             records: BTreeMap::new(),
@@ -182,7 +186,7 @@ impl Watch {
 
     /// When the coordinator itself is cut off, all nodes are in doubt before the first is found down.
     pub fn is_prompt(&self, node: NodeId) -> bool {
-        self.heard.get(&node).is_some_and(|at| at.elapsed() < DOUBTED_AFTER)
+        self.heard.get(&node).is_some_and(|at| at.elapsed() < DOUBTED_AFTER * self.slack.factor().into())
     }
 
     /// The oldest epoch of any receipt that an open backup may hold.
@@ -193,6 +197,7 @@ impl Watch {
 
     /// To be called several times within [`STUMBLE`].
     pub fn pulse(&mut self) {
+        self.slack.review(self.reports.len());
         if self.pulse.elapsed() > STUMBLE {
             self.stumbled = Some(Instant::now());
         }
@@ -202,6 +207,11 @@ impl Watch {
     /// Whether this process has been paused since `then`, so that a silence may have been its own.
     pub fn stumbled_since(&mut self, then: Instant) -> bool {
         self.pulse();
-        self.stumbled.is_some_and(|at| at > then)
+        self.has_stumbled_since(then)
+    }
+
+    /// The same, without a pulse.
+    pub fn has_stumbled_since(&self, then: Instant) -> bool {
+        self.pulse.elapsed() > STUMBLE || self.stumbled.is_some_and(|at| at > then)
     }
 }

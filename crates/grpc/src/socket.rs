@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
@@ -17,6 +18,11 @@ use tokio::{
 
 /// A gateway from which nothing has come for this long, not even a beat of its pulse, is given up.
 const LONGEST_SILENCE: Duration = Duration::from_millis(1400);
+/// A gateway that speaks again after this long was probably behind a saturated network. Leaving it, and sending all
+/// again, would add to that. So for a while, silence is borne for some multiple of the gap.
+const LATE: Duration = Duration::from_millis(800);
+const LATENESS_LASTS: Duration = Duration::from_secs(10);
+const LONGEST_SILENCE_WHEN_LATE: Duration = Duration::from_secs(8);
 /// If it was this process that stood still, its timer fires before it has seen what arrived meanwhile.
 const LAST_LOOK: Duration = Duration::from_millis(100);
 
@@ -25,6 +31,8 @@ const LAST_LOOK: Duration = Duration::from_millis(100);
 pub struct Traffic {
     sent: AtomicU64,
     received: AtomicU64,
+    /// The worst recent gap on any of them, and when it ended.
+    lateness: Mutex<Option<(Duration, Instant)>>,
 }
 
 impl Traffic {
@@ -35,6 +43,17 @@ impl Traffic {
     pub fn received_bytes(&self) -> u64 {
         self.received.load(Relaxed)
     }
+
+    fn recent_gap(&self) -> Duration {
+        self.lateness
+            .lock()
+            .filter(|(_, ended)| ended.elapsed() < LATENESS_LASTS)
+            .map_or(Duration::ZERO, |(gap, _)| gap)
+    }
+
+    fn patience(&self) -> Duration {
+        (4 * self.recent_gap()).clamp(LONGEST_SILENCE, LONGEST_SILENCE_WHEN_LATE)
+    }
 }
 
 /// A client's socket, which counts its traffic and fails when the gateway falls silent.
@@ -42,25 +61,43 @@ pub struct Socket {
     stream: TcpStream,
     traffic: Arc<Traffic>,
     alarm: Pin<Box<Sleep>>,
+    heard_at: Instant,
     overdue: bool,
     backed_up: bool,
 }
 
 impl Socket {
     pub async fn connect(endpoint: &str, traffic: Arc<Traffic>) -> io::Result<Self> {
-        let stream = timeout(LONGEST_SILENCE + LAST_LOOK, TcpStream::connect(endpoint)).await??;
+        let stream = timeout(traffic.patience() + LAST_LOOK, TcpStream::connect(endpoint)).await??;
         stream.set_nodelay(true)?;
-        Ok(Self { stream, traffic, alarm: Box::pin(sleep(LONGEST_SILENCE)), overdue: false, backed_up: false })
+        Ok(Self {
+            stream,
+            traffic,
+            alarm: Box::pin(sleep(LONGEST_SILENCE)),
+            heard_at: Instant::now(),
+            overdue: false,
+            backed_up: false,
+        })
     }
 
     fn heard(&mut self) {
-        self.alarm.as_mut().reset(Instant::now() + LONGEST_SILENCE);
+        let now = Instant::now();
+        let gap = now - std::mem::replace(&mut self.heard_at, now);
+        if gap > LATE && gap > self.traffic.recent_gap() / 2 {
+            *self.traffic.lateness.lock() = Some((gap, now));
+        }
+        self.alarm.as_mut().reset(now + LONGEST_SILENCE);
         self.overdue = false;
     }
 
     fn poll_silence<T>(&mut self, context: &mut Context<'_>) -> Poll<io::Result<T>> {
         loop {
             ready!(self.alarm.as_mut().poll(context));
+            let borne_until = self.heard_at + self.traffic.patience();
+            if Instant::now() < borne_until {
+                self.alarm.as_mut().reset(borne_until);
+                continue;
+            }
             if std::mem::replace(&mut self.overdue, true) {
                 return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "it has fallen silent")));
             }

@@ -10,11 +10,13 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{Fault, Request, peer::Ping};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{budget::Budget, expected::Expected, meter::Meter, pings::Pings, shunned::Shunned};
 
 const PING_PATIENCE: Duration = Duration::from_millis(1200);
+
+const SLACK_LASTS: Duration = Duration::from_secs(10);
 
 pub struct Context {
     pub host: Arc<dyn Host>,
@@ -29,6 +31,8 @@ pub struct Context {
     map: watch::Sender<Option<Arc<Map>>>,
     /// The version that a rebuild of the registry last saw here.
     shown_to_rebuild: Mutex<Option<u64>>,
+    /// As the coordinator last said, and when.
+    slack: Mutex<Option<(u8, Instant)>>,
 }
 
 impl Context {
@@ -37,6 +41,7 @@ impl Context {
         Self {
             host,
             network,
+            slack: Mutex::default(),
             budget: Budget::new(map.subscribe()),
             shunned: Shunned::default(),
             outrun: Shunned::default(),
@@ -99,9 +104,19 @@ impl Context {
 
     /// Returns once the node no longer answers pings.
     pub async fn until_silent(&self, node: NodeId) -> Fault {
-        let fault = self.pings.until_silent(node, || self.ask(node, &Ping, PING_PATIENCE)).await;
+        let fault = self.pings.until_silent(node, || self.ask(node, &Ping, self.stretched(PING_PATIENCE))).await;
         self.shunned.add(node);
         fault
+    }
+
+    pub fn allow_slack(&self, slack: u8) {
+        *self.slack.lock() = (slack > 1).then(|| (slack, Instant::now()));
+    }
+
+    /// A wait after which some node is blamed, made longer while answers are late all over the grid.
+    pub fn stretched(&self, patience: Duration) -> Duration {
+        let slack = self.slack.lock().filter(|(_, told)| told.elapsed() < SLACK_LASTS);
+        patience * slack.map_or(1, |(slack, _)| slack.into())
     }
 
     pub async fn ask<R: Request>(&self, node: NodeId, request: &R, patience: Duration) -> Result<R::Reply, Fault> {

@@ -240,9 +240,10 @@ impl Node {
         }
     }
 
-    fn probed(&self, Probe { coordinator, map }: Probe) -> NodeReport {
+    fn probed(&self, Probe { coordinator, map, slack }: Probe) -> NodeReport {
         map.into_iter().for_each(|map| self.context.offer_map(map));
         if let Some(name) = coordinator {
+            self.context.allow_slack(slack);
             *self.last_probed.lock() = Some((name, Instant::now()));
         }
         self.report()

@@ -141,7 +141,7 @@ impl SimGrid {
 
     /// Hands a map to a node as a coordinator would, and returns the version that it then has.
     pub fn offer_map(&self, node: &str, map: Arc<Map>) -> Option<u64> {
-        let probe = Probe { coordinator: None, map: Some(map) };
+        let probe = Probe { map: Some(map), ..Probe::default() };
         self.ask(node, &probe).expect("the node answers").map.map(|(_, version)| version)
     }
 

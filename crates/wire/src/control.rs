@@ -49,6 +49,8 @@ pub struct Probe {
     pub coordinator: Option<String>,
     /// Ignored unless it is of the node's grid and newer than the one that it has (R8).
     pub map: Option<Arc<Map>>,
+    /// From a coordinator: answers are late all over the grid, so wait so many times as long before blaming anyone.
+    pub slack: u8,
 }
 
 /// The changes of the map since one that the node is thought to have. The reply is the version that it then has.

@@ -148,3 +148,23 @@ async fn an_open_backup_holds_an_epoch_back_but_not_for_ever() {
     let moving = stage.until(|map| map.collection.epoch == Epoch(4)).await;
     assert!((6 * SECOND..7 * SECOND).contains(&moving), "its client had {moving:?} to find another gateway");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_saturated_network_is_not_taken_for_dead_nodes_but_three_late_nodes_excuse_nobody() {
+    let stage = Stage::formed(16, &["a"]).await;
+    let delay = |nodes: std::ops::Range<u32>, delay| {
+        nodes.for_each(|number| stage.direct(&format!("n{number}"), |node| node.delay = delay));
+    };
+    let version = stage.map().unwrap().version;
+    delay(0..16, SECOND / 2);
+    sleep(2 * SECOND).await;
+    delay(0..2, 3 * SECOND);
+    sleep(20 * SECOND).await;
+    assert_eq!(stage.map().unwrap().version, version);
+
+    delay(0..16, Duration::ZERO);
+    delay(0..3, SECOND / 2);
+    sleep(15 * SECOND).await;
+    stage.cut("*", "n9");
+    assert!(stage.until(|map| map.version > version).await < 3 * SECOND);
+}

@@ -42,6 +42,8 @@ pub struct Actor {
     pub dead: bool,
     /// Every leader reports it as a laggard.
     pub slow: bool,
+    /// How long calls take to reach it, beyond the usual.
+    pub delay: Duration,
     pub hold: Option<Epoch>,
     pub coordinator: Option<String>,
     number: u64,
@@ -175,10 +177,12 @@ impl Script {
     fn amended(&mut self, name: &str, Amend(amendments): Amend) -> u64 {
         let map =
             self.nodes[name].map.as_deref().cloned().and_then(|map| map.amended(amendments.iter().map(Arc::as_ref)));
-        self.probed(name, Probe { coordinator: None, map: map.map(Arc::new) }).map.map_or(0, |(_, version)| version)
+        self.probed(name, Probe { coordinator: None, map: map.map(Arc::new), slack: 0 })
+            .map
+            .map_or(0, |(_, version)| version)
     }
 
-    fn probed(&mut self, name: &str, Probe { coordinator, map }: Probe) -> NodeReport {
+    fn probed(&mut self, name: &str, Probe { coordinator, map, .. }: Probe) -> NodeReport {
         let node = self.nodes.get_mut(name).unwrap();
         node.coordinator = coordinator.or(node.coordinator.take());
         node.map = node.map.take().into_iter().chain(map).max_by_key(|map| map.version);
@@ -204,7 +208,8 @@ impl Network for Process {
         if let Some(coordinator) = coordinator {
             return Ok(coordinator.handle(request).await);
         }
-        sleep(Duration::from_millis(2)).await;
+        let delay = script.lock().nodes.get(to).map_or(Duration::ZERO, |node| node.delay);
+        sleep(Duration::from_millis(2) + delay).await;
         if script.lock().nodes.get(to).is_none_or(|node| node.dead) {
             return Err(Unreachable { to: to.into(), why: "refused".into() });
         }

@@ -34,7 +34,7 @@ impl<'a> Retries<'a> {
 
     /// Waits a little, or for a new map, unless it is time to hand `error` to the client.
     pub async fn pause(&mut self, error: Error) -> Result<()> {
-        if !matches!(error, Error::Unavailable(_)) || self.began.elapsed() >= RETRY_FOR {
+        if !matches!(error, Error::Unavailable(_)) || self.began.elapsed() >= self.context.stretched(RETRY_FOR) {
             return Err(error);
         }
         if let Ok(map) = tokio::time::timeout(self.pause, self.context.map_after(self.map_version)).await {

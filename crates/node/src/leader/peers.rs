@@ -211,10 +211,11 @@ impl Peers {
     pub fn laggards(&self) -> (Vec<u8>, bool) {
         let Some(wait) = &*self.wait.lock() else { return (Vec::new(), false) };
         let Some(ninth) = wait.ninth_answer else {
-            let moving = wait.awaited.iter().filter(|seen| seen.is_none_or(|seen| seen.elapsed() < ISOLATED_AFTER));
+            let patience = self.context.stretched(ISOLATED_AFTER);
+            let moving = wait.awaited.iter().filter(|seen| seen.is_none_or(|seen| seen.elapsed() < patience));
             return (Vec::new(), moving.count() < QUORUM);
         };
-        let allowance = LAG.max(2 * (ninth - wait.began));
+        let allowance = self.context.stretched(LAG).max(2 * (ninth - wait.began));
         let lags =
             |slot: &u8| wait.awaited[usize::from(*slot)].is_some_and(|seen| seen.max(ninth).elapsed() > allowance);
         ((0..SLOTS as u8).filter(lags).collect(), false)
