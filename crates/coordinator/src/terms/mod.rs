@@ -32,6 +32,8 @@ const PROVEN_AFTER: Duration = Duration::from_secs(3);
 const LEADER_PATIENCE: Duration = Duration::from_secs(3);
 /// When many nodes seem slow at once, the whole grid is probably overloaded, and new terms would add to it.
 const GENERAL_STALL_PATIENCE: Duration = Duration::from_secs(10);
+/// So many nodes that are slow or on probation can still be faults of their own.
+const LATELY_SLOW: usize = 6;
 /// Nodes tend to arrive together, and slots should move only once.
 const BALANCE_AFTER_JOIN: Duration = Duration::from_secs(2);
 const BALANCE_EVERY: Duration = Duration::from_millis(300);
@@ -238,7 +240,10 @@ fn is_general_stall(map: &Map, outlook: &Outlook) -> bool {
         let slots = indices.filter_map(|index| supernode.slots.get(usize::from(*index)));
         blamed.extend(slots.filter(|slot| outlook.serves(slot)).map(|slot| slot.owner.node));
     }
-    blamed.len() > (SLOTS - QUORUM).max(map.nodes.len() / 10)
+    let at_once = blamed.len();
+    // In a large grid that is saturated, nodes fall behind one after another, and each is replaced before the next.
+    blamed.extend(outlook.on_probation.iter().map(|holder| holder.node));
+    at_once > (SLOTS - QUORUM).max(map.nodes.len() / 10) || blamed.len() > LATELY_SLOW.max(map.nodes.len() / 40)
 }
 
 fn backoff(unit: Duration, times: u32) -> Duration {

@@ -57,7 +57,7 @@ pub struct Leader {
     chain: watch::Sender<Option<Chain>>,
     sequencer: Sequencer,
     reconciler: Reconciler,
-    rounds: Rounds,
+    rounds: Arc<Rounds>,
 }
 
 /// What a leader knows of its chain. A leader that stays hands it on to its next term.
@@ -76,11 +76,15 @@ fn not_writable() -> Fault {
 }
 
 impl Leader {
-    fn start(context: Arc<Context>, disk: Arc<Peer>, supernode: Supernode, before: Option<Chain>) -> Arc<Self> {
+    fn start(context: Arc<Context>, disk: Arc<Peer>, supernode: Supernode, before: Option<&Self>) -> Arc<Self> {
+        // R18: the same addresses, frozen by an advance that was acknowledged, give the same round. No need to replay it.
+        let same = |it: &&Self| it.supernode.prefix == supernode.prefix && it.chain().is_some_and(|chain| chain.open);
+        let rounds = before.filter(same).map(|before| before.rounds.clone()).unwrap_or_default();
+        let before = before.and_then(Self::chain);
         let tasks = Tasks::new(context.host.clone());
         let (sequencer, proposals) = Sequencer::new();
         let peers = Peers::new(context.clone(), &supernode);
-        let (chain, reconciler, rounds) = (watch::Sender::new(None), Reconciler::default(), Rounds::default());
+        let (chain, reconciler) = (watch::Sender::new(None), Reconciler::default());
         let leader = Arc::new(Self { context, tasks, supernode, disk, peers, chain, sequencer, reconciler, rounds });
         leader.tasks.spawn(leader.clone().lead(before, proposals));
         leader.tasks.spawn(leader.clone().reconcile());

@@ -46,12 +46,7 @@ impl Roster {
                 let before = ended.iter().find(|leader| {
                     leader.supernode.prefix.covers(supernode.prefix) && leader.supernode.term.next() == supernode.term
                 });
-                Leader::start(
-                    context.clone(),
-                    disk.clone(),
-                    supernode.clone(),
-                    before.and_then(|leader| leader.chain()),
-                )
+                Leader::start(context.clone(), disk.clone(), supernode.clone(), before.map(Arc::as_ref))
             });
         }
     }

@@ -56,6 +56,14 @@ impl Rounds {
         let (ours, levels) = &*self.sent.lock();
         levels.get(level).filter(|_| *ours == epoch).cloned()
     }
+
+    async fn forget_unless_asked(self: Arc<Self>, requests: u64) {
+        tokio::time::sleep(FORGET_AFTER).await;
+        let mut round = self.round.lock().await;
+        if self.requests.load(Relaxed) == requests {
+            (*round, *self.sent.lock()) = Default::default();
+        }
+    }
 }
 
 impl Leader {
@@ -114,16 +122,9 @@ impl Leader {
         if let Some(block) = disputed {
             tracing::error!(%block, %epoch, "the audit disagrees with a block's count, so killing stops");
         }
-        self.tasks.spawn(self.clone().forget_unless_asked(self.rounds.requests.load(Relaxed)));
+        // It may outlive this term.
+        self.context.host.spawn(self.rounds.clone().forget_unless_asked(self.rounds.requests.load(Relaxed)));
         Ok(Conclusion { audit_agrees: disputed.is_none() })
-    }
-
-    async fn forget_unless_asked(self: Arc<Self>, requests: u64) {
-        tokio::time::sleep(FORGET_AFTER).await;
-        let mut round = self.rounds.round.lock().await;
-        if self.rounds.requests.load(Relaxed) == requests {
-            (*round, *self.rounds.sent.lock()) = Default::default();
-        }
     }
 
     async fn work_through(&self, epoch: Epoch, levels: &[Level]) -> Result<tokio::sync::MutexGuard<'_, Round>, Fault> {
