@@ -94,7 +94,7 @@ own at admission; that was not measured apart.
 
 So small backups get through, but a hundred times slower. The guess is that they queue behind admitted writes, between the
 gateway and the leaders. **This is open**, and so is what happens with 1,024: on the busy machine that run did end (115 ms, 105 MiB),
-but there the crowd itself was starved of CPU.
+but there the crowd itself was starved of CPU. It was taken up in [a crowd at one gateway](2027-01-04-a-crowd-at-one-gateway.md).
 
 ## What failed, or was not done
 

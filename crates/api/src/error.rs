@@ -32,6 +32,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// The kind of [`Self::Unavailable`] that asking again soon would make worse.
+    pub fn overloaded() -> Self {
+        Self::Unavailable("the gateway is overloaded".into())
+    }
+
     /// False if the same request would fail again.
     pub fn is_retryable(&self) -> bool {
         match self {

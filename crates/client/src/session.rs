@@ -19,6 +19,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// Space is not freed quickly, and each attempt sends the blocks again.
 const PAUSE_WHEN_FULL: Duration = Duration::from_secs(2);
+/// A write that is turned away has already cost its gateway a MiB. Thousands that came back at once would leave it no
+/// time for those that it has admitted.
+const FIRST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_millis(500);
 
 pub(crate) struct Session {
     pub client: Client,
@@ -89,6 +92,7 @@ impl Session {
     async fn pause(&self, failure: &api::Error, failures: u32) {
         let longest = match failures.checked_sub(RETRIES_AT_ONCE + 1) {
             _ if *failure == api::Error::Full => PAUSE_WHEN_FULL,
+            _ if *failure == api::Error::overloaded() => FIRST_PAUSE_WHEN_OVERLOADED * (1 << (failures - 1).min(5)),
             Some(doublings) => LONGEST_PAUSE.min(FIRST_PAUSE * (1 << doublings.min(16))),
             None => return,
         };

@@ -10,12 +10,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{Grant, MAX_READ_BYTES, Role, Serial};
+use gridvault_api::{Error, Grant, MAX_READ_BYTES, Role, Serial};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::Status;
 
-use crate::MAX_REQUEST_BYTES;
+use crate::{MAX_REQUEST_BYTES, errors::to_status};
 
 pub const MOST_CONNECTIONS: usize = 16_384;
 const ROOM_BYTES: usize = 192 << 20;
@@ -150,7 +150,7 @@ impl Allowance {
 }
 
 fn overloaded<E>(_: E) -> Status {
-    Status::unavailable("the gateway is overloaded")
+    to_status(Error::overloaded())
 }
 
 impl Admitted {

@@ -12,7 +12,7 @@ use gridvault_wire::{Fault, Request, peer::Ping};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
-use crate::{budget::Budget, expected::Expected, meter::Meter, pings::Pings, shunned::Shunned};
+use crate::{budget::Budget, expected::Expected, meter::Meter, pings::Pings, shunned::Shunned, turnstile::Turnstile};
 
 const PING_PATIENCE: Duration = Duration::from_millis(1200);
 
@@ -27,6 +27,7 @@ pub struct Context {
     pub outrun: Shunned,
     pub expected: Expected,
     pings: Pings,
+    pub turnstile: Turnstile,
     pub meter: Meter,
     map: watch::Sender<Option<Arc<Map>>>,
     /// The version that a rebuild of the registry last saw here.
@@ -47,6 +48,7 @@ impl Context {
             outrun: Shunned::default(),
             expected: Expected::default(),
             pings: Pings::default(),
+            turnstile: Turnstile::default(),
             meter: Meter::default(),
             map,
             shown_to_rebuild: Mutex::default(),

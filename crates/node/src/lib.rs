@@ -18,6 +18,7 @@ mod serve;
 mod shunned;
 mod store;
 mod tasks;
+mod turnstile;
 
 use std::{
     io,
