@@ -300,7 +300,9 @@ pub fn run(input: &[u8]) {
     let calls = std::iter::from_fn(|| if input.is_empty() { None } else { Call::arbitrary(&mut input).ok() });
     let calls: Vec<_> = calls.take(24).collect();
     simulate(async |world| {
-        let grid = Grid::start(world, 12, Settings { slots_per_node: 2, ..settings() }, Arc::new(|_| {})).await;
+        let mut grid = Grid::start(world, 12, Settings { slots_per_node: 2, ..settings() }, Arc::new(|_| {})).await;
+        // The enemy is an administrator, and so may revoke any token but this one.
+        grid.client = crate::grid::client(world, grid.machines[0].gateway(Grant::authority()));
         let honest = grid.back_up("honest", 100).await.unwrap();
         let machine = &grid.machines[0];
         let mut enemy = Enemy { machine, gateway: machine.gateway(Grant::founder()), receipts: Vec::new() };
