@@ -1,0 +1,70 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers and commits, the choice, and the wrong guesses.
+An entry tells of the code as it was then. [docs/](../docs) tells of it as it is.
+
+## The job
+
+- [The job and the target](2027-01-04-the-job-and-the-target.md)
+- [Libraries](2027-01-04-libraries.md)
+- [The benchmark's streams](2027-01-04-benchmark-streams.md)
+- [The baseline](2027-01-04-baseline.md)
+
+## Chains, terms and failures
+
+- [One batch in flight, and state as snapshots](2027-01-04-chain-and-state.md)
+- [A model of ending a term](2027-01-04-ending-a-term-model.md)
+- [A term that works is handed over, not fenced](2027-01-04-handing-a-term-over.md)
+- [A batch that nobody can fetch](2027-01-04-a-batch-that-nobody-can-fetch.md)
+- [Failure detection and stand-ins](2027-01-04-failure-detection.md)
+- [A stand-in joins with the log alone](2027-01-04-joining-without-the-checkpoint.md)
+- [The registry: a file for each register, and a small etcd client of our own](2027-01-04-registry-and-etcd-client.md)
+- [Gossip and a rebuilt registry](2027-01-04-gossip-and-a-rebuild.md)
+- [Failures, measured](2027-01-04-failures-measured.md)
+
+## Collection, repair and growth
+
+- [Rounds are pulled level by level, and have no attempts](2027-01-04-rounds-without-attempts.md)
+- [Trying collection on the real code](2027-01-04-collection-on-the-real-code.md)
+- [Collection, measured](2027-01-04-collection-measured.md)
+- [The reconciler remembers nothing, and holders ask before they delete](2027-01-04-one-reconciler.md)
+- [Placement: a greedy balancer over shares, with quotas for hosts and racks](2027-01-04-placement.md)
+- [Growth, measured](2027-01-04-growth-measured.md)
+- [The last room on a disk](2027-01-04-the-last-room-on-a-disk.md)
+
+## Speed
+
+- [The chunker: MinCDC, with ties broken by context](2027-01-04-chunker.md)
+- [The client's pipeline](2027-01-04-client-pipeline.md)
+- [The client: few, large calls](2027-01-04-few-large-calls.md)
+- [Peers talk over framed TCP, and clients over gRPC](2027-01-04-peer-transport.md)
+- [The grid's CPU goes on waking threads](2027-01-04-the-write-path.md)
+- [Durable append: a journal, which long runs bypass](2027-01-04-durable-append.md)
+- [Nodes keep glibc's allocator, for now](2027-01-04-node-allocator.md)
+- [A crowd at one gateway](2027-01-04-a-crowd-at-one-gateway.md)
+- [A restore's CPU](2027-01-04-restore-cpu.md)
+- [Restore locality: regroup by stream, and read around](2027-01-04-restore-locality.md)
+
+## Scale
+
+- [The index: packed pages in memory, sorted runs on disk](2027-01-04-the-index.md)
+- [What grew with the grid](2027-01-04-what-grew-with-the-grid.md)
+- [A saturated grid](2027-01-04-a-saturated-grid.md)
+
+## Access, operation and clients
+
+- [Where tokens live, and what a domain owns](2027-01-04-tokens-and-domains.md)
+- [Locks, and clocks that are wrong](2027-01-04-locks-and-clocks.md)
+- [The cost of TLS](2027-01-04-the-cost-of-tls.md)
+- [Watching a grid](2027-01-04-watching-a-grid.md)
+- [Where the S3 endpoint runs, and what it rests on](2027-01-04-s3-endpoint.md)
+- [Cutting the seams of a multipart upload again](2027-01-04-s3-multipart.md)
+- [Directories: one stream, with its catalog at the end](2027-01-04-directories.md)
+
+## Checking
+
+- [The simulator, and what it found](2027-01-04-the-simulator.md)
+- [Breaking the rules on purpose](2027-01-04-breaking-the-rules.md)
+- [Fuzzing all that is read from a port or a disk](2027-01-04-fuzzing.md)
+- [The fault test](2027-01-04-the-fault-test.md)
+- [The hour, judged](2027-01-04-the-judged-hour.md)
