@@ -3,7 +3,7 @@
 ## The problem
 
 The simulator sends only what sound processes send, and its rot is stopped by checksums. Nothing had tried a hostile
-client's numbers, or bytes that pass a checksum and lie. [docs/testing.md](../docs/testing.md) lists the 12 targets.
+client's numbers, or bytes that pass a checksum and lie. [docs/testing.md](../docs/testing.md) lists the targets.
 
 ## Choices
 
@@ -63,6 +63,41 @@ whose positions do not rise. All twelve have tests, 13 in all, and each of those
 
 Fixed from reading and with no test of their own: counters in the state, the schedule and the map now saturate, and three
 loops that would ask again for ever after a short reply (`scatter`, pulling a round's changes, copying a checkpoint) fail.
+
+## Again, with the packed index, amendments, TLS, tokens and S3
+
+The seeds had fallen behind in two ways. The node whose requests they record was the spare of the 13, so no seed of
+`chain` had a checkpoint in it; making them now fails unless one loads. And no target sent a request about tokens, deeds,
+clocks or trends. The recorded grid now does, `clients` has six more calls, and every kind of request but `Ping` is in a seed.
+
+| Run | Each target | Outcome |
+|---|---|---|
+| 6, before f1f0452 was merged | 600 s | `chain` and `tls` failed on their seeds. None in the other 14. |
+| 7, at c13524c | 960 s; `chain` and `tls` 600 s and 200 s | `clients` failed. None in the other 15. |
+| 8, at bf18d6e | 342 s; `grpc`, `node`, `wires`, `map`, `disk`, `clients` | `clients` failed in the same way |
+| 9, at bf18d6e with the change of f178050 | 600 s; `clients` | None, in 7,141 inputs |
+
+All three were faults of the targets, and nothing was found in the system:
+
+- `chain` kept a run while a seed went from one child of a split to the other and back, which no chain does.
+- `tls` sent its forged record together with the handshake's last, so rustls refused the handshake. It now waits.
+- In `clients`, an administrator revoked the honest client's token, as it may. That client now bears the authority's.
+
+Run 7 follows, with run 9 for `clients`. The machine was busy, and `registry` got less than ten minutes of CPU in it.
+
+| Target | Inputs | Edges | CPU s | Target | Inputs | Edges | CPU s |
+|---|--:|--:|--:|---|--:|--:|--:|
+| `grpc` | 1,746,449 | 9,039 | 682 | `framing` | 13,178,427 | 114 | 683 |
+| `s3` | 2,476,230 | 9,430 | 635 | `node` | 440,470 | 15,302 | 665 |
+| `monitor` | 3,428,300 | 1,002 | 681 | `wires` | 4,432 | 48,309 | 687 |
+| `clients` | 7,141 | 34,021 | 600 | `disk` | 344,511 | 15,622 | 666 |
+| `block` | 13,753,616 | 404 | 690 | `chain` | 2,501,828 | 9,490 | 692 |
+| `tree` | 1,204,385 | 2,173 | 687 | `map` | 128,975 | 12,390 | 687 |
+| `catalog` | 13,895,906 | 850 | 681 | `registry` | 266,874 | 1,636 | 491 |
+| `tls` | 4,214,941 | 1,105 | 724 | `config` | 520,522 | 39,463 | 687 |
+
+At bf18d6e all 98 mutations were caught, four new ones of R13 among them. A first try had failed to build dozens, it seems
+because patches that fitted only loosely were taken out again in the wrong place. They must now fit exactly.
 
 ## What this does not show
 
