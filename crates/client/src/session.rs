@@ -22,6 +22,7 @@ const PAUSE_WHEN_FULL: Duration = Duration::from_secs(2);
 /// A write that is turned away has already cost its gateway a MiB. Thousands that came back at once would leave it no
 /// time for those that it has admitted.
 const FIRST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_millis(500);
+const MOST_DOUBLINGS_WHEN_OVERLOADED: u32 = 5;
 
 pub(crate) struct Session {
     pub client: Client,
@@ -44,7 +45,7 @@ impl Session {
         let mut patience = Patience::new(self.client.options.timeout, self.successes.get());
         let mut limit = FIRST_ATTEMPT_LIMIT;
         let mut causes = Causes::default();
-        let mut failures = 0u32;
+        let (mut failures, mut overloads) = (0u32, 0);
         loop {
             gateways.find_a_live_one().await;
             let (turn, gateway) = gateways.current();
@@ -84,6 +85,16 @@ impl Session {
             if patience.has_run_out(self.successes.get()) {
                 return Err(Error::TimedOut(causes.commonest()));
             }
+            if failure == api::Error::overloaded() {
+                // In short naps, so that the pause counts towards the timeout.
+                for _ in 0..1 << overloads {
+                    if !patience.has_run_out(self.successes.get()) {
+                        self.nap(FIRST_PAUSE_WHEN_OVERLOADED).await;
+                    }
+                }
+                overloads = MOST_DOUBLINGS_WHEN_OVERLOADED.min(overloads + 1);
+                continue;
+            }
             failures = failures.saturating_add(1);
             self.pause(&failure, failures).await;
         }
@@ -92,11 +103,14 @@ impl Session {
     async fn pause(&self, failure: &api::Error, failures: u32) {
         let longest = match failures.checked_sub(RETRIES_AT_ONCE + 1) {
             _ if *failure == api::Error::Full => PAUSE_WHEN_FULL,
-            _ if *failure == api::Error::overloaded() => FIRST_PAUSE_WHEN_OVERLOADED * (1 << (failures - 1).min(5)),
             Some(doublings) => LONGEST_PAUSE.min(FIRST_PAUSE * (1 << doublings.min(16))),
             None => return,
         };
-        // Clients that failed together should not come back together.
+        self.nap(longest).await;
+    }
+
+    /// Clients that failed together should not come back together.
+    async fn nap(&self, longest: Duration) {
         sleep(longest * (50 + (self.client.host.random() % 51) as u32) / 100).await;
     }
 

@@ -1,4 +1,4 @@
-//! Bounds the large writes that a gateway has with the leaders at one time.
+//! Holds large writes back, for a while, when a gateway already has many with the leaders. Admission bounds their memory.
 //!
 //! Whatever is let through waits in sockets and run queues, where a small backup would have to wait behind it.
 

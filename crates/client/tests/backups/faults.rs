@@ -1,13 +1,23 @@
 //! Gateways that fail, and epochs that pass.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use gridvault_api::{self as api, Ticket};
 use gridvault_block::Epoch;
 use gridvault_client::{Error, PutOptions, Result, Stored};
-use tokio::{task::JoinHandle, time::sleep};
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, sleep},
+};
 
 use crate::{
     grid::{Fault, Grid},
@@ -232,4 +242,18 @@ async fn a_backup_waits_for_one_dead_gateway_at_most() {
         put(&grid.client(), &noise("rack", 200_000)).await.unwrap();
         assert!(waited_for.lock().unwrap().len() <= 1);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_is_told_of_overload_asks_seldom_and_gives_up_on_time() {
+    let (grid, calls) = (Grid::default(), Arc::new(AtomicU32::new(0)));
+    let counted = calls.clone();
+    grid.fail(move |_, _, _| {
+        counted.fetch_add(1, Relaxed);
+        Fault::Refuse(api::Error::overloaded())
+    });
+    let (client, began) = (grid.client(), Instant::now());
+    assert!(matches!(put(&client, &noise("crowd", 2000)).await, Err(Error::TimedOut(_))));
+    assert!(began.elapsed() < client.options().timeout + A_WHILE);
+    assert!(calls.load(Relaxed) < 200, "{calls:?}");
 }

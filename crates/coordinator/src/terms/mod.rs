@@ -45,6 +45,8 @@ pub struct Terms {
     /// Since when each supernode has had a stand-in for a disk.
     away_since: BTreeMap<(Prefix, Holder), Instant>,
     balance_at: Instant,
+    /// When, in a general stall, the next straggler is replaced all the same.
+    straggler_at: Option<Instant>,
 }
 
 /// What is known of one term.
@@ -86,7 +88,7 @@ pub struct Due {
 
 impl Terms {
     pub fn new() -> Self {
-        Self { cases: BTreeMap::new(), away_since: BTreeMap::new(), balance_at: Instant::now() }
+        Self { cases: BTreeMap::new(), away_since: BTreeMap::new(), balance_at: Instant::now(), straggler_at: None }
     }
 
     pub fn members_changed(&mut self) {
@@ -137,7 +139,7 @@ impl Terms {
         }
         self.cases.retain(|prefix, _| map.supernodes.contains_key(prefix));
         let patience = if is_general_stall(map, outlook) { GENERAL_STALL_PATIENCE } else { Duration::ZERO };
-        let stragglers = if patience.is_zero() { stragglers(map, outlook) } else { BTreeSet::new() };
+        let stragglers = self.stragglers_to_replace(map, outlook, patience);
         let changing = map.supernodes.values().filter(|supernode| {
             let open = outlook.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open);
             self.cases.get(&supernode.prefix).is_none_or(|case| {
@@ -194,6 +196,18 @@ impl Terms {
             due.push(Due { supernode: supernode.clone(), cause, complaint, offenders, stragglers, hand_over });
         }
         due
+    }
+
+    /// In a general stall only one now and then, since the stragglers may be all that keeps it general.
+    fn stragglers_to_replace(&mut self, map: &Map, outlook: &Outlook, patience: Duration) -> BTreeSet<Holder> {
+        let (all, now) = (stragglers(map, outlook), Instant::now());
+        if patience.is_zero() {
+            self.straggler_at = None;
+            return all;
+        }
+        let is_due = self.straggler_at.take_if(|at| *at <= now).is_some();
+        self.straggler_at.get_or_insert(now + patience);
+        all.into_iter().take(usize::from(is_due)).collect()
     }
 
     /// Returns the term to fence, unless the next draft can simply hand it over.
@@ -323,6 +337,6 @@ impl Case {
         if isolated {
             slow = vec![supernode.leader];
         }
-        (Cause { slow, depose: isolated || since.elapsed() > LEADER_PATIENCE, wish: None }, broken)
+        (Cause { slow, depose: isolated || since.elapsed() > patience + LEADER_PATIENCE, wish: None }, broken)
     }
 }

@@ -168,3 +168,11 @@ async fn a_saturated_network_is_not_taken_for_dead_nodes_but_three_late_nodes_ex
     stage.cut("*", "n9");
     assert!(stage.until(|map| map.version > version).await < 3 * SECOND);
 }
+
+#[tokio::test(start_paused = true)]
+async fn stragglers_that_make_a_general_stall_are_replaced_all_the_same() {
+    let (stage, names) = (Stage::formed(24, &["a"]).await, ["n1", "n2", "n3", "n4"]);
+    names.iter().for_each(|name| stage.direct(name, |node| node.straggles = true));
+    let replaced = stage.until(|map| names.iter().any(|name| owned_by(map, name) == 0)).await;
+    assert!((9 * SECOND..13 * SECOND).contains(&replaced), "{replaced:?}");
+}

@@ -42,6 +42,8 @@ pub struct Actor {
     pub dead: bool,
     /// Every leader reports it as a laggard.
     pub slow: bool,
+    /// Or as a straggler.
+    pub straggles: bool,
     /// How long calls take to reach it, beyond the usual.
     pub delay: Duration,
     pub hold: Option<Epoch>,
@@ -145,7 +147,7 @@ impl Script {
                 term: supernode.term,
                 condition: Condition::Open,
                 laggards: (0..12).filter(|index| actor(slots[usize::from(*index)]).slow).collect(),
-                stragglers: Vec::new(),
+                stragglers: (0..12).filter(|index| actor(slots[usize::from(*index)]).straggles).collect(),
                 isolated: false,
                 contents: Some(Contents { epoch: map.collection.epoch, ..Contents::default() }),
                 survey: Some(Survey { spreads, caught_up: slots.map(|slot| slot.home.is_none()), ..Survey::default() }),
