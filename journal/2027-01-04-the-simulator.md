@@ -110,3 +110,13 @@ None of these lost an acknowledged block or gave a wrong answer, but for the fra
 - "A kill during a rewrite" is reached by fewer than one seed in a hundred, and one day by none of the 300 in
   `cargo test`. That now runs 600, which is stricter on the promises and looser on coverage. As the review asked, a story
   now reaches the race on purpose, and fails under its mutation. The range is not to be widened again.
+
+## Two late findings
+
+- **Seed 56** (on a draft of e659426) left three blocks after an exact collection. A gateway sent a write again whenever its
+  supernode's term had ended, with no limit, and so did it 30 s after a message was lost, for a client that had long gone.
+  It now does that for 5 s. We first suspected the new index, and then a task of the client's.
+- **Seed 23514**, one of 10,000 at 2896efa, stayed degraded for 280 s. A block was unconfirmed and short of fragments, and a
+  former holder was dead and silent. Each fill waited 20 s for it, while holding one of its disk's three turns. Others gave
+  up after 30 s in the queue, their chores began again, and the queue never emptied. Background reads now give a former
+  up when it answers no ping. The wrong guess was that holes were being reported as rot, back and forth.

@@ -699,3 +699,17 @@ fn a_write_that_was_lost_on_its_way_is_not_sent_again_long_after() {
     grid.wait(Duration::from_secs(60));
     assert!(!is_offered(&grid, &peers[1], block.address));
 }
+
+#[test]
+fn a_dead_former_does_not_keep_the_repair_of_an_unconfirmed_block_waiting() {
+    let mut shape = Shape::default();
+    shape.settings.rebuild_after = Duration::from_secs(1);
+    let grid = SimGrid::new(7, shape);
+    let data = grid.data(500);
+    let peers = interrupt_write(&grid, &leaf(&data, Packed::raw(data.clone())), 4);
+    grid.strike(&peers[1..2], Blow::PowerOff);
+    // Less than one read of a silent holder would wait, which is how long every other repair there would wait too.
+    grid.wait(Duration::from_secs(19));
+    let status = grid.call(&peers[0], async |gateway| gateway.status().await).unwrap();
+    assert_eq!(status.health, Health::Healthy);
+}

@@ -81,6 +81,10 @@ impl<'a> Gathering<'a> {
         requests
     }
 
+    pub fn is_former(&self, source: usize) -> bool {
+        !is_owner(self.supernode, &self.sources[source])
+    }
+
     pub fn piece(&self, source: usize, block: usize) -> Piece {
         Piece::of(self.supernode.prefix, self.sources[source].slot, &self.blocks[block].location)
     }

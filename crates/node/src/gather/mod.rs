@@ -38,6 +38,10 @@ pub enum Purpose {
 }
 
 impl Purpose {
+    fn is_background(self) -> bool {
+        matches!(self, Self::Background(_))
+    }
+
     /// How long a holder has before others are asked as well, given how long most have taken. No fixed time would do:
     /// a millisecond is usual for a cache, and a second for a hard disk with a queue.
     fn allowance(self, usual: Option<Duration>) -> Duration {
@@ -129,7 +133,16 @@ pub async fn gather_many(
     while !gatherings.iter().all(Gathering::is_complete) {
         for (holder, asked) in next_requests(&mut gatherings) {
             let pieces = asked.iter().map(|it| gatherings[it.share].piece(it.source, it.block)).collect();
-            calls.push(async move { (holder, asked, read(context, holder, pieces, purpose).await) });
+            let is_former = asked.iter().all(|it| gatherings[it.share].is_former(it.source));
+            calls.push(async move {
+                let reply = tokio::select! {
+                    biased;
+                    reply = read(context, holder, pieces, purpose) => reply,
+                    // A former may be dead for good, and a repair that waits for it keeps others from their turns.
+                    fault = context.until_silent(holder.node), if is_former && purpose.is_background() => Err(fault),
+                };
+                (holder, asked, reply)
+            });
             watch.asked(holder);
         }
         match timeout_at(watch.since + purpose.allowance(watch.usual), calls.next()).await {
@@ -147,7 +160,7 @@ pub async fn gather_many(
             Ok(None) => break,
             Err(_) => {
                 gridvault_protocol::mark("a hedged read");
-                if let Purpose::Background(_) = purpose {
+                if purpose.is_background() {
                     watch.awaited.iter().for_each(|holder| context.shunned.add(holder.node));
                 }
                 watch.give_up();
