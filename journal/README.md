@@ -17,6 +17,7 @@ An entry tells of the code as it was then. [docs/](../docs) tells of it as it is
 - [A term that works is handed over, not fenced](2027-01-04-handing-a-term-over.md)
 - [A batch that nobody can fetch](2027-01-04-a-batch-that-nobody-can-fetch.md)
 - [Failure detection and stand-ins](2027-01-04-failure-detection.md)
+- [A slow peer: lateness adds up](2027-01-04-a-slow-peer.md)
 - [A stand-in joins with the log alone](2027-01-04-joining-without-the-checkpoint.md)
 - [The registry: a file for each register, and a small etcd client of our own](2027-01-04-registry-and-etcd-client.md)
 - [Gossip and a rebuilt registry](2027-01-04-gossip-and-a-rebuild.md)
