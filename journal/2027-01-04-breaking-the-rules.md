@@ -8,7 +8,7 @@ only some parts of R2, R4 to R9 and R11, and none of R1, R10 or R12.
 ## What we did
 
 Each patch in `scripts/mutations` breaks one part of one rule, and `scripts/mutate` checks that a named test passes
-without it and fails with it. It catches all of them (run at f5cbf1f, and its two survivors again at ca56094): 88,
+without it and fails with it. It catches all of them (run at f5cbf1f, and its two survivors again with the fix that became 953681c): 88,
 of which 78 are below and 10 of collection. We chose scripted stories over storms, since a change to the code makes
 every seed another run, while a story still says what it is about. Most new races needed one message kept back, which is
 `SimGrid::hold`. Unoptimised, the stories of terms and releases take about 7 s together, and a mutant about 20 s to
