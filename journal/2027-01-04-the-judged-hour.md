@@ -6,7 +6,7 @@ minutes, and the record was lost with the machines. So we ran it again, on f8a62
 ## The run
 
 24 nodes in 4 racks, 2 more that joined, 3 with etcd and a coordinator, all of one core; and `load --teams 2` for 3,680 s on a
-machine that was spared. Epochs were 3 s. This commit has neither TLS nor the later write path, so the hour must be repeated.
+machine that was spared. Epochs were 3 s. This commit has neither TLS nor the later write path, so the check was [repeated](#the-last-code), for less than an hour.
 
 There were about 100 faults: real power loss on single nodes, on 3 at once (6 times) and on all 29 machines at once (6 times);
 kills and freezes; full, partial and one-way partitions; delay, loss, reordering and duplicates; slow, full, empty, old and
@@ -72,3 +72,45 @@ No build that is broken on purpose has been tried against the new promises; only
 The first run of [the example](../examples/python/tree.py) got every error as `UNKNOWN`. A gateway ended an error's reply with an
 empty data frame, which our own client forgives and gRPC's C library does not, so such clients would have retried what
 was final. bd8a665 mended it, and `scripts/python-example` is in CI.
+
+## The last code
+
+The check was repeated with TLS and tokens, on the same layout of machines, with the same load, and with no change to the
+checker. Two fixes landed meanwhile, so there were three runs, each on a fresh grid, and **only the last is complete.**
+
+| Commit | Seconds | Entries | Faults | Epochs | Splits | Found |
+|---|---|---|---|---|---|---|
+| 2896efa | 601 | 610,974 | 19 | 136 | 0 | Nothing, but it was cut short and had no final read |
+| 7fea89d | 436 | 427,466 | 13 | 100 | 23 | The same; it ended before its power losses on 3 nodes and on all |
+| **8b60e8b** | 590 | 590,395 | 16 | 149 | 37 | **Every promise was kept** |
+
+The checker rejects the first two records as incomplete, and for nothing else. Since the first run had no split, the others
+had `--split-at 4MiB` in place of 12. No process crashed or panicked in any of them.
+
+The last run had real power loss on single nodes, on a coordinator's machine, on 3 nodes at once and on all 29 machines; a
+kill; 3 nodes frozen for 35 s; a one-way and a two-way partition of 3; a slow disk; 3 empty, 2 old and 3 rotten disks; no
+coordinator; the coordinators' clocks set back a year; and a node that joined. Only the 10.5 s without any power were given as
+an excuse. It made 40,646 root writes, 3,637 backups and 10,603 trespasses, and at the end read 4,931 roots and 111,046
+blocks, which is all that the grid held. One more backup failed in a way that the checker allows.
+
+Disks are harmed only while the grid says that it is healthy. So a third old disk was spared, and the rot was done by hand
+77 s late, which put it just before both great power losses; the scrub followed them. **This is ten minutes, not an hour:** the
+last code has met no full disk, lossy link, lost etcd quorum or drain on separate machines.
+
+One oddity breaks no promise. While 3 nodes could hear but not be heard, the status said `unavailable` several times, for about
+a second each, though no more than 3 were affected.
+
+### The simulator's seeds
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 2896efa | 20000..28000, 1020000..1022000 | **23514** |
+| 7fea89d | the same | **23514** |
+| 8b60e8b | the same | none |
+| 8b60e8b | 28000..36000, 1022000..1024000, which are new | none |
+
+Seed 23514 was a real bug: repair never ended, and the grid stayed degraded, with no node to spare, for the 280 s after
+its storm. Fills waited for a former holder that was dead, and starved one another. 8b60e8b mends that and adds a story.
+
+On 7fea89d each of the 16 shares of seeds took exactly as many virtual seconds as on 2896efa. So the storms seem not to reach
+what that commit changed, which is general stalls and overload, and are no evidence for it.
