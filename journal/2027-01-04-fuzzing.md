@@ -107,3 +107,5 @@ because patches that fitted only loosely were taken out again in the wrong place
 - A checkpoint's frames are bounded only by its file, so a log and a checkpoint forged to agree on a huge length can still
   exhaust memory. Rot cannot do that.
 - A peer port trusts its callers. Whoever reaches one can still fence a term or spoil a log.
+
+All 16 targets ran again at 5216fdc, which has the code of 8b60e8b, for 600 s each on an idle machine. None found anything.
