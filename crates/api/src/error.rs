@@ -26,21 +26,19 @@ pub enum Error {
     /// Try again, here or at another gateway. A write may or may not have happened.
     #[error("{0}")]
     Unavailable(String),
+    /// The gateway has turned the request away. Try again, but not soon: that would make it worse.
+    #[error("the gateway is overloaded")]
+    Overloaded,
     /// Try again once space has been freed or added.
     #[error("the grid is full; remove old backups and run `gridvault gc`, or add nodes")]
     Full,
 }
 
 impl Error {
-    /// The kind of [`Self::Unavailable`] that asking again soon would make worse.
-    pub fn overloaded() -> Self {
-        Self::Unavailable("the gateway is overloaded".into())
-    }
-
     /// False if the same request would fail again.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::Unavailable(_) | Self::Full => true,
+            Self::Unavailable(_) | Self::Overloaded | Self::Full => true,
             Self::Invalid(_) | Self::NotFound(_) | Self::Denied(_) | Self::Expired | Self::Lost(_) => false,
             Self::Conflict => false,
         }

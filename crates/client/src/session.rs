@@ -22,7 +22,7 @@ const PAUSE_WHEN_FULL: Duration = Duration::from_secs(2);
 /// A write that is turned away has already cost its gateway a MiB. Thousands that came back at once would leave it no
 /// time for those that it has admitted.
 const FIRST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_millis(500);
-const MOST_DOUBLINGS_WHEN_OVERLOADED: u32 = 5;
+const LONGEST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_secs(16);
 
 pub(crate) struct Session {
     pub client: Client,
@@ -45,7 +45,7 @@ impl Session {
         let mut patience = Patience::new(self.client.options.timeout, self.successes.get());
         let mut limit = FIRST_ATTEMPT_LIMIT;
         let mut causes = Causes::default();
-        let (mut failures, mut overloads) = (0u32, 0);
+        let mut setbacks = Setbacks::default();
         loop {
             gateways.find_a_live_one().await;
             let (turn, gateway) = gateways.current();
@@ -77,7 +77,7 @@ impl Session {
             if !failure.is_retryable() {
                 return Err(Error::Refused(failure));
             }
-            tracing::debug!(%failure, failures, "a call failed");
+            tracing::debug!(%failure, ?setbacks, "a call failed");
             if failure != api::Error::Full {
                 gateways.failed(turn);
             }
@@ -85,33 +85,29 @@ impl Session {
             if patience.has_run_out(self.successes.get()) {
                 return Err(Error::TimedOut(causes.commonest()));
             }
-            if failure == api::Error::overloaded() {
-                // In short naps, so that the pause counts towards the timeout.
-                for _ in 0..1 << overloads {
-                    if !patience.has_run_out(self.successes.get()) {
-                        self.nap(FIRST_PAUSE_WHEN_OVERLOADED).await;
-                    }
-                }
-                overloads = MOST_DOUBLINGS_WHEN_OVERLOADED.min(overloads + 1);
-                continue;
+            // In short naps, so that a long pause counts towards the timeout.
+            let mut pause = self.pause(&failure, &mut setbacks);
+            while !pause.is_zero() && !patience.has_run_out(self.successes.get()) {
+                let nap = pause.min(TICK);
+                sleep(nap).await;
+                pause -= nap;
             }
-            failures = failures.saturating_add(1);
-            self.pause(&failure, failures).await;
         }
     }
 
-    async fn pause(&self, failure: &api::Error, failures: u32) {
-        let longest = match failures.checked_sub(RETRIES_AT_ONCE + 1) {
-            _ if *failure == api::Error::Full => PAUSE_WHEN_FULL,
-            Some(doublings) => LONGEST_PAUSE.min(FIRST_PAUSE * (1 << doublings.min(16))),
-            None => return,
+    /// How long to wait after one more failure.
+    fn pause(&self, failure: &api::Error, setbacks: &mut Setbacks) -> Duration {
+        let count = if *failure == api::Error::Overloaded { &mut setbacks.overloads } else { &mut setbacks.others };
+        let earlier = std::mem::replace(count, count.saturating_add(1));
+        let doubled = |first: Duration, times: u32| first * (1 << times.min(16));
+        let longest = match failure {
+            api::Error::Full => PAUSE_WHEN_FULL,
+            api::Error::Overloaded => doubled(FIRST_PAUSE_WHEN_OVERLOADED, earlier).min(LONGEST_PAUSE_WHEN_OVERLOADED),
+            _ if earlier < RETRIES_AT_ONCE => return Duration::ZERO,
+            _ => doubled(FIRST_PAUSE, earlier - RETRIES_AT_ONCE).min(LONGEST_PAUSE),
         };
-        self.nap(longest).await;
-    }
-
-    /// Clients that failed together should not come back together.
-    async fn nap(&self, longest: Duration) {
-        sleep(longest * (50 + (self.client.host.random() % 51) as u32) / 100).await;
+        // Clients that failed together should not come back together.
+        longest * (50 + (self.client.host.random() % 51) as u32) / 100
     }
 
     /// The longest that any call took to succeed, with its retries.
@@ -137,6 +133,13 @@ impl Session {
             None => self.hello().await,
         }
     }
+}
+
+/// How often a call has failed.
+#[derive(Debug, Default)]
+struct Setbacks {
+    overloads: u32,
+    others: u32,
 }
 
 /// The latest failures of a call. Each dead gateway fails in its own words, but what ails the grid is told by all the

@@ -150,7 +150,7 @@ impl Allowance {
 }
 
 fn overloaded<E>(_: E) -> Status {
-    to_status(Error::overloaded())
+    to_status(Error::Overloaded)
 }
 
 impl Admitted {

@@ -56,7 +56,7 @@ impl Connection {
             .pulse(PulseRequest {})
             .await
             .map_err(|status| match from_status(status, endpoint) {
-                refused @ (Error::Denied(_) | Error::Unavailable(_)) => refused,
+                refused @ (Error::Denied(_) | Error::Unavailable(_) | Error::Overloaded) => refused,
                 other => unreachable(endpoint, other),
             })?
             .into_inner();

@@ -1,9 +1,12 @@
-//! Each kind of error has a gRPC code of its own, so nothing is lost either way.
+//! Each kind of error has a gRPC code or a trailer of its own, so nothing is lost either way.
 
 use std::error::Error as _;
 
 use gridvault_api::Error;
-use tonic::{Code, Status};
+use tonic::{Code, Status, metadata::MetadataValue};
+
+/// gRPC's own way to ask for a pause, which its libraries heed when they retry.
+const PUSHBACK: &str = "grpc-retry-pushback-ms";
 
 pub fn to_status(error: Error) -> Status {
     match error {
@@ -14,6 +17,11 @@ pub fn to_status(error: Error) -> Status {
         Error::Conflict => Status::aborted(error.to_string()),
         Error::Lost(what) => Status::data_loss(what),
         Error::Unavailable(why) => Status::unavailable(why),
+        Error::Overloaded => {
+            let mut status = Status::unavailable(error.to_string());
+            status.metadata_mut().insert(PUSHBACK, MetadataValue::from_static("500"));
+            status
+        }
         Error::Full => Status::resource_exhausted(error.to_string()),
     }
 }
@@ -34,6 +42,7 @@ pub fn from_status(status: Status, gateway: &str) -> Error {
         Code::FailedPrecondition => Error::Expired,
         Code::Aborted => Error::Conflict,
         Code::DataLoss => Error::Lost(message),
+        Code::Unavailable if status.metadata().contains_key(PUSHBACK) => Error::Overloaded,
         Code::Unavailable => Error::Unavailable(message),
         Code::ResourceExhausted => Error::Full,
         _ => unreachable(gateway, message),

@@ -75,7 +75,7 @@ impl Link {
         let Err(error) = &outcome else { return outcome };
         tracing::debug!("{call} for {}: {error}", self.client.name);
         let fair = match error {
-            Error::Unavailable(_) | Error::Full => true,
+            Error::Unavailable(_) | Error::Overloaded | Error::Full => true,
             Error::Expired => oldest.is_some_and(|oldest| !self.grid.epoch().honours(oldest)),
             Error::Lost(_) | Error::NotFound(_) => self.grid.ledger.is_beyond_the_promise(),
             Error::Invalid(_) | Error::Denied(_) | Error::Conflict => false,

@@ -250,7 +250,7 @@ async fn a_client_that_is_told_of_overload_asks_seldom_and_gives_up_on_time() {
     let counted = calls.clone();
     grid.fail(move |_, _, _| {
         counted.fetch_add(1, Relaxed);
-        Fault::Refuse(api::Error::overloaded())
+        Fault::Refuse(api::Error::Overloaded)
     });
     let (client, began) = (grid.client(), Instant::now());
     assert!(matches!(put(&client, &noise("crowd", 2000)).await, Err(Error::TimedOut(_))));

@@ -155,7 +155,7 @@ async fn garbage_slow_and_oversized_requests_on_every_port_harm_no_other_client(
         assert!(answers_http(port).await, "{port}");
     }
     let overloaded = own.query(Vec::new()).await;
-    assert!(matches!(overloaded, Err(Error::Unavailable(_))), "the enemy has not used up its own room: {overloaded:?}");
+    assert!(matches!(overloaded, Err(Error::Overloaded)), "the enemy has not used up its own room: {overloaded:?}");
     assert!(memory_bytes(&grid, "node-01") < memory_before + 512 * MIB);
     assert!(grid.processes().iter().all(|process| process.pid.is_some()));
     drop((open, silent));
