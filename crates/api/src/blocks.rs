@@ -22,7 +22,7 @@ pub trait BlockApi: Send + Sync + 'static {
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>>;
 
     /// The same question, from a caller that will soon write what is missing. It may save sending what others are.
-    async fn claim(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
         Ok(self.query(addresses).await?.into_iter().map(|hit| hit.map_or(Answer::Missing, Answer::Stored)).collect())
     }
 
@@ -57,7 +57,7 @@ pub trait BlockApi: Send + Sync + 'static {
 pub enum Answer {
     Stored(Receipt),
     Missing,
-    /// Missing, but claimed by somebody a moment ago. Ask again before writing it, and never wait for it.
+    /// Missing, but announced by somebody a moment ago. Ask again before writing it, and never wait for it.
     Expected,
 }
 

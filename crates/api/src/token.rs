@@ -42,7 +42,7 @@ pub struct Token {
 
 impl Token {
     /// What the token with this id says that it allows. Only a node can tell whether that is so.
-    pub fn claim(id: &str) -> Result<Grant> {
+    pub fn stated_grant(id: &str) -> Result<Grant> {
         let bytes = BASE32_NOPAD.decode(id.as_bytes()).map_err(|_| not_ours())?;
         let [FORMAT, grant @ ..] = &bytes[..] else { return Err(not_ours()) };
         postcard::from_bytes(grant).map_err(|_| not_ours())
@@ -99,7 +99,7 @@ impl TokenKey {
     pub fn verify(&self, token: &Token) -> Result<Grant> {
         // Hashes are compared in constant time.
         let hash = |secret: &Secret| blake3::hash(secret.0.as_bytes());
-        if hash(&self.secret_of(&token.id)) == hash(&token.secret) { Token::claim(&token.id) } else { Err(not_ours()) }
+        if hash(&self.secret_of(&token.id)) == hash(&token.secret) { Token::stated_grant(&token.id) } else { Err(not_ours()) }
     }
 }
 

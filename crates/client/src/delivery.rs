@@ -37,7 +37,7 @@ impl Upload<'_> {
                 Errand::Deliver(load) => self.deliver(load).await?,
                 Errand::AskAgain(leaves) => {
                     self.query(&Vec::from_iter(leaves.iter().map(|leaf| leaf.address))).await?;
-                    let missing = leaves.into_iter().filter(|leaf| self.ledger.is_claimed(&leaf.address));
+                    let missing = leaves.into_iter().filter(|leaf| self.ledger.is_undertaken(&leaf.address));
                     missing.for_each(|leaf| self.outbox.post_leaf(leaf));
                 }
             }

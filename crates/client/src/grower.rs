@@ -116,7 +116,7 @@ impl<'a> Grower<'a> {
             let need = ledger.need(itself.address);
             let origin = children.first().map_or(self.start, |child| child.origin);
             let pending = Pending { need: ledger.need(itself.address), data: None, origin };
-            if need.claim() {
+            if need.undertake() {
                 // A leaf that is at hand may pin the whole piece of the source that it was cut from.
                 let pinned = if children.iter().any(|child| child.data.is_some()) { leaf_bytes as usize } else { 0 };
                 let share = self.take_share(pinned / PERMIT_BYTES + children.len()).await;

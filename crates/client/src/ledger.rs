@@ -24,7 +24,7 @@ struct Entry {
 pub(crate) enum State {
     Unknown,
     /// Some part of the backup has taken it upon itself to get the receipt.
-    Claimed,
+    Undertaken,
     Stored(Receipt),
 }
 
@@ -79,8 +79,8 @@ impl Ledger {
         }
     }
 
-    pub fn is_claimed(&self, address: &Address) -> bool {
-        self.entries.lock().get(address).is_some_and(|entry| entry.state == State::Claimed)
+    pub fn is_undertaken(&self, address: &Address) -> bool {
+        self.entries.lock().get(address).is_some_and(|entry| entry.state == State::Undertaken)
     }
 
     pub fn oldest(&self) -> Option<Epoch> {
@@ -97,7 +97,7 @@ impl State {
     pub fn receipt(self) -> Option<Receipt> {
         match self {
             Self::Stored(receipt) => Some(receipt),
-            Self::Unknown | Self::Claimed => None,
+            Self::Unknown | Self::Undertaken => None,
         }
     }
 }
@@ -107,10 +107,10 @@ impl Need {
         self.ledger.entries.lock().get(&self.address).map_or(State::Unknown, |entry| entry.state)
     }
 
-    pub async fn until_unclaimed(&self) {
+    pub async fn while_undertaken(&self) {
         loop {
             let recorded = self.ledger.next_record();
-            if self.state() != State::Claimed {
+            if self.state() != State::Undertaken {
                 return;
             }
             recorded.await;
@@ -118,10 +118,10 @@ impl Need {
     }
 
     /// If this is true, the caller must get the block's receipt or fail the backup: others will wait for it.
-    pub fn claim(&self) -> bool {
+    pub fn undertake(&self) -> bool {
         let mut entries = self.ledger.entries.lock();
-        let unclaimed = entries.get_mut(&self.address).filter(|entry| entry.state == State::Unknown);
-        unclaimed.map(|entry| entry.state = State::Claimed).is_some()
+        let unknown = entries.get_mut(&self.address).filter(|entry| entry.state == State::Unknown);
+        unknown.map(|entry| entry.state = State::Undertaken).is_some()
     }
 }
 

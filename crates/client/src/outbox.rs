@@ -22,10 +22,10 @@ pub(crate) const PERMIT_BYTES: usize = 256;
 const LOADS_IN_WINDOW: usize = 6;
 /// So long may a block wait for others.
 const LINGER: Duration = Duration::from_millis(500);
-/// By then whoever claimed a leaf has most likely written it.
+/// By then whoever announced a leaf has most likely written it.
 const PUT_OFF_FOR: Duration = Duration::from_millis(700);
 
-/// A leaf that has been claimed in the ledger.
+/// A leaf that has been undertaken in the ledger.
 pub(crate) struct NewLeaf {
     pub address: Address,
     pub data: Bytes,

@@ -33,7 +33,7 @@ pub(crate) struct Pending {
     pub origin: Origin,
 }
 
-/// A pointer block that has been claimed in the ledger.
+/// A pointer block that has been undertaken in the ledger.
 pub(crate) struct Parent {
     pub need: Need,
     pub data: Bytes,
@@ -83,15 +83,15 @@ impl<'a> Upload<'a> {
         if at_once {
             asked.extend(unknown(parents.iter().flat_map(|parent| &parent.children)));
         }
-        let mut expected = self.claim(&asked).await?;
+        let mut expected = self.announce(&asked).await?;
         for stored in parents.extract_if(.., |parent| parent.need.state().receipt().is_some()) {
             self.progress.done.add(stored.leaf_bytes);
         }
         if !at_once {
-            expected = self.claim(&unknown(parents.iter().flat_map(|parent| &parent.children))).await?;
+            expected = self.announce(&unknown(parents.iter().flat_map(|parent| &parent.children))).await?;
         }
 
-        let missing: Vec<_> = parents.iter_mut().flat_map(Parent::claim_missing).collect();
+        let missing: Vec<_> = parents.iter_mut().flat_map(Parent::undertake_missing).collect();
         let is_all_new = missing.iter().map(|leaf| leaf.data.len() as u64).sum::<u64>() > wave_bytes / 8 * 7;
         self.is_all_new.store(is_all_new, Relaxed);
         for leaf in missing {
@@ -126,7 +126,7 @@ impl<'a> Upload<'a> {
     async fn receipts(&self, blocks: &[Pending]) -> Result<Vec<Receipt>> {
         loop {
             for block in blocks {
-                block.need.until_unclaimed().await;
+                block.need.while_undertaken().await;
             }
             if let Some(receipts) = blocks.iter().map(|block| block.need.state().receipt()).collect() {
                 return Ok(receipts);
@@ -142,7 +142,7 @@ impl<'a> Upload<'a> {
     pub async fn settle(&self, top: &Pending) -> Result<Receipt> {
         self.query(&unknown([top])).await?;
         if let Some(data) = top.data.clone()
-            && top.need.claim()
+            && top.need.undertake()
         {
             let leaf = NewLeaf { address: top.need.address, data, origin: top.origin, share: None };
             self.deliver(Load { leaves: vec![leaf], pointers: Vec::new() }).await?;
@@ -151,12 +151,12 @@ impl<'a> Upload<'a> {
     }
 
     /// Returns those that somebody else is about to write.
-    async fn claim(&self, addresses: &[Address]) -> Result<BTreeSet<Address>> {
+    async fn announce(&self, addresses: &[Address]) -> Result<BTreeSet<Address>> {
         let mut expected = BTreeSet::new();
         for addresses in addresses.chunks(MAX_ADDRESSES) {
             let answers = self.session.call(|gateway| async move {
                 self.progress.sent.add(size_of_val(addresses) as u64);
-                one_each(addresses.len(), gateway.claim(addresses.to_vec()).await?)
+                one_each(addresses.len(), gateway.announce(addresses.to_vec()).await?)
             });
             let answers = answers.await?;
             self.ledger.record(answers.iter().filter_map(Answer::receipt).copied());
@@ -181,18 +181,18 @@ impl<'a> Upload<'a> {
 }
 
 impl Parent {
-    /// Claims the leaves that a query has just left unknown, and lets go of the others.
-    fn claim_missing(&mut self) -> Vec<NewLeaf> {
+    /// Undertakes the leaves that a query has just left unknown, and lets go of the others.
+    fn undertake_missing(&mut self) -> Vec<NewLeaf> {
         // What it keeps of its share bounds the number of blocks in the ledger.
         let spare = self.share.num_permits().saturating_sub(self.children.len());
         let mut spare = self.share.split(spare);
-        let claim = |child: &mut Pending| {
-            let data = child.data.take().filter(|_| child.need.claim())?;
+        let undertake = |child: &mut Pending| {
+            let data = child.data.take().filter(|_| child.need.undertake())?;
             let share =
                 spare.as_mut().and_then(|spare| spare.split(spare.num_permits().min(data.len() / PERMIT_BYTES)));
             Some(NewLeaf { address: child.need.address, data, origin: child.origin, share })
         };
-        self.children.iter_mut().filter_map(claim).collect()
+        self.children.iter_mut().filter_map(undertake).collect()
     }
 }
 

@@ -59,7 +59,7 @@ impl ClientConfig {
 
     /// What its token says that it allows.
     pub fn grant(&self) -> Option<Grant> {
-        Token::claim(&self.token.as_ref()?.id).ok()
+        Token::stated_grant(&self.token.as_ref()?.id).ok()
     }
 
     /// With the token in it.

@@ -73,13 +73,13 @@ impl BlockApi for Remote {
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
-        let request = proto::QueryRequest { addresses: addresses.encode(), claim: false };
+        let request = proto::QueryRequest { addresses: addresses.encode(), will_write: false };
         let reply = self.reply(self.blocks().await?.query(request).await)?;
         reply.answers.into_iter().map(|answer| Wire::decode(answer.receipt)).collect()
     }
 
-    async fn claim(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        let request = proto::QueryRequest { addresses: addresses.encode(), claim: true };
+    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        let request = proto::QueryRequest { addresses: addresses.encode(), will_write: true };
         let decode = |proto::query_reply::Answer { receipt, expected }| {
             let absent = if expected { Answer::Expected } else { Answer::Missing };
             Ok(Option::decode(receipt)?.map_or(absent, Answer::Stored))

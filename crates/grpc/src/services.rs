@@ -31,11 +31,11 @@ impl Blocks for Services {
 
     async fn query(&self, request: Request<QueryRequest>) -> Reply<QueryReply> {
         reply(async {
-            let QueryRequest { addresses, claim } = request.into_inner();
+            let QueryRequest { addresses, will_write } = request.into_inner();
             let addresses = Wire::decode(addresses)?;
             let encode = |receipt: Option<_>, expected| query_reply::Answer { receipt: receipt.encode(), expected };
-            let answers = if claim {
-                let answers = self.0.claim(addresses).await?.into_iter();
+            let answers = if will_write {
+                let answers = self.0.announce(addresses).await?.into_iter();
                 answers.map(|answer| encode(answer.receipt().copied(), answer == Answer::Expected)).collect()
             } else {
                 self.0.query(addresses).await?.into_iter().map(|receipt| encode(receipt, false)).collect()

@@ -24,7 +24,7 @@ struct Generations {
 }
 
 impl Expected {
-    /// Returns whether it was expected already. No domain learns of another's claims (R1).
+    /// Returns whether it was expected already. No domain learns of another's announcements (R1).
     pub fn note(&self, domain: Domain, address: &Address) -> bool {
         let (Generations { young, old, born }, now) = (&mut *self.0.lock(), Instant::now());
         let age = now - *born.get_or_insert(now);
@@ -44,7 +44,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_claim_is_seen_only_in_its_domain_and_for_a_moment() {
+    async fn an_announcement_is_seen_only_in_its_domain_and_for_a_moment() {
         let (expected, address) = (Expected::default(), Address([7; 32]));
         assert_eq!([1, 1, 2].map(|domain| expected.note(Domain(domain), &address)), [false, true, false]);
         tokio::time::sleep(2 * GENERATION).await;

@@ -10,7 +10,7 @@ use gridvault_wire::{
     Incoming, Request,
     access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadTokens},
     control::{Adopt, Amend, Fence, LastLook, Probe, SavedMap},
-    leader::{AskRelease, Claim, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
+    leader::{AskRelease, Announce, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
         Append, AskBases, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping,
         ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
@@ -64,7 +64,7 @@ impl Service for Node {
             CheckLog => |request| self.peer(request.0.holder)?.check_log(request).await,
             Sweep => |request| self.peer(request.0.holder)?.sweep_soon(request).await,
 
-            Claim => |request| self.roster.get(request.0.leader)?.claim(request).await,
+            Announce => |request| self.roster.get(request.0.leader)?.announce(request).await,
             Query => |request| self.roster.get(request.leader)?.query(request).await,
             Write => |request| self.roster.get(request.leader)?.write(request).await,
             Renew => |request| self.roster.get(request.leader)?.renew(request).await,

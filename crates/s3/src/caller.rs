@@ -89,7 +89,7 @@ pub struct Secrets(pub TokenKey);
 #[async_trait]
 impl S3Auth for Secrets {
     async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
-        Token::claim(access_key).map_err(|_| s3_error!(InvalidAccessKeyId, "that is not a token's id"))?;
+        Token::stated_grant(access_key).map_err(|_| s3_error!(InvalidAccessKeyId, "that is not a token's id"))?;
         Ok(self.0.secret_of(access_key).expose().into())
     }
 }
@@ -117,7 +117,7 @@ impl Callers {
         if callers.len() >= MOST_IDLE && callers.values().filter(|lanes| is_idle(lanes)).count() >= MOST_IDLE {
             callers.retain(|_, lanes| !is_idle(lanes) || rand::random());
         }
-        let grant = Token::claim(access_key).map_err(|_| s3_error!(InvalidAccessKeyId))?;
+        let grant = Token::stated_grant(access_key).map_err(|_| s3_error!(InvalidAccessKeyId))?;
         let memory = self.memory.for_another_token();
         let lanes = [(); LANES].map(|()| Arc::new(Caller::new(&grant, &self.key, &self.connect, memory.clone())));
         Ok(callers.entry(access_key.to_owned()).or_insert(lanes.into())[0].clone())

@@ -95,8 +95,8 @@ impl BlockApi for Link {
         self.call(|link, gateway| async move { link.judge("query", None, gateway.query(addresses).await) }).await
     }
 
-    async fn claim(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        self.call(|link, gateway| async move { link.judge("query", None, gateway.claim(addresses).await) }).await
+    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        self.call(|link, gateway| async move { link.judge("query", None, gateway.announce(addresses).await) }).await
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {

@@ -24,7 +24,7 @@ requests! {
     46: List => Listing, on Ask;
     47: Suspect => (), on Control;
     48: AskRelease => Release, on Background;
-    49: Claim => Vec<Answer>, on Ask;
+    49: Announce => Vec<Answer>, on Ask;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,7 +36,7 @@ pub struct Query {
 
 /// From a client that will write what is missing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Claim(pub Query);
+pub struct Announce(pub Query);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {

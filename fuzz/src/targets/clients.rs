@@ -94,7 +94,7 @@ enum Call {
         forget: bool,
     },
     Wait(u8),
-    Claim(u8, Number),
+    Announce(u8, Number),
     Lock {
         key: u8,
         version: Number,
@@ -243,7 +243,7 @@ impl Enemy<'_> {
                 gateway.order(if forget { Order::Forget { node } } else { Order::Drain { node } }).await?;
             }
             Call::Wait(time) => sleep(Duration::from_millis(time.into())).await,
-            Call::Claim(byte, times) => drop(gateway.claim(vec![Address([byte; 32]); times.count()]).await?),
+            Call::Announce(byte, times) => drop(gateway.announce(vec![Address([byte; 32]); times.count()]).await?),
             Call::Lock { key: name, version, until: (at, time) } => {
                 let until =
                     if at { Until::At { time_ms: time.get() } } else { Until::After(Duration::from_secs(time.get())) };

@@ -112,7 +112,7 @@ pub fn run(input: &[u8]) {
         let (addresses, key) = (vec![Address([0; 32])], "key".parse().unwrap());
         match method {
             0 => drop(client.hello().await),
-            1 if manner & 2 != 0 => drop(client.claim(addresses).await),
+            1 if manner & 2 != 0 => drop(client.announce(addresses).await),
             1 => drop(client.query(addresses).await),
             2 => drop(client.write(Vec::new(), gridvault_api::Pace::Bulk).await),
             3 => drop(client.renew(Vec::new()).await),
@@ -163,7 +163,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let status = Status { nodes: vec![Default::default()], supernodes: vec![Default::default()], ..Default::default() };
     let messages = [
         (0, HelloReply { domain: 1, epoch: 1, gateways: vec!["a:1".into()] }.encode_to_vec()),
-        (1, QueryRequest { addresses: addresses.clone(), claim: true }.encode_to_vec()),
+        (1, QueryRequest { addresses: addresses.clone(), will_write: true }.encode_to_vec()),
         (
             1,
             QueryReply { answers: vec![query_reply::Answer { receipt: Some(receipt), expected: false }] }

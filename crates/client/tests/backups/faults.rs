@@ -70,11 +70,11 @@ async fn a_backup_does_not_wait_for_ever_on_a_receipt_for_another_block() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn leaves_that_another_client_has_claimed_are_sent_only_if_it_does_not() {
+async fn leaves_that_another_client_has_announced_are_sent_only_if_it_does_not() {
     for dies in [false, true] {
         let (grid, data) = (Grid::default(), noise("update", 20_000));
         let (_input, first) = open_backup(&grid, &data);
-        while grid.state().claimed.is_empty() {
+        while grid.state().announced.is_empty() {
             sleep(Duration::from_millis(10)).await;
         }
         if dies {

@@ -42,7 +42,7 @@ pub struct State {
     pub held: Epoch,
     /// Writes are answered with receipts for other blocks.
     pub misnames: bool,
-    pub claimed: BTreeSet<Address>,
+    pub announced: BTreeSet<Address>,
     versions: u64,
     answered: BTreeMap<RequestId, Option<Root>>,
     faults: Option<Faults>,
@@ -174,11 +174,11 @@ impl BlockApi for Door {
         .await
     }
 
-    async fn claim(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
         let receipts = self.query(addresses.clone()).await?;
         let answer = |(address, receipt)| match receipt {
             Some(receipt) => Answer::Stored(receipt),
-            None if self.grid.state().claimed.insert(address) => Answer::Missing,
+            None if self.grid.state().announced.insert(address) => Answer::Missing,
             None => Answer::Expected,
         };
         Ok(addresses.into_iter().zip(receipts).map(answer).collect())

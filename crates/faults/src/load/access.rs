@@ -69,7 +69,7 @@ impl Caller {
             let order = &new_token(name.clone(), role, self.load.prefix.clone(), has_domain.then_some(name));
             let ticket = self.retry(Need::Write, |tap| async move { tap.order(order.clone()).await }).await?;
             let Ticket::Token(token) = ticket else { anyhow::bail!("asked for a token, and got {ticket:?}") };
-            let domain = Token::claim(&token.id)?.domain;
+            let domain = Token::stated_grant(&token.id)?.domain;
             account(Some(token), domain)
         };
         Ok(Lesser {
@@ -141,9 +141,9 @@ impl Caller {
         let found = |is_found: bool| is_found.then_some(()).ok_or_else(|| Error::NotFound("nothing".into()));
         let query = async { found(gateway.query(tops.clone()).await?.iter().any(Option::is_some)) };
         self.trespass("a hit in another domain", query).await;
-        let claim =
-            async { found(gateway.claim(tops.clone()).await?.iter().any(|hit| matches!(hit, Answer::Stored(_)))) };
-        self.trespass("a claim in another domain", claim).await;
+        let announce =
+            async { found(gateway.announce(tops.clone()).await?.iter().any(|hit| matches!(hit, Answer::Stored(_)))) };
+        self.trespass("an announcement in another domain", announce).await;
         self.trespass("a read in another domain", gateway.read(tops.clone())).await;
         self.trespass("a lookup in another domain", gateway.look_up(root.key.clone(), None)).await;
         let listing = ListRequest { prefix: root.key.to_string(), all_versions: true, ..ListRequest::default() };

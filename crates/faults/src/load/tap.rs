@@ -90,9 +90,9 @@ impl BlockApi for Tap {
         .await
     }
 
-    async fn claim(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
         let ids = ids(&addresses);
-        self.record(self.remote.claim(addresses), |answer| Event::Query {
+        self.record(self.remote.announce(addresses), |answer| Event::Query {
             ids,
             answer: answer.map(|answers| answers.iter().map(|answer| answer.receipt().map(Held::from)).collect()),
         })

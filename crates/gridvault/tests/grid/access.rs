@@ -91,9 +91,9 @@ async fn try_everything(gateway: &Remote, leaf: Receipt, name: &str) -> Vec<(&'s
         ("read", Role::Read, refusal(gateway.read(vec![leaf.address]).await)),
         ("look up", Role::Read, refusal(gateway.look_up(key(name), None).await)),
         ("list", Role::Read, refusal(gateway.list(ListRequest::default()).await)),
-        ("claim", Role::Append, refusal(gateway.claim(vec![leaf.address]).await)),
+        ("announce", Role::Append, refusal(gateway.announce(vec![leaf.address]).await)),
         ("query", Role::Append, refusal(gateway.query(vec![leaf.address]).await)),
-        ("claim", Role::Append, refusal(gateway.claim(vec![leaf.address]).await)),
+        ("announce", Role::Append, refusal(gateway.announce(vec![leaf.address]).await)),
         ("write", Role::Append, refusal(gateway.write(block(Domain::SHARED, "new", &[]), Pace::Prompt).await)),
         ("renew", Role::Append, refusal(gateway.renew(vec![leaf]).await)),
         ("hold", Role::Append, refusal(gateway.hold(leaf.epoch).await)),
@@ -204,7 +204,7 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     let leaf = confined.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     grid.gateway().write_root(retention("dbx", leaf)).await.unwrap();
     for (call, least, refusal) in try_everything(&confined, leaf, "dbx").await {
-        let names_no_key = ["hello", "read", "list", "query", "claim", "write", "renew", "hold"].contains(&call);
+        let names_no_key = ["hello", "read", "list", "query", "announce", "write", "renew", "hold"].contains(&call);
         assert_eq!(matches!(refusal, Some(Error::Denied(_))), !names_no_key, "{call} ({least}): {refusal:?}");
     }
     grid.run_as("db", "put db/a").succeeds();
@@ -235,8 +235,8 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     assert_ne!(secret.address, own.address);
     assert_eq!(blue.query(vec![secret.address]).await, Ok(vec![None]));
     let unwritten = block(of_red, "unwritten", &[])[0].address;
-    red.claim(vec![unwritten]).await.unwrap();
-    assert_eq!(blue.claim(vec![secret.address, unwritten]).await, Ok(vec![Answer::Missing; 2]));
+    red.announce(vec![unwritten]).await.unwrap();
+    assert_eq!(blue.announce(vec![secret.address, unwritten]).await, Ok(vec![Answer::Missing; 2]));
     assert!(matches!(blue.read(vec![secret.address]).await, Err(Error::NotFound(_))));
     for stolen in [secret, Receipt { domain: of_blue, ..secret }] {
         assert!(matches!(blue.renew(vec![stolen]).await, Err(Error::Invalid(_))));

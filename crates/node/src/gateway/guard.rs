@@ -71,9 +71,9 @@ impl BlockApi for Guard {
         self.0.query(addresses).await
     }
 
-    async fn claim(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
         self.may_store()?;
-        self.0.claim(addresses).await
+        self.0.announce(addresses).await
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {

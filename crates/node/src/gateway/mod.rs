@@ -23,7 +23,7 @@ use gridvault_protocol::{
     manifest::Shape,
     map::{Map, Standing},
 };
-use gridvault_wire::leader::{Claim, LookUp, Query, Renew, Upload, Write, WriteRoot};
+use gridvault_wire::leader::{Announce, LookUp, Query, Renew, Upload, Write, WriteRoot};
 
 use self::route::Retries;
 pub use self::{guard::NodeGate, holds::Holds};
@@ -109,11 +109,11 @@ impl BlockApi for Gateway {
         Ok(receipts)
     }
 
-    async fn claim(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
         self.begin(addresses.len())?;
         let timing = self.context.meter.begin(|served| &mut served.queries);
-        let claim = |leader, addresses| Claim(Query { leader, domain: self.grant.domain, addresses });
-        let answers = self.scatter(&addresses, |address| *address, claim).await?;
+        let announce = |leader, addresses| Announce(Query { leader, domain: self.grant.domain, addresses });
+        let answers = self.scatter(&addresses, |address| *address, announce).await?;
         self.hold_for(answers.iter().filter_map(Answer::receipt));
         timing.succeeded(answers.iter().filter_map(Answer::receipt).map(|receipt| receipt.subtree.bytes));
         Ok(answers)

@@ -13,7 +13,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    leader::{Claim, Locate, Located, Query, Renew, Upload, Write},
+    leader::{Announce, Locate, Located, Query, Renew, Upload, Write},
 };
 
 use super::{Leader, OPENING_PATIENCE, not_writable, sequencer::Item};
@@ -50,7 +50,7 @@ impl Leader {
         Ok(receipts)
     }
 
-    pub async fn claim(self: Arc<Self>, Claim(query): Claim) -> Result<Vec<Answer>, Fault> {
+    pub async fn announce(self: Arc<Self>, Announce(query): Announce) -> Result<Vec<Answer>, Fault> {
         let (domain, addresses) = (query.domain, query.addresses.clone());
         let receipts = self.clone().query(query).await?;
         let answer = |(address, receipt)| match receipt {

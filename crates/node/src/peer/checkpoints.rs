@@ -219,7 +219,7 @@ impl Peer {
     }
 
     async fn write_piece(&self, file: FileName, offset: u64, piece: bytes::Bytes) -> Result<(), Fault> {
-        let room = self.store.claim_for_checkpoint(piece.len())?;
+        let room = self.store.book_for_checkpoint(piece.len())?;
         let write = move |volume: &Volume| {
             let _room = room;
             volume.write(file, offset, &piece)?;

@@ -232,7 +232,7 @@ impl Peer {
 
     async fn install(&self, seat: &Seat, container: ContainerId, bytes: Vec<u8>) -> Result<(), Fault> {
         let draft = self.store.draft();
-        let room = self.store.claim_for_container(bytes.len()).await?;
+        let room = self.store.book_for_container(bytes.len()).await?;
         let write = move |volume: &Volume| {
             let _room = room;
             volume.write(draft, 0, &bytes).map(|()| volume.measure_space())

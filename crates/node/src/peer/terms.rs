@@ -125,7 +125,7 @@ impl Peer {
 
         // With tiny blocks the manifest outweighs the fragments. A batch of records alone may use the reserve (R13).
         let _room =
-            fragments.as_ref().map(|it| self.store.claim_for_batch(it.bytes.len() + manifest.len())).transpose()?;
+            fragments.as_ref().map(|it| self.store.book_for_batch(it.bytes.len() + manifest.len())).transpose()?;
         let end = offset + manifest.len() as u64;
         let mut edits = vec![Edit::Write { name: log_file(seat.prefix), offset, bytes: manifest }];
         let mut run = None;

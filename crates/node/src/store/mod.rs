@@ -24,7 +24,7 @@ use self::journal::{Journal, Request};
 pub use self::{
     journal::{Edit, Run, replay},
     name::{ChainFile, FileName},
-    volume::{Claim, Counters, Volume},
+    volume::{Booking, Counters, Volume},
 };
 use crate::tasks::Tasks;
 
@@ -171,33 +171,33 @@ impl Store {
     }
 
     /// Leaders hear that a disk is full only after their next batch, and all of them may send one at once.
-    pub fn claim_for_batch(&self, bytes: usize) -> Result<Claim, Fault> {
+    pub fn book_for_batch(&self, bytes: usize) -> Result<Booking, Fault> {
         let no_room = || Fault::Disk("it has no room for the batch".into());
         // It may pass through the journal.
-        match self.volume.claim(2 * bytes as u64, LEFT_BY_BATCHES) {
-            Ok(claim) => Ok(claim),
+        match self.volume.book(2 * bytes as u64, LEFT_BY_BATCHES) {
+            Ok(booking) => Ok(booking),
             // That ends the term, and the next begins by hearing how much room there is.
             Err(_) if self.is_full() => Err(no_room()),
             // No wait would help. It may take more of the reserve, but never more than there is.
-            Err(claim) if claim.is_alone => {
-                drop(claim);
-                self.volume.claim(2 * bytes as u64, LEFT_BY_CONTAINERS).map_err(|_| no_room())
+            Err(booking) if booking.is_alone => {
+                drop(booking);
+                self.volume.book(2 * bytes as u64, LEFT_BY_CONTAINERS).map_err(|_| no_room())
             }
             Err(_) => Err(Fault::NotNow("other batches may take the disk's last room".into())),
         }
     }
 
     /// A container may take more of the reserve than a batch, since compaction is what frees space.
-    pub async fn claim_for_container(&self, bytes: usize) -> Result<Claim, Fault> {
+    pub async fn book_for_container(&self, bytes: usize) -> Result<Booking, Fault> {
         self.measure_space().await;
-        self.volume.claim(bytes as u64, LEFT_BY_CONTAINERS).map_err(|_| {
+        self.volume.book(bytes as u64, LEFT_BY_CONTAINERS).map_err(|_| {
             gridvault_protocol::mark("a container that has no room");
             Fault::NotNow("the disk has no room for a container".into())
         })
     }
 
-    pub fn claim_for_checkpoint(&self, bytes: usize) -> Result<Claim, Fault> {
-        self.volume.claim(bytes as u64, LEFT_BY_CHECKPOINTS).map_err(|_| {
+    pub fn book_for_checkpoint(&self, bytes: usize) -> Result<Booking, Fault> {
+        self.volume.book(bytes as u64, LEFT_BY_CHECKPOINTS).map_err(|_| {
             gridvault_protocol::mark("a checkpoint that has no room");
             Fault::NotNow("the disk has no room for a checkpoint".into())
         })

@@ -35,21 +35,21 @@ pub struct Volume {
     counters: Arc<Counters>,
     ledger: Mutex<Ledger>,
     /// By the batches, containers and checkpoints that are being written just now.
-    claimed_bytes: AtomicU64,
+    booked_bytes: AtomicU64,
     failure: OnceLock<io::Error>,
 }
 
 /// To be kept until the write is done, and the space has been measured again.
-pub struct Claim {
+pub struct Booking {
     volume: Arc<Volume>,
     bytes: u64,
     /// No other was held when it was made.
     pub is_alone: bool,
 }
 
-impl Drop for Claim {
+impl Drop for Booking {
     fn drop(&mut self) {
-        self.volume.claimed_bytes.fetch_sub(self.bytes, Relaxed);
+        self.volume.booked_bytes.fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -67,7 +67,7 @@ impl Volume {
         let lengths: BTreeMap<_, _> = files.list()?.into_iter().filter_map(ours).collect();
         let state_bytes = lengths.iter().filter(|(name, _)| is_state(**name)).map(|(_, length)| length).sum();
         let ledger = Ledger { used_bytes: lengths.values().sum(), state_bytes, lengths, space: files.space()? };
-        Ok(Self { files, counters, ledger: Mutex::new(ledger), claimed_bytes: 0.into(), failure: OnceLock::new() })
+        Ok(Self { files, counters, ledger: Mutex::new(ledger), booked_bytes: 0.into(), failure: OnceLock::new() })
     }
 
     pub fn length(&self, name: FileName) -> Option<u64> {
@@ -175,10 +175,10 @@ impl Volume {
 
     /// Succeeds if a write and all others under way fit in that room. A write must be refused before it fails: a failed
     /// disk deletes nothing, and never has room again.
-    pub fn claim(self: &Arc<Self>, bytes: u64, share: u64) -> Result<Claim, Claim> {
-        let claimed = self.claimed_bytes.fetch_add(bytes, Relaxed) + bytes;
-        let claim = Claim { volume: self.clone(), bytes, is_alone: claimed == bytes };
-        if claimed <= self.room(share) { Ok(claim) } else { Err(claim) }
+    pub fn book(self: &Arc<Self>, bytes: u64, share: u64) -> Result<Booking, Booking> {
+        let booked = self.booked_bytes.fetch_add(bytes, Relaxed) + bytes;
+        let booking = Booking { volume: self.clone(), bytes, is_alone: booked == bytes };
+        if booked <= self.room(share) { Ok(booking) } else { Err(booking) }
     }
 
     pub fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {
