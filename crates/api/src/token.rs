@@ -99,7 +99,11 @@ impl TokenKey {
     pub fn verify(&self, token: &Token) -> Result<Grant> {
         // Hashes are compared in constant time.
         let hash = |secret: &Secret| blake3::hash(secret.0.as_bytes());
-        if hash(&self.secret_of(&token.id)) == hash(&token.secret) { Token::stated_grant(&token.id) } else { Err(not_ours()) }
+        if hash(&self.secret_of(&token.id)) == hash(&token.secret) {
+            Token::stated_grant(&token.id)
+        } else {
+            Err(not_ours())
+        }
     }
 }
 

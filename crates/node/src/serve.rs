@@ -10,7 +10,7 @@ use gridvault_wire::{
     Incoming, Request,
     access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadTokens},
     control::{Adopt, Amend, Fence, LastLook, Probe, SavedMap},
-    leader::{AskRelease, Announce, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
+    leader::{Announce, AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
         Append, AskBases, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping,
         ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,

@@ -55,7 +55,7 @@ async fn files_of_absurd_lengths_are_read_as_far_as_they_are_whole() {
 #[tokio::test]
 async fn a_journal_cannot_make_files_of_absurd_lengths() {
     let files = empty_disk();
-    // As postcard has it: one edit, which sets the length of the map, and no runs.
+    // As postcard has it: one edit, which sets the length of the map, and no slabs.
     files.write("journal/0", 0, &frame::encode(&(vec![(1u8, 1u8, 1u64 << 63)], 0u8))).unwrap();
     assert!(Inspector::recover(files).is_err_and(|error| error.to_string().starts_with("map cannot be")));
 }

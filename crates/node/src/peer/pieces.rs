@@ -61,10 +61,10 @@ fn by_file(volume: &Volume, pieces: &[Piece]) -> Vec<(FileName, Wanted)> {
 }
 
 /// Groups neighbours that are no more than `gap` apart, and gives the stretch that each group covers.
-fn runs(wanted: &Wanted, gap: u64) -> impl Iterator<Item = (Range<u64>, &[(usize, Range<u64>)])> {
-    wanted.chunk_by(move |(_, a), (_, b)| b.start <= a.end + gap).map(|run| {
-        let start = run[0].1.start;
-        (start..run.iter().map(|(_, range)| range.end).fold(start, u64::max), run)
+fn groups(wanted: &Wanted, gap: u64) -> impl Iterator<Item = (Range<u64>, &[(usize, Range<u64>)])> {
+    wanted.chunk_by(move |(_, a), (_, b)| b.start <= a.end + gap).map(|group| {
+        let start = group[0].1.start;
+        (start..group.iter().map(|(_, range)| range.end).fold(start, u64::max), group)
     })
 }
 
@@ -74,19 +74,19 @@ fn read_pieces(volume: &Volume, pieces: &[Piece], reach: Reach) -> Pieces {
     let unit = if reach == Reach::Around { EXTENT_BYTES } else { 1 };
     for (file, wanted) in &files {
         let widen = |(Range { start, end }, _)| start / unit * unit..u64::next_multiple_of(end, unit);
-        volume.prefetch(*file, runs(wanted, MAX_GAP_BYTES).map(widen));
+        volume.prefetch(*file, groups(wanted, MAX_GAP_BYTES).map(widen));
     }
 
-    let stretches = files.iter().flat_map(|(_, wanted)| runs(wanted, 0));
+    let stretches = files.iter().flat_map(|(_, wanted)| groups(wanted, 0));
     let mut bytes = vec![0; stretches.map(|(stretch, _)| (stretch.end - stretch.start) as usize).sum()];
     let (mut places, mut filled) = (vec![None; pieces.len()], 0);
     for (file, wanted) in &files {
         let read = volume.reader(*file);
-        for (stretch, run) in runs(wanted, 0) {
+        for (stretch, group) in groups(wanted, 0) {
             let place = |offset: u64| (filled as u64 + offset - stretch.start) as u32;
             let end = place(stretch.end) as usize;
             let outcome = read(stretch.start, &mut bytes[filled..end]);
-            for (index, range) in run {
+            for (index, range) in group {
                 places[*index] = match outcome {
                     Ok(count) => {
                         (range.end <= stretch.start + count as u64).then(|| place(range.start)..place(range.end))

@@ -25,12 +25,12 @@ use super::{
 use crate::{
     context::within,
     gather::seats,
-    store::{ChainFile, Edit, FileName, Run},
+    store::{ChainFile, Edit, FileName, Slab},
 };
 
 const CLOSING_POLL: Duration = Duration::from_millis(3);
-/// This share of a container's size makes a long run: 128 KiB by default, which costs as much to write as a sync does.
-const LONG_RUN_SHARE: u64 = 512;
+/// This share of a container's size makes a slab: 128 KiB by default, which costs as much to write as a sync does.
+const SLAB_SHARE: u64 = 512;
 
 impl Peer {
     pub async fn join(self: Arc<Self>, Join(seat): Join) -> Result<Joined, Fault> {
@@ -128,19 +128,19 @@ impl Peer {
             fragments.as_ref().map(|it| self.store.book_for_batch(it.bytes.len() + manifest.len())).transpose()?;
         let end = offset + manifest.len() as u64;
         let mut edits = vec![Edit::Write { name: log_file(seat.prefix), offset, bytes: manifest }];
-        let mut run = None;
+        let mut slab = None;
         if let Some(Fragments { container, offset, bytes }) = fragments {
             self.context.budget.yield_to_clients();
             if offset == 0 {
                 self.checks.note(&seat, container, self.scrub_pass());
             }
             let name = FileName::Chain(seat.prefix, ChainFile::Container(container, seat.slot));
-            match bytes.len() as u64 >= map.settings.container_bytes / LONG_RUN_SHARE {
-                true => run = Some(Run { name, offset: offset.into(), bytes }),
+            match bytes.len() as u64 >= map.settings.container_bytes / SLAB_SHARE {
+                true => slab = Some(Slab { name, offset: offset.into(), bytes }),
                 false => edits.push(Edit::Write { name, offset: offset.into(), bytes }),
             }
         }
-        self.store.commit_batch(edits, run, pace).await?;
+        self.store.commit_batch(edits, slab, pace).await?;
         replica.notes.lock().log.push(link.position, end);
         Ok(self.room())
     }

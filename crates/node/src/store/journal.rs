@@ -4,7 +4,7 @@
 //! segment is begun, and the files that the last one touched are synced in the background before it is deleted.
 //! After a crash, whatever segments there are are applied again, in order.
 //!
-//! That writes every byte twice. So on a disk that syncs quickly, a long run of fragments *bypasses* the journal, which
+//! That writes every byte twice. So on a disk that syncs quickly, a *slab* of fragments bypasses the journal, which
 //! notes only its checksum, and its file is synced as part of the commit.
 
 use gridvault_api::Pace;
@@ -74,7 +74,7 @@ impl Edit {
 }
 
 /// Fragments for the end of a container, enough of them to be worth a sync of their own.
-pub struct Run {
+pub struct Slab {
     pub name: FileName,
     pub offset: u64,
     pub bytes: Bytes,
@@ -96,11 +96,11 @@ struct Bypassed {
 }
 
 impl Bypassed {
-    fn of(Run { name, offset, bytes }: &Run) -> Self {
+    fn of(Slab { name, offset, bytes }: &Slab) -> Self {
         Self { name: *name, offset: *offset, length: bytes.len() as u32, checksum: xxh3_64(bytes) }
     }
 
-    /// A file's length is what says that a disk holds fragments, so a run that was torn must not count in it.
+    /// A file's length is what says that a disk holds fragments, so a slab that was torn must not count in it.
     fn cut_off_if_torn(&self, volume: &Volume) -> io::Result<()> {
         let Some(length) = volume.length(self.name).filter(|length| *length > self.offset) else { return Ok(()) };
         let there = volume.read(self.name, self.offset, (length - self.offset).min(self.length.into()) as usize);
@@ -108,7 +108,7 @@ impl Bypassed {
             // After a failed sync they may be only in the cache, marked as clean, where no later sync would find them.
             return volume.write(self.name, self.offset, &bytes);
         }
-        gridvault_protocol::mark("a torn run that had bypassed the journal");
+        gridvault_protocol::mark("a torn slab that had bypassed the journal");
         volume.set_length(self.name, self.offset)
     }
 }
@@ -116,7 +116,7 @@ impl Bypassed {
 type Flush = Shared<BoxFuture<'static, Result<(), Fault>>>;
 
 pub(super) enum Request {
-    Commit(Vec<Edit>, Option<Run>, Pace, oneshot::Sender<Result<(), Fault>>),
+    Commit(Vec<Edit>, Option<Slab>, Pace, oneshot::Sender<Result<(), Fault>>),
     /// Asks for a flush after which the journal will never touch this file again, if one is needed.
     Settle(FileName, oneshot::Sender<Option<Flush>>),
 }
@@ -142,8 +142,8 @@ pub fn replay(volume: &Volume) -> io::Result<()> {
         }
     }
     // Those of earlier groups were synced before the next was written.
-    last_bypassed.iter().try_for_each(|run| run.cut_off_if_torn(volume))?;
-    touched.extend(last_bypassed.iter().map(|run| run.name).filter(|name| volume.length(*name).is_some()));
+    last_bypassed.iter().try_for_each(|slab| slab.cut_off_if_torn(volume))?;
+    touched.extend(last_bypassed.iter().map(|slab| slab.name).filter(|name| volume.length(*name).is_some()));
     flush(volume, &touched, &segments)
 }
 
@@ -175,7 +175,7 @@ impl Journal {
                 self.store.measure_space().await;
                 continue;
             };
-            let (mut edits, mut runs, mut replies) = (Vec::new(), Vec::new(), Vec::new());
+            let (mut edits, mut slabs, mut replies) = (Vec::new(), Vec::new(), Vec::new());
             let (mut settles, mut weight) = (Vec::new(), 0);
             let Some(first) = first else { return };
             let (mut next, mut gather_until) = (Some(first), Some(Instant::now() + GATHER));
@@ -183,11 +183,11 @@ impl Journal {
                 gather_until = gather_until.filter(|_| matches!(request, Request::Commit(_, _, Pace::Bulk, _)));
                 match request {
                     Request::Settle(name, reply) => settles.push((name, reply)),
-                    Request::Commit(more, run, _, reply) => {
+                    Request::Commit(more, slab, _, reply) => {
                         weight += more.iter().map(Edit::weight).sum::<usize>();
-                        weight += run.as_ref().map_or(0, |run| run.bytes.len());
+                        weight += slab.as_ref().map_or(0, |slab| slab.bytes.len());
                         edits.extend(more);
-                        runs.extend(run);
+                        slabs.extend(slab);
                         replies.push(reply);
                     }
                 }
@@ -199,7 +199,7 @@ impl Journal {
             }
 
             if !replies.is_empty() {
-                let outcome = self.commit(edits, runs).await;
+                let outcome = self.commit(edits, slabs).await;
                 replies.into_iter().for_each(|reply| drop(reply.send(outcome.clone())));
             }
             let long = self.length >= MAX_SEGMENT_BYTES.min(self.store.capacity_bytes / 64);
@@ -213,22 +213,22 @@ impl Journal {
         }
     }
 
-    async fn commit(&mut self, mut edits: Vec<Edit>, mut runs: Vec<Run>) -> Result<(), Fault> {
+    async fn commit(&mut self, mut edits: Vec<Edit>, mut slabs: Vec<Slab>) -> Result<(), Fault> {
         if self.quickest > QUICK_SYNC {
-            edits.extend(runs.drain(..).map(|Run { name, offset, bytes }| Edit::Write { name, offset, bytes }));
+            edits.extend(slabs.drain(..).map(|Slab { name, offset, bytes }| Edit::Write { name, offset, bytes }));
         }
-        self.touched.extend(edits.iter().map(Edit::name).chain(runs.iter().map(|run| run.name)));
+        self.touched.extend(edits.iter().map(Edit::name).chain(slabs.iter().map(|slab| slab.name)));
         let (segment, offset, began) = (FileName::Journal(self.segment), self.length, Instant::now());
         let write = move |volume: &Volume| {
-            let mut frame = Vec::with_capacity(edits.iter().map(Edit::weight).sum::<usize>() + 64 * (1 + runs.len()));
-            let group = Group { edits, bypassed: runs.iter().map(Bypassed::of).collect() };
+            let mut frame = Vec::with_capacity(edits.iter().map(Edit::weight).sum::<usize>() + 64 * (1 + slabs.len()));
+            let group = Group { edits, bypassed: slabs.iter().map(Bypassed::of).collect() };
             frame::append(&mut frame, &group);
             volume.write(segment, offset, &frame)?;
             volume.sync(segment)?;
             group.edits.iter().try_for_each(|edit| edit.apply(volume))?;
-            for run in &runs {
-                volume.write(run.name, run.offset, &run.bytes)?;
-                volume.sync(run.name)?;
+            for slab in &slabs {
+                volume.write(slab.name, slab.offset, &slab.bytes)?;
+                volume.sync(slab.name)?;
             }
             volume.measure_space();
             Ok(frame.len() as u64)
@@ -266,13 +266,13 @@ mod tests {
     const CONTAINER: FileName =
         FileName::Chain(Prefix::ALL, ChainFile::Container(ContainerId { term: Term(1), number: 0 }, 0));
 
-    /// What is left of a container that a crash left as `found`, after two runs of "abc" and "def" were noted.
+    /// What is left of a container that a crash left as `found`, after two slabs of "abc" and "def" were noted.
     fn recovered(found: &str) -> String {
         let folder = tempfile::tempdir().unwrap();
         let volume = Volume::open(OsDisk::open(folder.path()).unwrap().files(), Arc::default()).unwrap();
         let mut frames = Vec::new();
         for (offset, bytes) in [(0, "abc"), (3, "def")] {
-            let bypassed = vec![Bypassed::of(&Run { name: CONTAINER, offset, bytes: bytes.into() })];
+            let bypassed = vec![Bypassed::of(&Slab { name: CONTAINER, offset, bytes: bytes.into() })];
             frame::append(&mut frames, &Group { edits: Vec::new(), bypassed });
         }
         volume.write(FileName::Journal(0), 0, &frames).unwrap();
@@ -282,12 +282,12 @@ mod tests {
     }
 
     #[test]
-    fn a_run_that_bypassed_the_journal_is_recovered_whole_or_not_at_all() {
+    fn a_slab_that_bypassed_the_journal_is_recovered_whole_or_not_at_all() {
         assert_eq!(["abcdef", "abc", "abcde", "abcd\0f"].map(recovered), ["abcdef", "abc", "abc", "abc"]);
     }
 
     #[test]
-    fn rot_in_an_earlier_run_costs_no_later_one() {
+    fn rot_in_an_earlier_slab_costs_no_later_one() {
         assert_eq!(recovered("a?cdef"), "a?cdef");
     }
 }

@@ -22,7 +22,7 @@ use tokio::sync::{RwLock, mpsc, oneshot};
 
 use self::journal::{Journal, Request};
 pub use self::{
-    journal::{Edit, Run, replay},
+    journal::{Edit, Slab, replay},
     name::{ChainFile, FileName},
     volume::{Booking, Counters, Volume},
 };
@@ -105,9 +105,9 @@ impl Store {
         self.commit_batch(edits, None, Pace::Prompt).await
     }
 
-    /// The same with a long run of fragments. A crash may leave the edits without the run, but never a part of it.
-    pub async fn commit_batch(&self, edits: Vec<Edit>, run: Option<Run>, pace: Pace) -> Result<(), Fault> {
-        self.ask_journal(|reply| Request::Commit(edits, run, pace, reply)).await?
+    /// The same with a slab of fragments. A crash may leave the edits without the slab, but never a part of it.
+    pub async fn commit_batch(&self, edits: Vec<Edit>, slab: Option<Slab>, pace: Pace) -> Result<(), Fault> {
+        self.ask_journal(|reply| Request::Commit(edits, slab, pace, reply)).await?
     }
 
     /// Writes the identity again, and empties the journal of all that has had time to rot in it.
