@@ -53,6 +53,21 @@ A `pg_dump` of 18.4 MB, piped into `put` after a day of inserts, updates and del
 Asking for the list of attributes with an empty buffer gives its size in C, and zero through `rustix`. So the first version kept
 no attribute at all. The test that compares a restored tree caught it before it was on main.
 
+## Writes that move no time
+
+A second write through `mmap` to a dirty page moves no time, so the next backup kept the old bytes. The ways out:
+
+- **Distrust what changed shortly before it was read.** No time is long enough, since writeback can be put off, and every
+  fresh file is read twice.
+- **Sync each file.** That is a flush of the disk for each. Worse, it marks a failed writeback as seen, and a database that opens
+  the file later to sync it would not hear of it.
+- **Ask for a lease,** which fails while anybody can write. Only the owner may, and it holds writers up.
+- **Sync the file system once, after the scan,** and trust only the stamps that the scan saw. We took this. It compares no
+  clocks but for the tick, and costs the time that the kernel would have spent within half a minute anyway.
+
+Files in memory have no writeback, and are always read. For one long `write` it is enough to seek for data first, which takes
+the inode's lock.
+
 ## Left open
 
 The catalog is held in memory, which rules out a hundred million files in one backup. A directory that is renamed is read again,

@@ -14,6 +14,7 @@ mod read;
 mod restore;
 mod reuse;
 mod scan;
+mod stamps;
 mod write;
 
 use std::{

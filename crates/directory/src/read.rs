@@ -8,7 +8,6 @@ use std::{
     path::Path,
     sync::mpsc::{SyncSender, sync_channel},
     thread,
-    time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
@@ -19,9 +18,10 @@ use rustix::{
 };
 
 use crate::{
-    Entry, File, Problem, Stamp, THREADS,
+    Entry, File, Problem, THREADS,
     cursor::{Cursor, open},
     metadata::{Handle, describe},
+    stamps::Stamps,
 };
 
 /// A larger file has leaves of its own, the same wherever it is found. Smaller ones share theirs.
@@ -29,10 +29,6 @@ pub(crate) const PACKED_BELOW_BYTES: u64 = 64 << 10;
 /// What a thread reads before it hands over.
 const BATCH_BYTES: u64 = 2 << 20;
 const MOST_FILES_IN_BATCH: usize = 1024;
-/// The system's clock for files ticks at least this often. A file that changes twice in one tick keeps its stamp.
-const TICK: Duration = Duration::from_millis(20);
-/// On file systems that keep no fractions of a second.
-const COARSE_TICK: Duration = Duration::from_secs(2);
 
 /// A file to read. Its entry is brought up to date.
 pub(crate) struct Unread<'a> {
@@ -49,9 +45,7 @@ pub(crate) fn read_all(
     problems: &mut Vec<Problem>,
     mut yield_up: impl FnMut(Vec<Piece>) -> io::Result<()>,
 ) -> io::Result<u64> {
-    if files.iter().filter_map(|file| file.entry.file()?.stamp).any(is_too_recent) {
-        thread::sleep(TICK);
-    }
+    let stamps = &Stamps::after_scan(files.iter().filter_map(|file| file.entry.file()?.stamp));
     let mut shares: [Vec<_>; THREADS] = Default::default();
     let batches = batches(files);
     let count = batches.len();
@@ -60,7 +54,7 @@ pub(crate) fn read_all(
         let mut readers = Vec::new();
         for share in shares.into_iter().filter(|share| !share.is_empty()) {
             let (sender, receiver) = sync_channel(0);
-            let mut reader = Reader { cursor: Cursor::new(top), sender, output: Output::default() };
+            let mut reader = Reader { cursor: Cursor::new(top), stamps, sender, output: Output::default() };
             thread::Builder::new()
                 .spawn_scoped(scope, move || share.into_iter().try_for_each(|batch| reader.read_batch(batch)))?;
             readers.push(receiver);
@@ -102,12 +96,6 @@ impl Unread<'_> {
     }
 }
 
-fn is_too_recent(stamp: Stamp) -> bool {
-    let tick = if stamp.changed.nanoseconds == 0 { COARSE_TICK } else { TICK };
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i128;
-    now.abs_diff(stamp.changed.as_nanoseconds()) < tick.as_nanos()
-}
-
 struct Message<'a, 'b> {
     pieces: Vec<Piece>,
     /// With the last pieces of a batch.
@@ -123,6 +111,7 @@ struct Done<'a, 'b> {
 
 struct Reader<'a, 'b> {
     cursor: Cursor<'a>,
+    stamps: &'a Stamps,
     sender: SyncSender<Message<'a, 'b>>,
     output: Output,
 }
@@ -170,8 +159,10 @@ impl<'a, 'b> Reader<'a, 'b> {
         let mut fresh =
             Entry { depth: entry.depth, attributes: Handle::Open(&source).attributes()?, ..describe(&stat) };
         let file = fresh.file_mut().ok_or_else(|| io::Error::other("it is no longer a regular file"))?;
-        let (source, before) = (fs::File::from(source), file.clone());
-        file.stamp = file.stamp.filter(|&stamp| !is_too_recent(stamp));
+        let (before, scanned) = (file.clone(), entry.file().and_then(|file| file.stamp));
+        // What has changed since the scan may have dirtied a page since the cleaning.
+        file.stamp = file.stamp.filter(|&it| Some(it) == scanned && self.stamps.vouches(it, &source, stat.st_dev));
+        let source = fs::File::from(source);
         if (stat.st_blocks as u64) * 512 < file.bytes {
             file.holes = holes(&source, file.bytes).unwrap_or_default().into();
         }

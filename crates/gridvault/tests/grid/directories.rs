@@ -4,12 +4,14 @@ use std::{
     collections::BTreeMap,
     ffi::OsStr,
     fs::{self, File, Permissions},
+    io::{Read, Write},
     os::unix::{
         ffi::OsStrExt,
         fs::{FileExt, MetadataExt, PermissionsExt, lchown, symlink},
         net::UnixListener,
     },
     path::{Path, PathBuf},
+    process::{Command, Stdio},
     sync::Arc,
 };
 
@@ -128,14 +130,7 @@ fn a_directory_comes_back_as_it_was() {
     // Deeper than a path may be long.
     let deep = "for n in $(seq 60); do d=$(printf %0100d $n); mkdir $d; cd -P $d; done; echo bottom > file";
     fs::create_dir(grid.path("deep")).unwrap();
-    assert!(
-        std::process::Command::new("bash")
-            .args(["-ec", deep])
-            .current_dir(grid.path("deep"))
-            .status()
-            .unwrap()
-            .success()
-    );
+    assert!(Command::new("bash").args(["-ec", deep]).current_dir(grid.path("deep")).status().unwrap().success());
     grid.run("backup deep deep").succeeds();
     grid.run("restore deep deep-again").succeeds();
     assert_eq!(grid.run("backup deep deep-again --json").json()["read_bytes"], 7);
@@ -179,6 +174,31 @@ fn later_nights_read_and_store_only_what_has_changed() {
     grid.run("token create heir --role append --out heir.toml").succeeds();
     let read_files = || grid.run("--config heir.toml backup many in --json").json()["read_files"].clone();
     assert_eq!([read_files(), read_files()], [600, 0]);
+}
+
+#[test]
+fn a_second_write_to_a_mapped_page_is_backed_up() {
+    const SCRIBE: &str = "import mmap, sys
+with open(sys.argv[1], 'r+b') as file, mmap.mmap(file.fileno(), 0) as page:
+    for word in sys.stdin.buffer:
+        page[:4] = word[:4]
+        print(flush=True)";
+    let grid = Grid::up("");
+    let in_memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    for top in [&grid.path("in"), in_memory.path()] {
+        write(top.join("table"), "zero");
+        let mut python = Command::new("/usr/bin/python3");
+        python.args(["-c", SCRIBE]).arg(top.join("table")).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut scribe = python.spawn().unwrap();
+        for word in ["once", "more"] {
+            writeln!(scribe.stdin.as_mut().unwrap(), "{word}").unwrap();
+            scribe.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+            grid.run(&format!("backup mapped {}", top.display())).succeeds();
+            grid.run("restore mapped out").succeeds();
+            assert_eq!(fs::read_to_string(grid.path("out/table")).unwrap(), word, "in {top:?}");
+        }
+        scribe.wait().unwrap();
+    }
 }
 
 #[test]

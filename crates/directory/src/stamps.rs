@@ -1,0 +1,90 @@
+//! Deciding whether a file's stamp vouches for the bytes that are read after it.
+//!
+//! Linux moves a file's times when a write begins, not when its bytes land, and only by the tick. Through `mmap`, a
+//! write begins when a clean page is first dirtied. So before a file is read, its tick must be over, its pages clean, and
+//! no `write` under way.
+
+use std::{
+    collections::HashMap,
+    os::fd::OwnedFd,
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use parking_lot::Mutex;
+use rustix::fs::{SeekFrom, fstatfs, seek, syncfs};
+
+use crate::Stamp;
+
+/// The system's clock for files ticks at least this often. A file that changes twice in one tick keeps its stamp.
+const TICK: Duration = Duration::from_millis(20);
+/// On file systems that keep no fractions of a second.
+const COARSE_TICK: Duration = Duration::from_secs(2);
+/// The magic numbers of tmpfs, ramfs and hugetlbfs. They never clean a page.
+const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
+
+pub(crate) struct Stamps {
+    /// For each device, when the cleaning of its pages began. `None` if they cannot be cleaned.
+    cleaned: Mutex<HashMap<u64, Option<SystemTime>>>,
+}
+
+impl Stamps {
+    /// Takes those that the scan found on the files that are to be read.
+    pub fn after_scan(mut scanned: impl Iterator<Item = Stamp>) -> Self {
+        let now = SystemTime::now();
+        if scanned.any(|stamp| is_in_tick(stamp, now)) {
+            thread::sleep(TICK);
+        }
+        Self { cleaned: Mutex::default() }
+    }
+
+    /// Whether the file will lose the stamp that it was `scanned` with, if it changes at any time from now on.
+    pub fn vouches(&self, scanned: Stamp, file: &OwnedFd, device: u64) -> bool {
+        let cleaned = *self.cleaned.lock().entry(device).or_insert_with(|| clean_pages(file));
+        wait_for_writes(file);
+        cleaned.is_some_and(|when| !is_in_tick(scanned, when))
+    }
+}
+
+/// Once for the whole file system. To sync each file would take a flush of the disk for each, and could take from a
+/// database the news that one of its writes has failed.
+fn clean_pages(file: &OwnedFd) -> Option<SystemTime> {
+    let began = SystemTime::now();
+    let is_on_disk = !IN_MEMORY.contains(&(fstatfs(file).ok()?.f_type as u32));
+    (is_on_disk && syncfs(file).is_ok()).then_some(began)
+}
+
+/// ext4 and btrfs let a read overtake a `write`, but not a search for data.
+fn wait_for_writes(file: &OwnedFd) {
+    let _ = seek(file, SeekFrom::Data(0));
+}
+
+fn is_in_tick(stamp: Stamp, time: SystemTime) -> bool {
+    let tick = if stamp.changed.nanoseconds == 0 { COARSE_TICK } else { TICK };
+    let time = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos() as i128;
+    time.abs_diff(stamp.changed.as_nanoseconds()) < tick.as_nanos()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn no_read_overtakes_a_write_that_has_moved_the_stamp() {
+        const BYTES: usize = 32 << 20;
+        // Beside the test's program, since the usual place may be in memory.
+        let file = tempfile::tempfile_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        file.set_len(BYTES as u64).unwrap();
+        file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        let (reader, mut last) = (file.try_clone().unwrap().into(), [0]);
+        thread::scope(|scope| {
+            scope.spawn(|| file.write_all_at(&vec![1; BYTES], 0).unwrap());
+            while file.metadata().unwrap().modified().unwrap() == SystemTime::UNIX_EPOCH {}
+            wait_for_writes(&reader);
+            file.read_exact_at(&mut last, BYTES as u64 - 1).unwrap();
+        });
+        assert_eq!(last, [1]);
+    }
+}
