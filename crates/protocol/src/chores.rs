@@ -6,15 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     QUORUM, SLOTS,
-    manifest::ContainerId,
+    manifest::{ContainerId, MAX_CONTAINER_BLOCKS},
     map::{Scrub, Settings, Supernode},
     regroup,
     state::{Container, State},
     survey::{Finding, Holdings, Standing},
 };
 
-/// Bounds the messages that list a container's blocks, however small those are.
-pub const MAX_CONTAINER_BLOCKS: u32 = 1 << 16;
 /// An inherited container is deleted only when all its heirs have rewritten it. So that a nearly full grid can split,
 /// no heir gets more than this many containers ahead of the others.
 const MAX_CONTAINERS_AHEAD: usize = 16;
@@ -83,6 +81,8 @@ pub struct Chores {
     pub scrubbed: bool,
     /// There is too little left to gain from compaction.
     pub compacted: bool,
+    /// Some container is due to be compacted or regrouped, though that may have to wait for other work.
+    pub rewriting: bool,
 }
 
 /// The length of one peer's file at which a container is closed.
@@ -108,13 +108,17 @@ impl Situation<'_> {
         // An owner that is still fetching the last checkpoint could not seal the next.
         let checkpoint = checkpoint.filter(|_| logs.is_empty());
         let logs = logs.into_iter().map(Chore::CheckLog).collect();
-        let regrouping = compacted.then(|| self.regrouping()).flatten().into_iter().collect();
+        let regrouping = rewrites.is_empty().then(|| self.regrouping()).flatten();
+        let rewriting = !writable || !rewrites.is_empty() || regrouping.is_some();
+        // It makes nothing safer and frees nothing, so it waits for all that does.
+        let regrouping = regrouping.filter(|_| compacted && !self.thorough).into_iter().collect();
         let lists =
             [urgent, reexaminations, logs, checkpoint.into_iter().collect(), repairs, rewrites, scrubbing, regrouping];
         Chores {
             list: lists.into_iter().flatten().filter(|chore| writable || *chore != Chore::Close).collect(),
             scrubbed,
             compacted,
+            rewriting,
         }
     }
 
@@ -247,11 +251,11 @@ impl Situation<'_> {
         chores
     }
 
-    /// It makes nothing safer and frees nothing, so it waits for all that does, and for the clients.
+    /// It is due when every owner has room and all that it should, and the clients have left.
     fn regrouping(&self) -> Option<Chore> {
         let full = self.holdings.iter().filter_map(Holdings::answering).any(|owner| owner.full);
         let settled = |finding: &Finding| !finding.owners.contains(&Standing::Lacks) && !self.is_inherited(finding.id);
-        if full || self.thorough || !self.findings.iter().all(settled) {
+        if full || !self.findings.iter().all(settled) {
             return None;
         }
         // A damaged block would stay behind, and its container would be chosen again and again.
@@ -301,5 +305,80 @@ impl Situation<'_> {
             let least_bytes = if self.thorough { 1024 } else { self.settings.checkpoint_after_bytes };
             owner.checkpoint.is_due(owner.log_bytes, self.state, least_bytes, self.thorough)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridvault_block::Origin;
+
+    use super::*;
+    use crate::{
+        manifest::{Location, Record},
+        map::{DiskId, Holder, Mount, NodeId, Slot},
+        state::tests::{Chain, FRAGMENT, at, container, leaf},
+        survey::{Held, Inventory, compare},
+    };
+
+    /// For one full container for each of `fragments`, which so many owners hold. All span the same origins.
+    fn chores(fragments: &[usize], change: impl FnOnce(&mut Situation)) -> Chores {
+        let mut chain = Chain::new();
+        for number in 0..2 * fragments.len() as u32 {
+            let location = Location { origin: Origin(number % 2), ..at(container(1, number / 2), number % 2) };
+            chain.append([leaf(number, location)]);
+        }
+        chain.append([Record::Close]);
+        let state = chain.state;
+        let holdings = std::array::from_fn(|slot| {
+            let held = state.index.containers().iter().filter(|(id, _)| slot < fragments[id.number as usize]);
+            let containers = held.map(|(id, it)| (*id, Held { length: it.length, checked: Some(0), shared: false }));
+            let empty = Inventory { joined: true, log_checked: Some(0), ..Inventory::empty(Mount(0)) };
+            Holdings { owner: Some(Inventory { containers: containers.collect(), ..empty }), ..Holdings::default() }
+        });
+        let owner = Holder { node: NodeId(0), disk: DiskId(0) };
+        let slots = std::array::from_fn(|_| Slot { owner, mount: None, formers: Vec::new(), home: None });
+        let (prefix, start) = (state.prefix, state.position);
+        let supernode = Supernode { predecessor: None, prefix, term: start.term.next(), start, leader: 0, slots };
+        let mut situation = Situation {
+            state: &state,
+            supernode: &supernode,
+            holdings: &holdings,
+            findings: &compare(&state, &supernode, &holdings),
+            settings: &Settings { container_bytes: 2 * u64::from(FRAGMENT) * QUORUM as u64, ..Settings::default() },
+            scrub: &Scrub::default(),
+            suspects: &BTreeSet::new(),
+            open: true,
+            reexamine: false,
+            thorough: false,
+            busy: false,
+            quiet_for: Duration::ZERO,
+        };
+        change(&mut situation);
+        situation.chores()
+    }
+
+    #[test]
+    fn r13_containers_with_the_fewest_fragments_are_filled_first() {
+        let fill = |number, lacking_from: u8, urgency| Chore::Fill {
+            container: container(1, number),
+            slots: (lacking_from..12).collect(),
+            urgency,
+        };
+        assert_eq!(
+            chores(&[10, 9, 12, 10, 11], |_| {}).list,
+            [
+                fill(1, 9, Urgency::Critical),
+                fill(3, 10, Urgency::High),
+                fill(0, 10, Urgency::High),
+                fill(4, 11, Urgency::Normal)
+            ]
+        );
+    }
+
+    #[test]
+    fn a_regrouping_that_waits_only_for_a_collection_to_end_is_due() {
+        assert!(!chores(&[12; 4], |_| {}).rewriting);
+        let waiting = chores(&[12; 4], |situation| (situation.quiet_for, situation.thorough) = (Duration::MAX, true));
+        assert!(waiting.list.is_empty() && waiting.compacted && waiting.rewriting, "{waiting:?}");
     }
 }

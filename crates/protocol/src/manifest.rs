@@ -16,6 +16,9 @@ use crate::{
     prefix::Prefix,
 };
 
+/// Bounds the messages that list a container's blocks, however small those are.
+pub const MAX_CONTAINER_BLOCKS: u32 = 1 << 16;
+
 /// Unique among the containers of a supernode and its ancestors, since terms run on across splits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ContainerId {

@@ -9,8 +9,7 @@ use std::cmp::Reverse;
 use gridvault_block::Address;
 
 use crate::{
-    chores::MAX_CONTAINER_BLOCKS,
-    manifest::{ContainerId, Location},
+    manifest::{ContainerId, Location, MAX_CONTAINER_BLOCKS},
     state::Container,
 };
 

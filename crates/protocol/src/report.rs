@@ -115,6 +115,8 @@ pub struct Survey {
     pub lost_blocks: u64,
     /// Blocks adopted at the end of a term, or fragments that a reader found bad, are still to be looked at.
     pub mending: bool,
+    /// Compaction or regrouping is due or under way, or its sources are still to be deleted.
+    pub rewriting: bool,
     /// The last [`crate::map::Collection::ordered`] for which compaction has finished and the space is free.
     pub compacted: Epoch,
     /// The last scrub pass that is complete.

@@ -37,6 +37,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
     let settled = health == Health::Healthy
         && !map.loss_suspected
         && supernodes.iter().all(|supernode| supernode.moving_slots == 0 && !supernode.splitting)
+        && surveys().flatten().all(|survey| !survey.rewriting)
         && nodes.iter().all(|node| node.drained || !node.draining)
         && reports.values().all(|report| is_swept(map, report))
         && all().filter_map(|one| outlook.chain(one)).all(|chain| chain.laggards.is_empty() && !chain.isolated)

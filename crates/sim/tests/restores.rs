@@ -51,6 +51,24 @@ fn a_quiet_grid_brings_each_streams_blocks_together_and_then_rests() {
 }
 
 #[test]
+fn a_grid_is_not_settled_until_it_has_regrouped_and_deleted_the_sources() {
+    let (grid, _) = interleaved();
+    let is_settled = || grid.call(&grid.peers()[0], async |gateway| gateway.status().await).unwrap().settled;
+    let containers = || grid.platter(&grid.peers()[0]).containers(grid.supernode().prefix);
+    grid.settle();
+    grid.hold(Leg::Reply, |_, _: Fill| true);
+    grid.wait(3 * QUIET);
+    assert!(!is_settled() && !grid.has_reached("regrouped containers"));
+
+    grid.let_go();
+    while !is_settled() {}
+    let settled = containers();
+    grid.assert_reached("regrouped containers");
+    grid.wait(2 * QUIET);
+    assert_eq!(containers(), settled);
+}
+
+#[test]
 fn a_regrouping_that_is_cut_short_loses_nothing() {
     for strike_all in [false, true] {
         let (grid, streams) = interleaved();

@@ -23,10 +23,9 @@ use gridvault_platform::Disk;
 use gridvault_protocol::{
     SLOTS,
     checkpoint::{Delta, Reader, Run, Writer},
-    chores::MAX_CONTAINER_BLOCKS,
     coding::Coded,
     frame,
-    manifest::{ContainerId, Link, Location, Manifest, Record, Shape},
+    manifest::{ContainerId, Link, Location, MAX_CONTAINER_BLOCKS, Manifest, Record, Shape},
     map::Position,
     prefix::Prefix,
     state::State,

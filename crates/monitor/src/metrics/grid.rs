@@ -41,7 +41,7 @@ fn space(out: &mut Sheet, status: &Status) -> fmt::Result {
 #[rustfmt::skip]
 fn housekeeping(out: &mut Sheet, status: &Status) -> fmt::Result {
     let Status { collection, planned, .. } = status;
-    out.flag("gridvault_grid_settled", "No repair, split or move is pending.", status.settled)?;
+    out.flag("gridvault_grid_settled", "No repair, split, move or rewrite is due.", status.settled)?;
     out.gauge("gridvault_grid_pending_bytes", "Fragments still to be rebuilt or moved.", status.pending_bytes)?;
     out.gauge("gridvault_grid_planned_bytes", "Fragments that the balancer has yet to begin on.", planned.bytes)?;
     out.gauge("gridvault_grid_work_left_seconds", "The least time that both can take.", status.seconds_left)?;

@@ -9,9 +9,9 @@ use gridvault_api::{Error, Pace};
 use gridvault_block::{Address, Epoch, Origin};
 use gridvault_protocol::{
     SLOTS,
-    chores::{MAX_CONTAINER_BLOCKS, container_length},
+    chores::container_length,
     coding::Coded,
-    manifest::{ContainerId, Link, Location, Manifest, Record, Shape},
+    manifest::{ContainerId, Link, Location, MAX_CONTAINER_BLOCKS, Manifest, Record, Shape},
     map::{Position, Term},
     state::{Outcome, State},
 };
