@@ -11,40 +11,32 @@ use std::{
 
 use gridvault_api::{Error, Order, Ticket};
 use gridvault_block::Epoch;
-use gridvault_platform::Network;
 use gridvault_protocol::{
     map::{Map, NodeId, Position, Settings, Supernode},
     steering::{self, Layout, Losses, Outlook},
-    trend::Trend,
 };
-use gridvault_wire::Fault;
 use gridvault_wire::control::Submit;
-use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, Semaphore, mpsc, oneshot, watch},
+    sync::{Notify, mpsc, oneshot},
     time::{Instant, sleep},
 };
-use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Coordinator, REBUILD_ADVICE,
-    delivery::History,
-    probe,
+    Coordinator, REBUILD_ADVICE, delivery, probe,
     round::{self, Outcome},
     schedule::Schedule,
+    shared::{Shared, TICK},
     store::{StoreError, Stored},
     terms::{self, Terms},
     watch::Watch,
 };
 
-const TICK: Duration = Duration::from_millis(100);
 /// A step looks at every slot, and in a calm grid it can find only that some time has come, or some size is reached.
 const CALM_TICK: Duration = Duration::from_secs(1);
 /// Each new map is sent to every node. With this much time between two for each node, that takes a part of a core.
 const REST_PER_NODE: Duration = Duration::from_micros(150);
 const REREAD_EVERY: Duration = Duration::from_secs(2);
 const MAX_EVENTS: usize = 1024;
-const MAX_DELIVERIES: usize = 64;
 /// Longer than it takes to find a node down, since the order may come right after it was stopped.
 const FORGET_WAITS: Duration = Duration::from_millis(1500);
 
@@ -58,64 +50,9 @@ pub enum Event {
 type Answer = Result<Ticket, Error>;
 type Reply = oneshot::Sender<Answer>;
 
-/// What the loop shares with its tasks.
-pub struct Shared {
-    pub coordinator: Arc<Coordinator>,
-    /// Committed maps only.
-    pub maps: watch::Sender<Arc<Map>>,
-    pub history: Mutex<History>,
-    pub watch: Mutex<Watch>,
-    pub trend: Mutex<Trend>,
-    /// Has the loop look again at once.
-    pub wake: Notify,
-    /// Of whole maps.
-    pub deliveries: Semaphore,
-    events: mpsc::Sender<Event>,
-    over: CancellationToken,
-}
-
-impl Shared {
-    pub fn map(&self) -> Arc<Map> {
-        self.maps.borrow().clone()
-    }
-
-    /// For a look at every slot, during which heartbeats must go on.
-    fn snapshot(&self) -> Watch {
-        self.watch.lock().clone()
-    }
-
-    pub fn network(&self) -> &dyn Network {
-        &*self.coordinator.platform.network
-    }
-
-    /// Waits for a call only as long as its receiver answers probes.
-    pub async fn unless_down<T>(&self, node: NodeId, call: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
-        let down = async {
-            while !self.watch.lock().is_down(node) {
-                sleep(TICK).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = down => Err(Fault::Unreachable("the node is down".into())),
-            reply = call => reply,
-        }
-    }
-
-    /// The task ends when the loop does.
-    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let over = self.over.clone();
-        self.coordinator.platform.host.spawn(async move { _ = over.run_until_cancelled(task).await });
-    }
-
-    fn spawn_for_event(&self, task: impl Future<Output = Event> + Send + 'static) {
-        let events = self.events.clone();
-        self.spawn(async move { _ = events.send(task.await).await });
-    }
-}
-
 pub struct Active {
     shared: Arc<Shared>,
+    events: mpsc::Sender<Event>,
     stored: Stored,
     /// When the map was last read, or `None` if it may have changed since.
     read_at: Option<Instant>,
@@ -136,17 +73,7 @@ impl Active {
     pub async fn run(coordinator: Arc<Coordinator>, stored: Stored) {
         let (events, mut inbox) = mpsc::channel(MAX_EVENTS);
         *coordinator.events.lock() = events.downgrade();
-        let shared = Arc::new(Shared {
-            coordinator,
-            maps: watch::Sender::new(stored.map.clone()),
-            history: Mutex::default(),
-            watch: Mutex::new(Watch::new()),
-            trend: Mutex::default(),
-            wake: Notify::new(),
-            deliveries: Semaphore::new(MAX_DELIVERIES),
-            events,
-            over: CancellationToken::new(),
-        });
+        let shared = Arc::new(Shared::new(coordinator, stored.map.clone()));
         let _end_tasks = shared.over.clone().drop_guard();
         *shared.coordinator.active.lock() = Arc::downgrade(&shared);
         let (pulsing, began) = (shared.clone(), Instant::now());
@@ -159,6 +86,7 @@ impl Active {
         });
         let mut active = Self {
             shared: shared.clone(),
+            events,
             read_at: Some(Instant::now()),
             probed: BTreeSet::new(),
             informed: false,
@@ -186,6 +114,11 @@ impl Active {
                 active.note(event);
             }
         }
+    }
+
+    fn spawn_for_event(&self, task: impl Future<Output = Event> + Send + 'static) {
+        let events = self.events.clone();
+        self.shared.spawn(async move { _ = events.send(task.await).await });
     }
 
     async fn next_tick(&self) {
@@ -221,7 +154,7 @@ impl Active {
         let shared = self.shared.clone();
         for &node in self.stored.map.nodes.keys() {
             if self.probed.insert(node) {
-                shared.spawn(probe::tend(shared.clone(), node));
+                shared.spawn(tend(shared.clone(), node));
             }
         }
         if !self.is_current().await? {
@@ -345,7 +278,7 @@ impl Active {
         let outlook = watch.outlook(&map);
         if let Some(audit) = self.schedule.round_due(&map, &outlook) {
             let (epoch, driver) = (map.collection.epoch, shared.clone());
-            shared.spawn_for_event(async move { Event::Concluded(epoch, round::run(&driver, epoch, audit).await) });
+            self.spawn_for_event(async move { Event::Concluded(epoch, round::run(&driver, epoch, audit).await) });
         }
 
         let layout = Layout::new(&map, &outlook);
@@ -360,13 +293,19 @@ impl Active {
                 continue;
             };
             let candidate = shared.clone();
-            shared.spawn_for_event(async move {
+            self.spawn_for_event(async move {
                 let end = terms::end(&candidate, &supernode, &cause.slow).await;
                 Event::Ended(Box::new(supernode), end)
             });
         }
         Ok(())
     }
+}
+
+async fn tend(shared: Arc<Shared>, node: NodeId) {
+    let outdated = Notify::new();
+    futures::future::join(probe::probe(&shared, node, &outdated), delivery::keep_current(&shared, node, &outdated))
+        .await;
 }
 
 fn obey(map: &mut Map, watch: &Watch, now_ms: u64, order: &Order) -> Result<Ticket, steering::Refusal> {

@@ -1,46 +1,19 @@
 //! Getting each new map to every node: as amendments to the one that it has, or else whole.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use gridvault_protocol::{
-    amendment::Amendment,
-    map::{Map, NodeId},
-};
-use gridvault_wire::{
-    Fault, ask,
-    control::{Amend, Probe},
-};
+use gridvault_protocol::map::{Map, NodeId};
+use gridvault_wire::{Fault, ask, control::Probe};
 use tokio::sync::Notify;
 
 use crate::{
-    active::Shared,
     probe::{call, version},
+    shared::Shared,
 };
 
 /// Short, since the next map waits behind one that was lost, as it is when its node restarts.
 const AMEND_PATIENCE: Duration = Duration::from_millis(700);
 const PATIENCE: Duration = Duration::from_secs(10);
-/// A node that has missed more than this gets a whole map.
-const AMENDMENTS_KEPT: usize = 64;
-
-/// The latest changes of the map, oldest first.
-#[derive(Default)]
-pub struct History(VecDeque<Arc<Amendment>>);
-
-impl History {
-    pub fn note(&mut self, old: &Map, new: &Map) {
-        match Amendment::between(old, new) {
-            Some(amendment) => self.0.push_back(Arc::new(amendment)),
-            None => self.0.clear(),
-        }
-        self.0.drain(..self.0.len().saturating_sub(AMENDMENTS_KEPT));
-    }
-
-    /// Empty if the way from `version` is not known.
-    fn since(&self, version: u64) -> Amend {
-        Amend(self.0.iter().skip_while(|amendment| amendment.base() != version).cloned().collect())
-    }
-}
 
 /// `outdated` is notified when a heartbeat shows an old map, so a delivery that fails needs no retry of its own.
 pub async fn keep_current(shared: &Shared, node: NodeId, outdated: &Notify) {

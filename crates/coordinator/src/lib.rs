@@ -6,11 +6,13 @@
 
 mod active;
 mod delivery;
+mod history;
 mod lease;
 mod probe;
 mod rebuild;
 mod round;
 mod schedule;
+mod shared;
 mod slack;
 mod store;
 mod terms;
@@ -47,8 +49,9 @@ use tokio::{
 };
 
 use crate::{
-    active::{Active, Event, Shared},
+    active::{Active, Event},
     lease::Lease,
+    shared::Shared,
     store::{Store, Stored},
 };
 

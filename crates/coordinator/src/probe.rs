@@ -2,7 +2,7 @@
 //!
 //! Maps go in calls of their own, so that a large map on a busy network is not mistaken for a dead node.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use gridvault_protocol::{
     map::{Map, NodeId, Standing},
@@ -14,19 +14,14 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{active::Shared, delivery, slack};
+use crate::{shared::Shared, slack};
 
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// While no backup could be kept waiting. It is still within what a node, and [`crate::watch`], take for prompt.
 const PROBE_IDLY_EVERY: Duration = Duration::from_millis(500);
 const SILENCE: Duration = Duration::from_secs(1);
 
-pub async fn tend(shared: Arc<Shared>, node: NodeId) {
-    let outdated = Notify::new();
-    futures::future::join(probe(&shared, node, &outdated), delivery::keep_current(&shared, node, &outdated)).await;
-}
-
-async fn probe(shared: &Shared, node: NodeId, outdated: &Notify) {
+pub async fn probe(shared: &Shared, node: NodeId, outdated: &Notify) {
     let mut was_up = false;
     loop {
         let (map, sent) = (shared.map(), Instant::now());

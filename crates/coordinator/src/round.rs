@@ -21,7 +21,7 @@ use gridvault_wire::{
 };
 use tokio::time::sleep;
 
-use crate::active::Shared;
+use crate::shared::Shared;
 
 /// A leader carries on after this has run out, and is asked again.
 const PATIENCE: Duration = Duration::from_secs(30);

@@ -14,7 +14,7 @@ use gridvault_wire::{
 };
 use tokio::time::{Instant, timeout_at};
 
-use crate::active::Shared;
+use crate::shared::Shared;
 
 const FENCE_PATIENCE: Duration = Duration::from_secs(3);
 /// Adopting may mean copying a checkpoint.

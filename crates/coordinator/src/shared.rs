@@ -1,0 +1,83 @@
+//! What the active coordinator's loop shares with its tasks.
+
+use std::{sync::Arc, time::Duration};
+
+use gridvault_platform::Network;
+use gridvault_protocol::{
+    map::{Map, NodeId},
+    trend::Trend,
+};
+use gridvault_wire::Fault;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, Semaphore, watch},
+    time::sleep,
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{Coordinator, history::History, watch::Watch};
+
+pub const TICK: Duration = Duration::from_millis(100);
+const MAX_DELIVERIES: usize = 64;
+
+pub struct Shared {
+    pub coordinator: Arc<Coordinator>,
+    /// Committed maps only.
+    pub maps: watch::Sender<Arc<Map>>,
+    pub history: Mutex<History>,
+    pub watch: Mutex<Watch>,
+    pub trend: Mutex<Trend>,
+    /// Has the loop look again at once.
+    pub wake: Notify,
+    /// Of whole maps.
+    pub deliveries: Semaphore,
+    pub over: CancellationToken,
+}
+
+impl Shared {
+    pub fn new(coordinator: Arc<Coordinator>, map: Arc<Map>) -> Self {
+        Self {
+            coordinator,
+            maps: watch::Sender::new(map),
+            history: Mutex::default(),
+            watch: Mutex::new(Watch::new()),
+            trend: Mutex::default(),
+            wake: Notify::new(),
+            deliveries: Semaphore::new(MAX_DELIVERIES),
+            over: CancellationToken::new(),
+        }
+    }
+
+    pub fn map(&self) -> Arc<Map> {
+        self.maps.borrow().clone()
+    }
+
+    /// For a look at every slot, during which heartbeats must go on.
+    pub fn snapshot(&self) -> Watch {
+        self.watch.lock().clone()
+    }
+
+    pub fn network(&self) -> &dyn Network {
+        &*self.coordinator.platform.network
+    }
+
+    /// Waits for a call only as long as its receiver answers probes.
+    pub async fn unless_down<T>(&self, node: NodeId, call: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
+        let down = async {
+            while !self.watch.lock().is_down(node) {
+                sleep(TICK).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = down => Err(Fault::Unreachable("the node is down".into())),
+            reply = call => reply,
+        }
+    }
+
+    /// The task ends when the loop does.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let over = self.over.clone();
+        self.coordinator.platform.host.spawn(async move { _ = over.run_until_cancelled(task).await });
+    }
+}
