@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     host_name, listen,
     options::{self, SettingsOptions},
-    security::Security,
+    security::{Security, SecurityOptions},
     watched::WatchedCoordinator,
 };
 
@@ -40,12 +40,8 @@ pub enum Command {
         /// Go ahead even if too few nodes answer to be sure of having the newest map
         #[arg(long)]
         force: bool,
-        /// What `gridvault authority issue` made for this machine [default: /etc/gridvault/credentials]
-        #[arg(long, value_name = "FOLDER")]
-        credentials: Option<PathBuf>,
-        /// Use no TLS and ask for no tokens: whoever can connect can read and destroy everything
-        #[arg(long, num_args = 0, default_missing_value = "true")]
-        insecure: Option<bool>,
+        #[command(flatten)]
+        security: SecurityOptions,
         #[command(flatten)]
         registry: RegistryOptions,
     },
@@ -63,12 +59,9 @@ pub struct Options {
     /// Where to serve health checks, metrics and the web page, usually on port 7421 [default: nowhere]
     #[arg(long, value_name = "HOST:PORT")]
     pub monitor_listen: Option<String>,
-    /// What `gridvault authority issue` made for this machine [default: /etc/gridvault/credentials]
-    #[arg(long, value_name = "FOLDER")]
-    pub credentials: Option<PathBuf>,
-    /// Use no TLS and ask for no tokens: whoever can connect can read and destroy everything
-    #[arg(long, num_args = 0, default_missing_value = "true")]
-    pub insecure: Option<bool>,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub security: SecurityOptions,
     /// Form a new grid once this many nodes have started [default: 12]
     #[arg(long, value_name = "N")]
     pub form_at: Option<usize>,
@@ -114,9 +107,8 @@ impl Command {
         super::security::keep_new_files_private();
         match self {
             Self::Run { file, options } => super::run(THREADS, serve(options::load(file.as_deref(), *options)?)),
-            Self::Rebuild { file, nodes, force, credentials, insecure, registry } => {
-                let options =
-                    options::load(file.as_deref(), Options { credentials, insecure, registry, ..Options::default() })?;
+            Self::Rebuild { file, nodes, force, security, registry } => {
+                let options = options::load(file.as_deref(), Options { security, registry, ..Options::default() })?;
                 crate::block_on(rebuild(&options, nodes, force))
             }
         }
@@ -124,7 +116,7 @@ impl Command {
 }
 
 async fn serve(options: Options) -> anyhow::Result<()> {
-    let security = Security::load(options.credentials.as_deref(), options.insecure)?;
+    let security = options.security.load()?;
     let registry = options.registry.open(&security)?;
     let listener = listen(options.listen.as_deref().unwrap_or(LISTEN)).await?;
     let address = listener.local_addr()?;
@@ -145,7 +137,7 @@ async fn serve(options: Options) -> anyhow::Result<()> {
 }
 
 pub async fn rebuild(options: &Options, nodes: Vec<Endpoint>, force: bool) -> anyhow::Result<()> {
-    let security = Security::load(options.credentials.as_deref(), options.insecure)?;
+    let security = options.security.load()?;
     let (platform, _) = super::platform(&security)?;
     let map = gridvault_coordinator::rebuild(platform, options.registry.open(&security)?, nodes, force).await?;
     println!("Rebuilt the registry: {} nodes and {} supernodes.", map.nodes.len(), map.supernodes.len());

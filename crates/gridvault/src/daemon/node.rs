@@ -14,7 +14,11 @@ use gridvault_platform::{Disk, Endpoint};
 use gridvault_protocol::map::Card;
 use serde::{Deserialize, Serialize};
 
-use super::{advertised, coordinator, host_name, listen, options, security::Security, watched::WatchedNode};
+use super::{
+    advertised, coordinator, host_name, listen, options,
+    security::{Security, SecurityOptions},
+    watched::WatchedNode,
+};
 use crate::units::Size;
 
 const PEER_LISTEN: &str = "127.0.0.1:7411";
@@ -60,12 +64,9 @@ pub struct Options {
     /// Where to serve health checks, metrics and the web page, usually on port 7420 [default: nowhere]
     #[arg(long, value_name = "HOST:PORT")]
     pub monitor_listen: Option<String>,
-    /// What `gridvault authority issue` made for this machine [default: /etc/gridvault/credentials]
-    #[arg(long, value_name = "FOLDER")]
-    pub credentials: Option<PathBuf>,
-    /// Use no TLS and ask for no tokens: whoever can connect can read and destroy everything
-    #[arg(long, num_args = 0, default_missing_value = "true")]
-    pub insecure: Option<bool>,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub security: SecurityOptions,
     /// Nodes on one host may fail together [default: this machine's name]
     #[arg(long)]
     pub host: Option<String>,
@@ -82,7 +83,7 @@ impl Run {
         super::security::keep_new_files_private();
         let options = options::load(self.file.as_deref(), self.options)?;
         ensure!(!options.disks.is_empty(), "a node needs somewhere to keep its data; pass --disk FOLDER");
-        let security = Security::load(options.credentials.as_deref(), options.insecure)?;
+        let security = options.security.load()?;
         let disks = open_disks(&options.disks)?;
         super::run(options.threads.unwrap_or(gridvault_os::cores().min(MOST_THREADS)), serve(options, security, disks))
     }
@@ -138,7 +139,7 @@ async fn serve(options: Options, security: Security, disks: Vec<Arc<dyn Disk>>) 
         "the node is listening"
     );
     tokio::select! {
-        outcome = gridvault_grpc::serve(clients, node.gate(security.token_key()), security.gateway_acceptor()?) => Ok(outcome?),
+        outcome = gridvault_grpc::serve(clients, node.gate(security.token_key()), security.acceptor(&["h2"])?) => Ok(outcome?),
         () = network.serve(peers, card.peer_endpoint, node.clone()) => Ok(()),
     }
 }

@@ -118,6 +118,7 @@ mod tests {
     #[test]
     fn a_misspelt_option_is_refused() {
         assert!(toml::from_str::<Options>("form = 3").is_err());
+        assert!(toml::from_str::<Options>("insecure = true\ncredential = 'here'").is_err());
         assert!(toml::from_str::<Options>("[settings]\nsplit = '1MiB'").is_err());
     }
 }

@@ -14,7 +14,7 @@ use gridvault_platform::Endpoint;
 use gridvault_tls::{Acceptor, Connector};
 use serde::{Deserialize, Serialize};
 
-use super::{listen, node::GATEWAY_LISTEN, options, security::Security};
+use super::{listen, node::GATEWAY_LISTEN, options, security::SecurityOptions};
 use crate::{
     connect::{self, GridArgs},
     units::{Size, Span},
@@ -51,15 +51,12 @@ pub struct Options {
     /// Where any node listens for clients. The others are found through it [default: 127.0.0.1:7412]
     #[arg(long = "gateway", value_name = "HOST:PORT", value_delimiter = ',')]
     pub gateways: Vec<Endpoint>,
-    /// What `gridvault authority issue` made for this machine [default: /etc/gridvault/credentials]
-    #[arg(long, value_name = "FOLDER")]
-    pub credentials: Option<PathBuf>,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub security: SecurityOptions,
     /// Speak HTTP without TLS: on the loopback interface, or behind a proxy that has it
     #[arg(long, num_args = 0, default_missing_value = "true")]
     pub plain: Option<bool>,
-    /// For a grid that runs with --insecure: whoever can connect can read and destroy everything
-    #[arg(long, num_args = 0, default_missing_value = "true")]
-    pub insecure: Option<bool>,
     /// Also take BUCKET.DOMAIN for a bucket's address
     #[arg(long)]
     pub domain: Option<String>,
@@ -97,7 +94,7 @@ pub fn environment(token: Option<Token>) -> String {
 async fn serve(options: Options) -> anyhow::Result<()> {
     // Unlike a node it has no state that a panic could leave wrong, so one ends only its connection.
     drop(std::panic::take_hook());
-    let security = Security::load(options.credentials.as_deref(), options.insecure)?;
+    let security = options.security.load()?;
     let trust = security.0.as_ref().map(|credentials| gridvault_tls::client_config(credentials.authority(), &["h2"]));
     let trust = Connector(trust.transpose().context("cannot use the credentials")?);
     let gateways = if options.gateways.is_empty() { vec![GATEWAY_LISTEN.into()] } else { options.gateways };

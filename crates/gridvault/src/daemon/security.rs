@@ -1,30 +1,45 @@
 //! A daemon's credentials, or the operator's word that it is to have none.
 
-use std::{path::Path, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, ensure};
+use clap::Args;
 use gridvault_api::TokenKey;
 use gridvault_os::TcpNetwork;
 use gridvault_tls::{Acceptor, Connector, Credentials};
+use serde::{Deserialize, Serialize};
 
 const USUAL_FOLDER: &str = "/etc/gridvault/credentials";
+
+// The same for every daemon.
+#[derive(Args, Default, Serialize, Deserialize)]
+pub struct SecurityOptions {
+    /// What `gridvault authority issue` made for this machine [default: /etc/gridvault/credentials]
+    #[arg(long, value_name = "FOLDER")]
+    pub credentials: Option<PathBuf>,
+    /// Use no TLS and ask for no tokens: whoever can connect can read and destroy everything
+    #[arg(long, num_args = 0, default_missing_value = "true")]
+    pub insecure: Option<bool>,
+}
+
+impl SecurityOptions {
+    pub fn load(&self) -> anyhow::Result<Security> {
+        if self.insecure == Some(true) {
+            ensure!(self.credentials.is_none(), "--insecure and --credentials do not go together");
+            tracing::warn!("running with --insecure: whoever can connect can read and destroy everything");
+            return Ok(Security(None));
+        }
+        let credentials = Credentials::load(self.credentials.as_deref().unwrap_or(USUAL_FOLDER.as_ref()));
+        let advice = "no credentials; make them with `gridvault authority issue`, and name them with --credentials";
+        Ok(Security(Some(credentials.context(advice)?)))
+    }
+}
 
 /// `None` with `--insecure`.
 #[derive(Clone)]
 pub struct Security(pub Option<Credentials>);
 
 impl Security {
-    pub fn load(credentials: Option<&Path>, insecure: Option<bool>) -> anyhow::Result<Self> {
-        if insecure == Some(true) {
-            ensure!(credentials.is_none(), "--insecure and --credentials do not go together");
-            tracing::warn!("running with --insecure: whoever can connect can read and destroy everything");
-            return Ok(Self(None));
-        }
-        let credentials = Credentials::load(credentials.unwrap_or(USUAL_FOLDER.as_ref()));
-        let advice = "no credentials; make them with `gridvault authority issue`, and name them with --credentials";
-        Ok(Self(Some(credentials.context(advice)?)))
-    }
-
     pub fn token_key(&self) -> Option<TokenKey> {
         self.0.as_ref().map(|credentials| credentials.token_key().clone())
     }
@@ -32,10 +47,6 @@ impl Security {
     /// For a port that anybody may call. `protocols` are those of ALPN.
     pub fn acceptor(&self, protocols: &[&str]) -> anyhow::Result<Acceptor> {
         Ok(Acceptor(self.0.as_ref().map(|credentials| credentials.server_config(protocols)).transpose()?))
-    }
-
-    pub fn gateway_acceptor(&self) -> anyhow::Result<Acceptor> {
-        Ok(Acceptor(self.0.as_ref().map(|own| own.server_config(&["h2"])).transpose()?))
     }
 
     /// For calling what only members may call.

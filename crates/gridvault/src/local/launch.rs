@@ -19,7 +19,7 @@ use super::{
     ports::{self, Turn},
     process::{self, Process},
 };
-use crate::daemon::{coordinator, node, s3};
+use crate::daemon::{coordinator, node, s3, security::SecurityOptions};
 
 const BIND_PATIENCE: Duration = Duration::from_secs(20);
 /// A node that is still reading its disks after this long is left to it.
@@ -95,6 +95,10 @@ fn daemon(grid: &Grid, member: &Member, options: &impl Serialize) -> anyhow::Res
     Ok(vec![std::env::current_exe()?.into(), member.role.name().into(), "run".into(), grid.config(member).into()])
 }
 
+fn security(grid: &Grid, member: &Member) -> SecurityOptions {
+    SecurityOptions { credentials: grid.credentials(member), insecure: grid.options().insecure }
+}
+
 fn node_options(grid: &Grid, member: &Member) -> node::Options {
     let options = grid.options();
     let disks = 1..=options.disks_per_node.map_or(1, u8::from);
@@ -107,8 +111,7 @@ fn node_options(grid: &Grid, member: &Member) -> node::Options {
         peer_listen: Some(member.endpoint(PEER_PORT)),
         gateway_listen: Some(member.endpoint(GATEWAY_PORT)),
         monitor_listen: Some(member.monitor()),
-        credentials: grid.credentials(member),
-        insecure: options.insecure,
+        security: security(grid, member),
         host: options.hosts.or(options.racks).map(|_| format!("host-{}", host + 1)),
         rack: options.racks.map(|racks| format!("rack-{}", host % racks + 1)),
         // Twice its share of the cores, since the nodes are seldom equally busy.
@@ -122,8 +125,7 @@ pub fn coordinator_options(grid: &Grid, member: &Member) -> coordinator::Options
         name: Some(member.name.clone()),
         listen: Some(member.endpoint(PEER_PORT)),
         monitor_listen: Some(member.monitor()),
-        credentials: grid.credentials(member),
-        insecure: grid.options().insecure,
+        security: security(grid, member),
         form_at: Some(grid.with_role(Role::Node).count()),
         registry: registry(grid, member),
         settings: grid.options().settings.clone(),
@@ -134,10 +136,9 @@ fn s3_options(grid: &Grid, member: &Member) -> s3::Options {
     s3::Options {
         listen: Some(member.endpoint(0)),
         gateways: grid.with_role(Role::Node).map(|node| node.endpoint(GATEWAY_PORT)).collect(),
-        credentials: grid.credentials(member),
+        security: security(grid, member),
         // Each tool has a way of its own to trust an authority, and a signature does not give its secret away.
         plain: Some(true),
-        insecure: grid.options().insecure,
         // A script that kills all that `local ls --json` lists, and removes the folder, leaves nothing behind.
         end_with: Some(grid.config(member)),
         ..s3::Options::default()
