@@ -3,6 +3,8 @@
 //! The `blake3` crate hashes a long input as subtrees of 32, 16, 8, 4, 2 and 1 chunks, and a pass over one chunk takes
 //! about as long as a pass over 16. A leaf that is cut by content has any length, and so wastes a sixth of its time in
 //! narrow passes. Here all its chunks go in full passes, and then each level of parents does. The hash is the same.
+//!
+//! That takes `blake3::platform`, which is undocumented. So the version is pinned, and the test below must pass on any other.
 
 use blake3::{
     BLOCK_LEN, CHUNK_LEN, Hasher, IncrementCounter, OUT_LEN,
@@ -24,20 +26,24 @@ const KEYED_HASH: u8 = 16;
 type Level = [[u8; OUT_LEN]; MOST_CHUNKS + MOST_LANES];
 
 pub(crate) fn keyed_hash(key: &[u8; 32], data: &[u8]) -> [u8; 32] {
+    keyed_hash_on(Platform::detect(), key, data)
+}
+
+fn keyed_hash_on(platform: Platform, key: &[u8; 32], data: &[u8]) -> [u8; 32] {
     if !(2 * CHUNK_LEN..=MOST_CHUNKS * CHUNK_LEN).contains(&data.len()) {
         return blake3::keyed_hash(key, data).into();
     }
     let (mut level, mut above) = (&mut [[0; OUT_LEN]; _], &mut [[0; OUT_LEN]; _]);
     let (chunks, rest) = data.as_chunks::<CHUNK_LEN>();
     let mut width = chunks.len();
-    hash_each(key, chunks, level);
+    hash_each(platform, key, chunks, level);
     if !rest.is_empty() {
         let offset = (data.len() - rest.len()) as u64;
         level[width] = Hasher::new_keyed(key).set_input_offset(offset).update(rest).finalize_non_root();
         width += 1;
     }
     while width > 2 {
-        hash_each(key, level[..width].as_flattened().as_chunks::<BLOCK_LEN>().0, above);
+        hash_each(platform, key, level[..width].as_flattened().as_chunks::<BLOCK_LEN>().0, above);
         if width % 2 == 1 {
             above[width / 2] = level[width - 1];
         }
@@ -48,8 +54,7 @@ pub(crate) fn keyed_hash(key: &[u8; 32], data: &[u8]) -> [u8; 32] {
 }
 
 /// Hashes whole chunks, or else pairs of hashes. There is at least one.
-fn hash_each<const BYTES: usize>(key: &[u8; 32], nodes: &[[u8; BYTES]], hashes: &mut Level) {
-    let platform = Platform::detect();
+fn hash_each<const BYTES: usize>(platform: Platform, key: &[u8; 32], nodes: &[[u8; BYTES]], hashes: &mut Level) {
     // The last pass is made as wide as the narrowest vector that takes it whole.
     let ragged = nodes.len() % platform.simd_degree();
     let padded = nodes.len() - ragged + if ragged == 0 { 0 } else { ragged.next_power_of_two() };
@@ -67,15 +72,27 @@ fn hash_each<const BYTES: usize>(key: &[u8; 32], nodes: &[[u8; BYTES]], hashes: 
 mod tests {
     use super::*;
 
+    /// The padding depends on the width of the vectors, and all machines must agree on every address.
+    fn platforms() -> Vec<Platform> {
+        let mut platforms = vec![Platform::portable(), Platform::detect()];
+        #[cfg(target_arch = "x86_64")]
+        platforms.extend([Platform::sse2(), Platform::sse41(), Platform::avx2()].into_iter().flatten());
+        platforms
+    }
+
+    /// Only the number of whole chunks steers our code, and whether a part of one follows.
     #[test]
-    fn it_is_blake3_at_every_length() {
+    fn it_is_blake3_at_every_length_and_width() {
         let mut data = vec![0; (MOST_CHUNKS + 3) * CHUNK_LEN];
         Hasher::new().finalize_xof().fill(&mut data);
         let key = std::array::from_fn(|index| index as u8);
         for chunks in 0..MOST_CHUNKS + 2 {
             for more in [0, 1, 63, 64, 65, 700, 1023] {
                 let data = &data[..chunks * CHUNK_LEN + more];
-                assert_eq!(blake3::keyed_hash(&key, data), keyed_hash(&key, data), "{} bytes", data.len());
+                let expected = blake3::keyed_hash(&key, data);
+                for platform in platforms() {
+                    assert_eq!(expected, keyed_hash_on(platform, &key, data), "{} bytes on {platform:?}", data.len());
+                }
             }
         }
     }
