@@ -17,15 +17,27 @@ static ENDS: LazyLock<(Runtime, Connector, Acceptor)> = LazyLock::new(|| {
     (Builder::new_current_thread().build().unwrap(), ends.0, ends.1)
 });
 
+#[derive(Clone, Copy, PartialEq)]
+enum Moment {
+    AfterTheHandshake,
+    ForAnAnswer,
+    ForAHello,
+    /// In one read with a member's last message, which may spoil the handshake.
+    WithTheHandshake,
+}
+
 pub fn run(input: &[u8]) {
+    use Moment::*;
     let Some((moment, input)) = input.split_first() else { return };
+    let moment = [AfterTheHandshake, ForAnAnswer, ForAHello, WithTheHandshake][usize::from(moment % 4)];
     let (runtime, connector, acceptor) = &*ENDS;
     let (mut near, far) = duplex(input.len() + (64 << 10));
     let (accepted, until_accepted) = oneshot::channel::<()>();
     let stranger = async move {
-        if moment % 3 == 0 {
+        if matches!(moment, AfterTheHandshake | WithTheHandshake) {
             connector.connect(&mut near).await.unwrap();
-            // Bytes that came with the handshake's last would spoil that instead.
+        }
+        if moment == AfterTheHandshake {
             _ = until_accepted.await;
         }
         _ = near.write_all(input).await;
@@ -33,8 +45,10 @@ pub fn run(input: &[u8]) {
         near
     };
     let port = async {
-        let stream = if moment % 3 == 1 { connector.connect(far).await } else { acceptor.accept(far).await };
-        assert_eq!(stream.is_ok(), moment % 3 == 0, "only a member gets through");
+        let stream = if moment == ForAnAnswer { connector.connect(far).await } else { acceptor.accept(far).await };
+        if moment != WithTheHandshake {
+            assert_eq!(stream.is_ok(), moment == AfterTheHandshake, "only a member gets through");
+        }
         drop(accepted);
         if let Ok(mut stream) = stream {
             assert!(stream.read(&mut [0; 100]).await.is_err(), "nothing can be forged");
@@ -52,5 +66,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         _ = acceptor.accept(tokio::io::join(&hello[..], &mut answer)).await;
     });
     let record = [&[23, 3, 3, 0, 20][..], &[0; 20]].concat();
-    [(0, &record), (1, &answer), (2, &hello)].map(|(moment, bytes)| [&[moment], &bytes[..], &record].concat()).into()
+    [(0, &record), (1, &answer), (2, &hello), (3, &record)]
+        .map(|(moment, bytes)| [&[moment], &bytes[..], &record].concat())
+        .into()
 }
