@@ -256,9 +256,12 @@ impl Journal {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use gridvault_os::OsDisk;
-    use gridvault_platform::Disk;
+    use gridvault_platform::{Disk, Files, Space};
     use gridvault_protocol::{manifest::ContainerId, map::Term, prefix::Prefix};
+    use parking_lot::Mutex;
 
     use super::*;
     use crate::store::ChainFile;
@@ -268,8 +271,15 @@ mod tests {
 
     /// What is left of a container that a crash left as `found`, after two slabs of "abc" and "def" were noted.
     fn recovered(found: &str) -> String {
+        recover(found).0
+    }
+
+    /// The same, and the bytes that the recovery has taken to the platter.
+    fn recover(found: &str) -> (String, String) {
         let folder = tempfile::tempdir().unwrap();
-        let volume = Volume::open(OsDisk::open(folder.path()).unwrap().files(), Arc::default()).unwrap();
+        let cache = OsDisk::open(folder.path()).unwrap().files();
+        let files = Arc::new(Watched { cache, dirty: Mutex::default(), synced: Mutex::default() });
+        let volume = Volume::open(files.clone(), Arc::default()).unwrap();
         let mut frames = Vec::new();
         for (offset, bytes) in [(0, "abc"), (3, "def")] {
             let bypassed = vec![Bypassed::of(&Slab { name: CONTAINER, offset, bytes: bytes.into() })];
@@ -277,13 +287,64 @@ mod tests {
         }
         volume.write(FileName::Journal(0), 0, &frames).unwrap();
         volume.write(CONTAINER, 0, found.as_bytes()).unwrap();
+        // As a failed sync leaves them.
+        files.dirty.lock().clear();
         replay(&volume).unwrap();
-        String::from_utf8(volume.read_all(CONTAINER).unwrap()).unwrap()
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        (text(volume.read_all(CONTAINER).unwrap()), text(files.synced.lock().clone()))
     }
 
     #[test]
     fn a_slab_that_bypassed_the_journal_is_recovered_whole_or_not_at_all() {
         assert_eq!(["abcdef", "abc", "abcde", "abcd\0f"].map(recovered), ["abcdef", "abc", "abc", "abc"]);
+    }
+
+    /// Notes what each sync takes to the platter: only what has been written through this since the last.
+    struct Watched {
+        cache: Arc<dyn Files>,
+        dirty: Mutex<BTreeMap<String, Vec<u8>>>,
+        synced: Mutex<Vec<u8>>,
+    }
+
+    impl Files for Watched {
+        fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+            self.dirty.lock().entry(name.into()).or_default().extend(bytes);
+            self.cache.write(name, offset, bytes)
+        }
+
+        fn sync(&self, name: &str) -> io::Result<()> {
+            self.synced.lock().extend(self.dirty.lock().remove(name).unwrap_or_default());
+            self.cache.sync(name)
+        }
+
+        fn list(&self) -> io::Result<Vec<(String, u64)>> {
+            self.cache.list()
+        }
+
+        fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+            self.cache.read(name, offset, length)
+        }
+
+        fn set_length(&self, name: &str, length: u64) -> io::Result<()> {
+            self.cache.set_length(name, length)
+        }
+
+        fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+            self.cache.rename(from, to)
+        }
+
+        fn remove(&self, name: &str) -> io::Result<()> {
+            self.cache.remove(name)
+        }
+
+        fn space(&self) -> io::Result<Space> {
+            self.cache.space()
+        }
+    }
+
+    #[test]
+    fn a_slab_that_a_failed_sync_left_only_in_the_cache_is_written_again() {
+        assert_eq!(recover("abcdef").1, "def");
     }
 
     #[test]
