@@ -6,7 +6,19 @@ use std::{
     net::{TcpListener, TcpStream},
     path::Path,
     process::{Child, Command},
+    sync::{Arc, Barrier, Once},
     thread,
+    time::Duration,
+};
+
+use gridvault_api::{Role, Token};
+use gridvault_client::{Client, Options};
+use gridvault_grpc::{ClientConfig, Remote};
+use gridvault_os::OsHost;
+use gridvault_tls::{Acceptor, Credentials};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
 };
 
 use crate::harness::{Grid, MIB, data, recipe, wait_until};
@@ -61,11 +73,16 @@ struct Second(Child);
 
 impl Second {
     fn start<'a>(grid: &'a Grid, flags: &str) -> (Self, Shell<'a>) {
+        Self::start_with(grid, flags, &[])
+    }
+
+    fn start_with<'a>(grid: &'a Grid, flags: &str, variables: &[(&str, &str)]) -> (Self, Shell<'a>) {
         let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let gateway = grid.endpoint();
         let mut command = Command::new(env!("CARGO_BIN_EXE_gridvault"));
         let line = format!("s3 run --listen {address} --gateway {gateway} --credentials grid/config/node-01 {flags}");
         command.args(line.split_whitespace()).args(["--end-with", "grid"]).current_dir(grid.path(""));
+        command.envs(variables.iter().copied());
         let second = Self(command.stderr(fs::File::create(grid.path("second.log")).unwrap()).spawn().unwrap());
         wait_until("the endpoint listens", || TcpStream::connect(address).is_ok());
         let shell = Shell::new(grid).with("AWS_ENDPOINT_URL", format!("https://{address}"));
@@ -75,7 +92,9 @@ impl Second {
 
 impl Drop for Second {
     fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
+        // libfaketime would leave files behind if it were killed outright.
+        let _ = kill(Pid::from_raw(self.0.id() as i32), Signal::SIGTERM);
+        let _ = self.0.wait();
     }
 }
 
@@ -165,4 +184,76 @@ fn any_endpoint_carries_an_upload_on_and_one_that_is_abandoned_is_collected() {
     wait_until("the upload is retired", || grid.run("ls .gridvault/").succeeds().stdout.is_empty());
     grid.run("gc").succeeds();
     assert!(grid.status().blocks <= 1);
+}
+
+#[test]
+fn an_endpoint_whose_clock_is_fast_lifts_no_governance() {
+    let grid = Grid::up("");
+    let honest = Shell::new(&grid);
+    let version = honest.run(
+        "aws s3api create-bucket --bucket governed --object-lock-enabled-for-bucket >/dev/null
+         aws s3api put-object --bucket governed --key a --query VersionId --output text \\
+             --object-lock-mode GOVERNANCE --object-lock-retain-until-date $(date -Iseconds -d '10 minutes')",
+    );
+    // Any faster, and it would refuse every signature.
+    let library = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
+    let clock = [("LD_PRELOAD", &*library), ("FAKETIME", "+13m"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")];
+    let (_second, fast) = Second::start_with(&grid, "", &clock);
+    fast.with("VERSION", version.trim()).run(
+        r#"refused() { grep "$1" <(aws s3api "${@:2}" --bucket governed --key a 2>&1); }
+           refused 'in the future' put-object-retention \
+               --retention Mode=GOVERNANCE,RetainUntilDate=$(date -Iseconds -d '11 minutes')
+           refused AccessDenied put-object-retention --retention {}
+           refused AccessDenied delete-object --version-id $VERSION"#,
+    );
+    grid.run("rm governed/a").exits(77);
+}
+
+#[test]
+fn a_delete_that_began_before_versioning_retires_nothing_that_it_keeps() {
+    let (grid, runtime) = (Grid::up(""), tokio::runtime::Runtime::new().unwrap());
+    let shell = Shell::new(&grid);
+    shell.run("aws s3 mb s3://race");
+
+    // An endpoint that has read the bucket's settings, and stops before it first asks for an object.
+    let (stop, once) = (Arc::new(Barrier::new(2)), Arc::new(Once::new()));
+    let (stopping, config) = (stop.clone(), ClientConfig::read(&grid.path("grid/client.toml")).unwrap());
+    let host = runtime.block_on(async { OsHost::current() });
+    let connect = move |token: Token| {
+        let is_for_objects =
+            Token::stated_grant(&token.id).is_ok_and(|it| it.role == Role::Write && it.prefix.is_empty());
+        let pass = ClientConfig { token: Some(token), ..config.clone() }.pass().unwrap();
+        let (stop, once) = (stopping.clone(), once.clone());
+        let remote = move |to: &str| {
+            if is_for_objects {
+                tokio::task::block_in_place(|| once.call_once(|| _ = (stop.wait(), stop.wait())));
+            }
+            Ok(Arc::new(Remote::new(to, &pass, Arc::default())?) as _)
+        };
+        Client::new(host.clone(), config.gateways.clone(), remote, Options::default())
+    };
+    let endpoint = gridvault_s3::Endpoint {
+        token_key: Credentials::load(&grid.path("grid/config/node-01")).unwrap().token_key().clone(),
+        connect: Box::new(connect),
+        tls: Acceptor::default(),
+        memory_bytes: 64 * MIB,
+        abandon_after: Duration::from_secs(3600),
+        domain: None,
+    };
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let slow = shell.clone().with("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
+    runtime.spawn(endpoint.serve(listener));
+
+    let kept = thread::scope(|scope| {
+        // It may be told to try again.
+        scope.spawn(|| slow.run("aws s3api delete-object --bucket race --key a || true"));
+        stop.wait();
+        let kept = shell.run(
+            "aws s3api put-bucket-versioning --bucket race --versioning-configuration Status=Enabled
+             echo -n kept >a && aws s3api put-object --bucket race --key a --body a --query VersionId --output text",
+        );
+        stop.wait();
+        kept
+    });
+    assert_eq!(grid.run(&format!("get race/a --version {kept}")).succeeds().stdout, b"kept");
 }

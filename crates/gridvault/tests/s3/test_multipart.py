@@ -64,6 +64,22 @@ class Multipart(Case):
             self.assertEqual(self.complete("a", upload, parts)["ChecksumCRC32"], expected)
             self.assertEqual(self.get("a", ChecksumMode="ENABLED"), b"".join(pieces))
 
+    def test_a_copied_part_has_at_most_5_gib(self):
+        def copy(source, key, upload, number=1, **more):
+            source = {"Bucket": self.bucket, "Key": source}
+            reply = self.call("upload_part_copy", key, UploadId=upload, PartNumber=number, CopySource=source, **more)
+            return {"PartNumber": number, "ETag": reply["CopyPartResult"]["ETag"]}
+
+        self.put("0", os.urandom(8 * MIB))
+        for level in range(1, 5):
+            upload = self.begin(str(level))
+            self.complete(str(level), upload, [copy(str(level - 1), str(level), upload, at + 1) for at in range(6)])
+        upload = self.begin("a")
+        copy("4", "a", upload, CopySourceRange=f"bytes=1-{5 << 30}")
+        for more in [{}, {"CopySourceRange": f"bytes=0-{5 << 30}"}]:
+            with self.refused("EntityTooLarge"):
+                copy("4", "a", upload, **more)
+
     def test_uploads_are_listed_and_aborted(self):
         uploads = sorted((key, self.begin(key)) for key in ["a", "a", "a/b", "c"])
         listed = [(it["Key"], it["UploadId"]) for page in self.pages("list_multipart_uploads", 1) for it in page["Uploads"]]
