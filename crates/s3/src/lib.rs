@@ -17,6 +17,7 @@ mod names;
 mod object;
 mod operations;
 mod record;
+mod retention;
 mod walk;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};

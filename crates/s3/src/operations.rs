@@ -40,15 +40,15 @@ fn private(caller: &Caller) -> Option<Vec<Grant>> {
 #[async_trait]
 impl S3 for Operations {
     async fn list_buckets(&self, request: S3Request<ListBucketsInput>) -> Reply<ListBucketsOutput> {
-        bucket::list(&*caller(&request)?, request.input).await.map(S3Response::new)
+        bucket::manage::list(&*caller(&request)?, request.input).await.map(S3Response::new)
     }
 
     async fn create_bucket(&self, request: S3Request<CreateBucketInput>) -> Reply<CreateBucketOutput> {
-        bucket::create(&*caller(&request)?, request.input).await.map(S3Response::new)
+        bucket::manage::create(&*caller(&request)?, request.input).await.map(S3Response::new)
     }
 
     async fn delete_bucket(&self, request: S3Request<DeleteBucketInput>) -> Reply<DeleteBucketOutput> {
-        bucket::delete(&*caller(&request)?, &request.input.bucket).await.map(done)
+        bucket::manage::delete(&*caller(&request)?, &request.input.bucket).await.map(done)
     }
 
     async fn head_bucket(&self, request: S3Request<HeadBucketInput>) -> Reply<HeadBucketOutput> {
@@ -64,14 +64,14 @@ impl S3 for Operations {
         &self,
         request: S3Request<GetBucketVersioningInput>,
     ) -> Reply<GetBucketVersioningOutput> {
-        bucket::versioning(&*caller(&request)?, &request.input.bucket).await.map(S3Response::new)
+        bucket::manage::versioning(&*caller(&request)?, &request.input.bucket).await.map(S3Response::new)
     }
 
     async fn put_bucket_versioning(
         &self,
         request: S3Request<PutBucketVersioningInput>,
     ) -> Reply<PutBucketVersioningOutput> {
-        bucket::set_versioning(&*caller(&request)?, request.input).await.map(done)
+        bucket::manage::set_versioning(&*caller(&request)?, request.input).await.map(done)
     }
 
     async fn get_bucket_acl(&self, request: S3Request<GetBucketAclInput>) -> Reply<GetBucketAclOutput> {

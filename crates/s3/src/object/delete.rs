@@ -6,16 +6,17 @@ use gridvault_client::Change;
 use s3s::{S3Result, dto::*, s3_error};
 
 use super::{
-    MOST_ATTEMPTS, Object,
+    Object,
     description::Description,
-    lock::{Holds, Protection},
+    lock::Protection,
     write::{Draft, Expectation},
 };
 use crate::{
     bucket::{self, Settings, Versioning},
     caller::Caller,
-    errors::{InS3Terms, conflict},
+    errors::{InS3Terms, MOST_ATTEMPTS, conflict},
     names,
+    retention::Holds,
 };
 
 const MOST_IN_A_BATCH: usize = 1000;

@@ -17,8 +17,7 @@ use s3s::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::lock::Holds;
-use crate::{checksum::Checksum, record::Record};
+use crate::{checksum::Checksum, record::Record, retention::Holds};
 
 /// Returned as they were given, like those that begin with `x-amz-meta-`.
 const KEPT_HEADERS: [&str; 7] = [

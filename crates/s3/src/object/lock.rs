@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use gridvault_api::{Lock, Role, Until};
 use gridvault_client::Change;
-use hyper::{HeaderMap, StatusCode};
+use hyper::HeaderMap;
 use s3s::{S3Result, dto::*, s3_error};
 use serde::{Deserialize, Serialize};
 
@@ -15,84 +15,12 @@ use super::{Object, description::Description};
 use crate::{
     bucket::{self, Settings, Versioning},
     caller::Caller,
-    errors::{InS3Terms, unlisted},
+    errors::InS3Terms,
     record::{milliseconds, now_ms, timestamp},
+    retention::{DefaultLock, Holds, Mode},
 };
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
-const MOST_DAYS: u64 = 36_525;
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Mode {
-    Governance,
-    Compliance,
-}
-
-impl Mode {
-    fn named(name: &str) -> S3Result<Self> {
-        match name {
-            ObjectLockMode::GOVERNANCE => Ok(Self::Governance),
-            ObjectLockMode::COMPLIANCE => Ok(Self::Compliance),
-            _ => Err(s3_error!(MalformedXML, "the mode must be GOVERNANCE or COMPLIANCE")),
-        }
-    }
-
-    fn name(self) -> ObjectLockRetentionMode {
-        ObjectLockRetentionMode::from_static(match self {
-            Self::Governance => ObjectLockMode::GOVERNANCE,
-            Self::Compliance => ObjectLockMode::COMPLIANCE,
-        })
-    }
-}
-
-/// Why the grid holds a version.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Holds {
-    pub governed_until_ms: u64,
-    /// `None` until it is first set, on or off.
-    pub legal: Option<bool>,
-}
-
-impl Holds {
-    pub fn is_legal(self) -> bool {
-        self.legal == Some(true)
-    }
-
-    pub fn until_ms(self) -> u64 {
-        if self.is_legal() { u64::MAX } else { self.governed_until_ms }
-    }
-
-    pub fn legal_hold(self) -> ObjectLockLegalHold {
-        let name = |is_on| if is_on { ObjectLockLegalHoldStatus::ON } else { ObjectLockLegalHoldStatus::OFF };
-        ObjectLockLegalHold { status: self.legal.map(name).map(ObjectLockLegalHoldStatus::from_static) }
-    }
-}
-
-/// What a bucket gives each new version that asks for nothing else.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct DefaultLock {
-    mode: Mode,
-    days: Option<u16>,
-    years: Option<u16>,
-}
-
-impl DefaultLock {
-    fn given(DefaultRetention { mode, days, years }: DefaultRetention) -> S3Result<Self> {
-        let (Some(mode), true) = (mode, days.is_some() != years.is_some()) else {
-            return Err(s3_error!(MalformedXML, "a default retention has a mode, and either days or years"));
-        };
-        let [days, years] = [days, years].map(|count| count.map(|count| count.try_into().unwrap_or(0)));
-        let lock = Self { mode: Mode::named(mode.as_str())?, days, years };
-        match lock.days() {
-            1..=MOST_DAYS => Ok(lock),
-            _ => Err(unlisted("InvalidRetentionPeriod", StatusCode::BAD_REQUEST, "from a day to a hundred years")),
-        }
-    }
-
-    fn days(self) -> u64 {
-        self.days.map_or(0, u64::from) + (self.years.map_or(0, u64::from) * MOST_DAYS).div_ceil(100)
-    }
-}
 
 /// What a write asks for.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -23,13 +23,11 @@ use self::description::Description;
 use crate::{
     bucket,
     caller::Caller,
-    errors::{InS3Terms, conflict},
+    errors::{InS3Terms, MOST_ATTEMPTS, conflict},
     names,
     record::Record,
 };
 
-/// How often a change is tried again after another has come between the reading and the writing.
-pub const MOST_ATTEMPTS: usize = 16;
 /// The id of a version that was written while its bucket kept no others.
 pub const NULL: &str = "null";
 

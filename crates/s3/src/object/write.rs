@@ -8,7 +8,7 @@ use hyper::{HeaderMap, header};
 use s3s::{S3Request, S3Response, S3Result, dto::*, s3_error};
 
 use super::{
-    MOST_ATTEMPTS, Object,
+    Object,
     description::{Description, Digest, checked_tags},
     lock::Protection,
     read::length,
@@ -17,7 +17,7 @@ use crate::{
     body::Body,
     bucket::{self, Settings, Versioning},
     caller::Caller,
-    errors::{InS3Terms, conflict},
+    errors::{InS3Terms, MOST_ATTEMPTS, conflict},
     names,
     record::Record,
 };

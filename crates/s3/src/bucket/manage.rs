@@ -1,93 +1,21 @@
-//! Buckets. One exists if it has a record, or if any key begins with its name and a slash.
+//! The requests that make, list and delete buckets, and turn versioning on and off.
 
 use std::collections::BTreeMap;
 
-use gridvault_api::{Condition, Retire, Role, Root, Version};
-use gridvault_client::Change;
+use gridvault_api::{Retire, Role};
 use s3s::{S3Result, dto::*, path::check_bucket_name, s3_error};
-use serde::{Deserialize, Serialize};
 
+use super::{Settings, Versioning, configure, edit, find, first_key, settings};
 use crate::{
     REGION,
     caller::Caller,
-    errors::{InS3Terms, conflict},
+    errors::InS3Terms,
     multipart, names,
-    object::{MOST_ATTEMPTS, lock::DefaultLock},
     record::{Record, modified, now_ms, timestamp},
     walk::{Entry, Walk},
 };
 
 const MOST_LISTED: usize = 10_000;
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Settings {
-    created_ms: u64,
-    pub versioning: Versioning,
-    pub has_object_lock: bool,
-    pub default_lock: Option<DefaultLock>,
-}
-
-impl Record for Settings {
-    const MAGIC: &[u8; 4] = b"gvb\x01";
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub enum Versioning {
-    #[default]
-    Never,
-    Enabled,
-    Suspended,
-}
-
-/// Read afresh for each request: a stale copy could overwrite a version that should have been kept.
-pub async fn settings(caller: &Caller, bucket: &str) -> S3Result<Settings> {
-    Ok(find(caller, bucket).await?.ok_or_else(|| s3_error!(NoSuchBucket))?.0)
-}
-
-/// With the version of its record, if it has one.
-async fn find(caller: &Caller, bucket: &str) -> S3Result<Option<(Settings, Option<Version>)>> {
-    caller.may_see_bucket(bucket)?;
-    if let Some(record) = caller.clerk.look_up(&names::bucket(bucket)?, None).await.if_found()? {
-        let settings = Settings::of(&record).ok_or_else(|| s3_error!(InternalError, "a bucket's record is garbled"))?;
-        return Ok(Some((settings, Some(record.version))));
-    }
-    let first = first_key(caller, bucket).await?;
-    Ok(first.map(|root| (Settings { created_ms: root.time_ms, ..Settings::default() }, None)))
-}
-
-async fn first_key(caller: &Caller, bucket: &str) -> S3Result<Option<Root>> {
-    match Walk::new(&caller.client, caller.narrowed(format!("{bucket}/")), "", 1).next().await? {
-        Some(Entry::Root(root)) => Ok(Some(root)),
-        _ => Ok(None),
-    }
-}
-
-/// Changes a bucket's settings, or gives it its first, in one step.
-async fn edit(caller: &Caller, bucket: &str, edit: impl Fn(Option<Settings>) -> S3Result<Settings>) -> S3Result<()> {
-    let key = names::bucket(bucket)?;
-    for _ in 0..MOST_ATTEMPTS {
-        let (old, version) = find(caller, bucket).await?.unzip();
-        let (new, version) = (edit(old.clone())?, version.flatten());
-        if version.is_some() && old.as_ref() == Some(&new) {
-            return Ok(());
-        }
-        let (retire, only_if) = (version.map(Retire::Through), Some(Condition::still(version)));
-        let change = Change { retire, only_if, ..caller.note(&key, &new).await? };
-        if caller.clerk.change(&key, change).await.unless_overtaken()?.is_some() {
-            return Ok(());
-        }
-    }
-    Err(conflict())
-}
-
-pub async fn configure(caller: &Caller, bucket: &str, set: impl Fn(&mut Settings) -> S3Result<()>) -> S3Result<()> {
-    caller.may(Role::Write, &format!("{bucket}/"))?;
-    let change = |settings: Option<Settings>| {
-        let mut settings = settings.ok_or_else(|| s3_error!(NoSuchBucket))?;
-        set(&mut settings).map(|()| settings)
-    };
-    edit(caller, bucket, change).await
-}
 
 /// As in `us-east-1`, it is no error if the bucket is there already.
 pub async fn create(caller: &Caller, input: CreateBucketInput) -> S3Result<CreateBucketOutput> {
