@@ -18,8 +18,6 @@ use crate::{
 
 /// The data in one job of compression.
 const JOB_BYTES: usize = 2 << 20;
-/// Compressed blocks, and the messages that they are copied into, take memory beside the source's buffers.
-pub(crate) const MOST_PACKED_BYTES: usize = 5 * MAX_WRITE_BYTES;
 
 /// A block on its way, and what is let go when it has arrived.
 struct Parcel {

@@ -16,7 +16,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::{
     Error, Progress, Result,
-    delivery::MOST_PACKED_BYTES,
     ledger::{Ledger, Need, State},
     outbox::{Awaited, Load, NewLeaf, NewPointer, Outbox, PERMIT_BYTES},
     session::{Session, one_each},
@@ -24,6 +23,8 @@ use crate::{
 
 /// How often receipts may expire under one block before the backup is given up.
 pub(crate) const MOST_RECOVERIES: usize = 3;
+/// Compressed blocks, and the messages that they are copied into, take memory beside the source's buffers.
+pub(crate) const MOST_PACKED_BYTES: usize = 5 * gridvault_api::MAX_WRITE_BYTES;
 
 /// A block whose parent is not stored yet.
 pub(crate) struct Pending {

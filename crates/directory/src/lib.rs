@@ -15,6 +15,7 @@ mod restore;
 mod reuse;
 mod scan;
 mod stamps;
+mod target;
 mod write;
 
 use std::{

@@ -2,13 +2,10 @@
 //! directories' own modes and times from the bottom up.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     ffi::OsStr,
     fs, io,
-    os::{
-        fd::{BorrowedFd, OwnedFd},
-        unix::fs::DirBuilderExt,
-    },
+    os::unix::fs::DirBuilderExt,
     path::Path,
     sync::{Arc, atomic::AtomicU64},
 };
@@ -18,17 +15,15 @@ use gridvault_client::Client;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::{
-    fs::{
-        AtFlags, FileType, Mode, OFlags, fchmod, fstat, linkat, makedev, mkdirat, mknodat, renameat, symlinkat,
-        unlinkat,
-    },
+    fs::{AtFlags, FileType, Mode, OFlags, fchmod, fstat, linkat, makedev, mkdirat, mknodat, symlinkat, unlinkat},
     io::Errno,
 };
 
 use crate::{
-    Catalog, Encoded, Entry, Kind, Problem, Result, blocking,
+    Encoded, Entry, Kind, Problem, Result, blocking,
     cursor::{Cursor, open, open_top},
     metadata::Handle,
+    target::{Target, replace},
     write::write_files,
 };
 
@@ -58,26 +53,18 @@ pub async fn restore(
         target.parent().map(fs::create_dir_all).transpose()?;
         // If it is to get the backup's mode in the end, it is closed to others until then.
         fs::DirBuilder::new().recursive(true).mode(if chosen.start == 0 { 0o700 } else { 0o777 }).create(&target)?;
-        let restore =
-            Restore { catalog, top: open_top(&target)?, written, problems: Mutex::default(), failed: Mutex::default() };
-        restore.run(&client, &root, chosen.clone())?;
-        let mut problems = restore.problems.into_inner();
+        let target =
+            Target { catalog, top: open_top(&target)?, written, problems: Mutex::default(), failed: Mutex::default() };
+        target.restore(&client, &root, chosen.clone())?;
+        let mut problems = target.problems.into_inner();
         problems.sort_by(|a, b| a.path.cmp(&b.path));
         Ok(Restored { files: chosen.filter(|&index| index > 0).count(), problems })
     })
     .await
 }
 
-pub(crate) struct Restore {
-    pub catalog: Catalog,
-    pub top: OwnedFd,
-    pub written: Arc<AtomicU64>,
-    problems: Mutex<Vec<Problem>>,
-    failed: Mutex<HashSet<usize>>,
-}
-
-impl Restore {
-    fn run(&self, client: &Client, root: &Root, chosen: std::ops::Range<usize>) -> Result<()> {
+impl Target {
+    fn restore(&self, client: &Client, root: &Root, chosen: std::ops::Range<usize>) -> Result<()> {
         let (entries, mut cursor) = (self.catalog.entries(), Cursor::new(&self.top));
         let (mut directories, mut files, mut others, mut links) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         // Those on the way to what is chosen are left as they are, if they exist.
@@ -119,23 +106,6 @@ impl Restore {
         }
         levels.rev().for_each(|level| in_parallel(level, Self::finish_directory));
         Ok(())
-    }
-
-    pub fn note(&self, index: usize, outcome: io::Result<()>) {
-        if let Err(error) = outcome {
-            self.failed.lock().insert(index);
-            self.problems.lock().push(Problem::loss(&self.catalog.path(index), error));
-        }
-    }
-
-    pub fn apply(&self, index: usize, handle: Handle) {
-        if let Err(what) = handle.apply(&self.catalog.entries()[index]) {
-            self.problems.lock().push(Problem::warning(&self.catalog.path(index), what));
-        }
-    }
-
-    pub fn locate<'a>(&'a self, cursor: &'a mut Cursor, index: usize) -> io::Result<(BorrowedFd<'a>, &'a Entry)> {
-        Ok((cursor.enter(&self.catalog.path(self.catalog.parent(index)))?, &self.catalog.entries()[index]))
     }
 
     /// It stays closed to others until it is finished.
@@ -203,32 +173,4 @@ impl Restore {
             Ok,
         )
     }
-}
-
-/// Makes something new under `name`. What was there is never written to, and stays until the new one is complete.
-pub(crate) fn replace<T>(
-    directory: BorrowedFd,
-    name: &OsStr,
-    make: impl Fn(&OsStr) -> rustix::io::Result<T>,
-    complete: impl FnOnce(T) -> io::Result<()>,
-) -> io::Result<()> {
-    let (made, aside) = match make(name) {
-        Err(Errno::EXIST) => {
-            let aside = format!(".gridvault-{:016x}.partial", rand::random::<u64>());
-            (make(aside.as_ref())?, Some(aside))
-        }
-        made => (made?, None),
-    };
-    let move_in = |aside| match renameat(directory, aside, directory, name) {
-        // Only an empty directory gives way.
-        Err(Errno::ISDIR) => {
-            unlinkat(directory, name, AtFlags::REMOVEDIR).and_then(|()| renameat(directory, aside, directory, name))
-        }
-        renamed => renamed,
-    };
-    let outcome = complete(made).and_then(|()| Ok(aside.as_ref().map_or(Ok(()), move_in)?));
-    if outcome.is_err() {
-        let _ = unlinkat(directory, aside.as_ref().map_or(name, OsStr::new), AtFlags::empty());
-    }
-    outcome
 }

@@ -23,7 +23,7 @@ use crate::{
     File, Result, THREADS,
     cursor::{Cursor, open},
     metadata::Handle,
-    restore::{Restore, replace},
+    target::{Target, replace},
 };
 
 /// What a thread is given at a time.
@@ -41,8 +41,8 @@ struct Batch<'a> {
     data: Feed,
 }
 
-pub(crate) fn write_files(restore: &Restore, client: &Client, root: &Root, indexes: Vec<usize>) -> Result<()> {
-    let files = indexes.into_iter().filter_map(|index| Some((index, restore.catalog.entries()[index].file()?)));
+pub(crate) fn write_files(target: &Target, client: &Client, root: &Root, indexes: Vec<usize>) -> Result<()> {
+    let files = indexes.into_iter().filter_map(|index| Some((index, target.catalog.entries()[index].file()?)));
     let mut files: Vec<Wanted> = files.collect();
     files.sort_by_key(|(_, file)| (file.place, file.data_bytes()));
     let (sender, batches) = sync_channel::<Batch>(THREADS);
@@ -51,10 +51,10 @@ pub(crate) fn write_files(restore: &Restore, client: &Client, root: &Root, index
         let sender = sender;
         for _ in 0..THREADS {
             thread::Builder::new().spawn_scoped(scope, || {
-                let mut cursor = Cursor::new(&restore.top);
+                let mut cursor = Cursor::new(&target.top);
                 for Batch { files, mut data } in std::iter::from_fn(|| batches.lock().recv().ok()) {
                     for &(index, file) in files {
-                        restore.note(index, write_file(restore, &mut cursor, index, file, &mut data));
+                        target.note(index, write_file(target, &mut cursor, index, file, &mut data));
                     }
                 }
             })?;
@@ -97,26 +97,26 @@ fn deal<'a>(client: &Client, root: &Root, mut run: &'a [Wanted], writers: &SyncS
     Ok(())
 }
 
-fn write_file(restore: &Restore, cursor: &mut Cursor, index: usize, file: &File, data: &mut Feed) -> io::Result<()> {
-    let (directory, entry) = restore.locate(cursor, index)?;
+fn write_file(target: &Target, cursor: &mut Cursor, index: usize, file: &File, data: &mut Feed) -> io::Result<()> {
+    let (directory, entry) = target.locate(cursor, index)?;
     let create = |name: &OsStr| open(directory, name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL);
-    replace(directory, entry.os_name(), create, |target| {
+    replace(directory, entry.os_name(), create, |output| {
         while data.place < file.place {
             data.take(file.place - data.place)?;
         }
-        let target = fs::File::from(target);
+        let output = fs::File::from(output);
         for Range { mut start, end } in file.extents() {
             while start < end {
                 let piece = data.take(end - start)?;
-                target.write_all_at(&piece, start)?;
+                output.write_all_at(&piece, start)?;
                 start += piece.len() as u64;
-                restore.written.fetch_add(piece.len() as u64, Relaxed);
+                target.written.fetch_add(piece.len() as u64, Relaxed);
             }
         }
         if !file.holes.is_empty() {
-            target.set_len(file.bytes)?;
+            output.set_len(file.bytes)?;
         }
-        restore.apply(index, Handle::Open(&target.into()));
+        target.apply(index, Handle::Open(&output.into()));
         Ok(())
     })
 }

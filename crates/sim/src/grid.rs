@@ -189,7 +189,8 @@ impl Grid {
         if key == MAP_KEY
             && let Ok(map) = decode_map(value)
         {
-            self.oracle.lock().review(self, map).unwrap_or_else(|reason| self.world.fail(reason));
+            let review = self.oracle.lock().review(&self.world, &|node| self.disks(node), map);
+            review.unwrap_or_else(|reason| self.world.fail(reason));
         }
     }
 

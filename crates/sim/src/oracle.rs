@@ -17,7 +17,13 @@ use gridvault_protocol::{
     state::State,
 };
 
-use crate::{Check, grid::Grid};
+use crate::{
+    Check,
+    world::{SimDisk, World},
+};
+
+/// A node's disks, by its name.
+type Disks<'a> = &'a dyn Fn(&str) -> Vec<Arc<SimDisk>>;
 
 /// Follows the maps that the registry takes.
 #[derive(Default)]
@@ -38,26 +44,26 @@ struct Block {
 }
 
 impl Oracle {
-    pub fn review(&mut self, grid: &Grid, map: Arc<Map>) -> Check {
+    pub fn review(&mut self, world: &World, disks: Disks, map: Arc<Map>) -> Check {
         let ended = std::mem::replace(&mut self.epoch, map.collection.epoch);
         self.epoch = self.epoch.max(ended);
         self.audit_has_failed |= map.collection.audit_failed;
         let Some(before) = self.last.replace(map.clone()) else { return Ok(()) };
 
         for parent in before.supernodes.values().filter(|parent| map.heirs(parent.prefix).count() > 1) {
-            let state = state_where(grid, &before, parent, |state| state.position.term == parent.term);
+            let state = state_where(disks, &before, parent, |state| state.position.term == parent.term);
             if state.is_some_and(|(state, _)| state.contents().inherited_bytes > 0) {
-                grid.world.mark("a split of an unfinished child");
+                world.mark("a split of an unfinished child");
             }
         }
-        if self.epoch > ended { self.check_round(grid, &before, ended) } else { Ok(()) }
+        if self.epoch > ended { self.check_round(world, disks, &before, ended) } else { Ok(()) }
     }
 
-    fn check_round(&self, grid: &Grid, map: &Map, epoch: Epoch) -> Check {
+    fn check_round(&self, world: &World, disks: Disks, map: &Map, epoch: Epoch) -> Check {
         let (mut blocks, mut counts, mut edge) = (BTreeMap::new(), BTreeMap::<Address, i64>::new(), Vec::new());
         for supernode in map.supernodes.values() {
             let (prefix, judged) = (supernode.prefix, |it: &State| it.epoch() == epoch && it.collection.has_verdict());
-            let (mut state, children) = state_where(grid, map, supernode, judged)
+            let (mut state, children) = state_where(disks, map, supernode, judged)
                 .ok_or_else(|| format!("R17: epoch {epoch} has ended, and no disk has the verdict of {prefix:?}"))?;
             // It is its parent's, if the supernode has written nothing yet.
             state.roots.narrow(prefix);
@@ -98,20 +104,20 @@ impl Oracle {
                 return Err(format!("R17: {address:?} is still there in round {epoch}, with {judged:?}"));
             }
         }
-        grid.world.mark("a round that agrees with mark and sweep");
+        world.mark("a round that agrees with mark and sweep");
         Ok(())
     }
 }
 
 /// From the first disk on which the supernode's log, or an ancestor's, leads to such a state. With its children.
 fn state_where(
-    grid: &Grid,
+    disks: Disks,
     map: &Map,
     supernode: &Supernode,
     test: impl Fn(&State) -> bool,
 ) -> Option<(State, BTreeMap<Address, Children>)> {
     let holders = supernode.slots.iter().flat_map(|slot| slot.holders());
-    let disks = holders.filter_map(|holder| map.nodes.get(&holder.node)).flat_map(|node| grid.disks(&node.card.name));
+    let disks = holders.filter_map(|holder| map.nodes.get(&holder.node)).flat_map(|node| disks(&node.card.name));
     disks.filter_map(|disk| Inspector::recover(disk.platter()).ok()).find_map(|disk| {
         supernode.prefix.lineage().find_map(|chain| {
             let state = disk.state(chain).ok()?.filter(&test)?;

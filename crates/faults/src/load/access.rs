@@ -3,45 +3,16 @@
 //! A trespass is not among the requests that the checker knows for a key. So one that takes effect, whatever it was
 //! answered, leaves a history that nothing explains.
 
-use std::sync::Arc;
-
 use gridvault_api::{
     AdminApi, Answer, BlockApi, Error, Grant, ListRequest, NewToken, Order, Pace, Result, Retire, Role, Root, Ticket,
     Token, TokenKey,
 };
 use gridvault_block::{Domain, Receipt};
-use gridvault_grpc::{ClientConfig, Remote};
+use gridvault_grpc::ClientConfig;
 use rand::prelude::*;
 
-use super::{
-    caller::Caller,
-    tap::{Tap, limited},
-    tree::Tree,
-};
-use crate::record::{Event, Need, Recorder, now};
-
-/// The gateways, as the bearer of one token reaches them.
-#[derive(Clone)]
-pub struct Account {
-    pub gateways: Arc<[(String, Arc<Remote>)]>,
-    /// That of the blocks which it writes and reads.
-    pub domain: Domain,
-}
-
-impl Account {
-    pub fn new(config: &ClientConfig, domain: Domain) -> anyhow::Result<Self> {
-        let (pass, mut gateways) = (config.pass()?, Vec::new());
-        for endpoint in &config.gateways {
-            gateways.push((endpoint.clone(), Arc::new(Remote::new(endpoint, &pass, Arc::default())?)));
-        }
-        Ok(Self { gateways: gateways.into(), domain })
-    }
-
-    pub fn tap(&self, recorder: &Arc<Recorder>, client: &str, index: usize) -> Tap {
-        let (endpoint, remote) = self.gateways[index % self.gateways.len()].clone();
-        Tap { remote, endpoint, recorder: recorder.clone(), client: client.into(), domain: self.domain }
-    }
-}
+use super::{account::Account, caller::Caller, tap::limited, tree::Tree};
+use crate::record::{Event, Need, now};
 
 /// All are confined to the keys of this run.
 pub struct Lesser {

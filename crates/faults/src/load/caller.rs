@@ -14,7 +14,7 @@ use gridvault_api::{
 use gridvault_block::{Address, Epoch, Origin, Packed, Receipt};
 use rand::prelude::*;
 
-use super::{Load, access::Account, tap::Tap, tree::Tree};
+use super::{Load, account::Account, tap::Tap, tree::Tree};
 use crate::record::{Event, Need, SECOND, Time, now};
 
 /// Longer than the checker's patience, so that giving up never hides a stall.

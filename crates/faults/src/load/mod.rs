@@ -1,6 +1,7 @@
 //! Many clients that use a grid in the ways most likely to catch it out. They know nothing of faults.
 
 mod access;
+mod account;
 mod backups;
 mod caller;
 mod finale;
@@ -26,7 +27,8 @@ use parking_lot::Mutex;
 use tokio::{runtime::Runtime, task::JoinSet};
 
 use crate::record::{Recorder, SECOND, now};
-use access::{Account, Lesser};
+use access::Lesser;
+use account::Account;
 use caller::Caller;
 pub(crate) use tap::limited;
 

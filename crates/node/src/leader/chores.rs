@@ -66,10 +66,13 @@ struct Filling {
 
 impl Leader {
     pub(super) async fn do_chores(&self, state: Arc<State>, mut chores: Vec<Chore>) -> Done {
-        // Those for damaged blocks are few, and count only if all of them are done in one go.
+        // Those for damaged blocks are few, and count only if all of them are done in one go. If they come first, they are
+        // all begun, however long that takes and however much they list.
         let is_reexamination = |chore: &Chore| matches!(chore, Chore::Reexamine(_));
-        let must = chores.iter().rposition(is_reexamination).map_or(0, |last| last + 1);
-        let must = if chores.first().is_some_and(is_reexamination) { must } else { 0 };
+        let compulsory = match chores.first() {
+            Some(Chore::Reexamine(_)) => chores.iter().rposition(is_reexamination).map_or(0, |last| last + 1),
+            _ => 0,
+        };
         // A scheduled scrub comes last, is in no hurry, and is nearly always under way. So it holds less memory.
         let unhurried = matches!(chores.first(), Some(Chore::Fill { urgency: Urgency::Low, .. }));
         let at_once = if unhurried { 1 } else { CHORES_AT_ONCE };
@@ -81,7 +84,7 @@ impl Leader {
         };
         let most = CHORES_PER_SURVEY.max(state.index.containers().len() / CONTAINERS_PER_CHORE);
         let fitting = chores.iter().take(most).take_while(fits).count();
-        chores.truncate(fitting.max(must));
+        chores.truncate(fitting.max(compulsory));
         let listing_began = Instant::now();
         let (listed, containers) = (state.clone(), chores.iter().flat_map(containers_of).copied().collect());
         let contents = self.context.host.compute(move || list_contents(&listed, containers)).await;
@@ -91,7 +94,8 @@ impl Leader {
         let (mut waiting, mut running) = (chores.iter().enumerate(), FuturesUnordered::new());
         loop {
             while running.len() < at_once
-                && let Some((_, chore)) = waiting.next().filter(|(index, _)| *index < must || began.elapsed() < shift)
+                && let Some((_, chore)) =
+                    waiting.next().filter(|(index, _)| *index < compulsory || began.elapsed() < shift)
             {
                 let (state, contents) = (&state, &contents);
                 running.push(async move { (chore, self.do_chore(state, contents, chore).await) });

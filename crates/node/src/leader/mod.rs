@@ -15,9 +15,9 @@ mod roster;
 mod round;
 mod sequencer;
 
-use gridvault_api::Pace;
 use std::{sync::Arc, time::Duration};
 
+use gridvault_api::Pace;
 use gridvault_block::Address;
 use gridvault_protocol::{
     SLOTS,

@@ -1,6 +1,5 @@
 //! A term's twelve peers, as its leader sees them: waiting for all of them (R4), or for nine (R7).
 
-use gridvault_api::Pace;
 use std::{
     sync::{
         Arc,
@@ -15,6 +14,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream::FuturesUnordered,
 };
+use gridvault_api::Pace;
 use gridvault_protocol::{
     QUORUM, SLOTS, frame,
     manifest::{Link, Manifest},

@@ -6,9 +6,8 @@ use std::{io, sync::Arc};
 
 use gridvault_block::Address;
 use gridvault_protocol::{
-    checkpoint::{Checkpoint, Children, Reader},
+    checkpoint::{Children, Reader},
     locate::{Mentions, Search, Whereabouts},
-    map::Position,
 };
 use gridvault_wire::{
     Fault,
@@ -17,29 +16,11 @@ use gridvault_wire::{
 
 use super::{
     Peer,
+    finder::Finder,
     log::{Log, run_reader},
     replica::Replica,
 };
 use crate::store::Volume;
-
-/// What has been learnt of a log by looking in it. A disk that is never asked has none of this.
-#[derive(Default)]
-pub struct Finder {
-    base: Option<Checkpoint>,
-    /// `None` until the disk has all of the base.
-    reader: Option<Arc<Reader>>,
-    mentions: Mentions,
-    /// How far the mentions go.
-    scanned: Option<Position>,
-}
-
-impl Finder {
-    fn follow(&mut self, log: &Log) {
-        if self.base != log.base || self.scanned.is_some_and(|scanned| !log.contains(scanned)) {
-            *self = Self { base: log.base.clone(), ..Self::default() };
-        }
-    }
-}
 
 impl Replica {
     /// The log as it is now, with a reader of its checkpoint, and those of its batches that `choose` picks.

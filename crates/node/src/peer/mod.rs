@@ -7,6 +7,7 @@ mod checkpoints;
 pub mod containers;
 mod fill;
 mod find;
+mod finder;
 pub mod log;
 pub mod pieces;
 pub mod replica;

@@ -12,7 +12,7 @@ use gridvault_wire::Fault;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{find::Finder, log::Log};
+use super::{finder::Finder, log::Log};
 use crate::store::{ChainFile, Edit, FileName, Volume};
 
 /// The latest term that a disk has joined or been fenced for. It only ever rises (R5).

@@ -7,7 +7,6 @@
 //! That writes every byte twice. So on a disk that syncs quickly, a *slab* of fragments bypasses the journal, which
 //! notes only its checksum, and its file is synced as part of the commit.
 
-use gridvault_api::Pace;
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -15,6 +14,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
+use gridvault_api::Pace;
 use gridvault_protocol::frame;
 use gridvault_wire::Fault;
 use serde::{Deserialize, Serialize};

@@ -7,9 +7,9 @@ mod journal;
 mod name;
 mod volume;
 
-use gridvault_api::Pace;
 use std::{io, sync::Arc};
 
+use gridvault_api::Pace;
 use gridvault_platform::{Disk, Files, Host, OtherVersion};
 use gridvault_protocol::{
     frame,

@@ -1,0 +1,72 @@
+//! The directory that a restore writes into, and what has gone wrong there.
+
+use std::{
+    collections::HashSet,
+    ffi::OsStr,
+    io,
+    os::fd::{BorrowedFd, OwnedFd},
+    sync::{Arc, atomic::AtomicU64},
+};
+
+use parking_lot::Mutex;
+use rustix::{
+    fs::{AtFlags, renameat, unlinkat},
+    io::Errno,
+};
+
+use crate::{Catalog, Entry, Problem, cursor::Cursor, metadata::Handle};
+
+pub(crate) struct Target {
+    pub catalog: Catalog,
+    pub top: OwnedFd,
+    pub written: Arc<AtomicU64>,
+    pub problems: Mutex<Vec<Problem>>,
+    pub failed: Mutex<HashSet<usize>>,
+}
+
+impl Target {
+    pub fn note(&self, index: usize, outcome: io::Result<()>) {
+        if let Err(error) = outcome {
+            self.failed.lock().insert(index);
+            self.problems.lock().push(Problem::loss(&self.catalog.path(index), error));
+        }
+    }
+
+    pub fn apply(&self, index: usize, handle: Handle) {
+        if let Err(what) = handle.apply(&self.catalog.entries()[index]) {
+            self.problems.lock().push(Problem::warning(&self.catalog.path(index), what));
+        }
+    }
+
+    pub fn locate<'a>(&'a self, cursor: &'a mut Cursor, index: usize) -> io::Result<(BorrowedFd<'a>, &'a Entry)> {
+        Ok((cursor.enter(&self.catalog.path(self.catalog.parent(index)))?, &self.catalog.entries()[index]))
+    }
+}
+
+/// Makes something new under `name`. What was there is never written to, and stays until the new one is complete.
+pub(crate) fn replace<T>(
+    directory: BorrowedFd,
+    name: &OsStr,
+    make: impl Fn(&OsStr) -> rustix::io::Result<T>,
+    complete: impl FnOnce(T) -> io::Result<()>,
+) -> io::Result<()> {
+    let (made, aside) = match make(name) {
+        Err(Errno::EXIST) => {
+            let aside = format!(".gridvault-{:016x}.partial", rand::random::<u64>());
+            (make(aside.as_ref())?, Some(aside))
+        }
+        made => (made?, None),
+    };
+    let move_in = |aside| match renameat(directory, aside, directory, name) {
+        // Only an empty directory gives way.
+        Err(Errno::ISDIR) => {
+            unlinkat(directory, name, AtFlags::REMOVEDIR).and_then(|()| renameat(directory, aside, directory, name))
+        }
+        renamed => renamed,
+    };
+    let outcome = complete(made).and_then(|()| Ok(aside.as_ref().map_or(Ok(()), move_in)?));
+    if outcome.is_err() {
+        let _ = unlinkat(directory, aside.as_ref().map_or(name, OsStr::new), AtFlags::empty());
+    }
+    outcome
+}

@@ -1,0 +1,31 @@
+//! The gateways, as the bearer of one token reaches them.
+
+use std::sync::Arc;
+
+use gridvault_block::Domain;
+use gridvault_grpc::{ClientConfig, Remote};
+
+use super::tap::Tap;
+use crate::record::Recorder;
+
+#[derive(Clone)]
+pub struct Account {
+    pub gateways: Arc<[(String, Arc<Remote>)]>,
+    /// That of the blocks which it writes and reads.
+    pub domain: Domain,
+}
+
+impl Account {
+    pub fn new(config: &ClientConfig, domain: Domain) -> anyhow::Result<Self> {
+        let (pass, mut gateways) = (config.pass()?, Vec::new());
+        for endpoint in &config.gateways {
+            gateways.push((endpoint.clone(), Arc::new(Remote::new(endpoint, &pass, Arc::default())?)));
+        }
+        Ok(Self { gateways: gateways.into(), domain })
+    }
+
+    pub fn tap(&self, recorder: &Arc<Recorder>, client: &str, index: usize) -> Tap {
+        let (endpoint, remote) = self.gateways[index % self.gateways.len()].clone();
+        Tap { remote, endpoint, recorder: recorder.clone(), client: client.into(), domain: self.domain }
+    }
+}
