@@ -1,0 +1,139 @@
+//! R6, R9 and R10: blocks that are, or may be, damaged.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use gridvault_api::{Health, Order, Pace};
+use gridvault_block::{Address, Domain, Packed};
+use gridvault_sim::{Blow, Shape, SimGrid};
+
+use crate::{grid, interrupt_write, is_offered, leaf, parent_of, read, receipt, write};
+
+#[test]
+fn r6_an_adopted_block_is_no_hit_until_it_is_whole() {
+    for missing in [1, 3, 4, 8] {
+        let grid = grid();
+        let data = grid.data(500);
+        let block = leaf(&data, Packed::raw(data.clone()));
+        let peers = interrupt_write(&grid, &block, missing);
+        // Those that lack it can get the log from the leader, but not nine fragments.
+        grid.cut(&peers[12 - missing..], &peers[1..12 - missing]);
+        grid.back_up("something else", &grid.data(10));
+        assert!(!is_offered(&grid, &peers[0], block.address));
+        assert_eq!(write(&grid, &peers[0], &block), Ok(()));
+        grid.scrap(&peers[..3]);
+        grid.calm();
+        grid.wait(Duration::from_secs(5));
+        assert_eq!(read(&grid, &peers[11], block.address), Ok(data), "with {missing} fragments missing at first");
+    }
+}
+
+#[test]
+fn r6_an_adopted_block_that_too_few_hold_is_never_found_whole() {
+    let grid = grid();
+    let data = grid.data(500);
+    let block = leaf(&data, Packed::raw(data.clone()));
+    let peers = interrupt_write(&grid, &block, 4);
+    grid.settle();
+    grid.assert_reached("an unconfirmed batch");
+    assert!(!is_offered(&grid, &peers[0], block.address));
+}
+
+#[test]
+fn r9_a_block_that_was_packed_two_ways_is_repaired_as_it_was_acknowledged() {
+    let grid = grid();
+    let data = Bytes::from(grid.data(100).repeat(20));
+    let (raw, compressed) = (leaf(&data, Packed::raw(data.clone())), leaf(&data, Packed::new(&data)));
+    let peers = interrupt_write(&grid, &compressed, 6);
+    grid.back_up("something else", &grid.data(10));
+    assert_eq!(write(&grid, &peers[11], &raw), Ok(()));
+    grid.wipe(&peers[..3]);
+    grid.calm();
+    grid.settle();
+    grid.scrap(&peers[3..6]);
+    grid.wait(Duration::from_secs(5));
+    assert_eq!(read(&grid, &peers[11], raw.address), Ok(data));
+}
+
+#[test]
+fn r10_a_pointer_block_is_no_hit_while_its_child_may_be_lost() {
+    for rotted in [false, true] {
+        let mut shape = Shape { nodes: 12, ..Shape::default() };
+        shape.settings.slots_per_node = 2;
+        let grid = SimGrid::new(7, shape);
+        // The parent's leader must not be the one that sees the loss.
+        let (map, peers) = (grid.map(), grid.peers());
+        let apart = |child| map.supernode_of(&child) != map.supernode_of(&Address::of(Domain::SHARED, &[child], &[]));
+        let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| (leaf(&data, Packed::raw(data.clone())), data));
+        let (child, data) = leaves.find(|(child, _)| apart(child.address)).unwrap();
+        let past = grid.snapshot(&peers[1..5]);
+        write(&grid, &peers[0], &child).unwrap();
+        let parent = parent_of(receipt(&grid, &peers[0], child.address));
+        grid.wait(Duration::from_secs(1));
+        if rotted {
+            grid.rot_containers(&peers[1..5]);
+            grid.order(Order::Scrub);
+        } else {
+            grid.roll_back(past);
+            grid.calm();
+        }
+        grid.wait(Duration::from_secs(10));
+        write(&grid, &peers[0], &parent).unwrap();
+        assert_eq!([&child, &parent].map(|block| grid.holders_of(block.address).len()), [8, 12]);
+        assert!(!is_offered(&grid, &peers[0], child.address), "R6: a lost block is reported missing");
+        assert!(!is_offered(&grid, &peers[0], parent.address), "R10: and so is what may point at it");
+
+        write(&grid, &peers[0], &child).unwrap();
+        grid.settle();
+        assert!(is_offered(&grid, &peers[0], parent.address));
+        assert_eq!(read(&grid, &peers[0], child.address), Ok(data));
+    }
+}
+
+#[test]
+fn a_write_that_names_a_damaged_block_twice_heals_it() {
+    let grid = grid();
+    let data = grid.data(500);
+    let block = leaf(&data, Packed::raw(data.clone()));
+    let peers = interrupt_write(&grid, &block, 6);
+    grid.back_up("something else", &grid.data(10));
+    assert_eq!(
+        grid.call(&peers[11], async |gateway| gateway.write(vec![block.clone(); 2], Pace::Prompt).await.map(drop)),
+        Ok(())
+    );
+    assert_eq!(read(&grid, &peers[11], block.address), Ok(data));
+}
+
+#[test]
+fn r6_an_adopted_block_is_not_given_up_while_four_of_its_holders_are_away() {
+    let mut shape = Shape { nodes: 16, ..Shape::default() };
+    shape.settings.rebuild_after = Duration::from_secs(2);
+    let grid = SimGrid::new(7, shape);
+    let (peers, data, term) = (grid.peers(), grid.data(500), grid.supernode().term);
+    let block = leaf(&data, Packed::raw(data.clone()));
+    write(&grid, &peers[11], &block).unwrap();
+    // No later batch says that this one was acknowledged, and the next leader has no time to look.
+    grid.strike(&peers[..3], Blow::PowerOff);
+    grid.wait_for_map(|map| map.supernodes.values().all(|supernode| supernode.term > term));
+    grid.strike(&peers[3..4], Blow::PowerOff);
+    grid.wait(Duration::from_secs(60));
+    let status = grid.call(&peers[11], async |gateway| gateway.status().await).unwrap();
+    grid.calm();
+    grid.settle();
+    assert_eq!(read(&grid, &peers[11], block.address), Ok(data));
+    assert_eq!(status.health, Health::Unavailable, "while they were away");
+}
+
+#[test]
+fn a_dead_former_does_not_keep_the_repair_of_an_unconfirmed_block_waiting() {
+    let mut shape = Shape::default();
+    shape.settings.rebuild_after = Duration::from_secs(1);
+    let grid = SimGrid::new(7, shape);
+    let data = grid.data(500);
+    let peers = interrupt_write(&grid, &leaf(&data, Packed::raw(data.clone())), 4);
+    grid.strike(&peers[1..2], Blow::PowerOff);
+    // Less than one read of a silent holder would wait, which is how long every other repair there would wait too.
+    grid.wait(Duration::from_secs(19));
+    let status = grid.call(&peers[0], async |gateway| gateway.status().await).unwrap();
+    assert_eq!(status.health, Health::Healthy);
+}

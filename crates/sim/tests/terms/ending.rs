@@ -1,0 +1,116 @@
+//! R5: where a term ends.
+
+use std::time::Duration;
+
+use gridvault_api::{Error, Order};
+use gridvault_block::Packed;
+use gridvault_protocol::{frame, manifest::Manifest, steering::closing_position};
+use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_wire::peer::Append;
+
+use crate::{depose_leader, grid, key, leaf, read, write};
+
+#[test]
+fn r5_disks_that_were_rolled_back_do_not_shorten_the_log() {
+    let grid = grid();
+    let (peers, ledger) = (grid.peers(), grid.data(3000));
+    let past = grid.snapshot(&peers[..3]);
+    grid.back_up("monday", &ledger);
+    grid.roll_back(past);
+    grid.blackout();
+    grid.settle();
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn r5_a_term_is_not_ended_by_fewer_than_nine_of_its_disks() {
+    let grid = grid();
+    let (peers, term) = (grid.peers(), grid.supernode().term);
+    grid.strike(&peers[..4], Blow::Kill);
+    grid.wait(Duration::from_secs(30));
+    assert_eq!(grid.supernode().term, term);
+    grid.revive(&peers[..1]);
+    grid.back_up("monday", &grid.data(100));
+}
+
+#[test]
+fn r5_one_fence_stops_a_leader() {
+    let grid = grid();
+    let data = grid.data(500);
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.fence(5);
+    assert!(write(&grid, &grid.peers()[0], &leaf(&data, Packed::raw(data.clone()))).is_err());
+}
+
+#[test]
+fn r5_nothing_is_acknowledged_past_the_end_of_a_term() {
+    // Without a 13th node the next term cannot open, so only the fence tells the peers that this one is over.
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let (data, term) = (grid.data(500), grid.supernode().term);
+    let old_leader = depose_leader(&grid, || grid.wait_for_map(|_| grid.supernode().term > term));
+    assert!(write(&grid, &old_leader, &leaf(&data, Packed::raw(data.clone()))).is_err());
+}
+
+#[test]
+fn r5_a_fence_outlasts_a_power_cut() {
+    let grid = grid();
+    let (peers, leader) = (grid.peers(), usize::from(grid.supernode().leader));
+    grid.back_up("monday", &grid.data(100));
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    (1..5).for_each(|peer| grid.fence((leader + peer) % 12));
+    grid.strike(&peers[1..5], Blow::PowerOff);
+    grid.revive(&peers[1..5]);
+    grid.wait(Duration::from_secs(1));
+    assert!(grid.call(&peers[0], async |gateway| gateway.look_up(key("monday"), None).await).is_err());
+}
+
+#[test]
+fn r5_a_batch_past_the_end_of_a_term_is_void() {
+    let grid = grid();
+    let (peers, data, term) = (grid.peers(), grid.data(500), grid.supernode().term);
+    let (block, lucky) = (leaf(&data, Packed::raw(data.clone())), peers[5].clone());
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.hold(Leg::Request, move |to, append: Append| append.seat.term == term && to != lucky);
+    assert!(write(&grid, &peers[0], &block).is_err());
+    assert_eq!(grid.holders_of(block.address), peers[5..6]);
+
+    grid.revive(&grid.coordinators());
+    grid.back_up("monday", &grid.data(100));
+    assert!(grid.peers().contains(&peers[5]));
+    assert_eq!(grid.supernode().term, term.next(), "the peer that had the batch did not break the next term");
+    assert!(matches!(read(&grid, &peers[5], block.address), Err(Error::NotFound(_))));
+}
+
+#[test]
+fn r5_a_handover_whose_closing_batch_reaches_no_peer_starts_at_the_batch_before() {
+    let grid = grid();
+    let (peers, ledger, old) = (grid.peers(), grid.data(3000), grid.supernode());
+    grid.back_up("monday", &ledger);
+    let (closing, leader) = (closing_position(old.term, old.start), peers[0].clone());
+    grid.hold(Leg::Request, move |to, append: Append| {
+        to != leader && frame::decode::<Manifest>(&append.manifest).unwrap().link.position == closing
+    });
+    grid.order(Order::Drain { node: peers[5].clone() });
+    grid.wait_for_map(|_| grid.has_reached("a held request"));
+    let others: Vec<_> = grid.nodes().into_iter().filter(|node| *node != peers[0]).collect();
+    grid.cut(&peers[..1], &others);
+
+    grid.wait_for_map(|_| grid.supernode().predecessor.is_none());
+    grid.assert_reached("a rescued handover");
+    assert!(grid.supernode().start < closing);
+    grid.back_up("tuesday", &grid.data(100));
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn a_term_ends_though_its_longest_log_is_on_a_leader_that_no_peer_can_reach() {
+    let grid = grid();
+    let (peers, data) = (grid.peers(), grid.data(500));
+    let others: Vec<_> = grid.nodes().into_iter().filter(|node| *node != peers[0]).collect();
+    grid.cut(&peers[..1], &others);
+    // The batch reaches the leader's own disk, and no other.
+    drop(write(&grid, &peers[0], &leaf(&data, Packed::raw(data.clone()))));
+    grid.wait(Duration::from_secs(3));
+    assert_ne!(grid.peers()[0], peers[0]);
+    grid.back_up("monday", &data);
+}

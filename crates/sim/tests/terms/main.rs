@@ -1,0 +1,88 @@
+//! Stories in which one of the rules for chains and terms is all that keeps a promise.
+
+mod acknowledging;
+mod confirming;
+mod copying;
+mod doubt;
+mod ending;
+mod returning;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use gridvault_api::{Error, Key, NewBlock, Pace};
+use gridvault_block::{Address, Block, Domain, Origin, Packed, Receipt};
+use gridvault_protocol::map::Map;
+use gridvault_sim::{Ailment, Blow, Shape, SimGrid};
+use gridvault_wire::{control::Fence, peer::Seat};
+
+fn grid() -> SimGrid {
+    SimGrid::new(7, Shape::default())
+}
+
+fn key(name: &str) -> Key {
+    name.parse().unwrap()
+}
+
+fn leaf(data: &Bytes, packed: Packed) -> NewBlock {
+    NewBlock {
+        address: Block::leaf(data.clone()).address(Domain::SHARED),
+        children: Vec::new(),
+        packed,
+        origin: Origin::default(),
+    }
+}
+
+fn write(grid: &SimGrid, gateway: &str, block: &NewBlock) -> Result<(), Error> {
+    grid.call(gateway, async |gateway| gateway.write(vec![block.clone()], Pace::Prompt).await.map(drop))
+}
+
+fn parent_of(child: Receipt) -> NewBlock {
+    let address = Address::of(Domain::SHARED, &[child.address], &[]);
+    NewBlock { address, children: vec![child], packed: Packed::raw(Bytes::new()), origin: Origin::default() }
+}
+
+fn receipt(grid: &SimGrid, gateway: &str, address: Address) -> Receipt {
+    grid.call(gateway, async |gateway| gateway.query(vec![address]).await).unwrap()[0].expect("the block is offered")
+}
+
+fn is_offered(grid: &SimGrid, gateway: &str, address: Address) -> bool {
+    matches!(grid.call(gateway, async |gateway| gateway.query(vec![address]).await).as_deref(), Ok([Some(_)]))
+}
+
+fn read(grid: &SimGrid, gateway: &str, address: Address) -> Result<Bytes, Error> {
+    grid.call(gateway, async |gateway| Ok(gateway.read(vec![address]).await?[0].packed.unpack()?))
+}
+
+/// Leaves `block` on all but the last `missing` peers, in a batch that was never acknowledged, and restarts the grid.
+fn interrupt_write(grid: &SimGrid, block: &NewBlock, missing: usize) -> Vec<String> {
+    let peers = grid.peers();
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.ail(&peers[12 - missing..], Ailment::Stalled);
+    assert!(write(grid, &peers[0], block).is_err());
+    grid.blackout();
+    peers
+}
+
+/// Takes the coordinator's part in ending the term, as far as one follower is concerned. Tells nobody of the new map.
+fn draft_next_term(grid: &SimGrid) -> (String, Seat, Arc<Map>) {
+    let (mut map, mut next, node) = (Map::clone(&grid.map()), grid.supernode(), grid.peers().remove(1));
+    let slot = (next.leader + 1) % 12;
+    let (holder, prefix, term) = (next.slots[usize::from(slot)].owner, next.prefix, next.term);
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    (next.term, next.start) = (term.next(), grid.ask(&node, &Fence { holder, prefix, term }).unwrap());
+    map.supernodes.insert(prefix, next);
+    map.version += 2;
+    (node, Seat { holder, prefix, term: term.next(), slot }, Arc::new(map))
+}
+
+/// Freezes the leader until there is another, and wakes it where no news can reach it.
+fn depose_leader(grid: &SimGrid, meanwhile: impl FnOnce()) -> String {
+    let leader = grid.peers().remove(0);
+    let alone = std::slice::from_ref(&leader);
+    grid.strike(alone, Blow::Freeze);
+    grid.cut(alone, &grid.coordinators());
+    meanwhile();
+    grid.revive(alone);
+    leader
+}

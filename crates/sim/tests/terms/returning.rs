@@ -1,0 +1,148 @@
+//! R8: disks and maps that come back.
+
+use std::{sync::Arc, time::Duration};
+
+use gridvault_api::{Health, Order};
+use gridvault_protocol::map::Map;
+use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_wire::peer::{CheckLog, Fill, Join, Joined};
+
+use crate::{draft_next_term, grid};
+
+#[test]
+fn r8_a_node_with_an_old_or_empty_disk_counts_only_once_it_has_caught_up() {
+    for empty in [false, true] {
+        let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+        let (peers, pages) = (grid.peers(), [(); 12].map(|()| grid.data(4_000)));
+        let past = grid.snapshot(&peers[1..4]);
+        // A container each, so that catching up takes many steps.
+        let roots = pages.map(|page| grid.back_up("ledger", &page));
+        grid.carry_out(Order::SetBudget { bytes_per_second: 5_000 });
+        grid.roll_back(past);
+        if empty {
+            grid.wipe(&peers[1..4]);
+        }
+        grid.calm();
+        grid.wait_until_healthy();
+        grid.scrap(&peers[4..7]);
+        roots.iter().for_each(|root| assert_eq!(grid.read(root), Ok(())));
+    }
+}
+
+#[test]
+fn r8_a_disk_that_returns_rotten_counts_only_once_it_is_mended() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let (peers, root) = (grid.peers(), grid.back_up("monday", &grid.data(100)));
+    grid.rot_containers(&peers[1..4]);
+    assert_eq!(grid.holders_of(root.address).len(), 9);
+    grid.blackout();
+    // A scrub would find the rot too, but the status must not be ahead of it.
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.wait(Duration::from_secs(10));
+    assert_ne!(grid.call(&peers[0], async |gateway| gateway.status().await).unwrap().health, Health::Healthy);
+    grid.assert_reached("a held request");
+    grid.let_go();
+    grid.wait_until_healthy();
+    assert_eq!(grid.holders_of(root.address).len(), 12);
+    grid.assert_reached("a rotten fragment");
+}
+
+#[test]
+fn r8_a_disk_that_returns_is_behind_until_its_log_is_verified() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let peers = grid.peers();
+    // It has no containers, which would keep it behind by themselves.
+    grid.hold(Leg::Request, |_, _: CheckLog| true);
+    grid.strike(&peers[5..6], Blow::Kill);
+    grid.revive(&peers[5..6]);
+    grid.wait(Duration::from_secs(10));
+    assert_ne!(grid.call(&peers[0], async |gateway| gateway.status().await).unwrap().health, Health::Healthy);
+    grid.assert_reached("a held request");
+    grid.let_go();
+    grid.settle();
+}
+
+#[test]
+fn r8_a_disk_that_was_mounted_again_does_not_join_a_term_that_names_its_old_mount() {
+    for restarted in [false, true] {
+        let grid = grid();
+        let (node, seat, map) = draft_next_term(&grid);
+        if restarted {
+            grid.strike(std::slice::from_ref(&node), Blow::Kill);
+            grid.revive(std::slice::from_ref(&node));
+            grid.wait(Duration::from_secs(1));
+        }
+        grid.offer_map(&node, map);
+        assert_eq!(grid.ask(&node, &Join(seat)) == Ok(Joined::Done), !restarted);
+    }
+}
+
+#[test]
+fn r8_no_disk_joins_a_term_before_it_has_saved_a_map_that_names_it() {
+    // Which of two writes would reach the platter first depends on the delays that are drawn.
+    (0..12).for_each(join_while_a_map_is_being_saved);
+}
+
+fn join_while_a_map_is_being_saved(seed: u64) {
+    let grid = SimGrid::new(seed, Shape::default());
+    let (node, seat, map) = draft_next_term(&grid);
+    // The disk is still saving one map when the next comes, and the request to join with it.
+    grid.ail(std::slice::from_ref(&node), Ailment::Stalled);
+    grid.offer_map(&node, Arc::new(Map { version: map.version - 1, ..Map::clone(&grid.map()) }));
+    grid.offer_map(&node, map);
+    assert!(matches!(grid.ask(&node, &Join(seat)), Ok(Joined::Copying { .. })));
+    grid.ail(std::slice::from_ref(&node), Ailment::Slow);
+    for _ in 0..100 {
+        grid.wait(Duration::from_millis(30));
+        let disk = grid.platter(&node);
+        assert!(disk.promised(seat.prefix) <= disk.saved_map().unwrap().supernodes[&seat.prefix].term);
+    }
+    assert!((0..20).any(|_| grid.ask(&node, &Join(seat)) == Ok(Joined::Done)));
+}
+
+#[test]
+fn r8_a_node_refuses_an_older_map() {
+    let grid = grid();
+    let (old, peers) = (grid.map(), grid.peers());
+    grid.scrap(&peers[..1]);
+    grid.back_up("monday", &grid.data(100));
+    assert!(grid.offer_map(&peers[1], old.clone()) > Some(old.version));
+}
+
+#[test]
+
+fn a_disk_whose_journal_has_rotted_counts_nothing_that_is_only_in_its_cache() {
+    for seed in 0..8 {
+        let grid = SimGrid::new(seed, Shape { nodes: 12, ..Shape::default() });
+        let peer = &grid.peers()[5..6];
+        grid.back_up("monday", &grid.data(100));
+        grid.rot(peer, 12);
+        grid.back_up("tuesday", &grid.data(20_000));
+        grid.strike(peer, Blow::Kill);
+        grid.revive(peer);
+        grid.carry_out(Order::Scrub);
+        grid.settle();
+        grid.watch_fragments(Duration::from_millis(100));
+    }
+}
+
+/// The operator in a storm repeats any order that a rebuilt map lacks, and so would not notice.
+#[test]
+fn r8_a_rebuilt_map_keeps_the_orders_that_the_nodes_have_heard_of() {
+    let grid = grid();
+    grid.back_up("monday", &grid.data(20_000));
+    for order in [Order::Drain { node: grid.peers()[5].clone() }, Order::Scrub, Order::Collect { audit: true }] {
+        grid.order(order);
+    }
+    let orders = |map: &Map| {
+        let standings: Vec<_> = map.nodes.values().map(|member| member.standing).collect();
+        (standings, map.scrub.pass, map.collection.ordered)
+    };
+    let given = grid.map();
+    for node in grid.nodes() {
+        grid.offer_map(&node, given.clone());
+    }
+    grid.lose_and_rebuild_registry();
+    assert_eq!(orders(&grid.map()), orders(&given));
+    assert_eq!(grid.settle().nodes.iter().filter(|node| node.drained).count(), 1);
+}
