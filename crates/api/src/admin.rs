@@ -8,6 +8,8 @@ use crate::{Deed, DeedId, Issued, NewToken, Planned, Result, Serial, Status, Tok
 #[async_trait]
 pub trait AdminApi: Send + Sync + 'static {
     /// Asks every node afresh. Needs no coordinator.
+    ///
+    /// A gateway that reaches no more than half of the nodes may be the one that is cut off. Ask others before believing it.
     async fn status(&self) -> Result<Status>;
 
     /// Returns once the order is in the map. The grid then carries it out, whatever fails in the meantime.

@@ -1,9 +1,10 @@
 //! Giving the grid an order, and waiting until it has been carried out.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{self as api, Order, Status, Ticket};
-use tokio::time::sleep;
+use futures::{StreamExt, stream::FuturesUnordered};
+use gridvault_api::{self as api, Gateway, Health, Order, Status, Ticket};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Client, Error, Result,
@@ -13,10 +14,28 @@ use crate::{
 /// Each status is a question to every node, so a long wait asks less and less often.
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const OPINION_PATIENCE: Duration = Duration::from_secs(15);
 
 impl Client {
     pub async fn status(&self) -> Result<Status> {
-        Session::new(self).call(|gateway| async move { gateway.status().await }).await
+        let status = Session::new(self).call(|gateway| async move { gateway.status().await }).await?;
+        if status.health != Health::Unavailable || sees_most(&status) {
+            return Ok(status);
+        }
+        // To a gateway that is cut off, it looks as if all the others had died.
+        let (turn, others) = self.gateways.others();
+        let ask = async |gateway: Arc<dyn Gateway>| timeout(OPINION_PATIENCE, gateway.status()).await.ok()?.ok();
+        let (mut opinions, mut best) = (others.into_iter().map(ask).collect::<FuturesUnordered<_>>(), status);
+        while let Some(opinion) = opinions.next().await {
+            if let Some(opinion) = opinion.filter(|opinion| nodes_up(opinion) > nodes_up(&best)) {
+                self.gateways.failed(turn);
+                best = opinion;
+            }
+            if sees_most(&best) {
+                break;
+            }
+        }
+        Ok(best)
     }
 
     pub async fn order(&self, order: Order) -> Result<Ticket> {
@@ -50,6 +69,14 @@ impl Client {
             pause = LONGEST_PAUSE.min(pause * 5 / 4);
         }
     }
+}
+
+fn nodes_up(status: &Status) -> usize {
+    status.nodes.iter().filter(|node| node.up).count()
+}
+
+fn sees_most(status: &Status) -> bool {
+    2 * nodes_up(status) > status.nodes.len()
 }
 
 /// The figures that move while the grid works on a ticket.

@@ -109,6 +109,13 @@ impl Gateways {
         (state.turn, gateway)
     }
 
+    /// The next few, for a second opinion on what was said in this turn.
+    pub fn others(&self) -> (Turn, Vec<Arc<dyn Gateway>>) {
+        let state = self.state.lock();
+        let next = state.queue.iter().skip(1).take(TRIED_AT_ONCE);
+        (state.turn, next.filter_map(|endpoint| (self.connect)(endpoint).ok()).collect())
+    }
+
     pub fn failed(&self, turn: Turn) {
         let mut state = self.state.lock();
         if state.turn == turn && state.queue.len() > 1 {

@@ -96,7 +96,19 @@ fn node(number: u64, disks: u64) -> NodeReport {
         Card { host: name.clone(), rack: format!("rack-{}", number / 20), name, peer_endpoint, gateway_endpoint };
     let (map, leading, oldest_hold, coordinator, sweep_due, usage, served) = Default::default();
     let disks = (0..disks).map(disk).collect();
-    NodeReport { card, map, disks, leading, oldest_hold, coordinator, sweep_due, usage, served }
+    NodeReport {
+        card,
+        map,
+        disks,
+        leading,
+        oldest_hold,
+        coordinator,
+        sweep_due,
+        usage,
+        served,
+        unreached: Vec::new(),
+        testimony: Vec::new(),
+    }
 }
 
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {

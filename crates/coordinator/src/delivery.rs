@@ -42,6 +42,7 @@ async fn deliver(shared: &Shared, node: NodeId, has: u64, map: &Arc<Map>) -> Res
         return Ok(now);
     }
     let _turn = shared.deliveries.acquire().await;
-    let probe = Probe { coordinator: Some(shared.coordinator.config.name.clone()), map: Some(shared.map()), slack };
+    let coordinator = Some(shared.coordinator.config.name.clone());
+    let probe = Probe { coordinator, map: Some(shared.map()), slack, doubted: Vec::new() };
     Ok(version(&call(shared, map, node, probe, PATIENCE).await?))
 }

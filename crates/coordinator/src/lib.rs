@@ -6,6 +6,7 @@
 
 mod active;
 mod delivery;
+mod doubts;
 mod history;
 mod lease;
 mod probe;
@@ -38,7 +39,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault, Incoming, Request, ask,
-    control::{Probe, Recall, Register, Submit},
+    control::{AskAfter, Probe, Recall, Register, Submit},
 };
 use parking_lot::Mutex;
 pub use rebuild::{RebuildError, rebuild};
@@ -237,6 +238,7 @@ impl Service for Coordinator {
             Ok(request) => request,
             Err(fault) => return gridvault_wire::reject(fault),
         };
+        let stands_by = || Fault::NotNow(format!("coordinator {} stands by", self.config.name));
         match request.kind {
             Register::KIND => {
                 let register = |Register(report)| {
@@ -246,9 +248,10 @@ impl Service for Coordinator {
                 request.serve(register).await
             }
             Submit::KIND => request.serve(|order| self.submit(order)).await,
-            Recall::KIND => {
-                let stands_by = || Fault::NotNow(format!("coordinator {} stands by", self.config.name));
-                request.serve(async |Recall(span)| self.recall(span).ok_or_else(stands_by)).await
+            Recall::KIND => request.serve(async |Recall(span)| self.recall(span).ok_or_else(stands_by)).await,
+            AskAfter::KIND => {
+                let active = self.active.lock().upgrade().ok_or_else(stands_by);
+                request.serve(async |AskAfter(nodes)| Ok(probe::ask_after(&*active?, nodes).await)).await
             }
             _ => request.unknown(),
         }

@@ -2,8 +2,9 @@
 //!
 //! Maps go in calls of their own, so that a large map on a busy network is not mistaken for a dead node.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use gridvault_protocol::{
     map::{Map, NodeId, Standing},
     report::NodeReport,
@@ -11,37 +12,40 @@ use gridvault_protocol::{
 use gridvault_wire::{Fault, ask, control::Probe};
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
-use crate::{shared::Shared, slack};
+use crate::{
+    doubts::{OVERDUE, SILENCE},
+    shared::Shared,
+    slack,
+};
 
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// While no backup could be kept waiting. It is still within what a node, and [`crate::watch`], take for prompt.
 const PROBE_IDLY_EVERY: Duration = Duration::from_millis(500);
-const SILENCE: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
-pub async fn probe(shared: &Shared, node: NodeId, outdated: &Notify) {
+pub async fn probe(shared: &Arc<Shared>, node: NodeId, outdated: &Notify) {
     let mut was_up = false;
     loop {
         let (map, sent) = (shared.map(), Instant::now());
-        // A stranger at a dead node's address must not think itself probed, or it would never register.
-        let coordinator = was_up.then(|| shared.coordinator.config.name.clone());
-        let probe = Probe { coordinator, map: None, slack: shared.watch.lock().slack.factor() };
-        let answer = tokio::select! {
+        let mut late = Box::pin(heartbeat(shared.clone(), node, was_up));
+        let (answer, is_overdue) = tokio::select! {
             biased;
-            answer = call(shared, &map, node, probe, SILENCE * slack::MOST.into()) => answer,
-            fault = silence(shared) => Err(fault),
+            answer = &mut late => (answer, false),
+            fault = silence(shared, node, was_up) => (Err(fault), true),
         };
+        shared.watch.lock().doubts.settle(node);
+        if is_overdue && was_up {
+            // If all answers have suddenly become this late, nothing else would ever tell.
+            shared.spawn(late.map(drop));
+        }
         let is_up = answer.is_ok();
         match answer {
             Ok(report) => {
                 let version = version(&report);
-                let mut watch = shared.watch.lock();
-                if was_up && !watch.has_stumbled_since(sent) {
-                    watch.slack.answered(node, sent.elapsed());
-                }
-                watch.heard(node, report);
+                shared.watch.lock().heard(node, sent, report);
                 if version < map.version {
                     outdated.notify_one();
                 }
@@ -64,14 +68,54 @@ pub async fn probe(shared: &Shared, node: NodeId, outdated: &Notify) {
     }
 }
 
-/// Returns when a probe has gone unanswered for too long, by the slack of that moment.
-async fn silence(shared: &Shared) -> Fault {
-    let mut waited = 0;
-    while waited < shared.watch.lock().slack.factor() {
-        sleep(SILENCE).await;
-        waited += 1;
+/// Notes how late the answer is, and what it says of other nodes.
+async fn heartbeat(shared: Arc<Shared>, node: NodeId, is_up: bool) -> Result<NodeReport, Fault> {
+    // A stranger at a dead node's address must not think itself probed, or it would never register.
+    let coordinator = is_up.then(|| shared.coordinator.config.name.clone());
+    let (slack, sent) = (shared.watch.lock().slack.factor(), Instant::now());
+    let probe = Probe { coordinator, map: None, slack, doubted: shared.watch.lock().doubts.to_ask_about() };
+    let report = call(&shared, &shared.map(), node, probe, SILENCE * slack::MOST.into()).await?;
+    let mut watch = shared.watch.lock();
+    watch.doubts.hear(node, sent, &report);
+    if is_up && !watch.has_stumbled_since(sent) {
+        watch.slack.answered(node, sent.elapsed());
     }
-    Fault::Unreachable(format!("it did not answer within {:?}", SILENCE * waited.into()))
+    Ok(report)
+}
+
+/// Returns when a probe has gone unanswered for too long, by what is known at that moment.
+async fn silence(shared: &Shared, node: NodeId, is_up: bool) -> Fault {
+    let probed = Instant::now();
+    sleep(OVERDUE).await;
+    if is_up {
+        shared.watch.lock().doubts.raise(node, probed);
+    }
+    sleep_until(probed + SILENCE).await;
+    loop {
+        let slack = shared.watch.lock().slack.factor();
+        if probed.elapsed() >= shared.watch.lock().doubts.patience(node, slack) {
+            return Fault::Unreachable(format!("it did not answer within {:.1?}", probed.elapsed()));
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// For a gateway that makes a status, and has not heard these nodes itself.
+pub async fn ask_after(shared: &Shared, mut nodes: Vec<NodeId>) -> BTreeMap<NodeId, NodeReport> {
+    let (map, asked, mut reports) = (shared.map(), Instant::now(), BTreeMap::new());
+    nodes.retain(|node| map.nodes.contains_key(node));
+    while asked.elapsed() < SILENCE * slack::MOST.into() {
+        nodes.retain(|&node| {
+            let watch = shared.watch.lock();
+            reports.extend(watch.report_since(node, asked).map(|report| (node, report.clone())));
+            !reports.contains_key(&node) && !watch.is_down(node)
+        });
+        if nodes.is_empty() {
+            break;
+        }
+        sleep(LOOK_EVERY).await;
+    }
+    reports
 }
 
 pub async fn call(

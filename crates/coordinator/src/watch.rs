@@ -10,7 +10,7 @@ use gridvault_protocol::{
 };
 use tokio::time::Instant;
 
-use crate::slack::Slack;
+use crate::{doubts::Doubts, slack::Slack};
 
 /// A node that has been quiet this long is not yet down, but nothing new is staked on it.
 const DOUBTED_AFTER: Duration = Duration::from_millis(700);
@@ -34,7 +34,9 @@ pub struct Watch {
     /// Of the nodes that are up.
     pub reports: BTreeMap<NodeId, NodeReport>,
     pub slack: Slack,
-    heard: BTreeMap<NodeId, Instant>,
+    pub doubts: Doubts,
+    /// When the last probe that each has answered was sent, and when the answer came.
+    heard: BTreeMap<NodeId, (Instant, Instant)>,
     down_since: BTreeMap<NodeId, Instant>,
     records: BTreeMap<Holder, Record>,
     /// The holds of gateways that have died or restarted, and when they did.
@@ -61,6 +63,7 @@ impl Watch {
         Self {
             reports: BTreeMap::new(),
             slack: Slack::default(),
+            doubts: Doubts::default(),
             heard: BTreeMap::new(),
             down_since: BTreeMap::new(),
             records: BTreeMap::new(),
@@ -73,7 +76,7 @@ impl Watch {
         }
     }
 
-    pub fn heard(&mut self, node: NodeId, report: NodeReport) {
+    pub fn heard(&mut self, node: NodeId, probed: Instant, report: NodeReport) {
         let now = Instant::now();
         let returned = self.down_since.remove(&node).is_some();
         if returned {
@@ -99,7 +102,7 @@ impl Watch {
             Some(before) if !report.is_news_since(before) => self.used = now,
             _ => self.news = now,
         }
-        self.heard.insert(node, now);
+        self.heard.insert(node, (probed, now));
         self.reports.insert(node, report);
     }
 
@@ -151,6 +154,7 @@ impl Watch {
         let now = Instant::now();
         let doubtful = self.records.iter().filter(|(_, record)| now < record.probation_ends);
         outlook.on_probation = doubtful.map(|(holder, _)| *holder).collect();
+        outlook.cut_off = self.doubts.cut_off(self.slack.factor());
         outlook
     }
 
@@ -176,6 +180,11 @@ impl Watch {
         members.all(|(node, _)| self.reports.contains_key(node) || self.is_down(*node))
     }
 
+    /// Only if it was made after `then`.
+    pub fn report_since(&self, node: NodeId, then: Instant) -> Option<&NodeReport> {
+        self.reports.get(&node).filter(|_| self.heard.get(&node).is_some_and(|(probed, _)| *probed > then))
+    }
+
     pub fn is_down(&self, node: NodeId) -> bool {
         self.down_since.contains_key(&node)
     }
@@ -186,7 +195,7 @@ impl Watch {
 
     /// When the coordinator itself is cut off, all nodes are in doubt before the first is found down.
     pub fn is_prompt(&self, node: NodeId) -> bool {
-        self.heard.get(&node).is_some_and(|at| at.elapsed() < DOUBTED_AFTER * self.slack.factor().into())
+        self.heard.get(&node).is_some_and(|(_, at)| at.elapsed() < DOUBTED_AFTER * self.slack.factor().into())
     }
 
     /// The oldest epoch of any receipt that an open backup may hold.
@@ -198,6 +207,7 @@ impl Watch {
     /// To be called several times within [`STUMBLE`].
     pub fn pulse(&mut self) {
         self.slack.review(self.reports.len());
+        self.doubts.review();
         if self.pulse.elapsed() > STUMBLE {
             self.stumbled = Some(Instant::now());
         }

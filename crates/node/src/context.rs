@@ -12,11 +12,20 @@ use gridvault_wire::{Fault, Request, peer::Ping};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
-use crate::{budget::Budget, expected::Expected, meter::Meter, pings::Pings, shunned::Shunned, turnstile::Turnstile};
+use crate::{
+    budget::Budget,
+    expected::Expected,
+    hearing::Hearing,
+    meter::Meter,
+    pings::{PING_EVERY, Pings},
+    shunned::Shunned,
+    turnstile::Turnstile,
+};
 
 const PING_PATIENCE: Duration = Duration::from_millis(1200);
-
 const SLACK_LASTS: Duration = Duration::from_secs(10);
+/// A node that has not been probed for this long does without a coordinator.
+pub const FORSAKEN_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Context {
     pub host: Arc<dyn Host>,
@@ -27,13 +36,20 @@ pub struct Context {
     pub outrun: Shunned,
     pub expected: Expected,
     pings: Pings,
+    pub hearing: Hearing,
     pub turnstile: Turnstile,
     pub meter: Meter,
     map: watch::Sender<Option<Arc<Map>>>,
     /// The version that a rebuild of the registry last saw here.
     shown_to_rebuild: Mutex<Option<u64>>,
-    /// As the coordinator last said, and when.
-    slack: Mutex<Option<(u8, Instant)>>,
+    probed: Mutex<Option<Probed>>,
+}
+
+/// The last heartbeat.
+struct Probed {
+    coordinator: String,
+    slack: u8,
+    at: Instant,
 }
 
 impl Context {
@@ -42,7 +58,8 @@ impl Context {
         Self {
             host,
             network,
-            slack: Mutex::default(),
+            probed: Mutex::default(),
+            hearing: Hearing::default(),
             budget: Budget::new(map.subscribe()),
             shunned: Shunned::default(),
             outrun: Shunned::default(),
@@ -104,27 +121,56 @@ impl Context {
         self.map().map_or(0, |map| map.version)
     }
 
-    /// Returns once the node no longer answers pings.
+    /// Returns once the node answers neither pings nor anything else.
     pub async fn until_silent(&self, node: NodeId) -> Fault {
-        let fault = self.pings.until_silent(node, || self.ask(node, &Ping, self.stretched(PING_PATIENCE))).await;
+        let ping = async || {
+            let (began, is_heard) = (Instant::now(), |time| self.hearing.has_heard_within(node, time));
+            if is_heard(PING_EVERY / 2) {
+                return Ok(());
+            }
+            self.hearing.note_ping(node);
+            let pinged = self.ask(node, &Ping, self.stretched(PING_PATIENCE)).await;
+            if is_heard(began.elapsed()) { Ok(()) } else { pinged }
+        };
+        let fault = self.pings.until_silent(node, || ping()).await;
         self.shunned.add(node);
         fault
     }
 
-    pub fn allow_slack(&self, slack: u8) {
-        *self.slack.lock() = (slack > 1).then(|| (slack, Instant::now()));
+    /// Named well before they are given up, so that a leader can be replaced while its clients are still here.
+    pub fn unreached(&self) -> Vec<NodeId> {
+        self.hearing.pinged_in_vain(self.stretched(PING_PATIENCE / 3))
+    }
+
+    pub fn note_probe(&self, coordinator: String, slack: u8) {
+        *self.probed.lock() = Some(Probed { coordinator, slack: slack.max(1), at: Instant::now() });
+    }
+
+    /// The one that has probed this node lately, and until when that counts.
+    pub fn coordinator(&self) -> Option<(String, Instant)> {
+        let probed = self.probed.lock();
+        let Probed { coordinator, slack, at } = probed.as_ref()?;
+        let until = *at + FORSAKEN_AFTER * u32::from(*slack);
+        (Instant::now() < until).then(|| (coordinator.clone(), until))
+    }
+
+    pub async fn until_forsaken(&self) {
+        while let Some((_, until)) = self.coordinator() {
+            // The next probe may bring less slack.
+            tokio::time::sleep_until(until.min(Instant::now() + FORSAKEN_AFTER)).await;
+        }
     }
 
     /// A wait after which some node is blamed, made longer while answers are late all over the grid.
     pub fn stretched(&self, patience: Duration) -> Duration {
-        let slack = self.slack.lock().filter(|(_, told)| told.elapsed() < SLACK_LASTS);
-        patience * slack.map_or(1, |(slack, _)| slack.into())
+        let probed = self.probed.lock();
+        patience * probed.as_ref().filter(|it| it.at.elapsed() < SLACK_LASTS).map_or(1, |it| it.slack.into())
     }
 
     pub async fn ask<R: Request>(&self, node: NodeId, request: &R, patience: Duration) -> Result<R::Reply, Fault> {
         let map = self.map()?;
         let endpoint = map.endpoint(node).ok_or_else(|| Fault::Unreachable("the node has left the grid".into()))?;
-        gridvault_wire::ask(&*self.network, endpoint, request, patience).await
+        self.hearing.listen(node, gridvault_wire::ask(&*self.network, endpoint, request, patience)).await
     }
 }
 

@@ -9,6 +9,7 @@ mod context;
 mod expected;
 mod gateway;
 mod gather;
+mod hearing;
 pub mod inspect;
 mod leader;
 mod meter;
@@ -39,20 +40,18 @@ use gridvault_wire::{
     access::KnowsRevoked,
     control::{Probe, Recall, Register, SavedMap},
 };
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tokio::time::Instant;
 
 pub use crate::census::Census;
 use crate::{
-    context::Context,
+    context::{Context, FORSAKEN_AFTER},
     gateway::{Gateway, Holds, NodeGate},
     leader::Roster,
     peer::Peer,
     store::Counters,
 };
 
-/// A node that has not been probed for this long announces itself to the coordinators.
-const FORSAKEN_AFTER: Duration = Duration::from_secs(1);
 const REGISTER_EVERY: Duration = Duration::from_millis(250);
 const RECALL_PATIENCE: Duration = Duration::from_secs(2);
 const WARN_EVERY: Duration = Duration::from_secs(30);
@@ -74,16 +73,14 @@ pub struct Node {
     peers: RwLock<Vec<Arc<Peer>>>,
     roster: Roster,
     holds: Arc<Holds>,
-    /// By which coordinator, and when.
-    last_probed: Mutex<Option<(String, Instant)>>,
 }
 
 impl Node {
     /// Recovers the disks and joins the grid. A disk that cannot be opened is left out, unless it is the only one.
     pub async fn start(config: NodeConfig, platform: Platform, disks: Vec<Arc<dyn Disk>>) -> io::Result<Arc<Self>> {
         let context = Arc::new(Context::new(platform));
-        let (counters, peers, roster, holds, last_probed) = Default::default();
-        let node = Arc::new(Self { config, context, counters, peers, roster, holds, last_probed });
+        let (counters, peers, roster, holds) = Default::default();
+        let node = Arc::new(Self { config, context, counters, peers, roster, holds });
 
         let mut failure = io::Error::other("a node needs at least one disk");
         let mut too_full = Vec::new();
@@ -172,7 +169,7 @@ impl Node {
     async fn stay_registered(self: Arc<Self>) {
         let mut warned_at: Option<Instant> = None;
         loop {
-            self.until_forsaken().await;
+            self.context.until_forsaken().await;
             let (network, register) = (&*self.context.network, Register(self.report()));
             let tell = |coordinator| gridvault_wire::ask(network, coordinator, &register, FORSAKEN_AFTER);
             let answers = join_all(self.config.coordinators.iter().map(String::as_str).map(tell)).await;
@@ -194,7 +191,7 @@ impl Node {
     async fn gossip(self: Arc<Self>) {
         loop {
             self.context.map_after(0).await;
-            self.until_forsaken().await;
+            self.context.until_forsaken().await;
             let map = self.context.map_after(0).await;
             let pick = |_| map.nodes.keys().nth(self.context.host.random() as usize % map.nodes.len().max(1));
             let request = SavedMap { after: map.version };
@@ -206,16 +203,6 @@ impl Node {
             let asked: Vec<_> = (0..GOSSIP_WITH).filter_map(pick).map(ask).collect();
             futures::future::join(join_all(asked), tokio::time::sleep(REGISTER_EVERY)).await;
         }
-    }
-
-    async fn until_forsaken(&self) {
-        while let Some(until) = self.probed_until().filter(|until| Instant::now() < *until) {
-            tokio::time::sleep_until(until).await;
-        }
-    }
-
-    fn probed_until(&self) -> Option<Instant> {
-        self.last_probed.lock().as_ref().map(|(_, when)| *when + FORSAKEN_AFTER)
     }
 
     /// A disk that ran out of space recovers as it would after a crash, under a new mount.
@@ -241,22 +228,18 @@ impl Node {
         }
     }
 
-    fn probed(&self, Probe { coordinator, map, slack }: Probe) -> NodeReport {
+    fn probed(&self, Probe { coordinator, map, slack, doubted }: Probe) -> NodeReport {
         map.into_iter().for_each(|map| self.context.offer_map(map));
         if let Some(name) = coordinator {
-            self.context.allow_slack(slack);
-            *self.last_probed.lock() = Some((name, Instant::now()));
+            self.context.note_probe(name, slack);
         }
-        self.report()
+        let testimony = doubted.into_iter().map(|node| self.context.hearing.testimony(node)).collect();
+        NodeReport { testimony, ..self.report() }
     }
 
     async fn until_revoked(&self, KnowsRevoked(serial): KnowsRevoked) -> Result<(), Fault> {
         let map = self.context.map_where(|map| map.access.revoked.contains(&serial));
         context::within(Duration::from_secs(3), "the map", map).await.map(drop)
-    }
-
-    fn coordinator(&self) -> Option<String> {
-        self.last_probed.lock().clone().filter(|(_, when)| when.elapsed() < FORSAKEN_AFTER).map(|(name, _)| name)
     }
 
     pub fn report(&self) -> NodeReport {
@@ -267,9 +250,11 @@ impl Node {
             disks: peers.iter().map(|peer| peer.store.report()).collect(),
             leading: self.roster.reports(),
             oldest_hold: self.holds.oldest(),
-            coordinator: self.coordinator(),
+            coordinator: self.context.coordinator().map(|(name, _)| name),
             sweep_due: peers.iter().any(|peer| peer.sweep_due()),
             served: self.context.meter.served(),
+            unreached: self.context.unreached(),
+            testimony: Vec::new(),
             usage: Usage {
                 cpu_ms: process.cpu_ms,
                 peak_memory_bytes: process.peak_memory_bytes,

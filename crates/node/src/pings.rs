@@ -7,7 +7,7 @@ use gridvault_wire::Fault;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-const PING_EVERY: Duration = Duration::from_millis(600);
+pub const PING_EVERY: Duration = Duration::from_millis(600);
 
 /// When the last ping ended, and how. Whoever sends the next holds the lock until it has ended too.
 type LastPing = tokio::sync::Mutex<Option<(Instant, Result<(), Fault>)>>;

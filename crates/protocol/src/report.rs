@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     SLOTS,
-    map::{Card, DiskId, GridId, Holder, Mount, Term},
+    map::{Card, DiskId, GridId, Holder, Mount, NodeId, Term},
     prefix::Prefix,
     served::Served,
 };
@@ -27,6 +27,20 @@ pub struct NodeReport {
     pub sweep_due: bool,
     pub usage: Usage,
     pub served: Served,
+    /// Nodes that it is waiting for, and that answer not even a ping.
+    pub unreached: Vec<NodeId>,
+    /// Of the nodes that a probe has asked about.
+    pub testimony: Vec<Testimony>,
+}
+
+/// What one node knows of another's life, from the calls that it makes anyway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Testimony {
+    pub of: NodeId,
+    /// Since it last answered any call, if it ever has.
+    pub heard_ms_ago: Option<u32>,
+    /// For how long calls have been waiting on it with no answer to any of them.
+    pub awaited_ms: u32,
 }
 
 impl NodeReport {
@@ -40,6 +54,7 @@ impl NodeReport {
                 == (standing(before), &before.laggards, &before.stragglers, &before.survey)
         };
         (&self.card, self.map, self.leading.len()) != (&before.card, before.map, before.leading.len())
+            || self.unreached != before.unreached
             || !self.disks.iter().map(disk).eq(before.disks.iter().map(disk))
             || !self.leading.iter().zip(&before.leading).all(same_chain)
     }

@@ -1,6 +1,6 @@
 //! What one ailing node does to the time that backups take, on virtual time, and how many new terms it causes.
 //!
-//! 16 nodes take 10 small backups a second for a minute. The last three rows call for no new term at all.
+//! 16 nodes take 10 small backups a second for a minute. The last four rows call for no new term at all.
 
 use std::time::Duration;
 
@@ -19,15 +19,31 @@ fn once(tick: usize, strike: impl FnOnce()) {
     }
 }
 
-const TROUBLES: [(&str, Trouble); 9] = [
+fn cut_off(grid: &SimGrid, from: Vec<String>) {
+    grid.cut(&grid.peers()[..1], &from);
+}
+
+fn congested(grid: &SimGrid, tick: usize, milliseconds: u64, freeze: bool) {
+    once(tick, || grid.congest(milliseconds));
+    if freeze && tick == 200 {
+        grid.strike(&grid.peers()[..1], Blow::Freeze);
+    }
+}
+
+const TROUBLES: [(&str, Trouble); 14] = [
     ("nothing", |_, _| ()),
     ("killed", |grid, tick| once(tick, || grid.strike(&grid.peers()[..1], Blow::Kill))),
     ("frozen", |grid, tick| once(tick, || grid.strike(&grid.peers()[..1], Blow::Freeze))),
+    ("cut off", |grid, tick| once(tick, || cut_off(grid, [grid.nodes(), grid.coordinators()].concat()))),
+    ("cut off from nodes alone", |grid, tick| once(tick, || cut_off(grid, grid.nodes()))),
+    ("frozen, messages 0.2 s", |grid, tick| congested(grid, tick, 200, true)),
+    ("frozen, messages 0.5 s", |grid, tick| congested(grid, tick, 500, true)),
     ("a disk stalls", |grid, tick| once(tick, || grid.ail(&grid.peers()[..1], Ailment::Stalled))),
     ("a disk takes up to 1 s", |grid, tick| once(tick, || grid.ail(&grid.peers()[..1], Ailment::Slow))),
     ("a disk takes up to 0.3 s", |grid, tick| once(tick, || grid.ail(&grid.peers()[..1], Ailment::Sluggish(300)))),
     ("a disk takes up to 30 ms", |grid, tick| once(tick, || grid.ail(&grid.peers()[..1], Ailment::Sluggish(30)))),
     ("all take up to 0.3 s", |grid, tick| once(tick, || grid.ail(&grid.nodes(), Ailment::Sluggish(300)))),
+    ("messages take up to 0.5 s", |grid, tick| congested(grid, tick, 500, false)),
     ("hiccups of 0.75 s", |grid, tick| match tick % 30 {
         0 => grid.ail(&grid.nodes()[tick / 30 % 16..][..1], Ailment::Stalled),
         7 => grid.calm(),

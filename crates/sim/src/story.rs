@@ -105,6 +105,13 @@ impl SimGrid {
         self.run(async { process.run(call(&*gateway)).await.ok_or_else(|| format!("{node} died")) })
     }
 
+    /// The same for a lookup, which is left running.
+    pub fn begin_look_up_at(&self, node: &str, key: &api::Key) -> JoinHandle<api::Result<Root>> {
+        let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
+        let key = key.clone();
+        self.act(|_| tokio::spawn(async move { gateway.look_up(key, None).await }))
+    }
+
     /// One request to a node's peer port.
     pub fn ask<R: Request>(&self, node: &str, request: &R) -> Result<R::Reply, Fault> {
         self.with(async |user| Ok(ask(&*user.process.platform().network, node, request, PATIENCE).await))
@@ -187,6 +194,12 @@ impl SimGrid {
     #[track_caller]
     pub fn collect(&self) {
         self.with(collect_exactly);
+    }
+
+    /// As a new client gets it, from any gateway.
+    #[track_caller]
+    pub fn status(&self) -> Status {
+        self.with(async |user| user.client.status().await.map_err(|error| error.to_string()))
     }
 
     #[track_caller]
@@ -285,6 +298,16 @@ impl SimGrid {
     /// In both directions.
     pub fn cut(&self, these: &[String], from: &[String]) {
         self.act(|grid| [grid.world.wires.cut(these, from), grid.world.wires.cut(from, these)]);
+    }
+
+    /// They still hear the others.
+    pub fn mute(&self, these: &[String], towards: &[String]) {
+        self.act(|grid| grid.world.wires.cut(these, towards));
+    }
+
+    /// Every message within the grid takes between half of this many milliseconds and all of them, until [`Self::calm`].
+    pub fn congest(&self, milliseconds: u64) {
+        self.act(|grid| grid.world.wires.congest(milliseconds));
     }
 
     pub fn set_clock_error(&self, machines: &[String], milliseconds: i64) {

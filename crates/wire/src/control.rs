@@ -1,11 +1,11 @@
 //! Between coordinators and nodes.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use gridvault_api::{Deed, Order, Ticket};
 use gridvault_protocol::{
     amendment::Amendment,
-    map::{Holder, Map, Position, Term},
+    map::{Holder, Map, NodeId, Position, Term},
     prefix::Prefix,
     report::NodeReport,
     trend::{Sample, Span},
@@ -24,6 +24,7 @@ requests! {
     7: Amend => u64, on Control;
     8: Recall => Vec<Sample>, on Background;
     9: LastLook => u64, on Control;
+    10: AskAfter => BTreeMap<NodeId, NodeReport>, on Background;
 }
 
 /// To every coordinator, from a node that has not been probed lately. Those that stand by may ignore it.
@@ -42,6 +43,12 @@ pub struct Submit {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recall(pub Span);
 
+/// To every coordinator, from a gateway that these nodes have not answered. Those that stand by answer `NotNow`.
+///
+/// The reply waits until each has answered a probe that was sent after this came, or is down and so left out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AskAfter(pub Vec<NodeId>);
+
 /// The heartbeat, which can also carry a whole map. It never waits for a disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Probe {
@@ -51,6 +58,8 @@ pub struct Probe {
     pub map: Option<Arc<Map>>,
     /// From a coordinator: answers are late all over the grid, so wait so many times as long before blaming anyone.
     pub slack: u8,
+    /// From a coordinator: nodes whose answers are overdue. The report is to say what is known of them.
+    pub doubted: Vec<NodeId>,
 }
 
 /// The changes of the map since one that the node is thought to have. The reply is the version that it then has.

@@ -33,10 +33,11 @@ pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Option<
     let outlook = shared.watch.lock().outlook_on(&map, supernode);
     let owner = |index: usize| supernode.slots[index].owner;
 
+    let patience = FENCE_PATIENCE * shared.watch.lock().slack.factor().into();
     let mut unheard: Vec<usize> = (0..SLOTS).filter(|index| outlook.disk(owner(*index)).is_some()).collect();
     let mut calls: FuturesUnordered<BoxFuture<Answer>> = FuturesUnordered::new();
     for &index in &unheard {
-        let fence = call(shared, owner(index), Fence { holder: owner(index), prefix, term }, FENCE_PATIENCE);
+        let fence = call(shared, owner(index), Fence { holder: owner(index), prefix, term }, patience);
         calls.push(fence.map(move |last| Answer::Fenced(index, last)).boxed());
     }
 

@@ -188,11 +188,14 @@ impl Terms {
                 let full = outlook.disk(old.owner).is_some_and(|disk| disk.full);
                 old.owner != new.owner && (full || cause.slow.contains(index))
             });
+            // With nobody but stragglers at fault, the term still works.
+            let straggles = |index: &u8| stragglers.contains(&supernode.slots[usize::from(*index)].owner);
+            let works = !broken && !cause.depose && cause.slow.iter().all(straggles);
             let (stragglers, mut offenders): (_, Vec<_>) =
                 replaced.map(|((old, _), _)| old.owner).partition(|holder| stragglers.contains(holder));
             offenders.extend(cause.depose.then_some(supernode.leading_slot().owner));
             let complaint = broken || cause.depose || !cause.slow.is_empty();
-            let hand_over = !complaint && case.stage == Stage::Running && steering::may_hand_over(outlook, supernode);
+            let hand_over = works && case.stage == Stage::Running && steering::may_hand_over(outlook, supernode);
             due.push(Due { supernode: supernode.clone(), cause, complaint, offenders, stragglers, hand_over });
         }
         due
@@ -314,7 +317,9 @@ impl Case {
         let chain = outlook.chain(supernode);
         let mut slow = chain.map(|chain| chain.laggards.clone()).unwrap_or_default();
         slow.retain(|index| supernode.slots.get(usize::from(*index)).is_some_and(|slot| outlook.serves(slot)));
-        let isolated = chain.is_some_and(|chain| chain.isolated);
+        // A leader that no gateway reaches has no batch to write, and so may never notice.
+        let isolated =
+            chain.is_some_and(|chain| chain.isolated || outlook.cut_off.contains(&supernode.leading_slot().owner.node));
         let condition = chain.map(|chain| chain.condition);
 
         // What a leader says just after an outage is about the outage.

@@ -173,15 +173,15 @@ impl Script {
             sweep_due: false,
             usage: Default::default(),
             served: Default::default(),
+            unreached: Vec::new(),
+            testimony: Vec::new(),
         }
     }
 
     fn amended(&mut self, name: &str, Amend(amendments): Amend) -> u64 {
         let map =
             self.nodes[name].map.as_deref().cloned().and_then(|map| map.amended(amendments.iter().map(Arc::as_ref)));
-        self.probed(name, Probe { coordinator: None, map: map.map(Arc::new), slack: 0 })
-            .map
-            .map_or(0, |(_, version)| version)
+        self.probed(name, Probe { map: map.map(Arc::new), ..Probe::default() }).map.map_or(0, |(_, version)| version)
     }
 
     fn probed(&mut self, name: &str, Probe { coordinator, map, .. }: Probe) -> NodeReport {

@@ -8,6 +8,7 @@ mod holds;
 mod list;
 mod orders;
 mod read;
+mod roll_call;
 mod route;
 
 use std::sync::Arc;

@@ -157,6 +157,7 @@ impl Peers {
 
     /// R7: succeeds only if, at some time after the call, the term had not yet ended.
     pub async fn confirm(&self) -> Result<(), Fault> {
+        let patience = self.context.stretched(CONFIRM_PATIENCE);
         let begun_before = self.confirmations_begun.load(Relaxed);
         let confirm = async {
             let mut confirmed = self.confirmed.lock().await;
@@ -164,7 +165,7 @@ impl Peers {
                 return Some(());
             }
             let number = self.confirmations_begun.fetch_add(1, Relaxed) + 1;
-            let ask = async |seat: Seat| self.context.ask(seat.holder.node, &Confirm(seat), CONFIRM_PATIENCE).await;
+            let ask = async |seat: Seat| self.context.ask(seat.holder.node, &Confirm(seat), patience).await;
             let mut answers: FuturesUnordered<_> = self.seats.map(ask).into_iter().collect();
             let mut confirmations = 0;
             while confirmations < QUORUM {
@@ -178,7 +179,7 @@ impl Peers {
             *confirmed = number;
             Some(())
         };
-        let confirmed = tokio::time::timeout(CONFIRM_PATIENCE, confirm).await.ok().flatten();
+        let confirmed = tokio::time::timeout(patience, confirm).await.ok().flatten();
         confirmed.ok_or_else(|| Fault::NotNow(format!("fewer than {QUORUM} of a supernode's {SLOTS} peers answer")))
     }
 

@@ -39,6 +39,8 @@ use crate::{
 };
 
 const INVENTORY_PATIENCE: Duration = Duration::from_secs(2);
+/// Before any block is called lost, formers that are late but alive are asked again, and given this long.
+const LOSS_PATIENCE: Duration = Duration::from_secs(20);
 /// Between surveys, while something is amiss that this leader cannot mend by itself.
 const SHORT_REST: Duration = Duration::from_millis(300);
 const LONG_REST: Duration = Duration::from_secs(5);
@@ -229,7 +231,7 @@ impl Leader {
         let owners = self.peers.seats.iter().filter(mounted).copied();
         holdings.iter_mut().for_each(|slot| (slot.silent, slot.formers) = (true, Vec::new()));
         let had_joined = self.peers.who_has_joined();
-        for (seat, inventory) in self.inventories(owners).await {
+        for (seat, inventory) in self.inventories(owners, self.context.stretched(INVENTORY_PATIENCE)).await {
             let slot = usize::from(seat.slot);
             if had_joined[slot] && !inventory.joined {
                 self.peers.give_up(&Fault::Misdirected);
@@ -247,12 +249,19 @@ impl Leader {
         if heard == SLOTS && !findings.iter().any(Finding::is_out_of_reach) {
             self.reconciler.out_of_reach.send_replace(Some(BTreeSet::new()));
         }
-        let formers = self.inventories(seats(supernode).filter(|seat| !is_owner(supernode, seat))).await;
-        if !formers.is_empty() {
-            formers
-                .into_iter()
-                .for_each(|(seat, held)| holdings[usize::from(seat.slot)].formers.push((seat.holder, held)));
-            findings = compare(state, supernode, holdings);
+        let mut formers: Vec<_> = seats(supernode).filter(|seat| !is_owner(supernode, seat)).collect();
+        for patience in [INVENTORY_PATIENCE, LOSS_PATIENCE] {
+            let answers = self.inventories(formers.iter().copied(), patience).await;
+            if !answers.is_empty() {
+                for (seat, held) in answers {
+                    formers.retain(|former| *former != seat);
+                    holdings[usize::from(seat.slot)].formers.push((seat.holder, held));
+                }
+                findings = compare(state, supernode, holdings);
+            }
+            if formers.is_empty() || summarize(state, supernode, holdings, &findings).lost_blocks == 0 {
+                break;
+            }
         }
 
         // A container that was emptied meanwhile may have been deleted, and would seem lost.
@@ -267,9 +276,14 @@ impl Leader {
         Some(findings)
     }
 
-    async fn inventories(&self, seats: impl Iterator<Item = Seat>) -> Vec<(Seat, Inventory)> {
+    async fn inventories(&self, seats: impl Iterator<Item = Seat>, patience: Duration) -> Vec<(Seat, Inventory)> {
         let ask = async |seat: Seat| {
-            let inventory = self.context.ask(seat.holder.node, &TakeInventory(seat), INVENTORY_PATIENCE).await;
+            let (node, request) = (seat.holder.node, TakeInventory(seat));
+            let inventory = tokio::select! {
+                biased;
+                inventory = self.context.ask(node, &request, patience) => inventory,
+                fault = self.context.until_silent(node) => Err(fault),
+            };
             if let Err(Fault::Unreachable(_)) = inventory {
                 self.context.shunned.add(seat.holder.node);
             }

@@ -16,6 +16,8 @@ pub struct Outlook {
     chains: BTreeMap<Prefix, ChainReport>,
     /// Disks that have lately let the grid down. They keep their slots, and get others only as a last resort.
     pub on_probation: BTreeSet<Holder>,
+    /// Nodes that answer the coordinator, and not the other nodes.
+    pub cut_off: BTreeSet<NodeId>,
 }
 
 impl Outlook {

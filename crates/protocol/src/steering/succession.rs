@@ -150,7 +150,8 @@ impl Draft<'_> {
     fn hand_back(&mut self, index: usize) {
         let Some(home) = self.next.slots[index].home else { return };
         let gone = self.outlook.is_gone(self.map, home);
-        let unreached = self.outlook.survey(&self.next).is_some_and(|s| s.unreached_homes.contains(&(index as u8)));
+        // A new leader has not looked yet, and the home may be cut off from all but the coordinator.
+        let unreached = self.outlook.survey(&self.next).is_none_or(|s| s.unreached_homes.contains(&(index as u8)));
         if unreached && !gone && self.outlook.serves(&self.next.slots[index]) && !self.is_slow(index) {
             return;
         }

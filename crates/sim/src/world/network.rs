@@ -56,6 +56,8 @@ type Listener = (Arc<Process>, Arc<dyn Service>);
 pub struct Wires {
     listeners: Mutex<BTreeMap<String, Listener>>,
     weather: Mutex<Weather>,
+    /// Every message between two of the grid's processes queues for between half of this many milliseconds and all of them.
+    congestion: Mutex<u64>,
     /// Each cut loses what goes from one of its first set to one of its second.
     cuts: Mutex<BTreeMap<u64, [BTreeSet<String>; 2]>>,
     holds: Mutex<Vec<(Leg, Picker)>>,
@@ -83,6 +85,10 @@ impl Wires {
     pub fn set_weather(&self, weather: Weather) {
         tracing::info!("{weather:?}");
         *self.weather.lock() = weather;
+    }
+
+    pub fn congest(&self, milliseconds: u64) {
+        *self.congestion.lock() = milliseconds;
     }
 
     /// Stops messages in one direction, until [`Self::mend`] is given the number returned.
@@ -118,6 +124,7 @@ impl Wires {
     /// A message that is merely slow takes its time.
     pub fn calm(&self) {
         self.set_weather(Weather::default());
+        self.congest(0);
         self.cuts.lock().clear();
         self.let_go();
         self.flushed.notify_waiters();
@@ -209,6 +216,10 @@ impl Process {
     async fn travel(&self, from: &str, to: &str) -> Result<(), Miss> {
         let (dice, wires) = (&self.world.dice, &self.world.wires);
         let weather = self.weather(if from == self.name { to } else { from });
+        let congestion = *wires.congestion.lock();
+        if congestion > 0 && from != to && [from, to].iter().all(|end| wires.is_listening(end)) {
+            sleep(dice.millis(congestion / 2..=congestion)).await;
+        }
         if dice.chance(weather.slow) {
             sleep(dice.millis(if dice.chance(0.1) { 500..=8_000 } else { 2..=500 })).await;
         } else if dice.chance(0.5) {

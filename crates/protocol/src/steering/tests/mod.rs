@@ -35,6 +35,8 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         sweep_due: false,
         usage: Default::default(),
         served: Default::default(),
+        unreached: Vec::new(),
+        testimony: Vec::new(),
     }
 }
 

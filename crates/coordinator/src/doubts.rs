@@ -1,0 +1,127 @@
+//! Telling a node that is silent from one that is only behind, when its answer to a probe is overdue.
+//!
+//! A saturated node is late with each answer, but is always answering somebody. So the other nodes are asked, with
+//! their own probes. If several are waiting for it and none has heard from it, there is no call to wait any longer,
+//! however late the answers are elsewhere.
+//!
+//! The other way round, a node may answer its probes and no other node. That is settled by asking them all as well, since
+//! those who complain may be the ones that are cut off.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use gridvault_protocol::{
+    map::NodeId,
+    report::{NodeReport, Testimony},
+};
+use tokio::time::Instant;
+
+/// After so long without an answer, the others are asked.
+pub const OVERDUE: Duration = Duration::from_millis(300);
+pub const SILENCE: Duration = Duration::from_secs(1);
+/// One that others hear gets at least this long, since an overload begins before its late answers have come. No longer:
+/// it may be cut off from some, and what it has to say of that does not arrive.
+const SILENCE_IF_HEARD_OF: Duration = Duration::from_secs(2);
+const WITNESSES: usize = 3;
+const ACCUSERS: usize = 2;
+/// Long enough for a lone client to move to another gateway, and be kept waiting there too.
+const ACCUSATION_STANDS: Duration = Duration::from_secs(4);
+const PINGED_WITHIN: Duration = Duration::from_millis(600);
+const MOST_ASKED_ABOUT: usize = 64;
+
+#[derive(Clone, Default)]
+pub struct Doubts {
+    overdue: BTreeMap<NodeId, Doubt>,
+    accused: BTreeMap<NodeId, Accusation>,
+}
+
+#[derive(Clone)]
+struct Accusation {
+    since: Instant,
+    /// With when each last said so.
+    accusers: BTreeMap<NodeId, Instant>,
+    /// Those that have heard from it since, or just before.
+    defenders: BTreeSet<NodeId>,
+}
+
+#[derive(Clone)]
+struct Doubt {
+    probed: Instant,
+    /// It is known to have answered some node at this time or later.
+    alive: Option<Instant>,
+    /// Those that had waited for it in vain, and when they were last asked.
+    waiting: BTreeMap<NodeId, Instant>,
+}
+
+impl Doubts {
+    pub fn raise(&mut self, node: NodeId, probed: Instant) {
+        self.overdue.insert(node, Doubt { probed, alive: None, waiting: BTreeMap::new() });
+    }
+
+    pub fn settle(&mut self, node: NodeId) {
+        self.overdue.remove(&node);
+    }
+
+    /// If there are very many, those of which nothing has been heard for longest.
+    pub fn to_ask_about(&self) -> Vec<NodeId> {
+        let mut doubted: Vec<_> = self.overdue.iter().map(|(node, doubt)| (doubt.alive, doubt.probed, *node)).collect();
+        doubted.sort_unstable_by_key(|(alive, probed, _)| alive.unwrap_or(*probed).max(*probed));
+        let doubted = doubted.into_iter().take(MOST_ASKED_ABOUT).map(|(.., node)| node);
+        doubted.chain(self.accused.keys().copied().take(MOST_ASKED_ABOUT)).collect()
+    }
+
+    /// What is said is dated by when it was `asked` for, so a witness that is itself late cannot keep a node alive.
+    pub fn hear(&mut self, witness: NodeId, asked: Instant, report: &NodeReport) {
+        let now = Instant::now();
+        for &node in &report.unreached {
+            let new = || Accusation { since: now, accusers: BTreeMap::new(), defenders: BTreeSet::new() };
+            let accusation = self.accused.entry(node).or_insert_with(new);
+            accusation.defenders.remove(&witness);
+            accusation.accusers.insert(witness, now);
+        }
+        for &Testimony { of, heard_ms_ago, awaited_ms } in report.testimony.iter().filter(|it| it.of != witness) {
+            let heard = heard_ms_ago.and_then(|ago| asked.checked_sub(Duration::from_millis(ago.into())));
+            if let Some(doubt) = self.overdue.get_mut(&of) {
+                doubt.alive = doubt.alive.max(heard);
+                doubt.waiting.extend((u128::from(awaited_ms) >= SILENCE.as_millis()).then_some((witness, asked)));
+            }
+            // A witness that is waiting for it pings it only so often.
+            let defends = |it: &&mut Accusation| heard.is_some_and(|heard| heard + PINGED_WITHIN >= it.since);
+            if let Some(accusation) =
+                self.accused.get_mut(&of).filter(defends).filter(|_| !report.unreached.contains(&of))
+            {
+                accusation.accusers.remove(&witness);
+                accusation.defenders.insert(witness);
+            }
+        }
+    }
+
+    pub fn review(&mut self) {
+        self.accused.retain(|_, accusation| {
+            accusation.accusers.retain(|_, at| at.elapsed() < ACCUSATION_STANDS);
+            !accusation.accusers.is_empty()
+        });
+    }
+
+    /// Once all have had the time to speak.
+    pub fn cut_off(&self, slack: u8) -> BTreeSet<NodeId> {
+        let stands = |Accusation { since, accusers, defenders }: &Accusation| {
+            since.elapsed() >= OVERDUE * slack.into() && accusers.len() >= ACCUSERS.max(defenders.len() + 1)
+        };
+        self.accused.iter().take(MOST_ASKED_ABOUT).filter(|(_, it)| stands(it)).map(|(node, _)| *node).collect()
+    }
+
+    /// How long its probe may go unanswered.
+    pub fn patience(&self, node: NodeId, slack: u8) -> Duration {
+        let stretched = SILENCE * slack.into();
+        let Some(Doubt { probed, alive, waiting }) = self.overdue.get(&node) else { return stretched };
+        let in_vain = waiting.values().filter(|asked| alive.is_none_or(|alive| **asked >= alive + SILENCE));
+        match alive {
+            _ if in_vain.count() >= WITNESSES => SILENCE,
+            Some(alive) if *alive >= *probed + OVERDUE => SILENCE_IF_HEARD_OF.max(stretched),
+            _ => stretched,
+        }
+    }
+}

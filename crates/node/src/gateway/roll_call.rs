@@ -1,0 +1,106 @@
+//! Making a status. That a node has not answered this gateway in time does not yet show that it is down.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, select_ok},
+    stream::FuturesUnordered,
+};
+use gridvault_api::{Error, Health, Result, Status};
+use gridvault_protocol::{
+    map::{Map, NodeId, Standing},
+    report::NodeReport,
+};
+use gridvault_wire::control::{AskAfter, Probe};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::Gateway;
+
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Before saying that data cannot be read, on which an operator may do something drastic.
+const GRAVE_PATIENCE: Duration = Duration::from_secs(3);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(10);
+/// While answers are still coming, the rest get this many times as long as the last one took.
+const STRAGGLING: u32 = 3;
+
+struct RollCall<'a> {
+    began: Instant,
+    probes: FuturesUnordered<BoxFuture<'a, Option<(NodeId, NodeReport)>>>,
+    reports: BTreeMap<NodeId, NodeReport>,
+    slowest: Duration,
+}
+
+impl RollCall<'_> {
+    /// Takes answers until no more can come, or the time that `patience` gives for the slowest so far is up.
+    async fn listen(&mut self, patience: impl Fn(Duration) -> Duration) {
+        while let Ok(Some(answer)) = timeout_at(self.began + patience(self.slowest), self.probes.next()).await {
+            if let Some((node, report)) = answer {
+                self.reports.insert(node, report);
+                self.slowest = self.began.elapsed();
+            }
+        }
+    }
+}
+
+impl Gateway {
+    pub(super) async fn call_the_roll(&self) -> Result<Status> {
+        let asked = self.context.map()?;
+        let members = || asked.nodes.iter().filter(|(_, it)| it.standing != Standing::Forgotten).map(|(node, _)| *node);
+        let probes = members().map(|node| self.probe(&asked, node).boxed()).collect();
+        let mut call = RollCall { began: Instant::now(), probes, reports: BTreeMap::new(), slowest: Duration::ZERO };
+        let at_least = |patience| move |slowest: Duration| self.context.stretched(patience).max(STRAGGLING * slowest);
+
+        call.listen(|_| PATIENCE).await;
+        let unheard: Vec<_> = members().filter(|node| !call.reports.contains_key(node)).collect();
+        if !unheard.is_empty() {
+            match self.ask_after(unheard).await {
+                Some(reports) => {
+                    call.listen(|_| Duration::ZERO).await;
+                    call.reports.extend(reports);
+                }
+                None => call.listen(at_least(PATIENCE)).await,
+            }
+        }
+        let status = self.judge(&asked, call.reports.clone()).await?;
+        if status.health != Health::Unavailable || call.probes.is_empty() {
+            return Ok(status);
+        }
+        call.listen(at_least(GRAVE_PATIENCE)).await;
+        self.judge(&asked, call.reports).await
+    }
+
+    async fn probe(&self, map: &Map, node: NodeId) -> Option<(NodeId, NodeReport)> {
+        let report = self.context.ask(node, &Probe::default(), LONGEST_PATIENCE).await.ok()?;
+        // Another process may have been given a dead node's port.
+        let same_grid = report.map.is_none_or(|(grid, _)| grid == map.grid);
+        (same_grid && report.card.name == map.nodes.get(&node)?.card.name).then_some((node, report))
+    }
+
+    /// The coordinator knows which of them are only late, or cut off from this node alone. `None` without one.
+    async fn ask_after(&self, nodes: Vec<NodeId>) -> Option<BTreeMap<NodeId, NodeReport>> {
+        let (network, request) = (&*self.context.network, AskAfter(nodes));
+        let ask = |coordinator| gridvault_wire::ask(network, coordinator, &request, LONGEST_PATIENCE).boxed();
+        let answers: Vec<_> = self.coordinators.iter().map(String::as_str).map(ask).collect();
+        tokio::select! {
+            biased;
+            () = self.context.until_forsaken() => None,
+            answer = async { select_ok(answers).await }, if !self.coordinators.is_empty() => {
+                answer.ok().map(|(reports, _)| reports)
+            }
+        }
+    }
+
+    async fn judge(&self, asked: &Arc<Map>, reports: BTreeMap<NodeId, NodeReport>) -> Result<Status> {
+        // Reports are judged by the map that they were made under, or a newer one.
+        let newest = reports.values().filter_map(|report| report.map).map(|(_, version)| version).max().unwrap_or(0);
+        let newer = timeout(self.context.stretched(PATIENCE), self.context.map_where(|map| map.version >= newest));
+        // One that came while a silent node was awaited would make all the others seem to lag. It counts only if it has
+        // changed a supernode, since that may have given a slot to the silent one.
+        let stands = asked.version >= newest && self.context.map()?.supernodes == asked.supernodes;
+        let map = if stands { Some(asked.clone()) } else { newer.await.ok() };
+        let map = map.filter(|map| map.nodes.keys().eq(asked.nodes.keys()));
+        let map = map.ok_or_else(|| Error::Unavailable("this node's map is out of date".into()))?;
+        Ok(self.context.host.compute(move || gridvault_protocol::status::status(&map, &reports)).await)
+    }
+}

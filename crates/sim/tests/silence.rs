@@ -1,0 +1,75 @@
+//! A node that is silent is told from one that is late, and from the one that cannot hear it.
+
+use std::time::Duration;
+
+use gridvault_api::{Error, Key};
+use gridvault_sim::{Blow, Shape, SimGrid};
+
+const TICK: Duration = Duration::from_millis(100);
+
+fn grid_of_four_supernodes(seed: u64) -> SimGrid {
+    let mut shape = Shape::default();
+    shape.settings.slots_per_node = 3;
+    SimGrid::new(seed, shape)
+}
+
+fn terms(grid: &SimGrid) -> u64 {
+    grid.map().supernodes.values().map(|supernode| supernode.term.0).sum()
+}
+
+/// Begins a backup at each tick, for so many or until it is `done`. Returns how many ticks that took.
+fn under_load(grid: &SimGrid, name: &str, ticks: usize, done: impl Fn() -> bool) -> usize {
+    let begin = |tick| {
+        drop(grid.begin_timed_back_up(&format!("{name}{tick}")));
+        grid.wait(TICK);
+    };
+    (0..ticks).take_while(|_| !done()).map(begin).count()
+}
+
+#[test]
+fn patience_is_stretched_for_the_late_and_not_for_the_frozen() {
+    let grid = grid_of_four_supernodes(1);
+    let before = terms(&grid);
+    grid.congest(600);
+    under_load(&grid, "late", 120, || false);
+    assert_eq!(terms(&grid), before);
+
+    let victim = &grid.peers()[..1];
+    grid.strike(victim, Blow::Freeze);
+    // Stretched, the wait alone would be 8 s. Of these 6, finding the term's end takes two round trips of 1 s.
+    assert!(under_load(&grid, "frozen", 100, || !grid.peers().contains(&victim[0])) < 60);
+}
+
+#[test]
+fn a_grid_whose_answers_all_turn_late_at_once_is_not_given_up() {
+    let grid = grid_of_four_supernodes(2);
+    grid.congest(2000);
+    grid.wait(Duration::from_secs(30));
+    assert!(grid.status().coordinator.is_some());
+}
+
+#[test]
+fn a_leader_that_only_the_coordinator_reaches_is_replaced_though_it_has_nothing_to_write() {
+    let grid = SimGrid::new(3, Shape::default());
+    let leader = &grid.peers()[..1];
+    grid.cut(leader, &grid.nodes());
+    let key: Key = "monday".parse().unwrap();
+    let gateways = grid.nodes().into_iter().filter(|node| *node != leader[0]);
+    let lookups: Vec<_> = gateways.take(4).map(|node| grid.begin_look_up_at(&node, &key)).collect();
+    for lookup in lookups {
+        assert!(matches!(grid.finish(lookup), Err(Error::NotFound(_))));
+    }
+}
+
+#[test]
+fn three_nodes_that_are_cut_off_together_depose_no_other_leader() {
+    let grid = grid_of_four_supernodes(4);
+    let leaders = || grid.map().supernodes.values().map(|it| it.leading_slot().owner).collect::<Vec<_>>();
+    let (before, map) = (leaders(), grid.map());
+    let leads = |node: &String| before.iter().any(|leader| map.nodes[&leader.node].card.name == *node);
+    let island: Vec<_> = grid.nodes().into_iter().filter(|node| !leads(node)).take(3).collect();
+    let mainland: Vec<_> = grid.nodes().into_iter().filter(|node| !island.contains(node)).collect();
+    grid.cut(&island, &mainland);
+    under_load(&grid, "backup", 100, || false);
+    assert_eq!(leaders(), before);
+}

@@ -1,0 +1,84 @@
+//! A status says what is known, and takes neither a late answer nor its own gateway's trouble for a loss.
+
+use std::time::Duration;
+
+use gridvault_api::{Health, Order, Status};
+use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_wire::peer::TakeInventory;
+
+fn grid_with_a_backup(seed: u64, nodes: usize) -> SimGrid {
+    let grid = SimGrid::new(seed, Shape { nodes, ..Shape::default() });
+    grid.back_up("monday", &grid.data(30_000));
+    grid.settle();
+    grid
+}
+
+fn status_at(grid: &SimGrid, node: &str) -> Status {
+    grid.call(node, async |gateway| gateway.status().await).expect("the gateway answers")
+}
+
+fn all_but(grid: &SimGrid, these: &[String]) -> Vec<String> {
+    grid.nodes().into_iter().filter(|node| !these.contains(node)).collect()
+}
+
+#[test]
+fn late_answers_do_not_make_the_grid_unavailable() {
+    for milliseconds in [600, 1200] {
+        let grid = grid_with_a_backup(1, 16);
+        grid.congest(milliseconds);
+        for _ in 0..6 {
+            assert_ne!(grid.status().health, Health::Unavailable, "at {milliseconds} ms");
+        }
+        assert!(grid.status().nodes.iter().all(|node| node.up));
+    }
+}
+
+#[test]
+fn a_gateway_learns_from_the_coordinator_of_nodes_that_it_cannot_reach() {
+    let grid = grid_with_a_backup(2, 16);
+    let (peers, gateway) = (grid.peers(), &all_but(&grid, &grid.peers())[..1]);
+    grid.cut(gateway, &peers);
+    assert_eq!(status_at(&grid, &gateway[0]).health, Health::Healthy);
+    // What the coordinator heard a moment ago is not good enough.
+    grid.congest(400);
+    grid.wait(Duration::from_secs(5));
+    grid.strike(&peers[5..6], Blow::Freeze);
+    assert_eq!(status_at(&grid, &gateway[0]).health, Health::Degraded);
+}
+
+#[test]
+fn three_nodes_that_are_not_heard_do_not_take_the_rest_for_dead() {
+    let grid = grid_with_a_backup(3, 16);
+    let muted = &grid.peers()[..3];
+    grid.mute(muted, &[all_but(&grid, muted), grid.coordinators()].concat());
+    // Some of these clients begin at one of the three.
+    for _ in 0..30 {
+        assert_ne!(grid.status().health, Health::Unavailable);
+    }
+}
+
+#[test]
+fn silent_nodes_do_make_the_grid_unavailable_with_a_coordinator_or_without() {
+    for (frozen, coordinators) in [(4, 0), (4, 1), (12, 0), (12, 1)] {
+        let grid = grid_with_a_backup(4, 16);
+        grid.strike(&[&grid.peers()[..frozen], &grid.coordinators()[..coordinators]].concat(), Blow::Freeze);
+        assert_eq!(grid.status().health, Health::Unavailable);
+    }
+}
+
+#[test]
+fn blocks_are_not_lost_because_their_former_holders_are_late() {
+    let grid = grid_with_a_backup(5, 20);
+    let leaving = grid.peers()[1..3].to_vec();
+    let formers = leaving.clone();
+    grid.order(Order::SetBudget { bytes_per_second: 1 });
+    leaving.iter().for_each(|node| grid.order(Order::Drain { node: node.clone() }));
+    grid.wait_for_map(|_| !leaving.iter().any(|node| grid.peers().contains(node)));
+    grid.strike(&grid.peers()[6..8], Blow::Kill);
+    grid.hold(Leg::Reply, move |to, _: TakeInventory| formers.iter().any(|former| former == to));
+    for _ in 0..8 {
+        grid.wait(Duration::from_secs(1));
+        assert_ne!(grid.status().health, Health::Unavailable);
+    }
+    grid.assert_reached("a held reply");
+}
