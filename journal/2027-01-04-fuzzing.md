@@ -80,7 +80,8 @@ clocks or trends. The recorded grid now does, `clients` has six more calls, and 
 All three were faults of the targets, and nothing was found in the system:
 
 - `chain` kept a run while a seed went from one child of a split to the other and back, which no chain does.
-- `tls` sent its forged record together with the handshake's last, so rustls refused the handshake. It now waits.
+- `tls` sent its forged record together with the handshake's last, so rustls refused the handshake. It now waits. A review found
+  every assertion kept, but that moment no longer tried. It is now a fourth case, in which only the read must fail.
 - In `clients`, an administrator revoked the honest client's token, as it may. That client now bears the authority's.
 
 Run 7 follows, with run 9 for `clients`. The machine was busy, and `registry` got less than ten minutes of CPU in it.

@@ -65,6 +65,7 @@ An entry tells of the code as it was then. [docs/](../docs) tells of it as it is
 ## Checking
 
 - [The simulator, and what it found](2027-01-04-the-simulator.md)
+- [What settled means](2027-01-04-what-settled-means.md)
 - [Breaking the rules on purpose](2027-01-04-breaking-the-rules.md)
 - [Fuzzing all that is read from a port or a disk](2027-01-04-fuzzing.md)
 - [The fault test](2027-01-04-the-fault-test.md)
