@@ -69,6 +69,14 @@ fn main() {
     let next = |supernode| steering::successor(&map, &outlook, &layout, supernode, &cause);
     timed("every successor", || map.supernodes.values().map(next).filter(|next| next.leader == 0).count());
 
+    let (mut grown, mut all) = (map.clone(), reports.clone());
+    for report in (nodes..nodes + nodes / 6).map(|number| node(number, disks)) {
+        all.insert(steering::admit(&mut grown, &report, |_| true).expect("it is new"), report);
+    }
+    let outlook = Outlook::new(&grown, &all);
+    let moves = timed("a plan for a sixth more nodes", || steering::plan(&grown, &outlook)).moves;
+    println!("its moves: {}, {:016x}", moves.len(), xxh3_64(format!("{moves:?}").as_bytes()));
+
     reports.pop_first();
     let (outlook, mut after) = (Outlook::new(&map, &reports), map.clone());
     let mut layout = Layout::new(&map, &outlook);

@@ -1,7 +1,7 @@
 //! The active coordinator's loop: look at the nodes, draft the next map, commit it, and begin what it calls for.
 //!
 //! Only this loop writes the map, and all that is due goes into one swap. It waits for nothing but the registry: probes,
-//! the ending of each term and collection rounds are tasks of their own, which report back with an [`Event`].
+//! plans, the ending of each term and rounds are tasks of their own, which report back with an [`Event`].
 
 use std::{
     collections::BTreeSet,
@@ -22,7 +22,9 @@ use tokio::{
 };
 
 use crate::{
-    Coordinator, REBUILD_ADVICE, delivery, probe,
+    Coordinator, REBUILD_ADVICE,
+    balancer::Balancer,
+    delivery, probe,
     round::{self, Outcome},
     schedule::Schedule,
     shared::{Shared, TICK},
@@ -61,6 +63,7 @@ pub struct Active {
     informed: bool,
     orders: Vec<(Instant, Submit, Reply)>,
     terms: Terms,
+    balancer: Balancer,
     schedule: Schedule,
     losses: Losses,
 }
@@ -92,6 +95,7 @@ impl Active {
             informed: false,
             orders: Vec::new(),
             terms: Terms::new(),
+            balancer: Balancer::new(),
             schedule: Schedule::new(&stored.map),
             losses: Losses::new(&stored.map),
             stored,
@@ -216,7 +220,7 @@ impl Active {
 
     fn adopt(&mut self, stored: Stored) {
         if stored.map.nodes != self.stored.map.nodes {
-            self.terms.members_changed();
+            self.balancer.members_changed();
         }
         if stored.map.version != self.stored.map.version {
             self.shared.history.lock().note(&self.stored.map, &stored.map);
@@ -282,7 +286,8 @@ impl Active {
         }
 
         let layout = Layout::new(&map, &outlook);
-        let due = self.terms.due(&map, &outlook, &layout, &watch);
+        let wishes = self.balancer.wishes(&shared, &map, &outlook);
+        let due = self.terms.due(&map, &outlook, &layout, &watch, wishes);
         // A fence stops writes until the registry takes the next term, so first see that it is there.
         if due.is_empty() || !self.reread().await? || self.stored.map.version != map.version {
             return Ok(());

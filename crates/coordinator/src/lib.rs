@@ -5,6 +5,7 @@
 //! other's way, since every change is a compare-and-swap of the whole map, and only committed maps are sent out.
 
 mod active;
+mod balancer;
 mod delivery;
 mod doubts;
 mod history;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use gridvault_api::{Error, Key};
+use gridvault_block::Address;
 use gridvault_sim::{Blow, Shape, SimGrid};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -72,4 +73,20 @@ fn three_nodes_that_are_cut_off_together_depose_no_other_leader() {
     grid.cut(&island, &mainland);
     under_load(&grid, "backup", 100, || false);
     assert_eq!(leaders(), before);
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_sends_its_clients_on_after_one_wait() {
+    let grid = SimGrid::new(5, Shape::default());
+    let gateway = &grid.peers()[5..6];
+    grid.cut(gateway, &grid.nodes());
+    // These end the term meanwhile, since the gateway is a peer too.
+    under_load(&grid, "backup", 3, || false);
+    let waited = grid.call(&gateway[0], async |gateway| {
+        let began = tokio::time::Instant::now();
+        gateway.query(vec![Address([7; 32])]).await.expect_err("the leader is out of reach");
+        Ok(began.elapsed())
+    });
+    assert!(!grid.peers().contains(&gateway[0]));
+    assert!(waited.unwrap() < Duration::from_secs(3));
 }

@@ -34,9 +34,6 @@ const LEADER_PATIENCE: Duration = Duration::from_secs(3);
 const GENERAL_STALL_PATIENCE: Duration = Duration::from_secs(10);
 /// So many nodes that are slow or on probation can still be faults of their own.
 const LATELY_SLOW: usize = 6;
-/// Nodes tend to arrive together, and slots should move only once.
-const BALANCE_AFTER_JOIN: Duration = Duration::from_secs(2);
-const BALANCE_EVERY: Duration = Duration::from_millis(300);
 /// A split weighs as much as this many other new terms, since all 12 peers copy the log for each child.
 const TERMS_PER_SPLIT: usize = 8;
 
@@ -44,7 +41,6 @@ pub struct Terms {
     cases: BTreeMap<Prefix, Case>,
     /// Since when each supernode has had a stand-in for a disk.
     away_since: BTreeMap<(Prefix, Holder), Instant>,
-    balance_at: Instant,
     /// When, in a general stall, the next straggler is replaced all the same.
     straggler_at: Option<Instant>,
 }
@@ -88,11 +84,7 @@ pub struct Due {
 
 impl Terms {
     pub fn new() -> Self {
-        Self { cases: BTreeMap::new(), away_since: BTreeMap::new(), balance_at: Instant::now(), straggler_at: None }
-    }
-
-    pub fn members_changed(&mut self) {
-        self.balance_at = Instant::now() + BALANCE_AFTER_JOIN;
+        Self { cases: BTreeMap::new(), away_since: BTreeMap::new(), straggler_at: None }
     }
 
     /// Puts the successors of ended terms into the draft, and drops the formers that are done with.
@@ -131,12 +123,14 @@ impl Terms {
         }
     }
 
-    pub fn due(&mut self, map: &Map, outlook: &Outlook, layout: &Layout, watch: &Watch) -> Vec<Due> {
-        let mut wishes = BTreeMap::new();
-        if Instant::now() >= self.balance_at {
-            self.balance_at = Instant::now() + BALANCE_EVERY;
-            wishes = steering::plan(map, outlook).wishes(map, outlook);
-        }
+    pub fn due(
+        &mut self,
+        map: &Map,
+        outlook: &Outlook,
+        layout: &Layout,
+        watch: &Watch,
+        wishes: BTreeMap<Prefix, Wish>,
+    ) -> Vec<Due> {
         self.cases.retain(|prefix, _| map.supernodes.contains_key(prefix));
         let patience = if is_general_stall(map, outlook) { GENERAL_STALL_PATIENCE } else { Duration::ZERO };
         let stragglers = self.stragglers_to_replace(map, outlook, patience);

@@ -42,6 +42,20 @@ async fn a_silent_node_is_replaced_within_two_seconds_and_rebuilt_only_much_late
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_plan_holds_back_moves_and_no_failover() {
+    let stage = Stage::formed(16, &["a"]).await;
+    stage.0.lock().computing = 5 * SECOND;
+    sleep(2 * SECOND).await;
+    stage.order(Order::Drain { node: "n1".into() }).await.unwrap();
+    let before = owned_by(&stage.map().unwrap(), "n1");
+    stage.direct("n3", |node| node.dead = true);
+    assert!(stage.until(|map| owned_by(map, "n3") == 0).await < SECOND / 2);
+    stage.direct("n3", |node| (node.dead, node.mount) = (false, node.mount + 1));
+    assert!(stage.until(|map| owned_by(map, "n1") < before).await > 3 * SECOND);
+    stage.until(|map| owned_by(map, "n1") == 0).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_disk_that_stays_slow_is_tried_ever_more_rarely() {
     let stage = Stage::formed(16, &["a"]).await;
     stage.direct("n3", |node| node.slow = true);

@@ -30,6 +30,8 @@ pub struct Script {
     pub registry: BTreeMap<String, (Revision, Bytes)>,
     pub registry_down: bool,
     pub audit_disagrees: bool,
+    /// How long a plan takes.
+    pub computing: Duration,
     pub fences: usize,
     coordinators: BTreeMap<String, (Arc<Coordinator>, CancellationToken)>,
     draws: u64,
@@ -250,7 +252,11 @@ impl Host for Process {
     }
 
     fn compute_boxed(&self, job: Job) {
-        job();
+        let time = self.stage.0.lock().computing;
+        self.spawn_boxed(Box::pin(async move {
+            sleep(time).await;
+            job();
+        }));
     }
 
     /// It has stopped.

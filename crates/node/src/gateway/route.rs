@@ -95,7 +95,11 @@ impl Gateway {
             }
             let (replies, mut worst) = (join_all(asks).await, None);
             let newest = self.context.map()?;
-            let has_ended = |old: &Supernode| newest.supernodes.get(&old.prefix).is_none_or(|it| it.term != old.term);
+            // A leader that has stayed, and that this gateway cannot reach, would only be waited for all over again.
+            let is_out_of_reach = |it: &Supernode| self.context.shunned.contains(it.leading_slot().owner.node);
+            let has_ended = |old: &Supernode| {
+                newest.supernodes.get(&old.prefix).is_none_or(|it| it.term != old.term && !is_out_of_reach(it))
+            };
             for ((supernode, indexes), reply) in groups.iter().zip(replies) {
                 match reply {
                     // No fault of this gateway's. In a growing grid some term is always ending, and a client that began

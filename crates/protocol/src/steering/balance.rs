@@ -4,6 +4,7 @@
 //! it leaves was. Each of these is a step downhill, so plans come to an end and never undo one another.
 
 use std::{
+    cell::OnceCell,
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
 };
@@ -218,23 +219,28 @@ impl Planner<'_> {
             .filter(|(_, disk)| disk.load_with(finest) < load)
             .peekable();
         targets.peek()?;
-        let vacancy =
-            |&(prefix, index): &(Prefix, usize)| (prefix, index, self.layout.vacancy(&self.supernodes[&prefix], index));
-        let vacancies: Vec<_> = seats.iter().map(vacancy).collect();
+        let seat = |&(prefix, index): &(Prefix, usize)| (&self.supernodes[&prefix], index, OnceCell::new());
+        let seats: Vec<_> = seats.iter().map(seat).collect();
         targets.find_map(|(to, disk)| {
-            let fitting = vacancies.iter().filter(|(prefix, _, vacancy)| {
-                disk.load_with(prefix.share()) < load
-                    && vacancy.admits(to.node)
+            // This runs for each of thousands of moves, so only a seat that would be the best so far is looked at closely.
+            let mut best = None;
+            for (supernode, index, vacancy) in &seats {
+                let (prefix, load_after) = (supernode.prefix, disk.load_with(supernode.prefix.share()));
+                let (arriving, leads) =
+                    (!supernode.slots[*index].formers.is_empty(), usize::from(supernode.leader) == *index);
+                let rank = (arriving, load_after > HEAVY * mean, behind(supernode), leads, shuffle(prefix, to));
+                if load_after >= load || best.is_some_and(|(best, _)| best <= rank) {
+                    continue;
+                }
+                let vacancy = vacancy.get_or_init(|| self.layout.vacancy(supernode, *index));
+                if vacancy.admits(to.node)
                     && self.layout.crowding(vacancy, to.node) <= self.layout.crowding(vacancy, from.node)
-                    && self.can_take(to, disk, *prefix)
-            });
-            let best = fitting.min_by_key(|(prefix, index, _)| {
-                let supernode = &self.supernodes[prefix];
-                let overshoots = disk.load_with(prefix.share()) > HEAVY * mean;
-                let arriving = !supernode.slots[*index].formers.is_empty();
-                (arriving, overshoots, behind(supernode), usize::from(supernode.leader) == *index, shuffle(*prefix, to))
-            });
-            best.map(|(prefix, index, _)| (*prefix, *index, to))
+                    && self.can_take(to, disk, prefix)
+                {
+                    best = Some((rank, (prefix, *index, to)));
+                }
+            }
+            best.map(|(_, relief)| relief)
         })
     }
 

@@ -1,0 +1,72 @@
+//! Plans are made beside the loop. One for a grid that has just grown takes long, and no failover can wait for that.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use gridvault_protocol::{
+    map::Map,
+    prefix::Prefix,
+    steering::{self, Outlook, Plan, Wish},
+};
+use tokio::{
+    sync::oneshot::{self, error::TryRecvError},
+    time::Instant,
+};
+
+use crate::shared::Shared;
+
+/// Nodes tend to arrive together, and slots should move only once.
+const AFTER_JOIN: Duration = Duration::from_secs(2);
+const EVERY: Duration = Duration::from_millis(300);
+
+pub struct Balancer {
+    next_at: Instant,
+    /// With the map that it is for.
+    plan: Option<(Arc<Map>, oneshot::Receiver<Plan>)>,
+}
+
+impl Balancer {
+    pub fn new() -> Self {
+        Self { next_at: Instant::now(), plan: None }
+    }
+
+    pub fn members_changed(&mut self) {
+        self.next_at = Instant::now() + AFTER_JOIN;
+    }
+
+    /// What a plan that has just been finished asks of the terms that have not changed since. Or else begins the next.
+    ///
+    /// Never both at once, since the next plan must know what has come of these wishes.
+    pub fn wishes(&mut self, shared: &Arc<Shared>, map: &Arc<Map>, outlook: &Outlook) -> BTreeMap<Prefix, Wish> {
+        let mut wishes = BTreeMap::new();
+        let Some((planned, mut plan)) = self.plan.take() else {
+            self.begin(shared, map, outlook);
+            return wishes;
+        };
+        match plan.try_recv() {
+            Err(TryRecvError::Empty) => self.plan = Some((planned, plan)),
+            Ok(plan) if planned.nodes == map.nodes && !plan.is_empty() => {
+                let term = |map: &Map, prefix: &Prefix| map.supernodes.get(prefix).map(|supernode| supernode.term);
+                wishes = plan.wishes(map, outlook);
+                wishes.retain(|prefix, _| term(&planned, prefix) == term(map, prefix));
+            }
+            Ok(_) | Err(TryRecvError::Closed) => self.begin(shared, map, outlook),
+        }
+        wishes
+    }
+
+    fn begin(&mut self, shared: &Arc<Shared>, map: &Arc<Map>, outlook: &Outlook) {
+        if Instant::now() < self.next_at {
+            return;
+        }
+        let (done, plan) = oneshot::channel();
+        (self.next_at, self.plan) = (Instant::now() + EVERY, Some((map.clone(), plan)));
+        let (woken, map, outlook) = (shared.clone(), map.clone(), outlook.clone());
+        shared.coordinator.platform.host.compute_boxed(Box::new(move || {
+            let plan = steering::plan(&map, &outlook);
+            let is_news = !plan.is_empty();
+            if done.send(plan).is_ok() && is_news {
+                woken.wake.notify_one();
+            }
+        }));
+    }
+}
