@@ -329,6 +329,10 @@ impl SimGrid {
         self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.rot_each("container")));
     }
 
+    pub fn rot_last_batch(&self, node: &str) {
+        self.act(|grid| grid.disks(node).iter().for_each(|disk| disk.rot_end_of_each("/log")));
+    }
+
     pub fn snapshot(&self, nodes: &[String]) -> Past {
         let of = |node: &String| (node.clone(), self.grid().disks(node).iter().map(|disk| disk.snapshot()).collect());
         Past(nodes.iter().map(of).collect())

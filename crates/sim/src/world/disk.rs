@@ -101,6 +101,13 @@ impl SimDisk {
         }
     }
 
+    /// The same in the last byte.
+    pub fn rot_end_of_each(&self, part: &str) {
+        for (_, file) in self.state.lock().files.iter_mut().filter(|(name, _)| name.contains(part)) {
+            file.flip(file.length().saturating_sub(1), 1);
+        }
+    }
+
     pub fn snapshot(&self) -> Snapshot {
         tracing::debug!("Snapshot {}", self.label);
         Snapshot(self.state.lock().files.clone())

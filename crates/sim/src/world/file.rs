@@ -92,13 +92,16 @@ impl File {
     pub fn rot(&mut self, dice: &Dice) -> Option<u64> {
         let start = dice.pick(self.cached.sectors.keys())? * SECTOR_BYTES;
         let offset = dice.within(start..self.length().min(start + SECTOR_BYTES));
-        let bit = 1 << dice.within(0..8);
+        self.flip(offset, 1 << dice.within(0..8));
+        Some(offset)
+    }
+
+    pub fn flip(&mut self, offset: u64, bit: u8) {
         for image in std::iter::once(&mut self.cached).chain(&mut self.durable) {
             if let Some(sector) = image.sectors.get_mut(&(offset / SECTOR_BYTES)).filter(|_| offset < image.length) {
                 Arc::make_mut(sector)[(offset % SECTOR_BYTES) as usize] ^= bit;
             }
         }
-        Some(offset)
     }
 
     fn change(&mut self, change: Change) {

@@ -114,3 +114,20 @@ fn a_term_ends_though_its_longest_log_is_on_a_leader_that_no_peer_can_reach() {
     assert_ne!(grid.peers()[0], peers[0]);
     grid.back_up("monday", &data);
 }
+
+#[test]
+fn r5_a_term_ends_though_the_only_copy_of_its_last_batch_has_rotted() {
+    let grid = grid();
+    let (mut others, data, term) = (grid.peers(), grid.data(500), grid.supernode().term);
+    let (leader, lucky) = (others[0].clone(), others.remove(5));
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    let spared = lucky.clone();
+    grid.hold(Leg::Request, move |to, append: Append| append.seat.term == term && to != spared);
+    assert!(write(&grid, &leader, &leaf(&data, Packed::raw(data.clone()))).is_err());
+    // Under new mounts, none of them can show that the batch was never acknowledged.
+    grid.strike(&others, Blow::Kill);
+    grid.rot_last_batch(&lucky);
+    grid.calm();
+    grid.back_up("monday", &data);
+    grid.assert_reached("a rotten last batch");
+}
