@@ -259,6 +259,7 @@ impl Leader {
                 }
                 findings = compare(state, supernode, holdings);
             }
+            formers.retain(|former| self.context.hearing.has_heard_within(former.holder.node, INVENTORY_PATIENCE));
             if formers.is_empty() || summarize(state, supernode, holdings, &findings).lost_blocks == 0 {
                 break;
             }

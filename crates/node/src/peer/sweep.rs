@@ -117,9 +117,12 @@ impl Peer {
 
         for (index, &(id, slot)) in files.iter().enumerate() {
             if releases.iter().all(|release| release.files.get(index) == Some(&true)) {
+                let file = FileName::Chain(chain, ChainFile::Container(id, slot));
+                // This may take two flushes, and every new term on this disk waits for the lock.
+                self.store.settle(file).await?;
                 let _claims = self.claims.write().await;
                 self.check_unclaimed(map, chain)?;
-                self.store.remove(FileName::Chain(chain, ChainFile::Container(id, slot))).await?;
+                self.store.remove(file).await?;
                 self.checks.forget(chain, id, slot);
                 gridvault_protocol::mark("a released container");
             }

@@ -159,30 +159,39 @@ pub(super) struct Journal {
     touched: BTreeSet<FileName>,
     /// Of the segment before, with the files that it touched.
     last_flush: Option<(Flush, BTreeSet<FileName>)>,
+    settles: Vec<(FileName, oneshot::Sender<Option<Flush>>)>,
     /// Of all commits under this mount. A busy disk is slow too, so only the best tells what kind it is.
     quickest: Duration,
 }
 
 impl Journal {
     pub fn new(store: Arc<Store>) -> Self {
-        Self { store, segment: 0, length: 0, touched: BTreeSet::new(), last_flush: None, quickest: Duration::MAX }
+        let (touched, last_flush, settles) = Default::default();
+        Self { store, segment: 0, length: 0, touched, last_flush, settles, quickest: Duration::MAX }
     }
 
     pub async fn run(mut self, mut requests: mpsc::Receiver<Request>) {
         loop {
-            let Ok(first) = tokio::time::timeout(IDLE, requests.recv()).await else {
-                self.rotate().await;
+            let first = tokio::select! {
+                biased;
+                () = self.flushed(), if !self.settles.is_empty() => {
+                    self.settle().await;
+                    continue;
+                }
+                first = tokio::time::timeout(IDLE, requests.recv()) => first,
+            };
+            let Ok(first) = first else {
+                self.rotate_unless_flushing().await;
                 self.store.measure_space().await;
                 continue;
             };
-            let (mut edits, mut slabs, mut replies) = (Vec::new(), Vec::new(), Vec::new());
-            let (mut settles, mut weight) = (Vec::new(), 0);
+            let (mut edits, mut slabs, mut replies, mut weight) = (Vec::new(), Vec::new(), Vec::new(), 0);
             let Some(first) = first else { return };
             let (mut next, mut gather_until) = (Some(first), Some(Instant::now() + GATHER));
             while let Some(request) = next {
                 gather_until = gather_until.filter(|_| matches!(request, Request::Commit(_, _, Pace::Bulk, _)));
                 match request {
-                    Request::Settle(name, reply) => settles.push((name, reply)),
+                    Request::Settle(name, reply) => self.settles.push((name, reply)),
                     Request::Commit(more, slab, _, reply) => {
                         weight += more.iter().map(Edit::weight).sum::<usize>();
                         weight += slab.as_ref().map_or(0, |slab| slab.bytes.len());
@@ -202,14 +211,34 @@ impl Journal {
                 let outcome = self.commit(edits, slabs).await;
                 replies.into_iter().for_each(|reply| drop(reply.send(outcome.clone())));
             }
-            let long = self.length >= MAX_SEGMENT_BYTES.min(self.store.capacity_bytes / 64);
-            if long || settles.iter().any(|(name, _)| self.touched.contains(name)) {
+            if self.length >= MAX_SEGMENT_BYTES.min(self.store.capacity_bytes / 64) {
                 self.rotate().await;
             }
-            for (name, reply) in settles {
-                let flush = self.last_flush.as_ref().filter(|(_, touched)| touched.contains(&name));
-                drop(reply.send(flush.map(|(flush, _)| flush.clone())));
-            }
+            self.settle().await;
+        }
+    }
+
+    /// Answers those that it can, and keeps the rest until the flush before theirs is over.
+    async fn settle(&mut self) {
+        if self.settles.iter().any(|(name, _)| self.touched.contains(name)) {
+            self.rotate_unless_flushing().await;
+        }
+        for (name, reply) in self.settles.extract_if(.., |(name, _)| !self.touched.contains(name)) {
+            let flush = self.last_flush.as_ref().filter(|(_, touched)| touched.contains(&name));
+            drop(reply.send(flush.map(|(flush, _)| flush.clone())));
+        }
+    }
+
+    async fn flushed(&self) {
+        if let Some((flush, _)) = &self.last_flush {
+            drop(flush.clone().await);
+        }
+    }
+
+    /// A flush syncs a file or two of every slot. Commits wait for that only when the journal is full.
+    async fn rotate_unless_flushing(&mut self) {
+        if self.flushed().now_or_never().is_some() {
+            self.rotate().await;
         }
     }
 
@@ -256,15 +285,15 @@ impl Journal {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::{collections::BTreeMap, pin::pin};
 
-    use gridvault_os::OsDisk;
-    use gridvault_platform::{Disk, Files, Space};
+    use gridvault_os::{OsDisk, OsHost};
+    use gridvault_platform::{Disk, Files, Job, Space};
     use gridvault_protocol::{manifest::ContainerId, map::Term, prefix::Prefix};
     use parking_lot::Mutex;
 
     use super::*;
-    use crate::store::ChainFile;
+    use crate::{store::ChainFile, tasks::Tasks};
 
     const CONTAINER: FileName =
         FileName::Chain(Prefix::ALL, ChainFile::Container(ContainerId { term: Term(1), number: 0 }, 0));
@@ -345,6 +374,51 @@ mod tests {
     #[test]
     fn a_slab_that_a_failed_sync_left_only_in_the_cache_is_written_again() {
         assert_eq!(recover("abcdef").1, "def");
+    }
+
+    /// Hands the next job to the test instead of running it, when asked to.
+    struct Gated(Arc<OsDisk>, Mutex<Option<oneshot::Sender<Job>>>);
+
+    impl Disk for Gated {
+        fn label(&self) -> String {
+            self.0.label()
+        }
+
+        fn files(&self) -> Arc<dyn Files> {
+            self.0.files()
+        }
+
+        fn submit(&self, job: Job) {
+            match self.1.lock().take() {
+                Some(place) => drop(place.send(job)),
+                None => self.0.submit(job),
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn commits_do_not_wait_for_a_flush_because_files_are_being_deleted() {
+        let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
+        let disk = Arc::new(Gated(OsDisk::open(folder.path()).unwrap(), Mutex::default()));
+        let store = Store::open(&tasks, disk.clone(), None, Arc::default()).await.unwrap();
+        let commit = |name| store.commit(Edit::replace(name, "abc"));
+        commit(CONTAINER).await.unwrap();
+        let (place, flush) = oneshot::channel();
+        *disk.1.lock() = Some(place);
+        let mut first = pin!(store.remove(CONTAINER));
+        assert!(first.as_mut().now_or_never().is_none());
+        let flush = flush.await.unwrap();
+
+        commit(FileName::Map).await.unwrap();
+        let mut second = pin!(store.remove(FileName::Map));
+        assert!(second.as_mut().now_or_never().is_none());
+        for _ in 0..2 {
+            let commit = commit(FileName::Chain(Prefix::ALL, ChainFile::Log));
+            tokio::time::timeout(Duration::from_secs(60), commit).await.unwrap().unwrap();
+        }
+        assert!(second.as_mut().now_or_never().is_none());
+        disk.submit(flush);
+        assert_eq!((first.await, second.await), (Ok(()), Ok(())));
     }
 
     #[test]
