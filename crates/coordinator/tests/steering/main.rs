@@ -1,5 +1,6 @@
 //! The coordinator's patience and its limits. All times here are virtual.
 
+mod general_stall;
 mod stage;
 
 use std::{sync::Arc, time::Duration};
