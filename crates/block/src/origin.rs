@@ -24,4 +24,9 @@ impl Origin {
     pub fn after(self, bytes: u64) -> Self {
         Self(self.0.wrapping_add((bytes / Self::STEP_BYTES) as u32))
     }
+
+    /// Whether the two are within some gigabytes of each other, and so most likely of one stream.
+    pub fn is_near(self, other: Self) -> bool {
+        (self.0.wrapping_sub(other.0) as i32).unsigned_abs() < 1 << 14
+    }
 }

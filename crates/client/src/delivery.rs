@@ -68,9 +68,7 @@ impl Upload<'_> {
     }
 
     async fn write(&self, mut parcels: Vec<Parcel>) -> Result<()> {
-        // The top of a tree goes one block at a time, while the whole backup waits. Each costs no more than its root.
-        let is_top = matches!(&parcels[..], [only] if only.stored.is_some());
-        let pace = if self.is_small || is_top { Pace::Prompt } else { Pace::Bulk };
+        let pace = if self.is_small { Pace::Prompt } else { Pace::Bulk };
         while !parcels.is_empty() {
             let writing = self.session.call(|gateway| {
                 // A write may be retried for longer than a receipt lasts.

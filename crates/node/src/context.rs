@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
+    beat::Beat,
     budget::Budget,
     expected::Expected,
     hearing::Hearing,
@@ -30,6 +31,7 @@ pub const FORSAKEN_AFTER: Duration = Duration::from_secs(1);
 pub struct Context {
     pub host: Arc<dyn Host>,
     pub network: Arc<dyn Network>,
+    pub beat: Beat,
     pub budget: Budget,
     pub shunned: Shunned,
     /// Holders whose disks were lately busy, or slower than decoding their fragments. Their leaders may be well enough.
@@ -61,6 +63,7 @@ impl Context {
             probed: Mutex::default(),
             hearing: Hearing::default(),
             budget: Budget::new(map.subscribe()),
+            beat: Beat::default(),
             shunned: Shunned::default(),
             outrun: Shunned::default(),
             expected: Expected::default(),

@@ -3,6 +3,7 @@
 //! Everything outside the process is reached through `gridvault_platform`, so this same code runs in the simulator.
 //! A node never changes the map, and never talks to the registry.
 
+mod beat;
 mod budget;
 mod census;
 mod context;

@@ -69,6 +69,9 @@ impl Leader {
         if !uploads.iter().all(|upload| state.prefix.contains(&upload.address)) {
             return Err(Fault::Misdirected);
         }
+        if let (Pace::Bulk, Some(upload)) = (pace, uploads.first()) {
+            self.context.beat.note_write(upload.origin);
+        }
         let is_hit =
             |upload: &Upload| matches!(self.offer(&state, upload.shape.domain, &upload.address), Offer::Hit(_));
         let uploads: Vec<_> = uploads.into_iter().map(|upload| (is_hit(&upload), upload)).collect();

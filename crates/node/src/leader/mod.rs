@@ -4,7 +4,6 @@
 //! never replaces a peer or ends its own term: it reports what it sees, and is dropped when the map moves on.
 
 mod access;
-mod beat;
 mod blocks;
 mod chores;
 mod lateness;

@@ -17,7 +17,7 @@ use super::Leader;
 /// A few hundred requests of each token, in two epochs.
 const ROOM_WHEN_FULL_BYTES: u64 = 64 << 10;
 
-/// The root of a backup this large can wait for the beat, as its blocks did.
+/// The root of a backup this large can wait for the beat, as its blocks did, and so can its deletion.
 const LARGE_BYTES: u64 = 8 << 20;
 
 impl Leader {
@@ -36,6 +36,7 @@ impl Leader {
         {
             return Ok(state.roots.answer(&request).unwrap_or(Err(refusal))?);
         }
+        let retired_bytes = doomed.iter().map(|root| root.bytes).max().unwrap_or(0);
         let meets_a_lock = request.lock.is_some() || doomed.iter().any(|root| root.is_locked(0));
         let witnessed_ms = if meets_a_lock { Some(self.witnessed_time_ms().await?) } else { None };
         if let Some(locked) = doomed.iter().find(|root| root.is_locked(witnessed_ms.unwrap_or(0))) {
@@ -43,8 +44,8 @@ impl Leader {
             self.room_for(&by, &state).map_err(|_| locked.refusal())?;
         }
         let stamp = Stamp { by, time_ms: self.context.host.wall_clock_ms(), witnessed_ms };
-        let is_large = request.retain.as_ref().is_some_and(|retain| retain.receipt.subtree.bytes >= LARGE_BYTES);
-        let pace = if is_large { Pace::Bulk } else { Pace::Prompt };
+        let bytes = request.retain.as_ref().map_or(retired_bytes, |retain| retain.receipt.subtree.bytes);
+        let pace = if bytes >= LARGE_BYTES { Pace::Bulk } else { Pace::Prompt };
         match self.record_at(pace, Record::Root { request: Box::new(request), stamp }).await? {
             Outcome::Rooted(made) => Ok(made),
             Outcome::Refused(error) => Err(error.into()),

@@ -19,7 +19,7 @@ use gridvault_wire::{Fault, peer::Fragments};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
-use super::{Chain, Leader, beat::Beat, not_writable};
+use super::{Chain, Leader, not_writable};
 use crate::context::within;
 
 const MAX_BATCH_BYTES: usize = 8 << 20;
@@ -180,7 +180,6 @@ impl Leader {
         mut proposals: mpsc::Receiver<Proposal>,
     ) -> Result<Infallible, Fault> {
         let mut closing = self.sequencer.closing.subscribe();
-        let mut beat = Beat::new();
         let mut left_over = None;
         loop {
             let closing_at = *closing.borrow_and_update();
@@ -201,7 +200,7 @@ impl Leader {
             };
             let mut batch = Batch::default();
             let mut waiting = Vec::new();
-            let mut due = beat.next(self.context.host.wall_clock_ms());
+            let mut due = self.context.beat.next(self.context.host.wall_clock_ms());
             while let Some(proposal) = next {
                 let fits = self.find_room(&mut batch, &state, &proposal.items);
                 if !fits && !waiting.is_empty() {
@@ -226,7 +225,6 @@ impl Leader {
                     None => proposals.try_recv().ok(),
                 };
             }
-            beat.note_batch();
             let pace = if due.is_some() { Pace::Bulk } else { Pace::Prompt };
 
             let mut outcomes = self.commit(&mut state, batch, pace).await?.into_iter();

@@ -1,0 +1,66 @@
+//! When a batch of bulk writes is sent.
+//!
+//! A batch costs 24 messages and 12 syncs however little is in it, and a supernode's share of a night is only a few
+//! blocks at a time. So chains send on a beat. The beat is taken from the wall clock, and so is the same for all
+//! leaders: their batches for one node travel together, and reach its disk in time for one sync. A clock that is wrong
+//! only loses that saving.
+//!
+//! The more streams are writing, the longer the beat. A lone one would only wait for itself, while each of a crowd is
+//! held back by the others anyway. Each length is a multiple of the shorter ones, so nodes that differ still coincide.
+
+use std::{collections::VecDeque, time::Duration};
+
+use gridvault_block::Origin;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// From so many streams on, the beat has so many milliseconds.
+const BEATS: [(usize, u64); 3] = [(12, 40), (6, 20), (2, 10)];
+const MOST_STREAMS: usize = BEATS[0].0;
+/// A stream counts for this long after a write.
+const LATELY: Duration = Duration::from_millis(200);
+
+/// One for all the leaders of a node.
+#[derive(Default)]
+pub struct Beat {
+    /// The streams that wrote last, with when they did. The latest is at the back.
+    streams: Mutex<VecDeque<(Origin, Instant)>>,
+}
+
+impl Beat {
+    pub fn note_write(&self, origin: Origin) {
+        let mut streams = self.streams.lock();
+        streams.retain(|(other, _)| !other.is_near(origin));
+        if streams.len() == MOST_STREAMS {
+            streams.pop_front();
+        }
+        streams.push_back((origin, Instant::now()));
+    }
+
+    /// When the next batch is due, unless that is now.
+    pub fn next(&self, wall_clock_ms: u64) -> Option<Instant> {
+        let now = Instant::now();
+        let streams = self.streams.lock().iter().filter(|(_, wrote)| now - *wrote < LATELY).count();
+        let (_, beat_ms) = BEATS.into_iter().find(|(fewest, _)| streams >= *fewest)?;
+        Some(now + Duration::from_millis(beat_ms - wall_clock_ms % beat_ms))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_beat_is_long_in_a_crowd_and_a_lone_stream_has_none() {
+        let beat = Beat::default();
+        let wait_ms = || beat.next(1_000_003).map(|due| (due - Instant::now()).as_millis());
+        (0..1000).for_each(|piece| beat.note_write(Origin(u32::MAX - 9).after(piece << 20)));
+        assert_eq!(wait_ms(), None);
+        beat.note_write(Origin(1 << 24));
+        assert_eq!(wait_ms(), Some(7));
+        (2..100).for_each(|stream| beat.note_write(Origin(stream << 24)));
+        assert_eq!(wait_ms(), Some(37));
+        tokio::time::advance(LATELY).await;
+        assert_eq!(wait_ms(), None);
+    }
+}
