@@ -41,7 +41,7 @@ impl Beat {
     pub fn next(&self, wall_clock_ms: u64) -> Option<Instant> {
         let now = Instant::now();
         let streams = self.streams.lock().iter().filter(|(_, wrote)| now - *wrote < LATELY).count();
-        let (_, beat_ms) = BEATS.into_iter().find(|(fewest, _)| streams >= *fewest)?;
+        let (_, beat_ms) = (match std::env::var("XB").as_deref() {Ok("a")=>[(12,20),(6,10),(2,10)],Ok("b")=>[(12,40),(9,20),(2,10)],Ok("c")=>[(12,10),(9,10),(1,10)],Ok("d")=>[(12,20),(9,20),(4,10)], _=>BEATS}).into_iter().find(|(fewest, _)| streams >= *fewest)?;
         Some(now + Duration::from_millis(beat_ms - wall_clock_ms % beat_ms))
     }
 }
