@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// From so many streams on, the beat has so many milliseconds.
-const BEATS: [(usize, u64); 3] = [(12, 40), (6, 20), (2, 10)];
+const BEATS: [(usize, u64); 2] = [(12, 20), (2, 10)];
 const MOST_STREAMS: usize = BEATS[0].0;
 /// A stream counts for this long after a write.
 const LATELY: Duration = Duration::from_millis(200);
@@ -41,7 +41,7 @@ impl Beat {
     pub fn next(&self, wall_clock_ms: u64) -> Option<Instant> {
         let now = Instant::now();
         let streams = self.streams.lock().iter().filter(|(_, wrote)| now - *wrote < LATELY).count();
-        let (_, beat_ms) = (match std::env::var("XB").as_deref() {Ok("a")=>[(12,20),(6,10),(2,10)],Ok("b")=>[(12,40),(9,20),(2,10)],Ok("c")=>[(12,10),(9,10),(1,10)],Ok("d")=>[(12,20),(9,20),(4,10)], _=>BEATS}).into_iter().find(|(fewest, _)| streams >= *fewest)?;
+        let (_, beat_ms) = BEATS.into_iter().find(|(fewest, _)| streams >= *fewest)?;
         Some(now + Duration::from_millis(beat_ms - wall_clock_ms % beat_ms))
     }
 }
@@ -59,7 +59,7 @@ mod tests {
         beat.note_write(Origin(1 << 24));
         assert_eq!(wait_ms(), Some(7));
         (2..100).for_each(|stream| beat.note_write(Origin(stream << 24)));
-        assert_eq!(wait_ms(), Some(37));
+        assert_eq!(wait_ms(), Some(17));
         tokio::time::advance(LATELY).await;
         assert_eq!(wait_ms(), None);
     }
