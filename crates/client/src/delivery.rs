@@ -1,5 +1,7 @@
 //! Compresses and writes what the outbox has gathered.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::{
     StreamExt, TryStreamExt,
@@ -8,16 +10,22 @@ use futures::{
 };
 use gridvault_api::{self as api, MAX_ADDRESSES, MAX_WRITE_BYTES, NewBlock, Pace};
 use gridvault_block::Packed;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::{
+    sync::{OwnedSemaphorePermit, oneshot},
+    time::{Instant, sleep},
+};
 
 use crate::{
     Error, Result,
-    outbox::{Errand, Load, NewLeaf, NewPointer, PERMIT_BYTES},
+    outbox::{Errand, Load, NewLeaf, NewPointer, PERMIT_BYTES, PUT_OFF_FOR},
     upload::Upload,
 };
 
 /// The data in one job of compression.
 const JOB_BYTES: usize = 2 << 20;
+/// What a stream gets when it shares its gateway with some tens of others: 10 MB/s.
+const PATIENCE_FOR_A_KIB: Duration = Duration::from_micros(100);
+const ASK_EVERY: Duration = Duration::from_millis(20);
 
 /// A block on its way, and what is let go when it has arrived.
 struct Parcel {
@@ -33,16 +41,27 @@ impl Upload<'_> {
         let running = errands.try_for_each_concurrent(None, |(errand, under_way)| async move {
             match errand {
                 Errand::Deliver(load) => self.deliver(load).await?,
-                Errand::AskAgain(leaves) => {
-                    self.query(&Vec::from_iter(leaves.iter().map(|leaf| leaf.address))).await?;
-                    let missing = leaves.into_iter().filter(|leaf| self.ledger.is_undertaken(&leaf.address));
-                    missing.for_each(|leaf| self.outbox.post_leaf(leaf));
-                }
+                Errand::AskAgain { leaves, since } => self.ask_again(leaves, since).await?,
             }
             drop(under_way);
             Ok(())
         });
         running.await.expect_err("the errands never end")
+    }
+
+    /// Machines that were made from one image go through it in step, and each soon has nothing left but to wait for the
+    /// others. It does so for about as long as it would take to send the leaves itself.
+    async fn ask_again(&self, mut leaves: Vec<NewLeaf>, since: Instant) -> Result<()> {
+        loop {
+            self.query(&Vec::from_iter(leaves.iter().map(|leaf| leaf.address))).await?;
+            leaves.retain(|leaf| self.ledger.is_undertaken(&leaf.address));
+            let patience = PUT_OFF_FOR.min(PATIENCE_FOR_A_KIB * (data_bytes(&leaves) >> 10) as u32);
+            if since.elapsed() + ASK_EVERY > patience {
+                leaves.into_iter().for_each(|leaf| self.outbox.post_leaf(leaf));
+                return Ok(());
+            }
+            sleep(ASK_EVERY).await;
+        }
     }
 
     pub async fn deliver(&self, Load { leaves, mut pointers }: Load) -> Result<()> {

@@ -23,7 +23,7 @@ const LOADS_IN_WINDOW: usize = 6;
 /// So long may a block wait for others.
 const LINGER: Duration = Duration::from_millis(500);
 /// By then whoever announced a leaf has most likely written it.
-const PUT_OFF_FOR: Duration = Duration::from_millis(700);
+pub(crate) const PUT_OFF_FOR: Duration = Duration::from_millis(700);
 
 /// A leaf that has been undertaken in the ledger.
 pub(crate) struct NewLeaf {
@@ -48,7 +48,11 @@ pub(crate) struct Load {
 
 pub(crate) enum Errand {
     Deliver(Load),
-    AskAgain(Vec<NewLeaf>),
+    /// The last of them was put off at `since`.
+    AskAgain {
+        leaves: Vec<NewLeaf>,
+        since: Instant,
+    },
 }
 
 pub(crate) struct Outbox {
@@ -146,8 +150,11 @@ impl State {
             Some(due) if due <= now => self.put_off.partition_point(|(since, _)| *since + PUT_OFF_FOR <= now),
             _ => 0,
         };
-        if ripe > 0 {
-            return Some(Errand::AskAgain(self.put_off.drain(..ripe).map(|(_, leaf)| leaf).collect()));
+        if let Some(&(since, _)) = self.put_off.range(..ripe).next_back() {
+            return Some(Errand::AskAgain {
+                leaves: self.put_off.drain(..ripe).map(|(_, leaf)| leaf).collect(),
+                since,
+            });
         }
         self.due.take_if(|due| is_all || self.bytes >= load_bytes || *due <= now)?;
         self.bytes = 0;

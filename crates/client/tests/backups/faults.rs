@@ -10,10 +10,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::{
+    channel::mpsc::{UnboundedSender, unbounded},
+    future::join_all,
+};
 use gridvault_api::{self as api, Ticket};
 use gridvault_block::Epoch;
-use gridvault_client::{Error, PutOptions, Result, Stored};
+use gridvault_client::{Error, Options, PutOptions, Result, Stored};
 use tokio::{
     task::JoinHandle,
     time::{Instant, sleep},
@@ -87,6 +90,16 @@ async fn leaves_that_another_client_has_announced_are_sent_only_if_it_does_not()
         assert_eq!(stored.as_ref().unwrap().new_bytes > 8000, dies);
         assert_stored_once(&grid, stored, &data).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_go_through_the_same_new_stream_in_step_send_it_about_once() {
+    let (grid, data) = (Grid::default(), noise("image", 20_000_000));
+    grid.state().write_time = Duration::from_millis(50);
+    let options = Options { window_bytes: 12 << 20, ..Options::default() };
+    let stored = join_all((0..8).map(async |_| put(&grid.client().with_options(options), &data).await.unwrap())).await;
+    let new_bytes: u64 = stored.iter().map(|stored| stored.new_bytes).sum();
+    assert!(new_bytes < 2 * data.len() as u64, "{new_bytes}");
 }
 
 #[tokio::test(start_paused = true)]

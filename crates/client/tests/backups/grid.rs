@@ -42,6 +42,8 @@ pub struct State {
     pub held: Epoch,
     /// Writes are answered with receipts for other blocks.
     pub misnames: bool,
+    /// Before a write takes effect.
+    pub write_time: Duration,
     pub announced: BTreeSet<Address>,
     versions: u64,
     answered: BTreeMap<RequestId, Option<Root>>,
@@ -186,6 +188,8 @@ impl BlockApi for Door {
 
     async fn write(&self, blocks: Vec<NewBlock>, _: Pace) -> Result<Vec<Receipt>> {
         assert!(blocks.iter().map(NewBlock::weight).sum::<usize>() <= MAX_WRITE_BYTES);
+        let write_time = self.grid.state().write_time;
+        tokio::time::sleep(write_time).await;
         let store = |state: &mut State, block| {
             let receipt = state.store(block)?;
             Ok(if state.misnames { Receipt { address: Address([0; 32]), ..receipt } } else { receipt })
