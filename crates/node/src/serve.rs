@@ -10,7 +10,7 @@ use gridvault_wire::{
     Incoming, Request,
     access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadTokens},
     control::{Adopt, Amend, Fence, LastLook, Probe, SavedMap},
-    leader::{Announce, AskRelease, List, Locate, LookUp, Query, Renew, SmallWrite, Suspect, Write, WriteRoot},
+    leader::{Announce, AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
         Append, AskBases, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping,
         ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
@@ -66,7 +66,6 @@ impl Service for Node {
 
             Announce => |request| self.roster.get(request.0.leader)?.announce(request).await,
             Query => |request| self.roster.get(request.leader)?.query(request).await,
-            SmallWrite => |request| self.roster.get(request.0.leader)?.write(request.0).await,
             Write => |request| self.roster.get(request.leader)?.write(request).await,
             Renew => |request| self.roster.get(request.leader)?.renew(request).await,
             Locate => |request| self.roster.get(request.leader)?.locate(request).await,

@@ -8,7 +8,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Enough to keep a gateway busy.
 const AT_ONCE_BYTES: usize = 48 << 20;
-pub const SMALL_BYTES: usize = 512 << 10;
+const SMALL_BYTES: usize = 512 << 10;
 /// If those ahead are stuck, so is this write, and its client should learn that as soon as theirs do.
 const PATIENCE: Duration = Duration::from_millis(500);
 

@@ -25,7 +25,6 @@ requests! {
     47: Suspect => (), on Control;
     48: AskRelease => Release, on Background;
     49: Announce => Vec<Answer>, on Ask;
-    54: SmallWrite => Vec<Receipt>, on Ask;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,10 +44,6 @@ pub struct Write {
     pub uploads: Vec<Upload>,
     pub pace: Pace,
 }
-
-/// On a lane where it does not queue behind megabytes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SmallWrite(pub Write);
 
 /// A block whose children's receipts the gateway has found genuine. Their age is left for the chain to judge.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -24,11 +24,11 @@ use gridvault_protocol::{
     manifest::Shape,
     map::{Map, Standing},
 };
-use gridvault_wire::leader::{Announce, LookUp, Query, Renew, SmallWrite, Upload, Write, WriteRoot};
+use gridvault_wire::leader::{Announce, LookUp, Query, Renew, Upload, Write, WriteRoot};
 
 use self::route::Retries;
 pub use self::{guard::NodeGate, holds::Holds};
-use crate::{context::Context, turnstile::SMALL_BYTES};
+use crate::context::Context;
 
 /// A client is told of at most this many other gateways.
 const GATEWAYS_NAMED: usize = 32;
@@ -128,14 +128,9 @@ impl BlockApi for Gateway {
             return Err(Error::Invalid(format!("a write of {weight} bytes is over the limit of {MAX_WRITE_BYTES}")));
         }
         let timing = self.context.meter.begin(|served| &mut served.writes);
-        let (address, write) = (|upload: &Upload| upload.address, |leader, uploads| Write { leader, uploads, pace });
         let _turn = self.context.turnstile.pass(weight).await;
-        let receipts = match pace {
-            Pace::Prompt if weight <= SMALL_BYTES => {
-                self.scatter(&uploads, address, |leader, uploads| SmallWrite(write(leader, uploads))).await?
-            }
-            _ => self.scatter(&uploads, address, write).await?,
-        };
+        let receipts =
+            self.scatter(&uploads, |upload| upload.address, |leader, uploads| Write { leader, uploads, pace }).await?;
         self.hold_for(&receipts);
         timing.succeeded(receipts.iter().filter(|it| it.subtree.height == 0).map(|leaf| leaf.subtree.bytes));
         Ok(receipts)
