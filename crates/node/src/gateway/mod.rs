@@ -128,7 +128,7 @@ impl BlockApi for Gateway {
             return Err(Error::Invalid(format!("a write of {weight} bytes is over the limit of {MAX_WRITE_BYTES}")));
         }
         let timing = self.context.meter.begin(|served| &mut served.writes);
-        let _turn = self.context.turnstile.pass(weight).await;
+        let _turn = self.context.turnstile.pass(weight, pace).await;
         let receipts =
             self.scatter(&uploads, |upload| upload.address, |leader, uploads| Write { leader, uploads, pace }).await?;
         self.hold_for(&receipts);
