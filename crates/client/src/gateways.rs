@@ -16,7 +16,7 @@ const HEAD_START: Duration = Duration::from_millis(50);
 const LONGEST_LOOK: Duration = Duration::from_secs(1);
 const EXPIRED_AGAIN_WITHIN: Duration = Duration::from_secs(5);
 
-type Connect = Box<dyn Fn(&str) -> api::Result<Arc<dyn Gateway>> + Send + Sync>;
+type Connect = Arc<dyn Fn(&str) -> api::Result<Arc<dyn Gateway>> + Send + Sync>;
 
 pub(crate) struct Gateways {
     host: Arc<dyn Host>,
@@ -63,6 +63,17 @@ impl Gateways {
             looking: Default::default(),
             state: Mutex::new(State { queue: endpoints.into(), ..State::default() }),
         }
+    }
+
+    /// Another way into the same grid, which begins at the gateway `steps` after this one's, if that answers at once.
+    pub fn beside(&self, steps: usize) -> Option<Self> {
+        let state = self.state.lock();
+        let mut queue = state.queue.clone();
+        let first = queue.remove(steps)?;
+        queue.push_front(first);
+        let state = State { queue, untried: true, has_learnt: true, domain: state.domain, ..State::default() };
+        let (host, connect) = (self.host.clone(), self.connect.clone());
+        Some(Self { host, connect, looking: Default::default(), state: Mutex::new(state) })
     }
 
     /// After a move, takes the first of the next few gateways to answer. Finding out that one is dead takes over a

@@ -23,6 +23,10 @@ const BATCHES: usize = 3;
 const MOST_LEAVES_IN_BATCH: usize = 2048;
 /// The jobs of unpacking that a batch is cut into, and how many of them run ahead of the reader.
 const JOBS: usize = 8;
+/// One gateway passes on a GB a second for each of its threads, so a long restore takes turns at several. It is long if
+/// it is this many windows, beside which their connections cost little.
+const LONG_WINDOWS: u64 = 12;
+const GATEWAYS: usize = 3;
 /// Neighbouring pointer blocks that are read together.
 const POINTERS_AHEAD: usize = 64;
 
@@ -42,10 +46,10 @@ impl Client {
     pub fn get(&self, root: &Root, range: Range<u64>) -> Download {
         let range = range.start.min(root.bytes)..range.end.min(root.bytes);
         let left_bytes = range.end.saturating_sub(range.start);
-        let (jobs, receiver) = mpsc::channel(JOBS);
+        let (jobs, receiver) = mpsc::channel(knob("XK", 8) as usize);
         let top = Child { address: root.address, subtree: Subtree { height: MAX_HEIGHT, bytes: root.bytes } };
         let domain = root.domain;
-        let restore = Arc::new(Restore { session: Session::new(self), range });
+        let restore = Restore { session: Arc::new(Session::new(self)), range };
         self.host.spawn(async move {
             tokio::select! {
                 biased;
@@ -71,14 +75,21 @@ impl Client {
 impl Download {
     /// `None` only once the whole range has been returned. Safe to cancel.
     pub async fn next(&mut self) -> Result<Option<Bytes>> {
-        loop {
-            if self.left_bytes == 0 {
-                return Ok(None);
-            }
-            if let Some(bytes) = self.ready.next() {
-                self.left_bytes = self.left_bytes.saturating_sub(bytes.len() as u64);
-                return Ok(Some(bytes));
-            }
+        self.wait().await?;
+        Ok(self.ready.next().inspect(|bytes| self.left_bytes = self.left_bytes.saturating_sub(bytes.len() as u64)))
+    }
+
+    /// The same for a megabyte or so at a time, which is one system call for a reader who writes it out.
+    pub async fn next_pieces(&mut self) -> Result<Option<Vec<Bytes>>> {
+        self.wait().await?;
+        let pieces: Vec<_> = std::mem::take(&mut self.ready).collect();
+        self.left_bytes = self.left_bytes.saturating_sub(pieces.iter().map(|piece| piece.len() as u64).sum());
+        Ok(Some(pieces).filter(|pieces| !pieces.is_empty()))
+    }
+
+    /// Until something is ready, or nothing is left.
+    async fn wait(&mut self) -> Result<()> {
+        while self.left_bytes > 0 && self.ready.len() == 0 {
             if self.awaited.is_none() {
                 self.awaited = self.jobs.recv().await;
             }
@@ -87,6 +98,7 @@ impl Download {
             // What follows a failure must not be mistaken for what failed.
             self.ready = outcome.inspect_err(|_| self.jobs = mpsc::channel(1).1)?.into_iter();
         }
+        Ok(())
     }
 }
 
@@ -95,12 +107,12 @@ fn cut_short() -> Error {
 }
 
 struct Restore {
-    session: Session,
+    session: Arc<Session>,
     range: Range<u64>,
 }
 
-/// Leaves in order, and what a gateway has sent for them.
-type Batch = (Vec<Placed>, Fetched);
+/// Leaves in order, what a gateway has sent for them, and the session in which it did.
+type Batch = (Vec<Placed>, Fetched, Arc<Session>);
 
 /// A block, and where its bytes begin in the stream.
 struct Placed {
@@ -111,7 +123,7 @@ struct Placed {
 }
 
 impl Restore {
-    async fn run(self: &Arc<Self>, domain: Domain, top: Child, jobs: &mpsc::Sender<Coming<Vec<Bytes>>>) -> Result<()> {
+    async fn run(&self, domain: Domain, top: Child, jobs: &mpsc::Sender<Coming<Vec<Bytes>>>) -> Result<()> {
         if self.range.is_empty() {
             return Ok(());
         }
@@ -128,7 +140,7 @@ impl Restore {
         }
 
         let top = Placed { child: top, offset: 0, children: Some(children_of(top, &block)?) };
-        let (batches, fetched) = mpsc::channel(BATCHES - 1);
+        let (batches, fetched) = mpsc::channel(knob("XN", 3) as usize - 1);
         let walking = async move {
             if let Err(error) = self.walk(domain, top, &batches).await {
                 // In its turn, so that the reader still gets all that lies before it.
@@ -140,11 +152,20 @@ impl Restore {
     }
 
     fn batch_bytes(&self) -> u64 {
-        (self.session.client.options.window_bytes / BATCHES) as u64
+        knob("XB", 12) << 20
     }
 
-    async fn walk(self: &Arc<Self>, domain: Domain, top: Placed, batches: &mpsc::Sender<Coming<Batch>>) -> Result<()> {
+    /// Those that take turns at the batches.
+    fn sessions(&self) -> Vec<Arc<Session>> {
+        let is_long =
+            self.range.end - self.range.start >= LONG_WINDOWS * self.session.client.options.window_bytes as u64;
+        let others = (1..knob("XG", 3) as usize).filter(|_| is_long).filter_map(|steps| self.session.beside(steps));
+        [self.session.clone()].into_iter().chain(others.map(Arc::new)).collect()
+    }
+
+    async fn walk(&self, domain: Domain, top: Placed, batches: &mpsc::Sender<Coming<Batch>>) -> Result<()> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
+        let mut sessions = self.sessions();
         // What is still to be visited, the next on top.
         let mut stack = vec![top];
         while let Some(next) = stack.pop() {
@@ -158,10 +179,11 @@ impl Restore {
                 batch.push(next);
                 if bytes >= self.batch_bytes() || batch.len() == MOST_LEAVES_IN_BATCH || stack.is_empty() {
                     let Ok(room) = batches.reserve().await else { break };
-                    let (restore, leaves) = (self.clone(), std::mem::take(&mut batch));
+                    let (session, leaves) = (sessions[0].clone(), std::mem::take(&mut batch));
+                    sessions.rotate_left(1);
                     room.send(self.start(async move {
-                        let fetched = fetch(&restore.session, &wanted(&leaves)).await?;
-                        Ok((leaves, fetched))
+                        let fetched = fetch(&session, &wanted(&leaves)).await?;
+                        Ok((leaves, fetched, session))
                     }));
                     bytes = 0;
                 }
@@ -194,26 +216,26 @@ impl Restore {
     }
 
     async fn unpack(
-        self: &Arc<Self>,
+        &self,
         domain: Domain,
         mut batches: mpsc::Receiver<Coming<Batch>>,
         jobs: &mpsc::Sender<Coming<Vec<Bytes>>>,
     ) -> Result<()> {
         while let Some(batch) = batches.recv().await {
-            let (leaves, fetched) = batch.await?;
+            let (leaves, fetched, session) = batch.await?;
             let mut leaves = leaves.into_iter().peekable();
             while leaves.peek().is_some() {
                 let Ok(room) = jobs.reserve().await else { return Ok(()) };
                 let (mut job, mut bytes) = (Vec::new(), 0);
-                while let Some(leaf) = leaves.next_if(|_| bytes <= self.batch_bytes() / JOBS as u64) {
+                while let Some(leaf) = leaves.next_if(|_| bytes <= knob("XJ", 1536) << 10) {
                     bytes += leaf.child.subtree.bytes;
                     job.push(leaf);
                 }
-                let (restore, wanted) = (self.clone(), wanted(&job));
-                let checking = fetched.check(&self.session, domain, &wanted);
+                let (session, range, wanted) = (session.clone(), self.range.clone(), wanted(&job));
+                let checking = fetched.check(&session, domain, &wanted);
                 room.send(Box::pin(async move {
-                    let blocks = checking.or_read_again(&restore.session, domain, &wanted).await?;
-                    job.iter().zip(&blocks).map(|(leaf, block)| trim(leaf, block, &restore.range)).collect()
+                    let blocks = checking.or_read_again(&session, domain, &wanted).await?;
+                    job.iter().zip(&blocks).map(|(leaf, block)| trim(leaf, block, &range)).collect()
                 }));
             }
         }
@@ -246,4 +268,9 @@ fn trim(leaf: &Placed, block: &Block, range: &Range<u64>) -> Result<Bytes> {
     }
     let [start, end] = [range.start, range.end].map(|place| place.saturating_sub(leaf.offset).min(length) as usize);
     Ok(block.data.slice(start..end))
+}
+
+fn knob(name: &'static str, usual: u64) -> u64 {
+    static K: [std::sync::OnceLock<u64>; 26] = [const { std::sync::OnceLock::new() }; 26];
+    *K[(name.as_bytes()[1] - b'A') as usize].get_or_init(|| std::env::var(name).map_or(usual, |it| it.parse().unwrap()))
 }

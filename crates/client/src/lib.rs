@@ -77,7 +77,7 @@ impl Client {
         connect: impl Fn(&str) -> gridvault_api::Result<Arc<dyn Gateway>> + Send + Sync + 'static,
         options: Options,
     ) -> Self {
-        let gateways = Arc::new(Gateways::new(host.clone(), endpoints, Box::new(connect)));
+        let gateways = Arc::new(Gateways::new(host.clone(), endpoints, Arc::new(connect)));
         Self { host, gateways, options }
     }
 

@@ -35,6 +35,12 @@ impl Session {
         Self { client: client.clone(), successes: Counter::default(), longest_wait_us: Counter::default() }
     }
 
+    /// See [`Gateways::beside`](crate::gateways::Gateways::beside).
+    pub fn beside(&self, steps: usize) -> Option<Self> {
+        let gateways = Arc::new(self.client.gateways.beside(steps)?);
+        Some(Self::new(&Client { gateways, ..self.client.clone() }))
+    }
+
     /// Repeats `attempt` until it succeeds, fails for good, or the timeout passes without progress.
     pub async fn call<T, F>(&self, mut attempt: impl FnMut(Arc<dyn Gateway>) -> F) -> Result<T>
     where

@@ -72,10 +72,11 @@ impl Command {
             Self::Bench(command) => command.run(grid),
             Self::Client(command) => {
                 allocator::tune_for_streaming();
-                // A put's work is in its jobs. More threads for the rest would only wake one another.
-                let is_put = matches!(command, commands::Command::Put(_) | commands::Command::Backup(_));
+                // A stream's work is in its jobs. More threads for the rest would only wake one another.
+                use commands::Command::{Backup, Get, Put};
+                let is_stream = matches!(command, Put(_) | Backup(_) | Get(_));
                 block_on_with(
-                    if is_put { Builder::new_current_thread() } else { Builder::new_multi_thread() },
+                    if is_stream { Builder::new_current_thread() } else { Builder::new_multi_thread() },
                     command.run(grid),
                 )
             }

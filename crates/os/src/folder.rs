@@ -4,25 +4,27 @@ use std::{
     collections::HashSet,
     fs::{self, File, TryLockError},
     io::{self, ErrorKind},
-    ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{Arc, OnceLock, atomic::Ordering::SeqCst},
     time::{Duration, Instant},
 };
 
-use gridvault_platform::{Files, Space};
+use gridvault_platform::{Files, Reach, Space, Stretch};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
     open_files::{OpenFile, OpenFiles},
     reading::{fill, prefetch},
+    shelf::Shelf,
 };
 
 /// A process that has just been killed holds its lock for a moment longer.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 /// A longer read is first cut down to the file's length, so that a wild one allocates nothing.
 const PLAUSIBLE_READ_BYTES: usize = 1 << 20;
+/// Kept open by one scattered read.
+const FILES_AT_ONCE: usize = 128;
 
 pub(crate) struct Folder {
     root: PathBuf,
@@ -32,6 +34,7 @@ pub(crate) struct Folder {
     /// pruned between being made and getting its file, and a file is not cached under a name that it has just lost.
     names: RwLock<()>,
     open: OpenFiles,
+    shelf: Shelf,
     /// Subfolders whose own names are known to be durable.
     synced_folders: Mutex<HashSet<PathBuf>>,
     /// The first failure of a sync. It fails all later ones, since the kernel has dropped what it could not write.
@@ -55,8 +58,8 @@ impl Folder {
                 _ => return Err(io::Error::new(ErrorKind::ResourceBusy, "another process is using the folder")),
             }
         }
-        let (names, open, synced_folders, sync_failure) = Default::default();
-        Ok(Self { root, locked, names, open, synced_folders, sync_failure })
+        let (names, open, shelf, synced_folders, sync_failure) = Default::default();
+        Ok(Self { root, locked, names, open, shelf, synced_folders, sync_failure })
     }
 
     fn path(&self, name: &str) -> io::Result<PathBuf> {
@@ -114,7 +117,7 @@ impl Folder {
     fn change(&self, name: &str, change: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
         let open = self.file(name, true)?;
         let outcome = change(&open.file);
-        open.dirty.store(true, SeqCst);
+        open.note_a_change();
         outcome
     }
 
@@ -198,12 +201,25 @@ impl Files for Folder {
         Ok(bytes)
     }
 
-    fn read_into(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        fill(&self.file(name, false)?.file, offset, buffer)
-    }
-
-    fn prefetch(&self, name: &str, stretches: &[Range<u64>]) -> usize {
-        self.file(name, false).map_or(0, |open| prefetch(&open.file, stretches))
+    fn read_scattered(&self, files: &mut [(String, Vec<Stretch>)], reach: Reach) -> usize {
+        let mut reads = 0;
+        for files in files.chunks_mut(FILES_AT_ONCE) {
+            let mut opened = Vec::new();
+            for (name, stretches) in files {
+                match self.file(name, false) {
+                    Ok(open) => opened.push((open, &mut stretches[..])),
+                    Err(error) => stretches.iter_mut().for_each(|it| it.outcome = Some(Err(error.kind().into()))),
+                }
+            }
+            reads += if reach == Reach::Around { self.shelf.read(&mut opened) } else { 0 };
+            reads += opened.iter().map(|(open, stretches)| prefetch(&open.file, stretches, reach)).sum::<usize>();
+            for (open, stretches) in opened {
+                for Stretch { offset, buffer, outcome } in stretches {
+                    outcome.get_or_insert_with(|| fill(&open.file, *offset, buffer));
+                }
+            }
+        }
+        reads
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

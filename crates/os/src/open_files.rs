@@ -2,8 +2,8 @@ use std::{
     collections::HashMap,
     fs::File,
     sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -18,9 +18,29 @@ pub(crate) struct OpenFile {
     /// Whether its name is known to be durable. Locked for the whole of a sync, because the kernel reports a failure
     /// to only one of several syncs that overlap.
     pub name_synced: Mutex<bool>,
+    /// A second descriptor, which reads past the kernel's cache, if the file system allows that.
+    pub direct: OnceLock<Option<File>>,
+    version: AtomicU64,
 }
 
-/// The files of a folder that were used last. A file that is in use is never closed, so a name has one descriptor.
+impl OpenFile {
+    /// Names its bytes as they are now. No other file has it, nor will this one once it has changed.
+    pub fn version(&self) -> u64 {
+        self.version.load(SeqCst)
+    }
+
+    pub fn note_a_change(&self) {
+        self.dirty.store(true, SeqCst);
+        self.version.store(new_version(), SeqCst);
+    }
+}
+
+fn new_version() -> u64 {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    NEXT.fetch_add(1, SeqCst)
+}
+
+/// The files of a folder that were used last. A file that is in use is never closed, so a name has one entry.
 #[derive(Default)]
 pub(crate) struct OpenFiles(Mutex<Table>);
 
@@ -42,7 +62,8 @@ impl OpenFiles {
 
     /// Returns the file that is already there, if another thread was quicker.
     pub fn insert(&self, name: &str, file: File) -> Arc<OpenFile> {
-        let file = Arc::new(OpenFile { file, dirty: false.into(), name_synced: false.into() });
+        let (dirty, name_synced, direct) = Default::default();
+        let file = Arc::new(OpenFile { file, dirty, name_synced, direct, version: new_version().into() });
         let Table { files, now } = &mut *self.0.lock();
         files.entry(name.into()).or_insert((file, *now)).0.clone()
     }

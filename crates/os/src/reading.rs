@@ -1,14 +1,26 @@
-//! Reading an open file, through the kernel's cache.
+//! Reading open files through the kernel's cache.
+//!
+//! A hard disk passes over a megabyte in the time of one seek, so it is asked for long stretches, all at once, and the
+//! cache keeps them. Only the bytes that are wanted are copied out of that.
 
 use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
 
+use gridvault_platform::{Reach, Stretch};
 use nix::{
     fcntl::{PosixFadviseAdvice, posix_fadvise},
     sys::resource::{UsageWho, getrusage},
 };
 
+use crate::kernel::{HUGE_PAGE_BYTES, load_huge_pages};
+
 /// The kernel ignores what goes beyond one request to the device, which is seldom less than this.
 const MOST_ADVISED_BYTES: u64 = 1 << 20;
+/// Stretches this close together are one request to the disk.
+const MAX_GAP_BYTES: u64 = 256 << 10;
+/// A restore reads whole extents of at least this size, which takes a hard disk a sixth longer than one fragment.
+const EXTENT_BYTES: u64 = 256 << 10;
+/// A few fragments.
+const MUCH_BYTES: u64 = 16 << 10;
 
 /// Fills less than all of `buffer` only at the end of the file.
 pub(crate) fn fill(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
@@ -24,17 +36,52 @@ pub(crate) fn fill(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<us
     Ok(filled)
 }
 
-/// Does not wait, so the device sees all the stretches at once and can order them. Returns how many went to it.
-pub(crate) fn prefetch(file: &File, stretches: &[Range<u64>]) -> usize {
+/// Brings the stretches that have not been read into the cache, or starts to. Returns how many requests that took.
+pub(crate) fn prefetch(file: &File, stretches: &[Stretch], reach: Reach) -> usize {
+    let unread: Vec<_> = stretches.iter().filter(|it| it.outcome.is_none()).map(Stretch::range).collect();
+    if unread.is_empty() {
+        return 0;
+    }
     let sectors_read = || getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |usage| usage.block_reads());
-    let mut sectors = sectors_read();
-    let went_to_the_device = |stretch: &&Range<u64>| {
-        for start in (stretch.start..stretch.end).step_by(MOST_ADVISED_BYTES as usize) {
-            let length = MOST_ADVISED_BYTES.min(stretch.end - start);
-            // Only advice: the read that follows meets any failure.
-            let _ = posix_fadvise(file, start as i64, length as i64, PosixFadviseAdvice::POSIX_FADV_WILLNEED);
+    let (mut sectors, unit) = (sectors_read(), unit(&unread, reach));
+    let went_to_the_device = |request: &Range<u64>| {
+        if unit != HUGE_PAGE_BYTES || load_huge_pages(file, request.clone()).is_err() {
+            advise(file, request.clone());
         }
         std::mem::replace(&mut sectors, sectors_read()) != sectors
     };
-    stretches.iter().filter(went_to_the_device).count()
+    requests(&unread, unit).into_iter().filter(went_to_the_device).count()
+}
+
+/// It does not wait, so the device sees all the requests at once and can order them.
+fn advise(file: &File, request: Range<u64>) {
+    for start in request.clone().step_by(MOST_ADVISED_BYTES as usize) {
+        let length = MOST_ADVISED_BYTES.min(request.end - start);
+        // Only advice: the read that follows meets any failure.
+        let _ = posix_fadvise(file, start as i64, length as i64, PosixFadviseAdvice::POSIX_FADV_WILLNEED);
+    }
+}
+
+/// In what units to read a file of which these ranges are wanted. The more of it that one request of a restore wants,
+/// the likelier the next ones are to want the rest.
+fn unit(wanted: &[Range<u64>], reach: Reach) -> u64 {
+    match (reach, wanted) {
+        (Reach::Exact, _) => 1,
+        _ if crate::knob("XU", 1) == 0 => EXTENT_BYTES,
+        (Reach::Around, [only]) if only.end - only.start < MUCH_BYTES && crate::knob("XU", 1) == 1 => EXTENT_BYTES,
+        (Reach::Around, _) => HUGE_PAGE_BYTES,
+    }
+}
+
+/// What to ask of the disk for these ranges, which are in order.
+fn requests(wanted: &[Range<u64>], unit: u64) -> Vec<Range<u64>> {
+    let mut requests = Vec::<Range<u64>>::new();
+    for range in wanted {
+        let range = range.start / unit * unit..range.end.next_multiple_of(unit);
+        match requests.last_mut() {
+            Some(last) if range.start < last.end + MAX_GAP_BYTES => last.end = last.end.max(range.end),
+            _ => requests.push(range),
+        }
+    }
+    requests
 }

@@ -1,5 +1,6 @@
 use std::{io, ops::Range, sync::Arc};
 
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::{Job, host::outcome};
@@ -35,16 +36,16 @@ pub trait Files: Send + Sync {
     /// Fewer bytes than asked for only at the end of the file.
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
-    /// The same into a buffer. Returns how much of it was filled.
-    fn read_into(&self, name: &str, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        let bytes = self.read(name, offset, buffer.len())?;
-        buffer[..bytes.len()].copy_from_slice(&bytes);
-        Ok(bytes.len())
-    }
-
-    /// Starts to read these stretches into a cache, if there is one. Returns how many of them it did not have.
-    fn prefetch(&self, _name: &str, stretches: &[Range<u64>]) -> usize {
-        stretches.len()
+    /// Reads many stretches, which are in order within each file, in whatever way suits the disk. Each gets its outcome.
+    /// Returns how many reads it took, leaving out those that a cache answered.
+    fn read_scattered(&self, files: &mut [(String, Vec<Stretch>)], _reach: Reach) -> usize {
+        for (name, stretches) in files.iter_mut() {
+            for Stretch { offset, buffer, outcome } in stretches {
+                let read = self.read(name, *offset, buffer.len());
+                *outcome = Some(read.inspect(|bytes| buffer[..bytes.len()].copy_from_slice(bytes)).map(|it| it.len()));
+            }
+        }
+        files.iter().map(|(_, stretches)| stretches.len()).sum()
     }
 
     /// Creates the file if need be. A gap reads as zeros.
@@ -73,6 +74,27 @@ pub trait Files: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
 
     fn space(&self) -> io::Result<Space>;
+}
+
+/// A part of a file that is wanted.
+pub struct Stretch<'a> {
+    pub offset: u64,
+    pub buffer: &'a mut [u8],
+    /// Once it has been read: how much of the buffer was filled, which is less than all only at the end of the file.
+    pub outcome: Option<io::Result<usize>>,
+}
+
+impl Stretch<'_> {
+    pub fn range(&self) -> Range<u64> {
+        self.offset..self.offset + self.buffer.len() as u64
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    Exact,
+    /// It is part of a restore, which is likely to come back for what lies around each stretch.
+    Around,
 }
 
 /// Of the file system, which may be shared with others.

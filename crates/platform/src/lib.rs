@@ -11,7 +11,7 @@ mod version;
 
 use std::sync::Arc;
 
-pub use disk::{Disk, Files, Space};
+pub use disk::{Disk, Files, Reach, Space, Stretch};
 pub use host::{Host, ProcessUsage};
 pub use network::{Endpoint, Lane, MAX_MESSAGE_BYTES, Network, Service, Unreachable};
 pub use registry::{Registry, RegistryError, Revision};

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use gridvault_api::Pace;
 use gridvault_block::{Address, Domain};
+pub use gridvault_platform::Reach;
 use gridvault_protocol::{
     checkpoint::Checkpoint,
     locate::Whereabouts,
@@ -189,13 +190,6 @@ impl Piece {
     pub fn range(&self) -> Range<u64> {
         u64::from(self.offset)..u64::from(self.offset) + u64::from(self.length)
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Reach {
-    Exact,
-    /// It is part of a restore, which is likely to come back for what lies around each piece.
-    Around,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

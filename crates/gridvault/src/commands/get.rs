@@ -1,6 +1,6 @@
 use std::{
     fs::{self, File, Permissions},
-    io::{self, Write},
+    io::{self, IoSlice, Write},
     ops::Range,
     os::{fd::AsFd, unix::fs::PermissionsExt},
     path::{Path, PathBuf},
@@ -9,8 +9,10 @@ use std::{
 };
 
 use anyhow::{Context, bail};
+use bytes::Bytes;
 use gridvault_api::{Error, Key, Version};
 use gridvault_client::{Client, Download};
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use tempfile::TempPath;
 use tokio::{
     runtime::Handle,
@@ -19,6 +21,8 @@ use tokio::{
 };
 
 use super::console::{self, named, note, pace};
+
+const FLUSH_EVERY_BYTES: u64 = 16 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,7 +52,7 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
     let download = client.get(&root, range);
     let restored = match args.file.filter(|path| path != "-") {
         Some(path) => to_file(download, bytes, &path).await,
-        None => copy(download, bytes, io::stdout().as_fd().try_clone_to_owned()?.into()).await.map(drop),
+        None => copy(download, bytes, io::stdout().as_fd().try_clone_to_owned()?.into(), false).await.map(drop),
     };
     restored.with_context(|| format!("cannot restore {}", named(&root)))?;
     note(format_args!("Restored {}: {}", named(&root), pace(bytes, started.elapsed())));
@@ -61,7 +65,7 @@ async fn to_file(download: Download, bytes: u64, path: &Path) -> anyhow::Result<
     if old.as_ref().is_some_and(|old| !old.is_file()) {
         // A device or a pipe is there to be written to, not to be replaced.
         let file = File::options().write(true).open(path).with_context(cannot_write)?;
-        return copy(download, bytes, file).await.map(drop);
+        return copy(download, bytes, file, false).await.map(drop);
     }
     // Through a link, to the file that it names.
     let target = fs::canonicalize(path).or_else(|_| std::path::absolute(path)).with_context(cannot_write)?;
@@ -69,7 +73,7 @@ async fn to_file(download: Download, bytes: u64, path: &Path) -> anyhow::Result<
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let (file, partial) = partial_file(folder, old.map(|old| old.permissions())).with_context(cannot_write)?;
     let file = tokio::select! {
-        file = copy(download, bytes, file) => file?,
+        file = copy(download, bytes, file, true) => file?,
         // Returning removes the partial file.
         _ = interrupt.recv() => bail!("interrupted"),
         _ = terminate.recv() => bail!("terminated"),
@@ -85,18 +89,43 @@ fn partial_file(folder: &Path, permissions: Option<Permissions>) -> io::Result<(
     Ok(builder.prefix(".gridvault-").suffix(".partial").permissions(permissions).tempfile_in(folder)?.into_parts())
 }
 
-async fn copy(mut download: Download, bytes: u64, mut file: File) -> anyhow::Result<File> {
+async fn copy(mut download: Download, bytes: u64, mut file: File, will_sync: bool) -> anyhow::Result<File> {
     console::widen_pipe(&file);
     let runtime = Handle::current();
     let bar = console::bar(Some(bytes));
     let copying = spawn_blocking(move || {
-        while let Some(bytes) = runtime.block_on(download.next())? {
-            file.write_all(&bytes).context("cannot write it out")?;
-            bar.inc(bytes.len() as u64);
+        let (mut written, mut flushed) = (0, 0);
+        while let Some(pieces) = runtime.block_on(download.next_pieces())? {
+            written += write_all(&mut file, &pieces).context("cannot write it out")?;
+            bar.set_position(written);
+            if will_sync && written - flushed >= FLUSH_EVERY_BYTES {
+                start_flushing(&file, std::mem::replace(&mut flushed, written)..written);
+            }
         }
         Ok(file)
     });
     copying.await?
+}
+
+/// Returns their length.
+fn write_all(file: &mut File, pieces: &[Bytes]) -> io::Result<u64> {
+    let mut slices: Vec<_> = pieces.iter().filter(|piece| !piece.is_empty()).map(|piece| IoSlice::new(piece)).collect();
+    let mut unwritten = &mut slices[..];
+    while !unwritten.is_empty() {
+        match file.write_vectored(unwritten) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Ok(bytes) => IoSlice::advance_slices(&mut unwritten, bytes),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(pieces.iter().map(|piece| piece.len() as u64).sum())
+}
+
+/// So that the disk works alongside the restore, and not after it. Only advice: the sync meets any failure.
+fn start_flushing(file: &File, range: Range<u64>) {
+    let (start, length) = (range.start as i64, (range.end - range.start) as i64);
+    let _ = posix_fadvise(file, start, length, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

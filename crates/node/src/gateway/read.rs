@@ -13,7 +13,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     leader::{Locate, Located},
-    peer::{Find, Reach},
+    peer::{Find, Ping, Reach},
 };
 
 use super::{
@@ -26,6 +26,8 @@ use crate::gather::{Purpose, Shortfall, gather, gather_many, seats};
 const WINDOW: usize = 512;
 /// A read of this many blocks is taken for part of a restore.
 const RESTORE_BLOCKS: usize = 32;
+/// A leader has this long to answer, and then as long again for a ping.
+const FROZEN_AFTER: Duration = Duration::from_millis(200);
 const FIND_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Gateway {
@@ -79,7 +81,12 @@ impl Gateway {
         if shunned && let Some(found) = self.find(supernode, &addresses).await {
             return Ok(found);
         }
-        match self.locate_at_leader(supernode, &addresses, false).await {
+        let located = tokio::select! {
+            biased;
+            located = self.locate_at_leader(supernode, &addresses, false) => located,
+            Some(found) = self.find_if_frozen(supernode, &addresses), if !shunned => return Ok(found),
+        };
+        match located {
             Ok(located) => Ok(located.into_iter().map(|located| located.whereabouts).collect()),
             Err(error @ Error::Unavailable(_)) if !shunned => self.find(supernode, &addresses).await.ok_or(error),
             Err(error) => Err(error),
@@ -98,6 +105,17 @@ impl Gateway {
             located.ok_or_else(|| Error::NotFound(format!("there is no block {address}")))
         };
         located.into_iter().zip(addresses).map(found).collect()
+    }
+
+    /// Long before a leader is given up, its peers can be asked as well. That costs them reads, so one that is only
+    /// busy is waited for.
+    async fn find_if_frozen(&self, supernode: &Supernode, addresses: &[Address]) -> Option<Vec<Whereabouts>> {
+        let ((node, _), patience) = (supernode.leader()?, self.context.stretched(FROZEN_AFTER));
+        tokio::time::sleep(patience).await;
+        self.context.ask(node, &Ping, patience).await.err()?;
+        gridvault_protocol::mark("a hedged search");
+        self.context.shunned.add(node);
+        self.find(supernode, addresses).await
     }
 
     /// R7: with no leader, from the disks of its peers. One that is behind may not know a block, so others are tried.

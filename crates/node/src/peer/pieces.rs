@@ -1,12 +1,9 @@
-//! Reading fragments out of containers, with few seeks and few copies.
-//!
-//! The two are kept apart. A hard disk passes over a megabyte in the time of one seek, so it is asked for long
-//! stretches, all at once, and the kernel's cache keeps them. Only the bytes that are wanted are copied out of that.
+//! Reading fragments out of containers: all that one request wants at once, and straight into its reply.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use gridvault_platform::MAX_MESSAGE_BYTES;
+use gridvault_platform::{MAX_MESSAGE_BYTES, Stretch};
 use gridvault_protocol::{manifest::Location, prefix::Prefix};
 use gridvault_wire::{
     Fault,
@@ -19,11 +16,6 @@ use crate::{
     context::within,
     store::{FileName, Volume},
 };
-
-/// Pieces this close together are one request to the disk.
-const MAX_GAP_BYTES: u64 = 256 << 10;
-/// A restore reads whole extents of this size, which takes a hard disk a sixth longer than one fragment.
-const EXTENT_BYTES: u64 = 256 << 10;
 
 /// Each can keep a hard disk busy for a second. More would not be faster, and would take the threads that writes need.
 const RESTORES_AT_ONCE: usize = 4;
@@ -60,42 +52,40 @@ fn by_file(volume: &Volume, pieces: &[Piece]) -> Vec<(FileName, Wanted)> {
     order.chunk_by(|(_, a), (_, b)| file_of(a) == file_of(b)).filter_map(in_one_file).collect()
 }
 
-/// Groups neighbours that are no more than `gap` apart, and gives the stretch that each group covers.
-fn groups(wanted: &Wanted, gap: u64) -> impl Iterator<Item = (Range<u64>, &[(usize, Range<u64>)])> {
-    wanted.chunk_by(move |(_, a), (_, b)| b.start <= a.end + gap).map(|group| {
-        let start = group[0].1.start;
-        (start..group.iter().map(|(_, range)| range.end).fold(start, u64::max), group)
+/// Groups the pieces that touch, and gives the stretch that each group covers.
+fn runs(wanted: &Wanted) -> impl Iterator<Item = (Range<u64>, &[(usize, Range<u64>)])> {
+    wanted.chunk_by(|(_, a), (_, b)| b.start <= a.end).map(|run| {
+        let start = run[0].1.start;
+        (start..run.iter().map(|(_, range)| range.end).fold(start, u64::max), run)
     })
 }
 
 /// What the disk fails to read comes back empty, like any other bad fragment.
 fn read_pieces(volume: &Volume, pieces: &[Piece], reach: Reach) -> Pieces {
     let files = by_file(volume, pieces);
-    let unit = if reach == Reach::Around { EXTENT_BYTES } else { 1 };
-    for (file, wanted) in &files {
-        let widen = |(Range { start, end }, _)| start / unit * unit..u64::next_multiple_of(end, unit);
-        volume.prefetch(*file, groups(wanted, MAX_GAP_BYTES).map(widen));
-    }
+    let all_runs = || files.iter().flat_map(|(_, wanted)| runs(wanted));
+    let length = |stretch: &Range<u64>| (stretch.end - stretch.start) as usize;
+    let mut bytes = vec![0; all_runs().map(|(stretch, _)| length(&stretch)).sum()];
+    let mut rest = &mut bytes[..];
+    let mut next = |(stretch, _): (Range<u64>, _)| {
+        Some(Stretch { offset: stretch.start, buffer: rest.split_off_mut(..length(&stretch))?, outcome: None })
+    };
+    let mut reads: Vec<(_, Vec<_>)> =
+        files.iter().map(|(file, wanted)| (file.to_string(), runs(wanted).filter_map(&mut next).collect())).collect();
+    volume.read_scattered(&mut reads, reach);
 
-    let stretches = files.iter().flat_map(|(_, wanted)| groups(wanted, 0));
-    let mut bytes = vec![0; stretches.map(|(stretch, _)| (stretch.end - stretch.start) as usize).sum()];
     let (mut places, mut filled) = (vec![None; pieces.len()], 0);
-    for (file, wanted) in &files {
-        let read = volume.reader(*file);
-        for (stretch, group) in groups(wanted, 0) {
-            let place = |offset: u64| (filled as u64 + offset - stretch.start) as u32;
-            let end = place(stretch.end) as usize;
-            let outcome = read(stretch.start, &mut bytes[filled..end]);
-            for (index, range) in group {
-                places[*index] = match outcome {
-                    Ok(count) => {
-                        (range.end <= stretch.start + count as u64).then(|| place(range.start)..place(range.end))
-                    }
-                    Err(_) => Some(0..0),
-                };
-            }
-            filled = end;
+    for ((stretch, run), read) in all_runs().zip(reads.into_iter().flat_map(|(_, stretches)| stretches)) {
+        let place = |offset: u64| (filled + offset - stretch.start) as u32;
+        for (index, range) in run {
+            places[*index] = match read.outcome {
+                Some(Ok(count)) => {
+                    (range.end <= stretch.start + count as u64).then(|| place(range.start)..place(range.end))
+                }
+                _ => Some(0..0),
+            };
         }
+        filled += stretch.end - stretch.start;
     }
     Pieces { places, bytes: bytes.into() }
 }

@@ -3,14 +3,13 @@
 use std::{
     collections::BTreeMap,
     io,
-    ops::Range,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
-use gridvault_platform::{Files, Space};
+use gridvault_platform::{Files, Reach, Space, Stretch};
 use gridvault_protocol::{manifest::ContainerId, prefix::Prefix};
 use parking_lot::Mutex;
 
@@ -138,16 +137,9 @@ impl Volume {
         self.files.read(&name.to_string(), offset, length)
     }
 
-    /// Has the disk start on these stretches. Each counts as a read, unless it was in the cache.
-    pub fn prefetch(&self, name: FileName, stretches: impl Iterator<Item = Range<u64>>) {
-        let reads = self.files.prefetch(&name.to_string(), &stretches.collect::<Vec<_>>());
-        self.counters.reads.fetch_add(reads as u64, Relaxed);
-    }
-
-    /// For copying out what has been prefetched.
-    pub fn reader(&self, name: FileName) -> impl Fn(u64, &mut [u8]) -> io::Result<usize> {
-        let name = name.to_string();
-        move |offset, buffer| self.files.read_into(&name, offset, buffer)
+    /// See [`Files::read_scattered`].
+    pub fn read_scattered(&self, files: &mut [(String, Vec<Stretch>)], reach: Reach) {
+        self.counters.reads.fetch_add(self.files.read_scattered(files, reach) as u64, Relaxed);
     }
 
     /// Nothing, if there is no such file.

@@ -14,7 +14,7 @@ use super::lanes::{self, LANES};
 const MAGIC: [u8; 7] = *b"gvpeer\0";
 const VERSION: u8 = 1;
 /// A length is believed only this far. Beyond it, the buffer grows as the bytes really arrive.
-const FIRST_BUFFER_BYTES: usize = 256 << 10;
+const FIRST_BUFFER_BYTES: usize = 1 << 20;
 const GROWTH: usize = 8;
 
 pub struct Frame {

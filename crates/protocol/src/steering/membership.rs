@@ -6,7 +6,7 @@ use gridvault_block::{Epoch, ReceiptKey};
 
 use super::{Layout, Outlook, layout::order, preview::settle_at_once};
 use crate::{
-    SLOTS,
+    QUORUM, SLOTS,
     map::{
         Collection, GridId, Holder, Map, Member, NodeId, Position, Scrub, Settings, Slot, Standing, Supernode, Term,
     },
@@ -62,6 +62,7 @@ pub fn form(
     let outlook = Outlook::new(&map, reports.iter().map(|(node, report)| (node, *report)));
 
     let mut layout = Layout::new(&map, &outlook);
+    let mut surplus = BTreeMap::<Holder, i32>::new();
     let mut prefixes = vec![Prefix::ALL];
     while prefixes.len() < map.settings.supernodes_for(map.nodes.len()) {
         prefixes = prefixes.into_iter().filter_map(Prefix::children).flatten().collect();
@@ -71,6 +72,11 @@ pub fn form(
         while owners.len() < SLOTS {
             let vacancy = layout.vacancy_beside(owners.iter().map(|owner| owner.node));
             owners.push(layout.choose(&vacancy, prefix, |_, disk| disk.counts.then_some(()))?);
+        }
+        // Restores read the first nine slots, so every disk should have its share of those.
+        owners.sort_by_key(|owner| surplus.get(owner).copied().unwrap_or(0));
+        for (index, owner) in owners.iter().enumerate() {
+            *surplus.entry(*owner).or_default() += if index < QUORUM { SLOTS as i32 } else { 0 } - QUORUM as i32;
         }
         let leader = (0..SLOTS).min_by_key(|index| order(layout.leads(owners[*index].node)))? as u8;
         let slot = |owner| Slot { owner, mount: outlook.mount(owner), formers: Vec::new(), home: None };

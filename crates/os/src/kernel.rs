@@ -1,0 +1,89 @@
+//! The calls into Linux that make a restore cheap, and have no safe wrappers. Any of them may fail, at a cost in speed.
+
+#![allow(unsafe_code)]
+
+use std::{
+    cell::RefCell,
+    fs::File,
+    io,
+    mem::ManuallyDrop,
+    ops::Range,
+    os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
+};
+
+use io_uring::{IoUring, opcode, types::Fd};
+use memmap2::{Advice, MmapMut, MmapOptions};
+use nix::libc;
+
+pub(crate) const MOST_READS: usize = 64;
+pub(crate) const HUGE_PAGE_BYTES: u64 = 2 << 20;
+
+thread_local! {
+    static RING: RefCell<Option<IoUring>> = const { RefCell::new(None) };
+}
+
+/// Its offset and its place in memory must be whole pages.
+pub(crate) struct Read<'a> {
+    pub file: &'a File,
+    pub offset: u64,
+    pub into: Range<usize>,
+}
+
+/// Makes up to [`MOST_READS`] with one system call, for a sixth of the CPU that they would take one by one.
+/// Returns the memory, and how many bytes each read got, which for one that failed is none.
+pub(crate) fn read_all(memory: MmapMut, reads: &[Read]) -> io::Result<(MmapMut, Vec<usize>)> {
+    let mut ring = RING.take().map_or_else(new_ring, Ok)?;
+    // From here on it is leaked, unless every read is seen to end.
+    let mut memory = ManuallyDrop::new(memory);
+    for (read, number) in reads.iter().zip(0..) {
+        let into = &mut memory[read.into.clone()];
+        let entry = opcode::Read::new(Fd(read.file.as_raw_fd()), into.as_mut_ptr(), into.len() as u32);
+        // SAFETY: the memory is neither touched nor unmapped before the read has ended.
+        unsafe { ring.submission().push(&entry.offset(read.offset).build().user_data(number)) }
+            .map_err(io::Error::other)?;
+    }
+    let (mut counts, mut left) = (vec![0; reads.len()], reads.len());
+    while left > 0 {
+        match ring.submit_and_wait(left) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        for ended in ring.completion() {
+            counts[ended.user_data() as usize] = ended.result().max(0) as usize;
+            left -= 1;
+        }
+    }
+    RING.set(Some(ring));
+    Ok((ManuallyDrop::into_inner(memory), counts))
+}
+
+/// A ring that belongs to one thread wakes it once for all its reads, and not for each. That came with Linux 6.1.
+fn new_ring() -> io::Result<IoUring> {
+    let entries = MOST_READS as u32;
+    IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(entries).or_else(|_| IoUring::new(entries))
+}
+
+/// The very same file, whatever has become of its name.
+pub(crate) fn open_past_the_cache(file: &File) -> io::Result<File> {
+    File::options().read(true).custom_flags(libc::O_DIRECT).open(format!("/proc/self/fd/{}", file.as_raw_fd()))
+}
+
+/// Whether the kernel has the page at `offset`. Before Linux 6.5 it cannot say, which counts as no.
+pub(crate) fn is_cached(file: &File, offset: u64) -> bool {
+    const CACHESTAT: libc::c_long = 451;
+    let (range, mut pages) = ([offset, 1], [0u64; 5]);
+    // SAFETY: these are the layouts of `cachestat_range` and `cachestat`.
+    unsafe { libc::syscall(CACHESTAT, file.as_raw_fd(), range.as_ptr(), pages.as_mut_ptr(), 0) == 0 && pages[0] > 0 }
+}
+
+/// Reads whole huge pages into the cache, which only a mapping can ask for. Small ones take five times the CPU, and lie
+/// so scattered in memory that the disk gets twice as many requests.
+pub(crate) fn load_huge_pages(file: &File, range: Range<u64>) -> io::Result<()> {
+    let mapping =
+        MmapOptions::new().offset(range.start).len((range.end - range.start) as usize).map_raw_read_only(file)?;
+    mapping.advise(Advice::HugePage)?;
+    // Or it would read the next one too.
+    mapping.advise(Advice::Random)?;
+    let mut pages = (0..mapping.len()).step_by(HUGE_PAGE_BYTES as usize);
+    pages.try_for_each(|start| mapping.advise_range(Advice::PopulateRead, start, 1))
+}
