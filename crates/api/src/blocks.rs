@@ -9,7 +9,7 @@ pub const MAX_ADDRESSES: usize = 4096;
 /// The most that one write may weigh. See [`NewBlock::weight`].
 pub const MAX_WRITE_BYTES: usize = 4 << 20;
 /// A reply to a read ends with the block that takes it past this many bytes.
-pub const MAX_READ_BYTES: usize = 15 << 20;
+pub const MAX_READ_BYTES: usize = 8 << 20;
 
 /// Blocks and roots. Every call may be repeated safely, and answers come in the order of the questions.
 ///

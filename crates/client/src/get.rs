@@ -46,7 +46,7 @@ impl Client {
     pub fn get(&self, root: &Root, range: Range<u64>) -> Download {
         let range = range.start.min(root.bytes)..range.end.min(root.bytes);
         let left_bytes = range.end.saturating_sub(range.start);
-        let (jobs, receiver) = mpsc::channel(knob("XK", 8) as usize);
+        let (jobs, receiver) = mpsc::channel(JOBS);
         let top = Child { address: root.address, subtree: Subtree { height: MAX_HEIGHT, bytes: root.bytes } };
         let domain = root.domain;
         let restore = Restore { session: Arc::new(Session::new(self)), range };
@@ -140,7 +140,7 @@ impl Restore {
         }
 
         let top = Placed { child: top, offset: 0, children: Some(children_of(top, &block)?) };
-        let (batches, fetched) = mpsc::channel(knob("XN", 3) as usize - 1);
+        let (batches, fetched) = mpsc::channel(BATCHES - 1);
         let walking = async move {
             if let Err(error) = self.walk(domain, top, &batches).await {
                 // In its turn, so that the reader still gets all that lies before it.
@@ -152,14 +152,14 @@ impl Restore {
     }
 
     fn batch_bytes(&self) -> u64 {
-        knob("XB", 12) << 20
+        (self.session.client.options.window_bytes / BATCHES) as u64
     }
 
     /// Those that take turns at the batches.
     fn sessions(&self) -> Vec<Arc<Session>> {
         let is_long =
             self.range.end - self.range.start >= LONG_WINDOWS * self.session.client.options.window_bytes as u64;
-        let others = (1..knob("XG", 3) as usize).filter(|_| is_long).filter_map(|steps| self.session.beside(steps));
+        let others = (1..GATEWAYS).filter(|_| is_long).filter_map(|steps| self.session.beside(steps));
         [self.session.clone()].into_iter().chain(others.map(Arc::new)).collect()
     }
 
@@ -227,7 +227,7 @@ impl Restore {
             while leaves.peek().is_some() {
                 let Ok(room) = jobs.reserve().await else { return Ok(()) };
                 let (mut job, mut bytes) = (Vec::new(), 0);
-                while let Some(leaf) = leaves.next_if(|_| bytes <= knob("XJ", 1536) << 10) {
+                while let Some(leaf) = leaves.next_if(|_| bytes <= self.batch_bytes() / JOBS as u64) {
                     bytes += leaf.child.subtree.bytes;
                     job.push(leaf);
                 }
@@ -268,9 +268,4 @@ fn trim(leaf: &Placed, block: &Block, range: &Range<u64>) -> Result<Bytes> {
     }
     let [start, end] = [range.start, range.end].map(|place| place.saturating_sub(leaf.offset).min(length) as usize);
     Ok(block.data.slice(start..end))
-}
-
-fn knob(name: &'static str, usual: u64) -> u64 {
-    static K: [std::sync::OnceLock<u64>; 26] = [const { std::sync::OnceLock::new() }; 26];
-    *K[(name.as_bytes()[1] - b'A') as usize].get_or_init(|| std::env::var(name).map_or(usual, |it| it.parse().unwrap()))
 }

@@ -35,6 +35,8 @@ pub(crate) struct Folder {
     names: RwLock<()>,
     open: OpenFiles,
     shelf: Shelf,
+    /// Two who ask for the same extent at once would each get some of its pages, and the disk many small requests.
+    reading_around: Mutex<()>,
     /// Subfolders whose own names are known to be durable.
     synced_folders: Mutex<HashSet<PathBuf>>,
     /// The first failure of a sync. It fails all later ones, since the kernel has dropped what it could not write.
@@ -58,8 +60,8 @@ impl Folder {
                 _ => return Err(io::Error::new(ErrorKind::ResourceBusy, "another process is using the folder")),
             }
         }
-        let (names, open, shelf, synced_folders, sync_failure) = Default::default();
-        Ok(Self { root, locked, names, open, shelf, synced_folders, sync_failure })
+        let (names, open, shelf, reading_around, synced_folders, sync_failure) = Default::default();
+        Ok(Self { root, locked, names, open, shelf, reading_around, synced_folders, sync_failure })
     }
 
     fn path(&self, name: &str) -> io::Result<PathBuf> {
@@ -212,7 +214,9 @@ impl Files for Folder {
                 }
             }
             reads += if reach == Reach::Around { self.shelf.read(&mut opened) } else { 0 };
+            let turn = (reach == Reach::Around).then(|| self.reading_around.lock());
             reads += opened.iter().map(|(open, stretches)| prefetch(&open.file, stretches, reach)).sum::<usize>();
+            drop(turn);
             for (open, stretches) in opened {
                 for Stretch { offset, buffer, outcome } in stretches {
                     outcome.get_or_insert_with(|| fill(&open.file, *offset, buffer));

@@ -12,11 +12,10 @@ use std::{
 };
 
 use io_uring::{IoUring, opcode, types::Fd};
-use memmap2::{Advice, MmapMut, MmapOptions};
+use memmap2::MmapMut;
 use nix::libc;
 
-pub(crate) const MOST_READS: usize = 64;
-pub(crate) const HUGE_PAGE_BYTES: u64 = 2 << 20;
+pub(crate) const MOST_READS: usize = 32;
 
 thread_local! {
     static RING: RefCell<Option<IoUring>> = const { RefCell::new(None) };
@@ -74,16 +73,4 @@ pub(crate) fn is_cached(file: &File, offset: u64) -> bool {
     let (range, mut pages) = ([offset, 1], [0u64; 5]);
     // SAFETY: these are the layouts of `cachestat_range` and `cachestat`.
     unsafe { libc::syscall(CACHESTAT, file.as_raw_fd(), range.as_ptr(), pages.as_mut_ptr(), 0) == 0 && pages[0] > 0 }
-}
-
-/// Reads whole huge pages into the cache, which only a mapping can ask for. Small ones take five times the CPU, and lie
-/// so scattered in memory that the disk gets twice as many requests.
-pub(crate) fn load_huge_pages(file: &File, range: Range<u64>) -> io::Result<()> {
-    let mapping =
-        MmapOptions::new().offset(range.start).len((range.end - range.start) as usize).map_raw_read_only(file)?;
-    mapping.advise(Advice::HugePage)?;
-    // Or it would read the next one too.
-    mapping.advise(Advice::Random)?;
-    let mut pages = (0..mapping.len()).step_by(HUGE_PAGE_BYTES as usize);
-    pages.try_for_each(|start| mapping.advise_range(Advice::PopulateRead, start, 1))
 }

@@ -20,8 +20,3 @@ pub use host::{OsHost, cores};
 pub use pieces::pieces;
 pub use registry::{EtcdRegistry, FileRegistry};
 pub use tcp::TcpNetwork;
-
-fn knob(name: &'static str, usual: u64) -> u64 {
-    static K: [std::sync::OnceLock<u64>; 26] = [const { std::sync::OnceLock::new() }; 26];
-    *K[(name.as_bytes()[1] - b'A') as usize].get_or_init(|| std::env::var(name).map_or(usual, |it| it.parse().unwrap()))
-}

@@ -11,14 +11,14 @@ use nix::{
     sys::resource::{UsageWho, getrusage},
 };
 
-use crate::kernel::{HUGE_PAGE_BYTES, load_huge_pages};
-
 /// The kernel ignores what goes beyond one request to the device, which is seldom less than this.
 const MOST_ADVISED_BYTES: u64 = 1 << 20;
 /// Stretches this close together are one request to the disk.
 const MAX_GAP_BYTES: u64 = 256 << 10;
-/// A restore reads whole extents of at least this size, which takes a hard disk a sixth longer than one fragment.
+/// A restore reads whole extents of this size, which takes a hard disk a sixth longer than one fragment.
 const EXTENT_BYTES: u64 = 256 << 10;
+/// It takes two thirds longer.
+const LONG_EXTENT_BYTES: u64 = 1 << 20;
 /// A few fragments.
 const MUCH_BYTES: u64 = 16 << 10;
 
@@ -45,9 +45,7 @@ pub(crate) fn prefetch(file: &File, stretches: &[Stretch], reach: Reach) -> usiz
     let sectors_read = || getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |usage| usage.block_reads());
     let (mut sectors, unit) = (sectors_read(), unit(&unread, reach));
     let went_to_the_device = |request: &Range<u64>| {
-        if unit != HUGE_PAGE_BYTES || load_huge_pages(file, request.clone()).is_err() {
-            advise(file, request.clone());
-        }
+        advise(file, request.clone());
         std::mem::replace(&mut sectors, sectors_read()) != sectors
     };
     requests(&unread, unit).into_iter().filter(went_to_the_device).count()
@@ -67,9 +65,8 @@ fn advise(file: &File, request: Range<u64>) {
 fn unit(wanted: &[Range<u64>], reach: Reach) -> u64 {
     match (reach, wanted) {
         (Reach::Exact, _) => 1,
-        _ if crate::knob("XU", 1) == 0 => EXTENT_BYTES,
-        (Reach::Around, [only]) if only.end - only.start < MUCH_BYTES && crate::knob("XU", 1) == 1 => EXTENT_BYTES,
-        (Reach::Around, _) => HUGE_PAGE_BYTES,
+        (Reach::Around, [only]) if only.end - only.start < MUCH_BYTES => EXTENT_BYTES,
+        (Reach::Around, _) => LONG_EXTENT_BYTES,
     }
 }
 
@@ -84,4 +81,20 @@ fn requests(wanted: &[Range<u64>], unit: u64) -> Vec<Range<u64>> {
         }
     }
     requests
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restore_reads_further_around_where_it_wants_more() {
+        let asked = |starts: &[u64], reach| {
+            let wanted: Vec<_> = starts.iter().map(|start| start << 10..(start + 4) << 10).collect();
+            requests(&wanted, unit(&wanted, reach)).iter().map(|it| (it.start >> 10, it.end >> 10)).collect::<Vec<_>>()
+        };
+        assert_eq!(asked(&[300, 400, 3000], Reach::Exact), [(300, 404), (3000, 3004)]);
+        assert_eq!(asked(&[300], Reach::Around), [(256, 512)]);
+        assert_eq!(asked(&[300, 400, 3000], Reach::Around), [(0, 1024), (2048, 3072)]);
+    }
 }

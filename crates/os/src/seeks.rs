@@ -34,7 +34,7 @@ impl Seeks {
         match self.credit {
             _ if Instant::now() < self.next_trial => 0,
             credit if credit < MOST_CREDIT / 3 => TRIAL_READS,
-            _ => crate::knob("XW", 64) as usize,
+            _ => MOST_READS,
         }
     }
 

@@ -25,12 +25,10 @@ use crate::{
     seeks::Seeks,
 };
 
-fn EXTENT() -> usize {
-    (crate::knob("XE", 64) << 10) as usize
-}
-fn PLACES() -> usize {
-    (crate::knob("XS", 16) << 20) as usize / EXTENT()
-}
+/// An SSD takes twice as long over it as over one fragment.
+const EXTENT_BYTES: usize = 64 << 10;
+/// One for each night that is left in a stream, in each of a disk's slots.
+const PLACES: usize = 256;
 /// A shelf that is not used for this long gives its memory back.
 const LINGER: Duration = Duration::from_secs(2);
 
@@ -66,7 +64,7 @@ struct Part<'a> {
 impl Shelf {
     /// Returns how many reads went to the disk.
     pub fn read(&self, files: &mut [(Arc<OpenFile>, &mut [Stretch])]) -> usize {
-        if self.reads_at_once() == 0 || crate::knob("XZ", 0) == 1 {
+        if self.reads_at_once() == 0 {
             return 0;
         }
         let (mut parts, mut outcomes) = (Vec::new(), Vec::new());
@@ -120,7 +118,7 @@ impl Shelf {
 
     /// With a thread that drops it when it has been idle.
     fn new_stock(&self) -> io::Result<Stock> {
-        let (memory, kept) = (MmapMut::map_anon(PLACES() * EXTENT())?, self.stock.clone());
+        let (memory, kept) = (MmapMut::map_anon(PLACES * EXTENT_BYTES)?, self.stock.clone());
         // Where there are no huge pages, small ones will do.
         let _ = memory.advise(Advice::HugePage);
         thread::Builder::new().name("shelf".into()).spawn(move || {
@@ -132,7 +130,7 @@ impl Shelf {
                 }
             }
         })?;
-        let places = vec![Default::default(); PLACES()];
+        let places = vec![Default::default(); PLACES];
         Ok(Stock { memory, places, next_place: 0, index: HashMap::new(), used: Instant::now() })
     }
 }
@@ -145,8 +143,8 @@ fn cut<'a>(
     stretch: usize,
 ) -> impl Iterator<Item = Part<'a>> {
     std::iter::from_fn(move || {
-        let skip = (offset % EXTENT() as u64) as usize;
-        let length = rest.len().min(EXTENT() - skip);
+        let skip = (offset % EXTENT_BYTES as u64) as usize;
+        let length = rest.len().min(EXTENT_BYTES - skip);
         let buffer = rest.split_off_mut(..length).filter(|buffer| !buffer.is_empty())?;
         let extent = (version, offset - skip as u64);
         offset += length as u64;
@@ -155,7 +153,7 @@ fn cut<'a>(
 }
 
 fn memory_of(place: usize) -> Range<usize> {
-    place * EXTENT()..(place + 1) * EXTENT()
+    place * EXTENT_BYTES..(place + 1) * EXTENT_BYTES
 }
 
 impl Stock {
@@ -176,7 +174,7 @@ impl Stock {
         let (mut reads, mut taken) = (Vec::new(), Vec::new());
         for (file, extent) in extents {
             let place = self.next_place;
-            self.next_place = (place + 1) % PLACES();
+            self.next_place = (place + 1) % PLACES;
             self.index.remove(&self.places[place].0);
             reads.push(Read { file, offset: extent.1, into: memory_of(place) });
             taken.push((place, extent));

@@ -1,7 +1,8 @@
-use std::{fs, io::ErrorKind, sync::Arc, thread};
+use std::{fs, io::ErrorKind, ops::Range, sync::Arc, thread};
 
 use gridvault_os::OsDisk;
-use gridvault_platform::{Disk, Files};
+use gridvault_platform::{Disk, Files, Reach, Stretch};
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use tempfile::{TempDir, tempdir};
 
 fn empty() -> (TempDir, Arc<dyn Files>) {
@@ -22,9 +23,6 @@ fn gaps_read_as_zeros_and_reads_stop_at_the_end() {
     files.sync("a/b/c").unwrap();
     assert_eq!(files.read("a/b/c", 1, 10).unwrap(), b"\0xy");
     assert_eq!(files.read("a/b/c", u64::MAX, 10).unwrap(), b"");
-    let mut buffer = [9; 4];
-    files.prefetch("a/b/c", &[0..3 << 20, 5..5]);
-    assert_eq!((files.read_into("a/b/c", 1, &mut buffer).unwrap(), &buffer), (3, b"\0xy\t"));
     assert_eq!(files.list().unwrap(), [("a.1".into(), 3), ("a/b/c".into(), 4)]);
     assert_eq!(files.read("a/none", 0, 1).unwrap_err().kind(), ErrorKind::NotFound);
 }
@@ -108,4 +106,49 @@ async fn a_stalled_disk_does_not_stall_another() {
         stalled.submit(Box::new(move || drop(stall.blocking_read())));
     }
     sound.run(|files| files.write("x", 0, b"x")).await.unwrap();
+}
+
+/// The stretches of one file, read when the kernel has none of it.
+fn read_cold(folder: &TempDir, files: &dyn Files, ranges: &[Range<usize>], reach: Reach) -> Vec<Vec<u8>> {
+    files.sync("file").unwrap();
+    let file = fs::File::open(folder.path().join("file")).unwrap();
+    posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED).unwrap();
+    let mut buffers: Vec<_> = ranges.iter().map(|range| vec![0; range.len()]).collect();
+    let stretches = ranges.iter().zip(&mut buffers);
+    let stretches = stretches.map(|(range, buffer)| Stretch { offset: range.start as u64, buffer, outcome: None });
+    let absent = Stretch { offset: 0, buffer: &mut [0], outcome: None };
+    let mut wanted = [("absent".into(), vec![absent]), ("file".into(), stretches.collect())];
+    files.read_scattered(&mut wanted, reach);
+    let [(_, absent), (_, read)] = wanted;
+    assert!(matches!(absent[0].outcome, Some(Err(_))));
+    read.into_iter().map(|it| it.buffer[..it.outcome.unwrap().unwrap()].to_vec()).collect()
+}
+
+#[test]
+fn scattered_reads_give_what_the_file_has_now() {
+    // More than a restore keeps at hand, with a ragged end.
+    const LENGTH: usize = (40 << 20) + 1234;
+    let content = |salt: usize| (0..LENGTH).map(|at| (at % 251 + at / 4096 + salt) as u8).collect::<Vec<_>>();
+    let mut ranges = vec![0..0, 0..1, 65_535..65_537, 70_000..400_000];
+    ranges.extend((500_000..LENGTH - 9000).step_by(47_111).map(|start| start..start + 3600));
+    ranges.extend([LENGTH - 10..LENGTH, LENGTH - 5..LENGTH + 5, LENGTH + (1 << 20)..LENGTH + (2 << 20)]);
+    // Not the usual folder for temporary files, which may be in memory.
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let files = OsDisk::open(folder.path()).unwrap().files();
+    let check = |content: &[u8], ranges: &[Range<usize>], reach| {
+        let expected = ranges.iter().map(|range| &content[range.start.min(LENGTH)..range.end.min(LENGTH)]);
+        assert!(expected.eq(read_cold(&folder, &*files, ranges, reach)));
+    };
+
+    let (first, overwritten, replaced) = (content(0), content(1), content(2));
+    files.write("file", 0, &first).unwrap();
+    for reach in [Reach::Exact, Reach::Around, Reach::Around] {
+        check(&first, &ranges, reach);
+    }
+    let last_read = &ranges[ranges.len() - 20..];
+    files.write("file", 0, &overwritten).unwrap();
+    check(&overwritten, last_read, Reach::Around);
+    files.write("draft", 0, &replaced).unwrap();
+    files.rename("draft", "file").unwrap();
+    check(&replaced, last_read, Reach::Around);
 }

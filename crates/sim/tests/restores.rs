@@ -103,3 +103,20 @@ fn a_read_does_not_wait_for_three_holders_that_never_answer() {
     assert!(matches!(grid.call(gateway, read), Ok(Ok(Ok(_)))));
     grid.assert_reached("a hedged read");
 }
+
+#[test]
+fn a_read_does_not_wait_for_a_frozen_leader_to_be_given_up() {
+    let grid = SimGrid::new(7, Shape::default());
+    let root = grid.back_up("monday", &grid.data(5000));
+    let (map, (leader, _)) = (grid.map(), grid.supernode().leader().unwrap());
+    let leader = map.nodes[&leader].card.name.clone();
+    let gateway = grid.nodes().into_iter().find(|node| *node != leader).unwrap();
+    grid.strike(&[leader], Blow::Freeze);
+
+    // Less than it takes anybody to give a node up.
+    let read = async |gateway: &dyn gridvault_api::Gateway| {
+        Ok(tokio::time::timeout(Duration::from_millis(800), gateway.read(vec![root.address])).await)
+    };
+    assert!(matches!(grid.call(&gateway, read), Ok(Ok(Ok(_)))));
+    grid.assert_reached("a hedged search");
+}

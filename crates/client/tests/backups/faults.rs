@@ -1,6 +1,7 @@
 //! Gateways that fail, and epochs that pass.
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::{
         Arc,
@@ -17,6 +18,7 @@ use futures::{
 use gridvault_api::{self as api, Ticket};
 use gridvault_block::Epoch;
 use gridvault_client::{Error, Options, PutOptions, Result, Stored};
+use parking_lot::Mutex;
 use tokio::{
     task::JoinHandle,
     time::{Instant, sleep},
@@ -269,4 +271,31 @@ async fn a_client_that_is_told_of_overload_asks_seldom_and_gives_up_on_time() {
     assert!(matches!(put(&client, &noise("crowd", 2000)).await, Err(Error::TimedOut(_))));
     assert!(began.elapsed() < client.options().timeout + A_WHILE);
     assert!(calls.load(Relaxed) < 200, "{calls:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_restore_takes_turns_at_several_gateways_and_needs_only_one() {
+    let (grid, data) = (Grid::default(), noise("long", 1 << 20));
+    let root = put(&grid.client(), &data).await.unwrap().root;
+    let readers = Arc::new(Mutex::new(BTreeSet::new()));
+    let noted = readers.clone();
+    grid.fail(move |_, gateway, call| {
+        noted.lock().extend((call == "read").then(|| gateway.to_owned()));
+        Fault::None
+    });
+    assert!(grid.client().get_bytes(&root).await.unwrap() == data);
+    assert_eq!(readers.lock().len(), 3);
+
+    for (survivor, reads_before) in [("a", 0), ("a", 9), ("b", 9), ("c", 9)] {
+        let mut reads = 0;
+        grid.fail(move |_, gateway, call| {
+            reads += usize::from(call == "read");
+            match gateway {
+                _ if gateway == survivor || reads < reads_before => Fault::None,
+                "b" => Fault::Hang,
+                _ => down(),
+            }
+        });
+        assert!(grid.client().get_bytes(&root).await.unwrap() == data);
+    }
 }

@@ -135,3 +135,13 @@ fn a_node_that_has_been_drained_is_not_even_the_last_resort() {
     grid.fail_over();
     assert_eq!(grid.status().nodes[3].slots, 0);
 }
+
+#[test]
+fn a_new_grid_shares_out_the_slots_that_restores_read() {
+    let grid = Grid::new(alike(0..16));
+    let read = |node| {
+        let slots = grid.map.supernodes.values().flat_map(|supernode| &supernode.slots[..crate::QUORUM]);
+        slots.filter(|slot| slot.owner.node == node).count()
+    };
+    assert!(grid.map.nodes.keys().all(|node| (8..=10).contains(&read(*node))));
+}
