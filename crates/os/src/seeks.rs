@@ -63,7 +63,7 @@ mod tests {
         assert_eq!(hard.reads_at_once(), 0);
 
         let mut ssd = Seeks::default();
-        for millis in [5, 5, 5, 5, 5, 250, 5] {
+        for millis in [5, 5, 5, 5, 5, 5, 5, 250, 5] {
             ssd.note(ssd.reads_at_once(), Duration::from_millis(millis));
         }
         assert_eq!(ssd.reads_at_once(), MOST_READS);
