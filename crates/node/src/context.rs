@@ -135,7 +135,7 @@ impl Context {
             let pinged = self.ask(node, &Ping, self.stretched(PING_PATIENCE)).await;
             if is_heard(began.elapsed()) { Ok(()) } else { pinged }
         };
-        let fault = self.pings.until_silent(node, || ping()).await;
+        let fault = self.pings.until_silent(node, ping).await;
         self.shunned.add(node);
         fault
     }
