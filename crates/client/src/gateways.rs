@@ -13,7 +13,8 @@ use tokio::time::{Instant, sleep, timeout};
 const MOST_LEARNT: usize = 32;
 const TRIED_AT_ONCE: usize = 8;
 const HEAD_START: Duration = Duration::from_millis(50);
-const LONGEST_LOOK: Duration = Duration::from_secs(1);
+/// The transport gives a dead one up far sooner. On a saturated network, a handshake with a live one takes seconds.
+const LONGEST_LOOK: Duration = Duration::from_secs(8);
 const EXPIRED_AGAIN_WITHIN: Duration = Duration::from_secs(5);
 
 type Connect = Arc<dyn Fn(&str) -> api::Result<Arc<dyn Gateway>> + Send + Sync>;

@@ -109,6 +109,9 @@ fn main() {
         let records =
             vec![Record::Verdict { epoch, tallies, last: true }, Record::Advance { epoch: epoch.next(), kill: true }];
         time("an advance, for a block", blocks, || apply(&mut state, records));
+        // Each of the first batches of an epoch may repack a shard.
+        let batches = blocks / 4096;
+        time("an empty batch after it", batches, || (0..batches).for_each(|_| apply(&mut state, Vec::new())));
     }
     memory("eight epochs later", &state);
 
@@ -128,6 +131,12 @@ fn main() {
     let [child, _] = prefix.children().expect("it is short");
     let holder = Holder { node: NodeId(0), disk: DiskId(0) };
     let open = Record::Open { prefix: child, peers: Box::new([holder; _]), previous_acknowledged: true };
+    time("counting a child's blocks on 16 threads", blocks, || {
+        let index = &state.index;
+        std::thread::scope(|scope| {
+            child.parts(4).into_iter().for_each(|part| drop(scope.spawn(move || index.recount(part))))
+        });
+    });
     time("narrowing it to a child", blocks, || apply(&mut state, vec![open]));
 }
 

@@ -44,6 +44,12 @@ impl Prefix {
         (0..=self.length).rev().map(move |length| self.shortened(length))
     }
 
+    /// Cuts it in two, so many times or as often as it can be.
+    pub fn parts(self, halvings: u32) -> Vec<Self> {
+        let halves = |part: Self| part.children().map_or(vec![part], Vec::from);
+        (0..halvings).fold(vec![self], |parts, _| parts.into_iter().flat_map(halves).collect())
+    }
+
     pub fn contains(self, address: &Address) -> bool {
         self.covers(Self::of(address))
     }

@@ -16,6 +16,7 @@ mod sequencer;
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use gridvault_api::Pace;
 use gridvault_block::Address;
 use gridvault_protocol::{
@@ -24,7 +25,7 @@ use gridvault_protocol::{
     manifest::{Link, Manifest, Record},
     map::{Position, Supernode},
     report::{ChainReport, Condition},
-    state::State,
+    state::{Recount, State},
 };
 use gridvault_wire::{Fault, peer::Seat};
 use tokio::sync::{mpsc, watch};
@@ -44,6 +45,8 @@ use crate::{
 
 /// How long a request waits for a term that is still opening, before its gateway is told to try again.
 const OPENING_PATIENCE: Duration = Duration::from_millis(500);
+/// Writers wait while the child of a split counts its blocks, so that is done in 16 parts, on as many cores as there are.
+const RECOUNT_HALVINGS: u32 = 4;
 
 pub struct Leader {
     context: Arc<Context>,
@@ -118,8 +121,14 @@ impl Leader {
         let peers = Box::new(slots.each_ref().map(|slot| slot.owner));
         let link = Link { position: Position { term, number: start.number + 1 }, previous: start };
         let first = Manifest { link, records: vec![Record::Open { prefix, peers, previous_acknowledged }] };
+        let recount = |part| {
+            let index = state.index.clone();
+            self.context.host.compute(move || index.recount(part))
+        };
+        let parts = if prefix == state.prefix { Vec::new() } else { prefix.parts(RECOUNT_HALVINGS) };
+        let parts = join_all(parts.into_iter().map(recount)).await;
         let apply = move || {
-            state.apply(&first);
+            state.apply_recounted(&first, parts.into_iter().reduce(Recount::and));
             (Arc::new(state), first)
         };
         let (state, first) = self.context.host.compute(apply).await;

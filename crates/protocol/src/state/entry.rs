@@ -82,6 +82,11 @@ impl Entry {
         bytes.first().is_some_and(|first| u64::from(*first) & MARKED != 0)
     }
 
+    /// False for nearly all that are not, and far quicker than reading it.
+    pub(super) fn may_be_condemned(bytes: &[u8]) -> bool {
+        bytes.first_chunk().is_some_and(|word| u64::from_le_bytes(*word) >> TALLY_SHIFT & 3 == 3)
+    }
+
     /// Appends at most 140 bytes.
     pub(crate) fn write(&self, epoch: Epoch, to: &mut Vec<u8>) {
         let Location { container, offset, payload, origin } = self.location;

@@ -34,6 +34,13 @@ impl Container {
         self.live_bytes = self.live_bytes.saturating_add(payload.fragment_bytes());
     }
 
+    fn absorb(&mut self, more: Self) {
+        self.first_origin = self.first_origin.min(more.first_origin);
+        self.last_origin = self.last_origin.max(more.last_origin);
+        self.blocks = self.blocks.saturating_add(more.blocks);
+        self.live_bytes = self.live_bytes.saturating_add(more.live_bytes);
+    }
+
     pub fn garbage_bytes(&self) -> u32 {
         self.length.saturating_sub(self.live_bytes)
     }
@@ -70,6 +77,30 @@ struct Tail {
     container: ContainerId,
     offset: u32,
     blocks: imbl::Vector<Address>,
+}
+
+/// What the blocks under some prefix come to.
+#[derive(Default)]
+pub struct Recount {
+    /// Without their lengths.
+    containers: BTreeMap<ContainerId, Container>,
+    /// Nothing else of this is filled in.
+    sums: Index,
+    judged: bool,
+}
+
+impl Recount {
+    pub fn and(mut self, Self { containers, sums, judged }: Self) -> Self {
+        for (id, more) in containers {
+            self.containers.entry(id).and_modify(|container| container.absorb(more)).or_insert(more);
+        }
+        let own = &mut self.sums;
+        own.blocks = own.blocks.saturating_add(sums.blocks);
+        own.packed_bytes = own.packed_bytes.saturating_add(sums.packed_bytes);
+        own.condemned_bytes = [0, 1].map(|when| own.condemned_bytes[when].saturating_add(sums.condemned_bytes[when]));
+        self.judged |= judged;
+        self
+    }
 }
 
 impl Index {
@@ -140,6 +171,7 @@ impl Index {
     }
 
     pub(super) fn begin_batch(&mut self, previous_in_doubt: bool) {
+        self.entries.tidy_one();
         if let Some(tail) = self.tail.take().filter(|_| previous_in_doubt) {
             crate::mark("an unconfirmed batch");
             if let Some(container) = self.containers.get_mut(&tail.container) {
@@ -246,18 +278,22 @@ impl Index {
         self.drop_if_empty(into);
     }
 
+    /// The one step of a split that looks at every block. Parts can be counted side by side, and added up.
+    pub fn recount(&self, part: Prefix) -> Recount {
+        let mut recount = Recount::default();
+        for (_, entry) in self.entries.narrowed(part).range(..) {
+            recount.judged |= entry.verdict.is_some();
+            recount.containers.entry(entry.location.container).or_default().admit(entry.location);
+            recount.sums.add_to_sums(&entry);
+        }
+        recount
+    }
+
     /// Forgets the blocks that are not under `prefix`. The containers stay as they are, seen through that prefix.
-    pub(super) fn narrow(&mut self, prefix: Prefix) {
-        let whole = std::mem::take(self);
+    pub(super) fn narrow(&mut self, prefix: Prefix, Recount { containers, sums, judged }: Recount) {
+        let whole = std::mem::replace(self, sums);
         self.damaged = filtered(&whole.damaged, |address, _| prefix.contains(address));
         self.entries = whole.entries.narrowed(prefix);
-        // This is the one step of a split that looks at every block, and a plain map takes half the time.
-        let (mut containers, mut judged) = (BTreeMap::<ContainerId, Container>::new(), false);
-        for (_, entry) in self.entries.clone().range(..) {
-            judged |= entry.verdict.is_some();
-            containers.entry(entry.location.container).or_default().admit(entry.location);
-            self.add_to_sums(&entry);
-        }
         if judged {
             crate::mark("a split that meets a verdict");
         }

@@ -26,7 +26,7 @@ pub use self::{
     collection::{Calendar, Collection},
     deeds::Deeds,
     entry::{Entry, Outline},
-    index::{Container, Damage, Index},
+    index::{Container, Damage, Index, Recount},
     roots::{Burden, Roots},
     table::Shards,
     tokens::{OFFICE, Tokens},
@@ -83,15 +83,20 @@ impl State {
 
     /// Applies the next batch of the chain, and returns an outcome for each record.
     pub fn apply(&mut self, manifest: &Manifest) -> Vec<Outcome> {
+        self.apply_recounted(manifest, None)
+    }
+
+    /// The same, with the work done already if it is the first batch of a split's child.
+    pub fn apply_recounted(&mut self, manifest: &Manifest, mut recount: Option<Recount>) -> Vec<Outcome> {
         assert_eq!(manifest.link.previous, self.position, "a log is checked for gaps before it is applied");
         self.position = manifest.link.position;
         self.index.begin_batch(matches!(manifest.records[..], [Record::Open { previous_acknowledged: false, .. }]));
-        manifest.records.iter().map(|record| self.apply_record(record)).collect()
+        manifest.records.iter().map(|record| self.apply_record(record, recount.take())).collect()
     }
 
-    fn apply_record(&mut self, record: &Record) -> Outcome {
+    fn apply_record(&mut self, record: &Record, recount: Option<Recount>) -> Outcome {
         match record {
-            Record::Open { prefix, .. } => self.open(*prefix),
+            Record::Open { prefix, .. } => self.open(*prefix, recount),
             Record::Block { address, shape, location, oldest_receipt } => {
                 return self.store(*address, shape, *location, *oldest_receipt);
             }
@@ -120,11 +125,11 @@ impl State {
         Outcome::Done
     }
 
-    fn open(&mut self, prefix: Prefix) {
+    fn open(&mut self, prefix: Prefix, recount: Option<Recount>) {
         self.index.close();
         if prefix != self.prefix {
             (self.prefix, self.born) = (prefix, self.position.term);
-            self.index.narrow(prefix);
+            self.index.narrow(prefix, recount.unwrap_or_else(|| self.index.recount(prefix)));
             self.roots.narrow(prefix);
         }
     }

@@ -19,6 +19,7 @@ pub struct Page {
     bytes: Option<Arc<[u8]>>,
     rows: u32,
     shared: u8,
+    may_have_condemned: bool,
     /// The leading bits of the first address and of the last.
     first: u64,
     last: u64,
@@ -33,7 +34,7 @@ impl Page {
         let (first, last, buckets) = (leading(first), leading(last), rows.len().div_ceil(ROWS_PER_BUCKET));
         let scale = ((buckets as u128) << 64) / (u128::from(last - first) + 1);
         let (scale, shared) = (scale.try_into().unwrap_or(u64::MAX), (first ^ last).leading_zeros() as usize / 8);
-        let mut page = Self { bytes: None, rows: rows.len() as u32, shared: shared as u8, first, last, scale };
+        let mut page = Self { rows: rows.len() as u32, shared: shared as u8, first, last, scale, ..Self::default() };
 
         let header = 4 * (buckets + 1);
         let mut bytes = Vec::with_capacity(header + rows.iter().map(|(_, entry)| 33 + entry.len()).sum::<usize>());
@@ -43,6 +44,7 @@ impl Page {
             let bucket = page.bucket(leading(address));
             starts.resize(bucket + 1, bytes.len() as u32);
             starts[bucket] |= if Entry::is_marked(entry) { MARKED } else { 0 };
+            page.may_have_condemned |= Entry::may_be_condemned(entry);
             bytes.push(entry.len() as u8);
             bytes.extend_from_slice(&address.0[shared..]);
             bytes.extend_from_slice(entry);
@@ -55,6 +57,10 @@ impl Page {
 
     pub fn len(&self) -> usize {
         self.rows as usize
+    }
+
+    pub fn may_have_condemned(&self) -> bool {
+        self.may_have_condemned
     }
 
     pub fn memory_bytes(&self) -> usize {

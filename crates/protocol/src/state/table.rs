@@ -20,16 +20,18 @@ use crate::{
 
 const MAX_SHARD_ROWS: usize = 2048;
 const MAX_RECENT_ROWS: usize = 48;
-/// An advance repacks a shard in which one row in this many is dead, or bears a mark that has lapsed.
+/// After an advance, a shard is repacked if one row in this many is dead, or bears a mark that has lapsed.
 const WASTE_WORTH_REPACKING: usize = 16;
 /// But each shard only in one of so many advances, since readers of the epoch before still hold the old pages.
-const REPACKING_TURNS: u64 = 4;
+const REPACKING_TURNS: usize = 4;
 
 #[derive(Clone, Default)]
 pub struct Table {
     /// By the least leading bits that each is for. The first is for all below it too.
     shards: OrdMap<u64, Shard>,
     calendar: Calendar,
+    /// Shards that may be worth repacking. Each batch takes one, since all at once would hold writes up for seconds.
+    untidy: imbl::Vector<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -167,26 +169,36 @@ impl Table {
     pub fn advance(&mut self, calendar: Calendar, mut killed: impl FnMut(Address, Entry)) {
         let spared = Calendar { epoch: calendar.epoch, ..self.calendar };
         self.calendar = calendar;
-        for (turn, (key, shard)) in (calendar.epoch.0 % REPACKING_TURNS..).zip(self.shards.clone().iter()) {
-            let mut waste = 0;
-            for (address, bytes) in shard.marked() {
-                let entry = Entry::read(bytes, calendar);
-                waste += usize::from(entry.is_none_or(|entry| !entry.needs_mark()));
-                if let Some(dead) = entry.map_or_else(|| Entry::read(bytes, spared), |_| None) {
-                    killed(address, dead);
-                }
-            }
-            if turn % REPACKING_TURNS == 0 && waste * WASTE_WORTH_REPACKING > shard.base.len() {
-                self.replace(*key, Shards::pack(shard.rows().collect(), calendar));
+        let mortal = |shard: &&Shard| shard.base.may_have_condemned() || shard.recent.may_have_condemned();
+        let rows = self.shards.values().filter(mortal).flat_map(Shard::marked);
+        for (address, bytes) in rows.filter(|(_, bytes)| Entry::may_be_condemned(bytes)) {
+            if let Some(dead) = Entry::read(bytes, calendar).map_or_else(|| Entry::read(bytes, spared), |_| None) {
+                killed(address, dead);
             }
         }
+        // Any that are left are those of a chain that is hardly written to, where this keeps nobody waiting.
+        while self.tidy_one() {}
+        let turn = (calendar.epoch.0 % REPACKING_TURNS as u64) as usize;
+        self.untidy = self.shards.keys().copied().skip(turn).step_by(REPACKING_TURNS).collect();
+    }
+
+    /// Looks at one more of the shards whose turn it is in this epoch. False if there is none.
+    pub fn tidy_one(&mut self) -> bool {
+        let Some(key) = self.untidy.pop_back() else { return false };
+        if let Some(shard) = self.shards.get(&key).cloned() {
+            let is_waste = |(_, bytes): &Row| Entry::read(bytes, self.calendar).is_none_or(|entry| !entry.needs_mark());
+            if shard.marked().filter(is_waste).count() * WASTE_WORTH_REPACKING > shard.base.len() {
+                self.replace(key, Shards::pack(shard.rows().collect(), self.calendar));
+            }
+        }
+        true
     }
 
     /// Those of its entries that lie under `prefix`.
     pub fn narrowed(&self, prefix: Prefix) -> Self {
         let (first, last) = prefix.addresses().into_inner();
         let shards = self.shards_of((Bound::Included(first), Bound::Included(last)));
-        let mut narrowed = Self { shards: shards.map(|(key, shard)| (*key, shard.clone())).collect(), ..*self };
+        let mut narrowed = Self { shards: shards.map(|(key, shard)| (*key, shard.clone())).collect(), ..self.clone() };
         let edges = [narrowed.shards.get_min(), narrowed.shards.get_max().filter(|_| narrowed.shards.len() > 1)];
         for (key, shard) in edges.map(Option::<&_>::cloned).into_iter().flatten() {
             let rows = shard.rows().filter(|(address, _)| prefix.contains(address));
@@ -226,7 +238,7 @@ impl Table {
 /// The rest of a state keeps only the calendar. A checkpoint keeps the entries apart.
 impl From<Calendar> for Table {
     fn from(calendar: Calendar) -> Self {
-        Self { shards: OrdMap::new(), calendar }
+        Self { calendar, ..Self::default() }
     }
 }
 
@@ -325,6 +337,23 @@ mod tests {
     }
 
     #[test]
+    fn dead_rows_go_with_the_batches_after_an_advance_or_else_with_the_next() {
+        let (mut dice, mut table) = (Dice(0), Table::default());
+        let tally = Tally { condemned: Some(Epoch::FIRST), ..Tally::default() };
+        let doomed = |_| (dice.address(), Entry { tally, verdict: None, touched: [false; 3], ..dice.entry() });
+        table.put(&Vec::from_iter((0..20_000).map(doomed).collect::<BTreeMap<_, _>>()));
+        let advance = |table: &mut Table, epoch| {
+            table.advance(Calendar { epoch: Epoch(epoch), last_kill: Some(Epoch(epoch - 1)) }, |_, _| ());
+        };
+        let before = table.memory_bytes();
+        advance(&mut table, 4);
+        assert_eq!((table.range(..).count(), table.memory_bytes()), (0, before));
+        assert!(table.tidy_one() && table.memory_bytes() < before);
+        (5..40).for_each(|epoch| advance(&mut table, epoch));
+        assert_eq!(table.memory_bytes(), 0);
+    }
+
+    #[test]
     fn a_table_and_its_older_copies_agree_with_plain_maps() {
         let (mut dice, mut table, mut model) = (Dice(0), Table::default(), BTreeMap::new());
         let mut copies = Vec::new();
@@ -334,6 +363,9 @@ mod tests {
                 let entries: BTreeMap<_, _> = (0..count).map(|_| (dice.address(), dice.entry())).collect();
                 table.put(&Vec::from_iter(entries.clone()));
                 model.extend(entries);
+                if epoch % 2 == 0 {
+                    table.tidy_one();
+                }
             }
             copies.push((table.clone(), model.clone()));
             let (kill, mut killed) = (epoch % 5 != 0, Vec::new());

@@ -351,6 +351,19 @@ fn the_children_of_a_split_share_out_blocks_damage_roots_and_requests() {
 }
 
 #[test]
+fn a_child_that_is_counted_in_parts_is_the_same_as_one_that_is_replayed() {
+    let mut parent = Chain::new();
+    parent.append((0..200).map(|block| leaf(block, at(container(1, u32::from(block) / 50), u32::from(block) % 50))));
+    for prefix in Prefix::ALL.children().unwrap() {
+        let (mut replayed, mut led) = (parent.clone(), parent.state.clone());
+        replayed.open(prefix, false);
+        let recount = prefix.parts(3).into_iter().map(|part| led.index.recount(part)).reduce(Recount::and);
+        led.apply_recounted(replayed.log.last().unwrap(), recount);
+        assert_eq!(led, replayed.state);
+    }
+}
+
+#[test]
 fn a_state_is_not_believed_about_the_length_of_any_of_its_parts() {
     let mut chain = Chain::new();
     chain.append([leaf(1, at(container(1, 0), 0))]);
