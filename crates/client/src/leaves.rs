@@ -1,11 +1,13 @@
 //! Turns a source into hashed leaves, on as many cores as it can feed.
 //!
 //! Each cut depends on the one before, but cutting is quick. So a job reads and cuts its portion, starts the next job,
-//! and then hashes what is still in its core's cache. No thread ever waits for another.
+//! and then hashes what is still in its core's cache. No thread ever waits for another. Reading takes longer than
+//! cutting, so where a source can be read at any place, a job does that before its turn has come.
 
 use std::{
-    collections::VecDeque,
+    collections::BTreeMap,
     io,
+    ops::Range,
     pin::Pin,
     sync::{
         Arc,
@@ -43,6 +45,8 @@ pub(crate) enum Source<'a> {
     Stream(Input<'a>),
     /// Read by each job in turn, straight into the cache of the core that cuts and hashes it. It is never pending.
     Blocking { input: Arc<Mutex<Input<'static>>>, has_ended: Arc<AtomicBool> },
+    /// Read by several jobs at once.
+    Seekable { file: Arc<Seekable>, offset: u64 },
 }
 
 /// Gives a job its portion.
@@ -57,10 +61,11 @@ impl Source<'_> {
         match self {
             Self::Stream(input) => input.next().await,
             Self::Blocking { input, has_ended } => client.host.compute(fetch_in_job(input, has_ended)).await,
+            Self::Seekable { file, offset } => client.host.compute(file.fetch(offset)).await,
         }
     }
 
-    /// The end of a blocking source is seen late, so a few empty portions may follow its last.
+    /// The end of a source that jobs read is seen late, so a few empty portions may follow its last.
     async fn next(&mut self) -> Option<Fetch> {
         match self {
             Self::Stream(input) if !input.has_ended => {
@@ -68,8 +73,43 @@ impl Source<'_> {
                 Some(Box::new(|| portion))
             }
             Self::Blocking { input, has_ended } if !has_ended.load(Relaxed) => Some(fetch_in_job(input, has_ended)),
+            Self::Seekable { file, offset } if !file.has_ended.load(Relaxed) => Some(file.fetch(offset)),
             _ => None,
         }
+    }
+}
+
+pub(crate) struct Seekable {
+    pub read: Box<dyn Fn(u64, usize) -> io::Result<Bytes> + Send + Sync>,
+    pub options: Options,
+    pub progress: Arc<Progress>,
+    pub has_ended: AtomicBool,
+}
+
+impl Seekable {
+    /// For the portion at `offset`, which is moved on to the next.
+    fn fetch(self: &Arc<Self>, offset: &mut u64) -> Fetch {
+        let (file, start) = (self.clone(), *offset);
+        *offset += self.options.job_bytes() as u64;
+        let range = start..*offset;
+        Box::new(move || file.portion(range))
+    }
+
+    fn portion(&self, range: Range<u64>) -> Result<Portion> {
+        let (piece_bytes, mut pieces) = (self.options.piece_bytes(), Vec::new());
+        for offset in range.clone().step_by(piece_bytes) {
+            let wanted = piece_bytes.min((range.end - offset) as usize);
+            let piece = (self.read)(offset, wanted).map_err(Error::Input)?;
+            let is_last = piece.len() < wanted;
+            self.progress.read.add(piece.len() as u64);
+            pieces.push(Piece::Data(piece));
+            if is_last {
+                self.has_ended.store(true, Relaxed);
+                pieces.push(Piece::Cut);
+                return Ok(Portion { pieces, is_last });
+            }
+        }
+        Ok(Portion { pieces, is_last: false })
     }
 }
 
@@ -153,17 +193,21 @@ pub(crate) fn leaves<'a>(
     first: Portion,
     source: &'a mut Source<'_>,
 ) -> impl Stream<Item = Result<Vec<Leaf>>> + Send + 'a {
-    let turns = Turns { idle: Some(Cutter::new(client.options.chunking)), waiting: VecDeque::new() };
-    let line = Arc::new(Line { host: client.host.clone(), domain, turns: Mutex::new(turns) });
-    let jobs = stream::unfold((line, Some(first), source), move |(line, first, source)| async move {
+    let turns = Turns { idle: Some(Cutter::new(client.options.chunking)), next: 0, waiting: BTreeMap::new() };
+    let line = Arc::new(Line { host: client.host.clone(), domain, turns: Mutex::new(turns), has_ended: false.into() });
+    let jobs = stream::unfold((line, 0, Some(first), source), move |(line, number, first, source)| async move {
+        let reads_ahead = first.is_none() && matches!(source, Source::Seekable { .. });
         let fetch: Fetch = match first {
             Some(first) => Box::new(|| Ok(first)),
             None => source.next().await?,
         };
         let (finish, finished) = oneshot::channel();
-        line.join(Turn { fetch, finish });
+        match reads_ahead {
+            true => line.read_and_join(number, Turn { fetch, finish }),
+            false => line.join(number, Turn { fetch, finish }),
+        }
         let abandoned = |_| Err(Error::Input(io::Error::other("the process is ending")));
-        Some((async move { finished.await.unwrap_or_else(abandoned) }, (line, None, source)))
+        Some((async move { finished.await.unwrap_or_else(abandoned) }, (line, number + 1, None, source)))
     });
     jobs.buffered((client.options.window_bytes / 3 / client.options.job_bytes()).clamp(1, MOST_JOBS))
 }
@@ -186,12 +230,24 @@ struct Line {
     host: Arc<dyn Host>,
     domain: Domain,
     turns: Mutex<Turns>,
+    /// A file that grows may have more past the place where it was seen to end, and that would leave a gap.
+    has_ended: AtomicBool,
 }
 
 struct Turns {
-    /// Here only while nobody is waiting.
+    /// Here only while the job whose turn it is has not joined.
     idle: Option<Cutter>,
-    waiting: VecDeque<Turn>,
+    next: u64,
+    waiting: BTreeMap<u64, Turn>,
+}
+
+impl Turns {
+    fn begin(&mut self) -> Option<(Turn, Cutter)> {
+        let cutter = self.idle.take_if(|_| self.waiting.contains_key(&self.next))?;
+        let turn = self.waiting.remove(&self.next)?;
+        self.next += 1;
+        Some((turn, cutter))
+    }
 }
 
 struct Turn {
@@ -200,33 +256,45 @@ struct Turn {
 }
 
 impl Line {
-    fn join(self: &Arc<Self>, turn: Turn) {
-        let mut turns = self.turns.lock();
-        turns.waiting.push_back(turn);
-        let idle = turns.idle.take();
-        drop(turns);
-        if let Some(cutter) = idle {
-            self.pass_on(cutter);
-        }
+    fn join(self: &Arc<Self>, number: u64, turn: Turn) {
+        self.start(self.change(|turns| drop(turns.waiting.insert(number, turn))));
     }
 
-    fn pass_on(self: &Arc<Self>, cutter: Cutter) {
-        let mut turns = self.turns.lock();
-        let Some(turn) = turns.waiting.pop_front() else {
-            turns.idle = Some(cutter);
-            return;
-        };
-        drop(turns);
+    /// Its turn has usually come by the time that it has read, and then it goes on with the same core.
+    fn read_and_join(self: &Arc<Self>, number: u64, Turn { fetch, finish }: Turn) {
         let line = self.clone();
-        self.host.compute_boxed(Box::new(move || line.take(turn, cutter)));
+        self.host.compute_boxed(Box::new(move || {
+            let portion = fetch();
+            let turn = Turn { fetch: Box::new(|| portion), finish };
+            if let Some((turn, cutter)) = line.change(|turns| drop(turns.waiting.insert(number, turn))) {
+                line.take(turn, cutter);
+            }
+        }));
+    }
+
+    /// Returns the turn that can begin because of it.
+    fn change(&self, change: impl FnOnce(&mut Turns)) -> Option<(Turn, Cutter)> {
+        let mut turns = self.turns.lock();
+        change(&mut turns);
+        turns.begin()
+    }
+
+    fn start(self: &Arc<Self>, turn: Option<(Turn, Cutter)>) {
+        if let Some((turn, cutter)) = turn {
+            let line = self.clone();
+            self.host.compute_boxed(Box::new(move || line.take(turn, cutter)));
+        }
     }
 
     fn take(self: &Arc<Self>, Turn { fetch, finish }: Turn, mut cutter: Cutter) {
         if finish.is_closed() {
             return;
         }
-        let cut = fetch().map(|portion| cut(&mut cutter, portion));
-        self.pass_on(cutter);
+        let cut = fetch().map(|portion| match self.has_ended.fetch_or(portion.is_last, Relaxed) {
+            true => Vec::new(),
+            false => cut(&mut cutter, portion),
+        });
+        self.start(self.change(|turns| turns.idle = Some(cutter)));
         drop(finish.send(cut.map(|cut| hash(self.domain, cut))));
     }
 }

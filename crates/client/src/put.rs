@@ -16,7 +16,7 @@ use crate::{
     Change, Client, Error, Progress, Result,
     grower::Grower,
     keeper::{HOLD_EVERY, keep},
-    leaves::{Input, Leaf, Piece, Portion, Source, leaves},
+    leaves::{Input, Leaf, Piece, Portion, Seekable, Source, leaves},
     roots,
     session::Session,
     upload::{MOST_RECOVERIES, Pending, Upload},
@@ -71,7 +71,7 @@ impl Client {
         self.put_from(key, Source::Stream(input), options).await
     }
 
-    /// The same for a source that blocks or computes, such as a file. It is advanced inside the host's compute jobs,
+    /// The same for a source that blocks or computes, such as a pipe. It is advanced inside the host's compute jobs,
     /// one at a time, so each byte is cut and hashed by the core that has just read it.
     pub async fn put_blocking(
         &self,
@@ -82,6 +82,19 @@ impl Client {
         let source = source.map(|piece| piece.map(Piece::Data));
         let input = Input::new(stream::iter(source), self.options.job_bytes(), options.progress.clone());
         self.put_from(key, Source::blocking(input), options).await
+    }
+
+    /// The same for a file, of which several cores read at once. `read` is given an offset and a length, and returns
+    /// less only at the end.
+    pub async fn put_seekable(
+        &self,
+        key: &Key,
+        read: impl Fn(u64, usize) -> io::Result<Bytes> + Send + Sync + 'static,
+        options: PutOptions,
+    ) -> Result<Stored> {
+        let progress = options.progress.clone();
+        let file = Seekable { read: Box::new(read), options: self.options, progress, has_ended: false.into() };
+        self.put_from(key, Source::Seekable { file: Arc::new(file), offset: 0 }, options).await
     }
 
     async fn put_from(&self, key: &Key, mut input: Source<'_>, options: PutOptions) -> Result<Stored> {

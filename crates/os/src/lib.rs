@@ -17,6 +17,6 @@ mod tcp;
 
 pub use disk::OsDisk;
 pub use host::{OsHost, cores};
-pub use pieces::pieces;
+pub use pieces::{piece_at, pieces};
 pub use registry::{EtcdRegistry, FileRegistry};
 pub use tcp::TcpNetwork;

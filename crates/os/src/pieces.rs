@@ -1,6 +1,10 @@
 //! Reads a stream into buffers that are used again, since fresh memory costs more than hashing it.
 
-use std::io::{self, ErrorKind, Read};
+use std::{
+    fs::File,
+    io::{self, ErrorKind, Read},
+    os::unix::fs::FileExt,
+};
 
 use bytes::Bytes;
 use memmap2::MmapMut;
@@ -20,10 +24,30 @@ pub fn pieces(mut source: impl Read + Send, most_bytes: usize) -> impl Iterator<
     let mut wanted = Some(FIRST_PIECE_BYTES.min(most_bytes));
     std::iter::from_fn(move || {
         let bytes = wanted?;
-        let piece = if bytes < BUFFER_BYTES { read_small(&mut source, bytes) } else { read_large(&mut source) };
+        let piece = read(&mut source, bytes);
         wanted = piece.as_ref().is_ok_and(|piece| piece.len() == bytes).then_some(most_bytes.min(BUFFER_BYTES));
         Some(piece)
     })
+}
+
+/// So many bytes of `file`, or fewer at its end.
+pub fn piece_at(file: &File, offset: u64, bytes: usize) -> io::Result<Bytes> {
+    read(At { file, offset }, bytes)
+}
+
+struct At<'a> {
+    file: &'a File,
+    offset: u64,
+}
+
+impl Read for At<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(into, self.offset).inspect(|bytes| self.offset += *bytes as u64)
+    }
+}
+
+fn read(source: impl Read, bytes: usize) -> io::Result<Bytes> {
+    if bytes == BUFFER_BYTES { read_large(source) } else { read_small(source, bytes) }
 }
 
 fn read_small(source: impl Read, bytes: usize) -> io::Result<Bytes> {

@@ -82,6 +82,22 @@ async fn scattered_changes_are_asked_for_and_written_together() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_file_that_is_read_at_several_places_is_the_same_stream_and_ends_where_it_was_first_seen_to() {
+    let client = Grid::default().client();
+    let (data, piece) = (Bytes::from(noise("file", 200_000)), client.options().piece_bytes());
+    for end in [0, 100, piece, 7 * piece - 1, 7 * piece, 150_000] {
+        let file = data.clone();
+        // It grows just after its end has been read.
+        let read = move |offset: u64, bytes| {
+            let range = offset as usize..offset as usize + bytes;
+            Ok(file.slice(if range.contains(&end) { range.start..end } else { range }))
+        };
+        let stored = client.put_seekable(&ledger(), read, PutOptions::default()).await.unwrap();
+        assert_eq!(stored.root.address, put(&client, &data[..end]).await.unwrap().root.address, "{end}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_block_is_sent_twice() {
     let grid = Grid::default();
     let (near, far) = (noise("near", 3000), noise("far", 100_000));

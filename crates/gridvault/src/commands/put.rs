@@ -1,7 +1,7 @@
 use std::{
     fs::File,
-    io,
-    os::fd::AsFd,
+    io::{self, Seek, SeekFrom},
+    os::{fd::AsFd, unix::fs::FileTypeExt},
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
@@ -9,12 +9,14 @@ use std::{
 
 use anyhow::Context;
 use gridvault_api::{Key, Until};
-use gridvault_client::{Client, PutOptions, Stored};
+use gridvault_client::{Client, Error, PutOptions, Stored};
 use gridvault_grpc::Traffic;
 use serde_json::json;
 
 use super::console::{self, named, note, pace, size};
 use crate::connect::GridArgs;
+
+const LARGE_BYTES: u64 = 16 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,17 +63,12 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let bar = console::bar(file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len()));
     let progress = options.progress.clone();
 
-    let piece_bytes = client.options().piece_bytes();
-    let pieces: Box<dyn Iterator<Item = _> + Send> = match console::widen_pipe(&file) {
-        true => Box::new(super::pipe::pieces(file, piece_bytes)?),
-        false => Box::new(gridvault_os::pieces(file, piece_bytes)),
-    };
     let started = Instant::now();
     let update = |bar: &indicatif::ProgressBar| {
         bar.set_position(progress.done_bytes());
         bar.set_message(format!("({} new)", size(progress.new_bytes())));
     };
-    let stored = console::showing(bar, update, client.put_blocking(&args.key, pieces, options))
+    let stored = console::showing(bar, update, put(&client, &args.key, file, options))
         .await
         .with_context(|| format!("cannot store {}", console::shown(&args.key)))?;
 
@@ -82,6 +79,29 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         console::print(summary(&stored, sent_bytes))?;
     }
     Ok(())
+}
+
+async fn put(client: &Client, key: &Key, file: File, options: PutOptions) -> gridvault_client::Result<Stored> {
+    let piece_bytes = client.options().piece_bytes();
+    if console::widen_pipe(&file) {
+        return client.put_blocking(key, super::pipe::pieces(file, piece_bytes).map_err(Error::Input)?, options).await;
+    }
+    let Some(start) = start_if_large(&file) else {
+        return client.put_blocking(key, gridvault_os::pieces(file, piece_bytes), options).await;
+    };
+    let file = Arc::new(file);
+    let (mut shared, read) = (file.clone(), move |at, bytes| gridvault_os::piece_at(&file, start + at, bytes));
+    let stored = client.put_seekable(key, read, options).await?;
+    // Whoever reads the same stdin next must find it used up.
+    drop(shared.seek(SeekFrom::Start(start + stored.bytes)));
+    Ok(stored)
+}
+
+/// Where a disk, or a file that is worth several cores, has been read to.
+fn start_if_large(mut file: &File) -> Option<u64> {
+    let about = file.metadata().ok()?;
+    let is_large = about.file_type().is_block_device() || (about.is_file() && about.len() >= LARGE_BYTES);
+    file.stream_position().ok().filter(|_| is_large)
 }
 
 pub fn summary(stored: &Stored, sent_bytes: u64) -> serde_json::Value {
