@@ -72,7 +72,7 @@ pub struct Append {
     /// A frame, which goes into the log as it is.
     pub manifest: Bytes,
     pub fragments: Option<Fragments>,
-    /// `Bulk` if it was sent on the beat, when other leaders send theirs too.
+    /// `Bulk` if other leaders are likely to send theirs just now: on the beat, or for the same write.
     pub pace: Pace,
 }
 

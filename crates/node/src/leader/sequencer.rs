@@ -201,6 +201,7 @@ impl Leader {
             let mut batch = Batch::default();
             let mut waiting = Vec::new();
             let mut due = self.context.beat.next(self.context.host.wall_clock_ms());
+            let mut is_bulk = true;
             while let Some(proposal) = next {
                 let fits = self.find_room(&mut batch, &state, &proposal.items);
                 if !fits && !waiting.is_empty() {
@@ -218,14 +219,15 @@ impl Leader {
                 }
                 // A block that followed a `Close` in its batch would open the same container again.
                 let more = batch.weight < MAX_BATCH_BYTES && !matches!(batch.records.last(), Some(Record::Close));
-                due = due.filter(|_| pace == Pace::Bulk && batch.weight < WORTHWHILE_BYTES);
+                is_bulk &= pace == Pace::Bulk;
+                due = due.filter(|_| is_bulk && batch.weight < WORTHWHILE_BYTES);
                 next = match due {
                     _ if !more => None,
                     Some(due) => tokio::time::timeout_at(due, proposals.recv()).await.ok().flatten(),
                     None => proposals.try_recv().ok(),
                 };
             }
-            let pace = if due.is_some() { Pace::Bulk } else { Pace::Prompt };
+            let pace = if is_bulk { Pace::Bulk } else { Pace::Prompt };
 
             let mut outcomes = self.commit(&mut state, batch, pace).await?.into_iter();
             for (reply, placed, _room) in waiting {
