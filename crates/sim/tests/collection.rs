@@ -6,7 +6,7 @@ use gridvault_api::Order;
 use gridvault_block::Epoch;
 use gridvault_protocol::map::Settings;
 use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
-use gridvault_wire::peer::Fill;
+use gridvault_wire::peer::{Append, Fill};
 
 fn with(change: impl FnOnce(&mut Settings)) -> SimGrid {
     let mut shape = Shape::default();
@@ -133,22 +133,43 @@ fn a_manifest_that_has_no_room_fails_no_disk() {
 }
 
 /// Their records outweigh their fragments, and four leaders draw on the room of the same disks.
-#[test]
-fn r13_a_grid_that_is_full_of_tiny_blocks_collects_them_and_takes_backups_again() {
+fn fill_with_tiny_blocks_and_collect_them(with_latecomers: bool) {
     let mut shape = Shape { nodes: 12, disk_bytes: 1 << 20, ..Shape::default() };
     shape.settings.slots_per_node = 4;
     let grid = SimGrid::new(7, shape);
     let ledger = grid.data(5_000);
     grid.back_up("ledger", &ledger);
     let names: Vec<_> = (0..24).map(|number| format!("filler {number}")).collect();
-    let backups: Vec<_> =
-        names.iter().map(|name| grid.begin_back_up(name, &grid.data(60_000), Duration::ZERO)).collect();
+    let begin = |name: &String| grid.begin_back_up(name, &grid.data(60_000), Duration::ZERO);
+    let (first, late) = names.split_at(if with_latecomers { 16 } else { names.len() });
+    let mut backups: Vec<_> = first.iter().map(begin).collect();
+    if with_latecomers {
+        // They are let in while the batches that will fill the disks are still unanswered.
+        grid.hold(Leg::Reply, |_, append: Append| append.manifest.len() > 20_000);
+        grid.wait(Duration::from_millis(200));
+        backups.extend(late.iter().map(begin));
+        grid.wait(Duration::from_millis(200));
+        grid.let_go();
+    }
     let made: Vec<_> = backups.into_iter().filter_map(|backup| grid.finish(backup).ok()).collect();
-    grid.assert_reached("blocks that were waiting when a disk filled");
+    assert!(made.len() < names.len(), "the grid has filled");
+    if with_latecomers {
+        grid.assert_reached("blocks that were waiting when a disk filled");
+    }
 
     made.iter().for_each(|root| grid.retire(root.key.as_str()));
     grid.collect();
     grid.back_up("tuesday", &grid.data(60_000));
     assert!(grid.settle().nodes.iter().all(|node| node.failed_disks == 0));
     assert_eq!(grid.restore("ledger"), Ok(ledger));
+}
+
+#[test]
+fn r13_a_grid_that_is_full_of_tiny_blocks_collects_them_and_takes_backups_again() {
+    fill_with_tiny_blocks_and_collect_them(false);
+}
+
+#[test]
+fn r13_a_grid_that_is_full_refuses_the_blocks_that_it_had_let_in() {
+    fill_with_tiny_blocks_and_collect_them(true);
 }
