@@ -24,7 +24,7 @@ use crate::{
 /// How often receipts may expire under one block before the backup is given up.
 pub(crate) const MOST_RECOVERIES: usize = 3;
 /// Compressed blocks, and the messages that they are copied into, take memory beside the source's buffers.
-pub(crate) const MOST_PACKED_BYTES: usize = 5 * gridvault_api::MAX_WRITE_BYTES;
+pub(crate) const MOST_PACKED_BYTES: usize = 18 << 20;
 
 /// A block whose parent is not stored yet.
 pub(crate) struct Pending {
