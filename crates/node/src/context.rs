@@ -126,8 +126,16 @@ impl Context {
 
     /// Returns once the node answers neither pings nor anything else.
     pub async fn until_silent(&self, node: NodeId) -> Fault {
+        let is_heard = |time| self.hearing.has_heard_within(node, time);
+        // One that has just been given up is not waited for as long again.
+        if self.shunned.contains(node) {
+            tokio::time::sleep(self.stretched(PING_EVERY / 2)).await;
+            if !is_heard(self.stretched(PING_PATIENCE)) {
+                return Fault::Unreachable("a node has fallen silent".into());
+            }
+        }
         let ping = async || {
-            let (began, is_heard) = (Instant::now(), |time| self.hearing.has_heard_within(node, time));
+            let began = Instant::now();
             if is_heard(PING_EVERY / 2) {
                 return Ok(());
             }

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Error, Key};
-use gridvault_block::Address;
+use gridvault_api::{Error, Gateway, Key, NewBlock, Pace};
+use gridvault_block::{Address, Block, Domain, Origin, Packed};
 use gridvault_sim::{Blow, Shape, SimGrid};
 
 const TICK: Duration = Duration::from_millis(100);
+/// In virtual time. It leaves a client the time to try another gateway within 3 s.
+const LIMIT: Duration = Duration::from_millis(2600);
 
 fn grid_of_four_supernodes(seed: u64) -> SimGrid {
     let mut shape = Shape::default();
@@ -16,6 +18,15 @@ fn grid_of_four_supernodes(seed: u64) -> SimGrid {
 
 fn terms(grid: &SimGrid) -> u64 {
     grid.map().supernodes.values().map(|supernode| supernode.term.0).sum()
+}
+
+fn time_to_fail<T>(grid: &SimGrid, node: &str, call: impl AsyncFnOnce(&dyn Gateway) -> Result<T, Error>) -> Duration {
+    let timed = grid.call(node, async |gateway| {
+        let began = tokio::time::Instant::now();
+        assert!(call(gateway).await.is_err());
+        Ok(began.elapsed())
+    });
+    timed.unwrap()
 }
 
 /// Begins a backup at each tick, for so many or until it is `done`. Returns how many ticks that took.
@@ -82,11 +93,26 @@ fn a_gateway_that_is_cut_off_sends_its_clients_on_after_one_wait() {
     grid.cut(gateway, &grid.nodes());
     // These end the term meanwhile, since the gateway is a peer too.
     under_load(&grid, "backup", 3, || false);
-    let waited = grid.call(&gateway[0], async |gateway| {
-        let began = tokio::time::Instant::now();
-        gateway.query(vec![Address([7; 32])]).await.expect_err("the leader is out of reach");
-        Ok(began.elapsed())
-    });
+    assert!(time_to_fail(&grid, &gateway[0], async |gateway| gateway.query(vec![Address([7; 32])]).await) < LIMIT);
     assert!(!grid.peers().contains(&gateway[0]));
-    assert!(waited.unwrap() < Duration::from_secs(3));
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_everybody_does_not_keep_the_writes_of_its_own_gateway() {
+    let grid = SimGrid::new(6, Shape::default());
+    let (leader, data) = (&grid.peers()[..1], grid.data(500));
+    grid.cut(leader, &[grid.nodes(), grid.coordinators()].concat());
+    let address = Block::leaf(data.clone()).address(Domain::SHARED);
+    let block = NewBlock { address, children: Vec::new(), packed: Packed::raw(data), origin: Origin::default() };
+    assert!(time_to_fail(&grid, &leader[0], async |gateway| gateway.write(vec![block], Pace::Prompt).await) < LIMIT);
+}
+
+#[test]
+fn a_call_that_shares_the_end_of_one_ping_does_not_wait_for_all_of_the_next() {
+    let grid = SimGrid::new(7, Shape::default());
+    let gateway = grid.nodes().into_iter().find(|node| !grid.peers().contains(node)).unwrap();
+    grid.cut(std::slice::from_ref(&gateway), &grid.nodes());
+    drop(grid.begin_look_up_at(&gateway, &"monday".parse().unwrap()));
+    grid.wait(4 * TICK);
+    assert!(time_to_fail(&grid, &gateway, async |gateway| gateway.query(vec![Address([7; 32])]).await) < LIMIT);
 }

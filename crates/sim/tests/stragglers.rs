@@ -18,7 +18,6 @@ fn a_straggler_gets_a_stand_in_and_its_slot_back_once_it_is_well() {
     back_up_for_a_while(&grid);
     grid.wait(Duration::from_secs(10));
     assert!(!grid.peers().contains(&straggler[0]));
-    grid.assert_reached("a term that is handed over");
 
     grid.calm();
     grid.settle();

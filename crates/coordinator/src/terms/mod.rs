@@ -182,14 +182,11 @@ impl Terms {
                 let full = outlook.disk(old.owner).is_some_and(|disk| disk.full);
                 old.owner != new.owner && (full || cause.slow.contains(index))
             });
-            // With nobody but stragglers at fault, the term still works.
-            let straggles = |index: &u8| stragglers.contains(&supernode.slots[usize::from(*index)].owner);
-            let works = !broken && !cause.depose && cause.slow.iter().all(straggles);
             let (stragglers, mut offenders): (_, Vec<_>) =
                 replaced.map(|((old, _), _)| old.owner).partition(|holder| stragglers.contains(holder));
             offenders.extend(cause.depose.then_some(supernode.leading_slot().owner));
             let complaint = broken || cause.depose || !cause.slow.is_empty();
-            let hand_over = works && case.stage == Stage::Running && steering::may_hand_over(outlook, supernode);
+            let hand_over = !complaint && case.stage == Stage::Running && steering::may_hand_over(outlook, supernode);
             due.push(Due { supernode: supernode.clone(), cause, complaint, offenders, stragglers, hand_over });
         }
         due

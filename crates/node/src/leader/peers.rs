@@ -222,6 +222,16 @@ impl Peers {
         ((0..SLOTS as u8).filter(lags).collect(), false)
     }
 
+    /// Returns once this leader reaches neither nine peers nor a coordinator, and so would never learn of its successor.
+    pub async fn until_cut_off(&self) {
+        loop {
+            tokio::time::sleep(ISOLATED_AFTER / 8).await;
+            if self.laggards().1 && self.context.coordinator().is_none() {
+                return;
+            }
+        }
+    }
+
     /// The slots that answer, but late time after time.
     pub fn stragglers(&self) -> Vec<u8> {
         self.lateness.lock().stragglers()

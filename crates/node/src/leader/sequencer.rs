@@ -161,7 +161,11 @@ impl Leader {
             self.sequencer.proposals.send(Proposal { items, pace, reply, room }).await.ok()?;
             applied.await.ok()
         };
-        let applied = within(PATIENCE, "a supernode's peers", self.tasks.unless_ended(propose)).await?;
+        let applied = tokio::select! {
+            biased;
+            applied = within(PATIENCE, "a supernode's peers", self.tasks.unless_ended(propose)) => applied?,
+            () = self.peers.until_cut_off() => return Err(not_writable()),
+        };
         applied.flatten().unwrap_or(Err(Fault::Fenced))
     }
 
