@@ -24,6 +24,8 @@ use crate::{
 };
 
 const PING_PATIENCE: Duration = Duration::from_millis(1200);
+/// For a node that has not answered since the last. A call may be sent again to it, and its client must not wait twice.
+const PING_PATIENCE_AGAIN: Duration = Duration::from_millis(500);
 const SLACK_LASTS: Duration = Duration::from_secs(10);
 /// A node that has not been probed for this long does without a coordinator.
 pub const FORSAKEN_AFTER: Duration = Duration::from_secs(1);
@@ -127,23 +129,19 @@ impl Context {
     /// Returns once the node answers neither pings nor anything else.
     pub async fn until_silent(&self, node: NodeId) -> Fault {
         let is_heard = |time| self.hearing.has_heard_within(node, time);
-        // One that has just been given up is not waited for as long again.
-        if self.shunned.contains(node) {
-            tokio::time::sleep(self.stretched(PING_EVERY / 2)).await;
-            if !is_heard(self.stretched(PING_PATIENCE)) {
-                return Fault::Unreachable("a node has fallen silent".into());
-            }
-        }
         let ping = async || {
             let began = Instant::now();
             if is_heard(PING_EVERY / 2) {
                 return Ok(());
             }
             self.hearing.note_ping(node);
-            let pinged = self.ask(node, &Ping, self.stretched(PING_PATIENCE)).await;
+            let patience = if self.hearing.is_given_up(node) { PING_PATIENCE_AGAIN } else { PING_PATIENCE };
+            let pinged = self.ask(node, &Ping, self.stretched(patience)).await;
             if is_heard(began.elapsed()) { Ok(()) } else { pinged }
         };
-        let fault = self.pings.until_silent(node, ping).await;
+        let first_pause = if self.hearing.is_given_up(node) { Duration::ZERO } else { PING_EVERY };
+        let fault = self.pings.until_silent(node, first_pause, ping).await;
+        self.hearing.give_up(node);
         self.shunned.add(node);
         fault
     }

@@ -19,6 +19,8 @@ struct Line {
     awaited: Option<Instant>,
     /// Likewise for pings, which no disk or budget can hold up.
     pinged: Option<Instant>,
+    /// A ping has failed, and nothing has been heard since.
+    is_given_up: bool,
 }
 
 /// Ends a call, which may be dropped at any time.
@@ -33,6 +35,7 @@ impl Drop for Call<'_> {
         let (mut lines, answered) = (self.hearing.0.lock(), self.is_answered.then(Instant::now));
         let Some(line) = lines.get_mut(&self.node) else { return };
         line.calls -= 1;
+        line.is_given_up &= answered.is_none();
         line.answered = answered.or(line.answered);
         line.awaited = answered.or(line.awaited).filter(|_| line.calls > 0);
         line.pinged = line.pinged.filter(|_| line.calls > 0 && answered.is_none());
@@ -57,6 +60,14 @@ impl Hearing {
 
     pub fn note_ping(&self, node: NodeId) {
         self.0.lock().entry(node).or_default().pinged.get_or_insert_with(Instant::now);
+    }
+
+    pub fn give_up(&self, node: NodeId) {
+        self.0.lock().entry(node).or_default().is_given_up = true;
+    }
+
+    pub fn is_given_up(&self, node: NodeId) -> bool {
+        self.0.lock().get(&node).is_some_and(|line| line.is_given_up)
     }
 
     pub fn pinged_in_vain(&self, time: Duration) -> Vec<NodeId> {

@@ -16,16 +16,17 @@ type LastPing = tokio::sync::Mutex<Option<(Instant, Result<(), Fault>)>>;
 pub struct Pings(Mutex<BTreeMap<NodeId, Arc<LastPing>>>);
 
 impl Pings {
-    /// Returns once a `ping` fails, this caller's or another's.
+    /// Returns once a `ping` fails, this caller's or another's. The first is sent after `pause`.
     pub async fn until_silent<F: Future<Output = Result<(), Fault>>>(
         &self,
         node: NodeId,
+        mut pause: Duration,
         ping: impl Fn() -> F,
     ) -> Fault {
         let last = self.0.lock().entry(node).or_default().clone();
         loop {
             let since = Instant::now();
-            tokio::time::sleep(PING_EVERY).await;
+            tokio::time::sleep(std::mem::replace(&mut pause, PING_EVERY)).await;
             let mut last = last.lock().await;
             if last.as_ref().is_none_or(|(ended, _)| *ended <= since) {
                 let outcome = ping().await;

@@ -74,6 +74,22 @@ fn a_leader_that_only_the_coordinator_reaches_is_replaced_though_it_has_nothing_
 }
 
 #[test]
+fn a_node_that_is_found_to_be_cut_off_is_replaced_in_idle_supernodes_too() {
+    let grid = grid_of_four_supernodes(8);
+    let leader = &grid.peers()[..1];
+    let node = grid.supernode().leading_slot().owner.node;
+    let slots =
+        || grid.map().supernodes.values().filter(|it| it.slots.iter().any(|slot| slot.owner.node == node)).count();
+    assert!(slots() > 1);
+    grid.cut(leader, &grid.nodes());
+    let mut keys = (0..).map(|number| format!("key{number}").parse::<Key>().unwrap());
+    let key = keys.find(|key| grid.supernode().prefix.contains(&key.address())).unwrap();
+    grid.nodes().iter().for_each(|gateway| drop(grid.begin_look_up_at(gateway, &key)));
+    grid.wait(LIMIT);
+    assert_eq!(slots(), 0);
+}
+
+#[test]
 fn three_nodes_that_are_cut_off_together_depose_no_other_leader() {
     let grid = grid_of_four_supernodes(4);
     let leaders = || grid.map().supernodes.values().map(|it| it.leading_slot().owner).collect::<Vec<_>>();

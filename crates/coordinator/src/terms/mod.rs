@@ -307,10 +307,12 @@ impl Case {
         }
         let chain = outlook.chain(supernode);
         let mut slow = chain.map(|chain| chain.laggards.clone()).unwrap_or_default();
+        // Or each supernode would find that out for itself, with its next batch, and a backup would wait for each in turn.
+        let is_cut_off = |index: &u8| outlook.cut_off.contains(&supernode.slots[usize::from(*index)].owner.node);
+        slow = (0..SLOTS as u8).filter(|index| slow.contains(index) || is_cut_off(index)).collect();
         slow.retain(|index| supernode.slots.get(usize::from(*index)).is_some_and(|slot| outlook.serves(slot)));
         // A leader that no gateway reaches has no batch to write, and so may never notice.
-        let isolated =
-            chain.is_some_and(|chain| chain.isolated || outlook.cut_off.contains(&supernode.leading_slot().owner.node));
+        let isolated = chain.is_some_and(|chain| chain.isolated || is_cut_off(&supernode.leader));
         let condition = chain.map(|chain| chain.condition);
 
         // What a leader says just after an outage is about the outage.
