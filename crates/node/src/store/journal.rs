@@ -24,7 +24,7 @@ use tokio::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{FileName, Store, Volume};
+use super::{FileName, Store, Volume, sync_times::SyncTimes};
 
 /// The most that one sync waits to have written.
 const MAX_GROUP_BYTES: usize = 16 << 20;
@@ -33,8 +33,6 @@ const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 const IDLE: Duration = Duration::from_secs(1);
 /// Batches that were sent on the same beat arrive within about this long.
 const GATHER: Duration = Duration::from_millis(2);
-/// A hard disk writes more in the time of one sync than any batch brings it, and so is never bypassed.
-const QUICK_SYNC: Duration = Duration::from_millis(3);
 
 /// Applying the same edits again, in the same order, leaves the same files.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -160,14 +158,13 @@ pub(super) struct Journal {
     /// Of the segment before, with the files that it touched.
     last_flush: Option<(Flush, BTreeSet<FileName>)>,
     settles: Vec<(FileName, oneshot::Sender<Option<Flush>>)>,
-    /// Of all commits under this mount. A busy disk is slow too, so only the best tells what kind it is.
-    quickest: Duration,
+    sync_times: SyncTimes,
 }
 
 impl Journal {
     pub fn new(store: Arc<Store>) -> Self {
         let (touched, last_flush, settles) = Default::default();
-        Self { store, segment: 0, length: 0, touched, last_flush, settles, quickest: Duration::MAX }
+        Self { store, segment: 0, length: 0, touched, last_flush, settles, sync_times: SyncTimes::new() }
     }
 
     pub async fn run(mut self, mut requests: mpsc::Receiver<Request>) {
@@ -243,9 +240,9 @@ impl Journal {
     }
 
     async fn commit(&mut self, mut edits: Vec<Edit>, mut slabs: Vec<Slab>) -> Result<(), Fault> {
-        if self.quickest > QUICK_SYNC {
-            edits.extend(slabs.drain(..).map(|Slab { name, offset, bytes }| Edit::Write { name, offset, bytes }));
-        }
+        let too_short = slabs.extract_if(.., |slab| !self.sync_times.is_worth_a_sync(slab.bytes.len()));
+        edits.extend(too_short.map(|Slab { name, offset, bytes }| Edit::Write { name, offset, bytes }));
+        let syncs = 1 + slabs.len() as u32;
         self.touched.extend(edits.iter().map(Edit::name).chain(slabs.iter().map(|slab| slab.name)));
         let (segment, offset, began) = (FileName::Journal(self.segment), self.length, Instant::now());
         let write = move |volume: &Volume| {
@@ -263,7 +260,7 @@ impl Journal {
             Ok(frame.len() as u64)
         };
         self.length += self.store.run(write).await?;
-        self.quickest = self.quickest.min(began.elapsed());
+        self.sync_times.note(began.elapsed() / syncs);
         Ok(())
     }
 

@@ -5,6 +5,7 @@
 
 mod journal;
 mod name;
+mod sync_times;
 mod volume;
 
 use std::{io, sync::Arc};
