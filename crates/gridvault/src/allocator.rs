@@ -16,6 +16,11 @@ pub fn tune_for_streaming() {
     glibc::keep_freed_memory(64 << 20, 1);
 }
 
+/// For a `get`, which fills some 50 MiB once. To fault that in a page at a time is a sixth of the work of a short one.
+pub fn use_huge_pages() {
+    glibc::begin_with_huge_pages(64 << 20);
+}
+
 /// For a daemon, which must also run [`give_back_when_idle`].
 pub fn tune_for_serving(threads: usize) {
     glibc::keep_freed_memory(256 << 20, threads);
@@ -38,13 +43,26 @@ pub async fn give_back_when_idle(host: Arc<dyn Host>) {
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[allow(unsafe_code)]
 mod glibc {
-    use nix::libc::{M_ARENA_MAX, M_MMAP_THRESHOLD, M_TRIM_THRESHOLD, malloc_trim, mallopt};
+    use nix::libc::{
+        M_ARENA_MAX, M_MMAP_THRESHOLD, M_TOP_PAD, M_TRIM_THRESHOLD, MADV_HUGEPAGE, madvise, malloc_trim, mallopt, sbrk,
+    };
 
     pub fn keep_freed_memory(bytes: i32, arenas: usize) {
         let arenas = arenas.clamp(1, 64) as i32;
         for (parameter, value) in [(M_ARENA_MAX, arenas), (M_MMAP_THRESHOLD, 16 << 20), (M_TRIM_THRESHOLD, bytes)] {
             // SAFETY: it takes no pointers, and no other thread is allocating.
             unsafe { mallopt(parameter, value) };
+        }
+    }
+
+    pub fn begin_with_huge_pages(bytes: i32) {
+        // SAFETY: no other thread is allocating, and the advice changes no byte of the heap.
+        unsafe {
+            mallopt(M_TOP_PAD, bytes);
+            let start = sbrk(0);
+            // More than the heap has, so that it grows by its padding.
+            drop(std::hint::black_box(Vec::<u8>::with_capacity(1 << 20)));
+            madvise(start, sbrk(0).addr().saturating_sub(start.addr()), MADV_HUGEPAGE);
         }
     }
 
@@ -57,6 +75,8 @@ mod glibc {
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
 mod glibc {
     pub fn keep_freed_memory(_bytes: i32, _arenas: usize) {}
+
+    pub fn begin_with_huge_pages(_bytes: i32) {}
 
     pub fn give_back() {}
 }

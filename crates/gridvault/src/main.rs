@@ -74,6 +74,9 @@ impl Command {
                 allocator::tune_for_streaming();
                 // A stream's work is in its jobs. More threads for the rest would only wake one another.
                 use commands::Command::{Backup, Get, Put};
+                if matches!(command, Get(_)) {
+                    allocator::use_huge_pages();
+                }
                 let is_stream = matches!(command, Put(_) | Backup(_) | Get(_));
                 block_on_with(
                     if is_stream { Builder::new_current_thread() } else { Builder::new_multi_thread() },

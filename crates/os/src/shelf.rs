@@ -1,7 +1,7 @@
 //! A restore's way to a disk that does not seek: past the kernel's cache, onto a small shelf of our own.
 //!
 //! To fill the kernel's cache costs more CPU, page by page, than all else that a peer does for a restore. Here the disk
-//! writes whole extents straight into memory that is used again and again, and the last few hundred stay for the
+//! writes whole extents straight into memory that is used again and again, and a few hundred stay for the
 //! requests that follow. It is only a short cut: whatever it leaves unread, for any reason, is read the usual way.
 
 use std::{
@@ -27,8 +27,8 @@ use crate::{
 
 /// An SSD takes twice as long over it as over one fragment.
 const EXTENT_BYTES: usize = 64 << 10;
-/// One for each night that is left in a stream, in each of a disk's slots.
-const PLACES: usize = 256;
+/// An aged stream needs one for each of its nights, in each of a disk's slots.
+const PLACES: usize = 512;
 /// A shelf that is not used for this long gives its memory back.
 const LINGER: Duration = Duration::from_secs(2);
 
@@ -44,11 +44,19 @@ pub(crate) struct Shelf {
 
 struct Stock {
     memory: MmapMut,
-    /// What lies in each place, and how much of it the file had. They are filled in turn.
-    places: Vec<(Extent, usize)>,
-    next_place: usize,
+    places: Vec<Place>,
     index: HashMap<Extent, usize>,
+    requests: u64,
     used: Instant,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Place {
+    extent: Extent,
+    /// Less than a whole extent at the end of a file.
+    bytes: usize,
+    /// The number of the last request that wanted it.
+    wanted_by: u64,
 }
 
 /// As much of a stretch as lies in one extent.
@@ -100,12 +108,13 @@ impl Shelf {
     fn fill(&self, mut parts: Vec<Part>, copied: &mut [usize], reads: &mut usize) -> io::Result<()> {
         let mut kept = self.stock.lock();
         let mut stock = kept.take().map_or_else(|| self.new_stock(), Ok)?;
+        stock.requests += 1;
         parts.retain_mut(|part| !stock.copy(part, copied));
         let mut extents: Vec<_> = parts.chunk_by_mut(|a, b| a.extent == b.extent).collect();
         let mut rest = &mut extents[..];
         while let Some(wave @ [_, ..]) = rest.split_off_mut(..rest.len().min(self.reads_at_once())) {
             let began = Instant::now();
-            stock = stock.load(wave.iter().map(|parts| (parts[0].file, parts[0].extent)))?;
+            stock = stock.load(&wave.iter().map(|parts| (parts[0].file, parts[0].extent)).collect::<Vec<_>>())?;
             self.seeks.lock().note(wave.len(), began.elapsed());
             *reads += wave.len();
             for part in wave.iter_mut().flat_map(|parts| parts.iter_mut()) {
@@ -131,7 +140,7 @@ impl Shelf {
             }
         })?;
         let places = vec![Default::default(); PLACES];
-        Ok(Stock { memory, places, next_place: 0, index: HashMap::new(), used: Instant::now() })
+        Ok(Stock { memory, places, requests: 0, index: HashMap::new(), used: Instant::now() })
     }
 }
 
@@ -158,31 +167,31 @@ fn memory_of(place: usize) -> Range<usize> {
 
 impl Stock {
     /// Whether it had the part.
-    fn copy(&self, part: &mut Part, copied: &mut [usize]) -> bool {
-        let bytes = self.index.get(&part.extent).and_then(|&place| {
-            let extent = &self.memory[memory_of(place)][..self.places[place].1];
-            extent.get(part.skip..part.skip + part.buffer.len())
-        });
-        let Some(bytes) = bytes else { return false };
+    fn copy(&mut self, part: &mut Part, copied: &mut [usize]) -> bool {
+        let Some(&place) = self.index.get(&part.extent) else { return false };
+        let extent = &self.memory[memory_of(place)][..self.places[place].bytes];
+        let Some(bytes) = extent.get(part.skip..part.skip + part.buffer.len()) else { return false };
         part.buffer.copy_from_slice(bytes);
         copied[part.stretch] += bytes.len();
+        // One that has been read to its end will not be wanted again, since restores go forwards.
+        let is_spent = part.skip + bytes.len() == EXTENT_BYTES;
+        self.places[place].wanted_by = if is_spent { 0 } else { self.requests };
         true
     }
 
-    /// In the places of the oldest.
-    fn load<'a>(mut self, extents: impl Iterator<Item = (&'a File, Extent)>) -> io::Result<Self> {
-        let (mut reads, mut taken) = (Vec::new(), Vec::new());
-        for (file, extent) in extents {
-            let place = self.next_place;
-            self.next_place = (place + 1) % PLACES;
-            self.index.remove(&self.places[place].0);
-            reads.push(Read { file, offset: extent.1, into: memory_of(place) });
-            taken.push((place, extent));
-        }
+    /// In the places that have gone unwanted the longest.
+    fn load(mut self, extents: &[(&File, Extent)]) -> io::Result<Self> {
+        let mut places: Vec<_> = (0..PLACES).collect();
+        places.select_nth_unstable_by_key(extents.len(), |&place| (self.places[place].wanted_by, place));
+        let read = |(&(file, (_, offset)), &place)| Read { file, offset, into: memory_of(place) };
+        let reads: Vec<_> = extents.iter().zip(&places).map(read).collect();
         let counts;
         (self.memory, counts) = kernel::read_all(self.memory, &reads)?;
-        for ((place, extent), bytes) in taken.into_iter().zip(counts) {
-            self.places[place] = (extent, bytes);
+        for ((&(_, extent), place), bytes) in extents.iter().zip(places).zip(counts) {
+            let old = std::mem::replace(&mut self.places[place], Place { extent, bytes, wanted_by: self.requests });
+            if self.index.get(&old.extent) == Some(&place) {
+                self.index.remove(&old.extent);
+            }
             self.index.insert(extent, place);
         }
         Ok(self)
