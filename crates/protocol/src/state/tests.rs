@@ -353,7 +353,7 @@ fn the_children_of_a_split_share_out_blocks_damage_roots_and_requests() {
 #[test]
 fn a_child_that_is_counted_in_parts_is_the_same_as_one_that_is_replayed() {
     let mut parent = Chain::new();
-    parent.append((0..200).map(|block| leaf(block, at(container(1, u32::from(block) / 50), u32::from(block) % 50))));
+    parent.append((0..200).map(|block| leaf(block, at(container(1, block / 50), block % 50))));
     for prefix in Prefix::ALL.children().unwrap() {
         let (mut replayed, mut led) = (parent.clone(), parent.state.clone());
         replayed.open(prefix, false);
