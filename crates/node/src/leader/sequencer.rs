@@ -245,7 +245,11 @@ impl Leader {
     fn find_room(&self, batch: &mut Batch, state: &State, items: &[Item]) -> bool {
         let disk_bytes = batch.disk_bytes + items.iter().map(Item::disk_bytes).sum::<u64>();
         let is_new = |item: &Item| matches!(item, Item::Block { address, .. } if !self.is_sound(state, address));
-        if disk_bytes > self.peers.spare_bytes() {
+        // Every leader on a disk is told the same figure, and all send on the same beat.
+        let sharers =
+            self.context.map().map_or(1, |map| (map.supernodes.len() * SLOTS).div_ceil(map.nodes.len().max(1)));
+        let share = self.peers.spare_bytes() / if batch.disk_bytes == 0 { 1 } else { sharers.max(1) as u64 };
+        if disk_bytes > share {
             return !items.iter().any(is_new);
         }
         batch.disk_bytes = disk_bytes;
