@@ -32,3 +32,18 @@ that out one turn at a time. That half second is added to their stall.
 
 Small backups are still 40 times slower in such a crowd, and 1,024 clients halve the rate of a gateway with one thread, and
 take it to 1.3 GiB. The design's load is 50 clients a gateway, with a twentieth of the bytes new.
+
+## Later: narrow only when it matters
+
+Single runs again, with 64 first nights at the gateway, on tmpfs and a busy machine.
+
+| | Small: median ms | Slowest 1% | MB/s to the disks |
+|---|---|---|---|
+| 48 MiB, as above | 116 | 280 | 509 |
+| A connection yields after each 90 KiB that it reads | 130 | 270 | 514 |
+| Small writes take the lane of queries (8fdef46) | 120 | 251 | 450 |
+| 24 MiB | 69 | 137 | 496 |
+| 48 MiB, but 24 for a second after any small backup (15d5a1e) | 54 | 107 | 517 |
+
+The guess above was wrong: small backups do not wait in sockets or run queues. They wait for batches, which are as long as
+what is in flight makes them. The last was kept. With 1,024 first nights it gave 212 and 399 ms.

@@ -45,3 +45,19 @@ cuts off those of the last frame that do not match. Only the last, so that rot i
 Dropping synced pages from the kernel's cache (`XU`). A fifth of the grid's time in one profile was the first touch of
 fresh cache pages, so using the same ones again looked like a sure gain. It was none: 4.96, 5.00 and 5.16 s/GB with it,
 4.91, 5.03 and 5.07 without. That profile came from a machine that had just been started.
+
+## Later: volumes that are rationed
+
+A throttled disk, like a cloud's volume, syncs quickly until its ration is spent, and so passed for an SSD. Since a7cc19b a
+slab must also have 32 KiB for each millisecond that syncs have lately taken. `scripts/hard-disks --backups`, in turn, on a busy machine:
+
+| MB/s | First night | Later nights |
+|---|---|---|
+| Before | 283, 299, 303 | 1989, 1673, 1992 |
+| After | 373, 335, 403 | 2909, 1316, 2823 |
+
+An SSD that is saturated is bypassed less too. Its first nights were 649, 602 and 559 MB/s before, and 632, 659 and 844 after,
+which in that noise shows only that the loss is not large.
+
+Journals that are written once and then used again were timed in a small test: a sync took 65 to 118 µs of CPU, against 167 to 198
+for one that extends its file. That is about 3% of the grid's CPU, for segments that would never leave the disk. It was not built.

@@ -43,3 +43,17 @@ The price: one request that needs more than a sixteenth of a file system may be 
 
 Still without a claim are batches with no fragments, logs that are copied or trimmed, promises and maps. Refusing
 those would stop a full grid from deleting, so they live on the reserve.
+
+## Several leaders, one figure
+
+When [the beat changed](2027-01-04-a-beat-for-the-crowd.md), the story of tiny blocks failed twice. First it no longer reached its
+race, because the beat had made one batch of what were several. That story now has a twin that holds replies back, and so makes
+the race happen; the first keeps its workload, and asks only that the grid fills.
+
+Then it failed in earnest. Four leaders each built a batch that fitted the figure, all on one beat. The bookings let three in,
+since they guard the file system and not the headroom. With no room for a checkpoint, the grid could never collect again.
+Over seeds 100 to 199 that happened 26 times, so seed 7 had only been lucky.
+
+A leader now fills a batch only to its *share* of the figure, which is that divided by the slots of a node. A request that is
+alone may still take it all, or a large one would be refused long before the disk was full. The same 100 seeds all pass, and the
+story runs with 12.

@@ -43,6 +43,8 @@ An entry tells of the code as it was then. [docs/](../docs) tells of it as it is
 - [Durable append: a journal, which long runs bypass](2027-01-04-durable-append.md)
 - [Nodes keep glibc's allocator, for now](2027-01-04-node-allocator.md)
 - [A crowd at one gateway](2027-01-04-a-crowd-at-one-gateway.md)
+- [What the benchmark did not show](2027-01-04-what-the-bench-hid.md)
+- [A beat that follows the crowd](2027-01-04-a-beat-for-the-crowd.md)
 - [A restore's CPU](2027-01-04-restore-cpu.md)
 - [Restore locality: regroup by stream, and read around](2027-01-04-restore-locality.md)
 

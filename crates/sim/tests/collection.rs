@@ -133,10 +133,10 @@ fn a_manifest_that_has_no_room_fails_no_disk() {
 }
 
 /// Their records outweigh their fragments, and four leaders draw on the room of the same disks.
-fn fill_with_tiny_blocks_and_collect_them(with_latecomers: bool) {
+fn fill_with_tiny_blocks_and_collect_them(seed: u64, with_latecomers: bool) {
     let mut shape = Shape { nodes: 12, disk_bytes: 1 << 20, ..Shape::default() };
     shape.settings.slots_per_node = 4;
-    let grid = SimGrid::new(7, shape);
+    let grid = SimGrid::new(seed, shape);
     let ledger = grid.data(5_000);
     grid.back_up("ledger", &ledger);
     let names: Vec<_> = (0..24).map(|number| format!("filler {number}")).collect();
@@ -166,10 +166,11 @@ fn fill_with_tiny_blocks_and_collect_them(with_latecomers: bool) {
 
 #[test]
 fn r13_a_grid_that_is_full_of_tiny_blocks_collects_them_and_takes_backups_again() {
-    fill_with_tiny_blocks_and_collect_them(false);
+    // Whether the leaders all send their largest batches at once depends on the seed.
+    (7..19).for_each(|seed| fill_with_tiny_blocks_and_collect_them(seed, false));
 }
 
 #[test]
 fn r13_a_grid_that_is_full_refuses_the_blocks_that_it_had_let_in() {
-    fill_with_tiny_blocks_and_collect_them(true);
+    fill_with_tiny_blocks_and_collect_them(7, true);
 }
