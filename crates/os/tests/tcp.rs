@@ -172,3 +172,25 @@ async fn a_caller_of_another_version_is_told_ours_and_tells_its_user() {
     let (_open, reply) = tokio::join!(refuse, network.call(&endpoint, Lane::Ask, "hello".into()));
     assert!(reply.unwrap_err().to_string().contains("its peer protocol is version 99"));
 }
+
+#[tokio::test]
+async fn a_waiting_call_finds_out_that_its_connection_is_dead() {
+    let (listener, network) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpNetwork::new());
+    let endpoint = listener.local_addr().unwrap().to_string();
+    // Like a machine that has lost power since the request: it says nothing until it is sent something more.
+    let forget = async {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.read_exact(&mut [0; GREETING.len() + 12 + "hello".len() + 1]).await.unwrap();
+    };
+    assert!(tokio::join!(forget, network.call(&endpoint, Lane::Ask, "hello".into())).1.is_err());
+}
+
+#[tokio::test]
+async fn a_nudge_is_not_answered() {
+    let peer = Peer::start().await;
+    let mut caller = TcpStream::connect(&peer.endpoint).await.unwrap();
+    caller.write_all(&[GREETING, &[0; 4], &[0xff; 8], &header(1), b"?"].concat()).await.unwrap();
+    let mut reply = [0; 13];
+    caller.read_exact(&mut reply).await.unwrap();
+    assert_eq!(reply[..], [&header(1)[..], b"?"].concat());
+}

@@ -23,6 +23,9 @@ pub struct Frame {
 }
 
 impl Frame {
+    /// Asks for nothing. It gives the kernel something to deliver, by which it finds out that a connection is dead.
+    pub const NUDGE: Self = Self { call: u64::MAX, body: Bytes::new() };
+
     pub fn header(&self) -> [u8; 12] {
         let mut header = [0; 12];
         header[..4].copy_from_slice(&u32::try_from(self.body.len()).unwrap_or(u32::MAX).to_le_bytes());

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWriteExt},
     sync::oneshot,
+    time::{Instant, timeout},
 };
 
 use super::{
@@ -23,8 +24,10 @@ use super::{
     stream,
 };
 
-/// A link without calls for this long is closed. In a large grid, their probes would add up.
+/// A link without calls for this long is closed. In a large grid, their memory would add up.
 const LONGEST_IDLE: Duration = Duration::from_secs(30);
+/// A link on which a call is waiting is never quiet for much longer than this.
+const NUDGE_AFTER: Duration = Duration::from_secs(2);
 
 type Outcome = Result<Bytes, String>;
 
@@ -39,6 +42,7 @@ pub struct Link {
 struct Calls {
     waiting: HashMap<u64, oneshot::Sender<Outcome>>,
     started: u64,
+    last_sent: Option<Instant>,
     closed: bool,
 }
 
@@ -74,8 +78,17 @@ impl Link {
         let (done, outcome) = oneshot::channel();
         let number = calls.started;
         calls.started += 1;
+        calls.last_sent = Some(Instant::now());
         calls.waiting.insert(number, done);
         Call { link: self.clone(), number, place: self.outbox.push(Frame { call: number, body }), outcome }
+    }
+
+    fn nudge_if_quiet(&self) {
+        let mut calls = self.calls.lock();
+        if calls.last_sent.is_none_or(|sent| sent.elapsed() >= NUDGE_AFTER) && self.outbox.is_empty() {
+            calls.last_sent = Some(Instant::now());
+            self.outbox.push(Frame::NUDGE);
+        }
     }
 
     async fn run(&self, to: &str, tls: &Connector, lane: Lane) -> io::Result<()> {
@@ -123,7 +136,12 @@ impl Link {
 
 impl Call {
     pub async fn reply(mut self) -> Outcome {
-        (&mut self.outcome).await.unwrap_or_else(|_| Err("the process is ending".into()))
+        loop {
+            match timeout(NUDGE_AFTER, &mut self.outcome).await {
+                Ok(outcome) => return outcome.unwrap_or_else(|_| Err("the process is ending".into())),
+                Err(_) => self.link.nudge_if_quiet(),
+            }
+        }
     }
 }
 

@@ -56,6 +56,10 @@ impl Outbox {
         queue.bytes -= queue.frames.remove(&place).as_ref().map_or(0, weight);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.queue.lock().frames.is_empty()
+    }
+
     /// For one waiter at a time.
     pub async fn drained_to(&self, bytes: usize) {
         while self.queue.lock().bytes > bytes {

@@ -80,6 +80,9 @@ async fn receive(
     loop {
         replies.drained_to(MOST_UNSENT_BYTES).await;
         let Frame { call, body } = Frame::read(&mut from).await?;
+        if call == Frame::NUDGE.call {
+            continue;
+        }
         let replies = Arc::downgrade(replies);
         let deliver = move |body| {
             if let Some(replies) = replies.upgrade() {

@@ -16,9 +16,9 @@ const CONNECT_PATIENCE: Duration = Duration::from_millis(1500);
 /// The kernel drops a connection that has made no headway for this long. Left alone it would back off for minutes,
 /// and the connection would stay silent long after a partition had healed.
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
-/// Probes find the silence when there is nothing to send. Three of them fit, so one that is lost does no harm.
-const PROBES: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(2)).with_interval(Duration::from_secs(1));
+/// Probes only clear away the connections of callers that have vanished, since a live one closes an idle link sooner.
+/// A node has thousands, and probing each every few seconds would be most of its packets.
+const PROBES: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(90)).with_interval(LONGEST_SILENCE);
 
 pub async fn connect(
     to: &str,
