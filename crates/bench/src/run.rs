@@ -58,6 +58,8 @@ pub struct Settings {
     pub sample: usize,
     /// For the windows of this shard's clients.
     pub memory_bytes: u64,
+    /// Leave the grid's counters unread.
+    pub unmetered: bool,
     /// Collect garbage after the last night.
     pub collect: bool,
     /// A shell command to run before each phase that reads.
@@ -124,8 +126,8 @@ impl Run {
         name: &str,
         jobs: Vec<impl Future<Output = (T, Tally)> + Send + 'static>,
     ) -> Result<(Vec<T>, Measured)> {
-        let leads = self.settings.shard.leads();
-        let mut meter = if leads { Some(GridMeter::start(&self.status().await?)) } else { None };
+        let meters = self.settings.shard.leads() && !self.settings.unmetered;
+        let mut meter = if meters { Some(GridMeter::start(&self.status().await?)) } else { None };
         self.meeting.begin(true).await?;
         let started_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let (connector, meeting) = (&*self.connector, &mut self.meeting);

@@ -94,6 +94,9 @@ pub struct RunArgs {
     /// For the data that this machine's clients have in flight
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "4GiB")]
     memory: u64,
+    /// Do not measure the grid, which asks every node. For all but one of many benches that run side by side
+    #[arg(long)]
+    unmetered: bool,
     /// Collect garbage after the last night
     #[arg(long)]
     collect: bool,
@@ -175,6 +178,7 @@ impl RunArgs {
             rate: self.rate,
             sample: self.sample,
             memory_bytes: self.memory,
+            unmetered: self.unmetered,
             collect: self.collect,
             before_restore: self.before_restore.clone(),
             degrade: self.degrade.clone(),
