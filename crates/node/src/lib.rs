@@ -16,6 +16,7 @@ mod leader;
 mod meter;
 mod peer;
 mod pings;
+mod relay;
 mod serve;
 mod shunned;
 mod store;
@@ -50,6 +51,7 @@ use crate::{
     gateway::{Gateway, Holds, NodeGate},
     leader::Roster,
     peer::Peer,
+    relay::Relay,
     store::Counters,
 };
 
@@ -73,6 +75,7 @@ pub struct Node {
     counters: Arc<Counters>,
     peers: RwLock<Vec<Arc<Peer>>>,
     roster: Roster,
+    relay: Arc<Relay>,
     holds: Arc<Holds>,
 }
 
@@ -81,7 +84,8 @@ impl Node {
     pub async fn start(config: NodeConfig, platform: Platform, disks: Vec<Arc<dyn Disk>>) -> io::Result<Arc<Self>> {
         let context = Arc::new(Context::new(platform));
         let (counters, peers, roster, holds) = Default::default();
-        let node = Arc::new(Self { config, context, counters, peers, roster, holds });
+        let relay = Relay::new(context.clone(), config.card.name.clone());
+        let node = Arc::new(Self { config, context, relay, counters, peers, roster, holds });
 
         let mut failure = io::Error::other("a node needs at least one disk");
         let mut too_full = Vec::new();
@@ -120,7 +124,7 @@ impl Node {
     fn gateway_for(&self, grant: Grant, token_key: Option<TokenKey>) -> Gateway {
         let (context, holds, coordinators) =
             (self.context.clone(), self.holds.clone(), self.config.coordinators.clone());
-        Gateway { context, holds, coordinators, grant: grant.into(), token_key }
+        Gateway { context, relay: self.relay.clone(), holds, coordinators, grant: grant.into(), token_key }
     }
 
     /// `None` until it has joined a grid.

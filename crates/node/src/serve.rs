@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::FutureExt;
-use gridvault_platform::Service;
+use futures::{FutureExt, future::join_all};
+use gridvault_platform::{Lane, Service};
 use gridvault_wire::{
-    Incoming, Request,
+    Fault, Incoming, Request,
     access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadTokens},
     control::{Adopt, Amend, Fence, LastLook, Probe, SavedMap},
     leader::{Announce, AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
@@ -16,6 +16,7 @@ use gridvault_wire::{
         ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
     },
     reject,
+    relay::{Asks, Parcel, PassAsks, PassWrites, Replies, Writes},
     round::{Conclude, Pull, Step},
 };
 
@@ -81,6 +82,23 @@ impl Service for Node {
             Step => |request| self.roster.get(request.leader)?.step(request).await,
             Conclude => |request| self.roster.get(request.0.leader)?.conclude(request).await,
             Pull => |request| self.roster.pull(request),
+
+            PassAsks => |request| Ok(self.relay.pass_on(Lane::Ask, request.0).await),
+            PassWrites => |request| Ok(self.relay.pass_on(Lane::Write, request.0).await),
+            Asks => |request| self.open_bundle(request.0, &[Announce::KIND, Query::KIND, Renew::KIND]).await,
+            Writes => |request| self.open_bundle(request.0, &[Write::KIND]).await,
         }
+    }
+}
+
+impl Node {
+    /// Other kinds might wait on their own lane, or be bundles again.
+    async fn open_bundle(self: &Arc<Self>, parcels: Vec<Parcel>, kinds: &[u8]) -> Result<Replies, Fault> {
+        let belongs =
+            |parcel: &Parcel| Incoming::parse(parcel.request.clone()).is_ok_and(|it| kinds.contains(&it.kind));
+        if !parcels.iter().all(belongs) {
+            return Err(Fault::Malformed("a bundle has a request that does not belong in it".into()));
+        }
+        Ok(join_all(parcels.into_iter().map(|parcel| self.clone().handle(parcel.request).map(Some))).await)
     }
 }

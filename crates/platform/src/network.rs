@@ -25,6 +25,9 @@ pub enum Lane {
     Ask,
     /// From a gateway to a leader, with blocks.
     Write,
+    /// What is bound for those two, to a neighbour that passes it on.
+    PassAsk,
+    PassWrite,
     /// Orders for repair, compaction and collection.
     Background,
 }

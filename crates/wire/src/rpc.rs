@@ -65,12 +65,20 @@ pub async fn ask<R: Request>(
     request: &R,
     patience: Duration,
 ) -> Result<R::Reply, Fault> {
-    let call = network.call(to, R::LANE, encode(&(VERSION, R::KIND, request))?);
+    let call = network.call(to, R::LANE, encode_request(request)?);
     match tokio::time::timeout(patience, call).await {
-        Ok(Ok(reply)) => decode(&reply)?,
+        Ok(Ok(reply)) => decode_reply::<R>(&reply),
         Ok(Err(unreachable)) => Err(Fault::Unreachable(unreachable.to_string())),
         Err(_) => Err(Fault::Unreachable(format!("{to} did not answer within {patience:?}"))),
     }
+}
+
+pub fn encode_request<R: Request>(request: &R) -> Result<Bytes, Fault> {
+    encode(&(VERSION, R::KIND, request))
+}
+
+pub fn decode_reply<R: Request>(reply: &Bytes) -> Result<R::Reply, Fault> {
+    decode(reply)?
 }
 
 /// A request whose kind is known, and whose body is yet to be decoded.

@@ -28,13 +28,14 @@ use gridvault_wire::leader::{Announce, LookUp, Query, Renew, Upload, Write, Writ
 
 use self::route::Retries;
 pub use self::{guard::NodeGate, holds::Holds};
-use crate::context::Context;
+use crate::{context::Context, relay::Relay};
 
 /// A client is told of at most this many other gateways.
 const GATEWAYS_NAMED: usize = 32;
 
 pub struct Gateway {
     pub context: Arc<Context>,
+    pub relay: Arc<Relay>,
     pub holds: Arc<Holds>,
     pub coordinators: Vec<Endpoint>,
     /// Of the caller that this gateway serves. `guard.rs` has checked each call against it.

@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use gridvault_api::{Error, Result};
 use gridvault_block::Address;
 use gridvault_protocol::map::{Leader, Map, Supernode};
 use gridvault_wire::{Fault, Request};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Gateway;
 use crate::context::Context;
@@ -18,6 +18,10 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_FOR: Duration = Duration::from_millis(1700);
 /// After this its caller may be long gone, and what was sent again would only be garbage.
 const FOLLOW_FOR: Duration = Duration::from_secs(5);
+/// Most requests are answered long before this, and so cost no subscription to the map.
+const WATCH_AFTER: Duration = Duration::from_millis(100);
+/// A call for no more supernodes than this is not relayed. It is few packets, and someone may be in a hurry for it.
+const MOST_DIRECT: usize = 8;
 
 pub struct Retries<'a> {
     context: &'a Context,
@@ -91,7 +95,7 @@ impl Gateway {
             let mut asks = Vec::new();
             for (supernode, indexes) in &groups {
                 let share = indexes.iter().map(|&index| items[index].clone()).collect();
-                asks.push(self.ask_leader(supernode, |leader| request(leader, share)));
+                asks.push(self.reach_leader(supernode, groups.len() > MOST_DIRECT, |leader| request(leader, share)));
             }
             let (replies, mut worst) = (join_all(asks).await, None);
             let newest = self.context.map()?;
@@ -129,30 +133,40 @@ impl Gateway {
         self.ask_leader(supernode_of(&*self.context.map()?, &address)?, request).await
     }
 
-    /// Waits for as long as the leader is alive and the map still names it.
     pub(super) async fn ask_leader<R: Request>(
         &self,
         supernode: &Supernode,
         request: impl FnOnce(Leader) -> R,
     ) -> Result<R::Reply> {
+        self.reach_leader(supernode, false, request).await
+    }
+
+    /// Waits for as long as the leader is alive and the map still names it.
+    async fn reach_leader<R: Request>(
+        &self,
+        supernode: &Supernode,
+        may_relay: bool,
+        request: impl FnOnce(Leader) -> R,
+    ) -> Result<R::Reply> {
         let (node, leader) =
             supernode.leader().ok_or_else(|| Error::Unavailable("a supernode has no leader".into()))?;
         let request = request(leader);
-        let gone = async {
-            // Most requests are answered long before this, and so cost no subscription to the map.
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            let deposed =
-                |map: &Map| map.supernodes.get(&leader.prefix).and_then(Supernode::leader) != Some((node, leader));
+        let reply = async {
+            if may_relay && let Some(reply) = self.relay.ask(node, &request).await {
+                return reply;
+            }
             tokio::select! {
                 biased;
-                _ = self.context.map_where(deposed) => Fault::Fenced,
-                fault = self.context.until_silent(node) => fault,
+                reply = self.context.ask(node, &request, PATIENCE) => reply,
+                fault = sleep(WATCH_AFTER).then(|()| self.context.until_silent(node)) => Err(fault),
             }
         };
+        let is_deposed =
+            |map: &Map| map.supernodes.get(&leader.prefix).and_then(Supernode::leader) != Some((node, leader));
         tokio::select! {
             biased;
-            reply = self.context.ask(node, &request, PATIENCE) => Ok(reply?),
-            fault = gone => Err(fault.into()),
+            reply = reply => Ok(reply?),
+            _ = sleep(WATCH_AFTER).then(|()| self.context.map_where(is_deposed)) => Err(Fault::Fenced.into()),
         }
     }
 }
