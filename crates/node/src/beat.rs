@@ -8,7 +8,11 @@
 //! The more streams are writing, the longer the beat. A lone one would only wait for itself, while each of a crowd is
 //! held back by the others anyway. Each length is a multiple of the shorter ones, so nodes that differ still coincide.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use gridvault_block::Origin;
 use parking_lot::Mutex;
@@ -16,6 +20,8 @@ use tokio::time::Instant;
 
 /// From so many streams on, the beat has so many milliseconds.
 const BEATS: [(usize, u64); 2] = [(12, 20), (2, 10)];
+/// For a crowd on a large grid that is short of time. It is the slow grid that makes the batches thin there.
+const STRAINED_BEAT_MS: u64 = 40;
 const MOST_STREAMS: usize = BEATS[0].0;
 /// A stream counts for this long after a write.
 const LATELY: Duration = Duration::from_millis(200);
@@ -25,6 +31,7 @@ const LATELY: Duration = Duration::from_millis(200);
 pub struct Beat {
     /// The streams that wrote last, with when they did. The latest is at the back.
     streams: Mutex<VecDeque<(Origin, Instant)>>,
+    is_strained: AtomicBool,
 }
 
 impl Beat {
@@ -37,11 +44,16 @@ impl Beat {
         streams.push_back((origin, Instant::now()));
     }
 
+    pub fn note_strain(&self, is_strained: bool) {
+        self.is_strained.store(is_strained, Relaxed);
+    }
+
     /// When the next batch is due, unless that is now.
     pub fn next(&self, wall_clock_ms: u64) -> Option<Instant> {
         let now = Instant::now();
         let streams = self.streams.lock().iter().filter(|(_, wrote)| now - *wrote < LATELY).count();
         let (_, beat_ms) = BEATS.into_iter().find(|(fewest, _)| streams >= *fewest)?;
+        let beat_ms = if self.is_strained.load(Relaxed) { STRAINED_BEAT_MS } else { beat_ms };
         Some(now + Duration::from_millis(beat_ms - wall_clock_ms % beat_ms))
     }
 }
@@ -60,6 +72,8 @@ mod tests {
         assert_eq!(wait_ms(), Some(7));
         (2..100).for_each(|stream| beat.note_write(Origin(stream << 24)));
         assert_eq!(wait_ms(), Some(17));
+        beat.note_strain(true);
+        assert_eq!(wait_ms(), Some(37));
         tokio::time::advance(LATELY).await;
         assert_eq!(wait_ms(), None);
     }

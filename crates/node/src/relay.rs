@@ -171,6 +171,7 @@ impl Relay {
         if (leg, lane) == (Leg::Last, Lane::Ask) {
             let mut round_trip = self.round_trip.lock();
             *round_trip = (*round_trip * 7 + began.elapsed().min(LONGEST_GAP)) / 8;
+            context.beat.note_strain(*round_trip * GAP_IN_ROUND_TRIPS >= LONGEST_GAP);
         }
         answers.into_iter().zip(replies).for_each(|(answer, reply)| drop(answer.send(reply)));
     }
