@@ -104,6 +104,20 @@ impl Relay {
         join_all(parcels.into_iter().map(|parcel| self.post(Way(parcel.to, Leg::Last, lane), parcel))).await
     }
 
+    /// The grid is large, and so short of time that packets are what everyone waits for.
+    pub fn is_strained(&self) -> bool {
+        self.gap() == LONGEST_GAP
+    }
+
+    fn gap(&self) -> Duration {
+        LONGEST_GAP.min(*self.round_trip.lock() * GAP_IN_ROUND_TRIPS)
+    }
+
+    fn note_round_trip(&self, time: Duration) {
+        let mut round_trip = self.round_trip.lock();
+        *round_trip = (*round_trip * 7 + time.min(LONGEST_GAP)) / 8;
+    }
+
     fn first_step(&self, to: NodeId) -> Option<(NodeId, Leg)> {
         let map = self.context.map().ok().filter(|map| map.nodes.len() >= FEWEST_NODES)?;
         let is_shunned = |node| self.context.shunned.contains(node);
@@ -126,8 +140,7 @@ impl Relay {
         while let Some((bundle, is_all)) = self.take_bundle(way) {
             self.context.host.spawn(self.clone().send(way, bundle));
             if is_all {
-                let gap = *self.round_trip.lock() * GAP_IN_ROUND_TRIPS;
-                sleep(gap.min(LONGEST_GAP)).await;
+                sleep(self.gap()).await;
             }
         }
     }
@@ -169,9 +182,8 @@ impl Relay {
             return context.shunned.add(node);
         };
         if (leg, lane) == (Leg::Last, Lane::Ask) {
-            let mut round_trip = self.round_trip.lock();
-            *round_trip = (*round_trip * 7 + began.elapsed().min(LONGEST_GAP)) / 8;
-            context.beat.note_strain(*round_trip * GAP_IN_ROUND_TRIPS >= LONGEST_GAP);
+            self.note_round_trip(began.elapsed());
+            context.beat.note_strain(self.is_strained());
         }
         answers.into_iter().zip(replies).for_each(|(answer, reply)| drop(answer.send(reply)));
     }

@@ -18,9 +18,11 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_FOR: Duration = Duration::from_millis(1700);
 /// After this its caller may be long gone, and what was sent again would only be garbage.
 const FOLLOW_FOR: Duration = Duration::from_secs(5);
+/// So long does a client wait for its first attempt.
+const HEADWAY_COUNTS_FOR: Duration = Duration::from_secs(15);
 /// Most requests are answered long before this, and so cost no subscription to the map.
 const WATCH_AFTER: Duration = Duration::from_millis(100);
-/// A call for no more supernodes than this is not relayed. It is few packets, and someone may be in a hurry for it.
+/// A call for no more supernodes than this is seldom relayed. It is few packets, and someone may be in a hurry for it.
 const MOST_DIRECT: usize = 8;
 
 pub struct Retries<'a> {
@@ -84,7 +86,7 @@ impl Gateway {
         request: impl Fn(Leader, Vec<T>) -> R,
     ) -> Result<Vec<A>> {
         let mut answers: Vec<Option<A>> = items.iter().map(|_| None).collect();
-        let mut retries = Retries::new(&self.context);
+        let (mut retries, began) = (Retries::new(&self.context), Instant::now());
         loop {
             let map = self.context.map()?;
             let open = (0..items.len()).filter(|&index| answers[index].is_none());
@@ -92,10 +94,11 @@ impl Gateway {
             if groups.is_empty() {
                 return Ok(answers.into_iter().flatten().collect());
             }
+            let may_relay = groups.len() > MOST_DIRECT || self.relay.is_strained();
             let mut asks = Vec::new();
             for (supernode, indexes) in &groups {
                 let share = indexes.iter().map(|&index| items[index].clone()).collect();
-                asks.push(self.reach_leader(supernode, groups.len() > MOST_DIRECT, |leader| request(leader, share)));
+                asks.push(self.reach_leader(supernode, may_relay, |leader| request(leader, share)));
             }
             let (replies, mut worst) = (join_all(asks).await, None);
             let newest = self.context.map()?;
@@ -104,6 +107,15 @@ impl Gateway {
             let has_ended = |old: &Supernode| {
                 newest.supernodes.get(&old.prefix).is_none_or(|it| it.term != old.term && !is_out_of_reach(it))
             };
+            // In a saturated grid one pass outlasts all patience. If most of it got through and no leader is out of
+            // reach, the rest is worth another try, or the client would send everything again.
+            let failed = || groups.iter().zip(&replies).filter(|(_, reply)| reply.is_err()).map(|((it, _), _)| *it);
+            if failed().count() * 2 < groups.len()
+                && !failed().any(is_out_of_reach)
+                && began.elapsed() < HEADWAY_COUNTS_FOR
+            {
+                retries.began = Instant::now();
+            }
             for ((supernode, indexes), reply) in groups.iter().zip(replies) {
                 match reply {
                     // No fault of this gateway's. In a growing grid some term is always ending, and a client that began
