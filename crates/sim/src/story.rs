@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::{self as api, Gateway, Health, Order, Root, Status};
-use gridvault_block::{Address, Epoch};
+use gridvault_block::{Address, Epoch, Receipt};
 use gridvault_coordinator::rebuild;
 use gridvault_node::inspect::Inspector;
 use gridvault_protocol::map::{Map, Supernode};
@@ -110,6 +110,11 @@ impl SimGrid {
         let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
         let key = key.clone();
         self.act(|_| tokio::spawn(async move { gateway.look_up(key, None).await }))
+    }
+
+    pub fn begin_write_at(&self, node: &str, blocks: Vec<api::NewBlock>) -> JoinHandle<api::Result<Vec<Receipt>>> {
+        let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
+        self.act(|_| tokio::spawn(async move { gateway.write(blocks, api::Pace::Bulk).await }))
     }
 
     /// One request to a node's peer port.

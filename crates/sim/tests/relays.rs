@@ -1,10 +1,11 @@
-//! In a large grid, calls for many blocks go through other nodes. None of those can keep a call from its answer.
+//! A call for many blocks meets many nodes, and in a large grid goes through more. No one of them can fail it.
 
 use std::time::Duration;
 
 use gridvault_api::{NewBlock, Pace};
 use gridvault_block::{Block, Domain, Origin, Packed};
-use gridvault_sim::{Blow, Shape, SimGrid};
+use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_wire::leader::Write;
 use tokio::time::Instant;
 
 const LOST: &str = "a bundle that did not get through";
@@ -17,15 +18,20 @@ fn large_grid() -> SimGrid {
     grid
 }
 
-/// Writes blocks for most supernodes and asks for them again, with no client to retry. Returns how long that took.
-fn write_and_ask(grid: &SimGrid, gateway: &str) -> Duration {
+/// For most supernodes.
+fn new_blocks(grid: &SimGrid) -> Vec<NewBlock> {
     let leaf = |data: bytes::Bytes| NewBlock {
         address: Block::leaf(data.clone()).address(Domain::SHARED),
         children: Vec::new(),
         packed: Packed::raw(data),
         origin: Origin::default(),
     };
-    let blocks: Vec<_> = (0..300).map(|_| leaf(grid.data(64))).collect();
+    (0..300).map(|_| leaf(grid.data(64))).collect()
+}
+
+/// Writes blocks and asks for them again, with no client to retry. Returns how long that took.
+fn write_and_ask(grid: &SimGrid, gateway: &str) -> Duration {
+    let blocks = new_blocks(grid);
     let addresses: Vec<_> = blocks.iter().map(|block| block.address).collect();
     let timed = grid.call(gateway, async |gateway| {
         let began = Instant::now();
@@ -68,4 +74,19 @@ fn a_neighbour_that_dies_or_freezes_stalls_no_call_for_three_seconds() {
         grid.wait(Duration::from_secs(4));
         assert!(write_and_ask(&grid, &gateway) < Duration::from_secs(1));
     }
+}
+
+#[test]
+fn a_slow_write_that_loses_one_leader_is_finished_by_its_gateway() {
+    let mut shape = Shape::default();
+    shape.settings.slots_per_node = 6;
+    let grid = SimGrid::new(7, shape);
+    grid.wait_until_healthy();
+    let (peers, blocks) = (grid.peers(), new_blocks(&grid));
+    let (_, doomed) = grid.supernode().leader().unwrap();
+    grid.hold(Leg::Request, move |_, write: Write| write.leader == doomed);
+    let write = grid.begin_write_at(&peers[1], blocks);
+    grid.wait(Duration::from_secs(6));
+    grid.strike(&peers[..1], Blow::Kill);
+    assert_eq!(grid.finish(write).unwrap().len(), 300);
 }
