@@ -25,7 +25,7 @@ impl Pings {
         let last = self.0.lock().entry(node).or_default().clone();
         loop {
             let since = Instant::now();
-            tokio::time::sleep(PING_EVERY).await;
+            tokio::time::sleep(PING_EVERY * gridvault_platform::switch!("XP", 1) as u32).await;
             let mut last = last.lock().await;
             if last.as_ref().is_none_or(|(ended, _)| *ended <= since) {
                 let outcome = ping().await;

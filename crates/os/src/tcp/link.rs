@@ -55,9 +55,11 @@ impl Link {
     pub fn open(to: Endpoint, tls: Connector, lane: Lane, request: Bytes) -> (Weak<Self>, Call) {
         let link = Arc::new(Self::default());
         let opened = (Arc::downgrade(&link), link.start(&mut link.calls.lock(), request));
+        super::counts::count(129);
         tokio::spawn(async move {
             if let Err(error) = link.run(&to, &tls, lane).await {
                 tracing::debug!(to, ?lane, %error, "a connection failed");
+                super::counts::count(130);
                 link.fail(&error);
             }
         });

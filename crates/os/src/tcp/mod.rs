@@ -4,6 +4,7 @@
 //! their replies come in any order. All the frames that are waiting go out in one system call, so the busier a pair
 //! of nodes is, the less each message costs.
 
+mod counts;
 mod frame;
 mod lanes;
 mod link;
@@ -59,6 +60,7 @@ impl TcpNetwork {
     }
 
     fn start_call(&self, to: &str, lane: Lane, request: Bytes) -> Call {
+        counts::count(request.get(1).copied().unwrap_or(0).into());
         let mut links = self.links.lock();
         let link = links.get(to).and_then(|lanes| lanes[lanes::number(lane)].upgrade());
         if let Some(call) = link.and_then(|link| link.call(&request)) {

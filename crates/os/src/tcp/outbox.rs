@@ -72,6 +72,7 @@ impl Outbox {
                 continue;
             }
             self.drained.notify_one();
+            super::counts::count(128);
             let mut slices: Vec<_> =
                 batch.iter().flat_map(|(header, frame)| [IoSlice::new(header), IoSlice::new(&frame.body)]).collect();
             let mut unsent = &mut slices[..];

@@ -38,7 +38,9 @@ pub async fn accept(
 
 fn tuned(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_keepalive(&PROBES)?;
+    if gridvault_platform::switch!("XK", 0) == 0 {
+        SockRef::from(&socket).set_tcp_keepalive(&PROBES)?;
+    }
     SockRef::from(&socket).set_tcp_user_timeout(Some(LONGEST_SILENCE))?;
     Ok(socket)
 }
