@@ -29,6 +29,7 @@ pub struct Context {
     pings: Pings,
     pub turnstile: Turnstile,
     pub meter: Meter,
+    pub relay: crate::relay::Relay,
     map: watch::Sender<Option<Arc<Map>>>,
     /// The version that a rebuild of the registry last saw here.
     shown_to_rebuild: Mutex<Option<u64>>,
@@ -37,7 +38,7 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(Platform { host, network }: Platform) -> Self {
+    pub fn new(Platform { host, network }: Platform, name: String) -> Self {
         let map = watch::Sender::new(None);
         Self {
             host,
@@ -49,6 +50,7 @@ impl Context {
             expected: Expected::default(),
             pings: Pings::default(),
             turnstile: Turnstile::default(),
+            relay: crate::relay::Relay::new(name),
             meter: Meter::default(),
             map,
             shown_to_rebuild: Mutex::default(),

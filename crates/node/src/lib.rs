@@ -14,6 +14,7 @@ mod leader;
 mod meter;
 mod peer;
 mod pings;
+mod relay;
 mod serve;
 mod shunned;
 mod store;
@@ -81,7 +82,7 @@ pub struct Node {
 impl Node {
     /// Recovers the disks and joins the grid. A disk that cannot be opened is left out, unless it is the only one.
     pub async fn start(config: NodeConfig, platform: Platform, disks: Vec<Arc<dyn Disk>>) -> io::Result<Arc<Self>> {
-        let context = Arc::new(Context::new(platform));
+        let context = Arc::new(Context::new(platform, config.card.name.clone()));
         let (counters, peers, roster, holds, last_probed) = Default::default();
         let node = Arc::new(Self { config, context, counters, peers, roster, holds, last_probed });
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
-use gridvault_platform::Service;
+use gridvault_platform::{Lane, Service};
 use gridvault_wire::{
     Incoming, Request,
     access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadTokens},
@@ -16,6 +16,7 @@ use gridvault_wire::{
         ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
     },
     reject,
+    relay::{Asks, Parcel, PassAsks, PassWrites, Replies, Writes},
     round::{Conclude, Pull, Step},
 };
 
@@ -80,7 +81,18 @@ impl Service for Node {
             AskRelease => |request| self.roster.get(request.leader)?.release(request).await,
             Step => |request| self.roster.get(request.leader)?.step(request).await,
             Conclude => |request| self.roster.get(request.0.leader)?.conclude(request).await,
+            PassAsks => |request| self.context.pass_on(Lane::Ask, request.0).await,
+            PassWrites => |request| self.context.pass_on(Lane::Write, request.0).await,
+            Asks => |request| self.handle_each(request.0).await,
+            Writes => |request| self.handle_each(request.0).await,
             Pull => |request| self.roster.pull(request),
         }
+    }
+}
+
+impl Node {
+    async fn handle_each(self: &Arc<Self>, parcels: Vec<Parcel>) -> Result<Replies, gridvault_wire::Fault> {
+        let handle = |parcel: Parcel| self.clone().handle(parcel.request).map(Some);
+        Ok(futures::future::join_all(parcels.into_iter().map(handle)).await)
     }
 }

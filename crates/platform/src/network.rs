@@ -25,6 +25,9 @@ pub enum Lane {
     Ask,
     /// From a gateway to a leader, with blocks.
     Write,
+    /// Those two kinds, for a neighbour to pass on.
+    PassAsk,
+    PassWrite,
     /// Orders for repair, compaction and collection.
     Background,
 }

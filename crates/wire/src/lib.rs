@@ -6,7 +6,8 @@ pub mod access;
 pub mod control;
 pub mod leader;
 pub mod peer;
+pub mod relay;
 pub mod round;
 mod rpc;
 
-pub use rpc::{Fault, Incoming, Request, VERSION, ask, reject};
+pub use rpc::{Fault, Incoming, Request, VERSION, ask, decode_reply, encode_request, reject};

@@ -73,6 +73,14 @@ pub async fn ask<R: Request>(
     }
 }
 
+pub fn encode_request<R: Request>(request: &R) -> Result<Bytes, Fault> {
+    encode(&(VERSION, R::KIND, request))
+}
+
+pub fn decode_reply<R: Request>(reply: &Bytes) -> Result<R::Reply, Fault> {
+    decode(reply)?
+}
+
 /// A request whose kind is known, and whose body is yet to be decoded.
 pub struct Incoming {
     pub kind: u8,

@@ -91,7 +91,7 @@ impl Gateway {
             let mut asks = Vec::new();
             for (supernode, indexes) in &groups {
                 let share = indexes.iter().map(|&index| items[index].clone()).collect();
-                asks.push(self.ask_leader(supernode, |leader| request(leader, share)));
+                asks.push(self.ask_leader_somehow(supernode, |leader| request(leader, share)));
             }
             let (replies, mut worst) = (join_all(asks).await, None);
             let newest = self.context.map()?;
@@ -114,6 +114,31 @@ impl Gateway {
             if let Some(error) = worst {
                 retries.pause(error).await?;
             }
+        }
+    }
+
+    async fn ask_leader_somehow<R: Request>(
+        &self,
+        supernode: &Supernode,
+        request: impl FnOnce(Leader) -> R,
+    ) -> Result<R::Reply> {
+        let (node, leader) =
+            supernode.leader().ok_or_else(|| Error::Unavailable("a supernode has no leader".into()))?;
+        let request = request(leader);
+        let deposed = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            let deposed =
+                |map: &Map| map.supernodes.get(&leader.prefix).and_then(Supernode::leader) != Some((node, leader));
+            self.context.map_where(deposed).await
+        };
+        let relayed = tokio::select! {
+            biased;
+            reply = self.context.ask_by_relay(node, &request) => reply,
+            _ = deposed => Some(Err(Fault::Fenced)),
+        };
+        match relayed {
+            Some(reply) => Ok(reply?),
+            None => self.ask_leader(supernode, |_| request).await,
         }
     }
 

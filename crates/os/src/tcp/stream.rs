@@ -42,6 +42,9 @@ fn tuned(socket: TcpStream) -> io::Result<TcpStream> {
         SockRef::from(&socket).set_tcp_keepalive(&PROBES)?;
     }
     SockRef::from(&socket).set_tcp_user_timeout(Some(LONGEST_SILENCE))?;
+    if gridvault_platform::switch!("XC", 0) == 1 {
+        SockRef::from(&socket).set_tcp_congestion(b"cubic").or_else(|_| SockRef::from(&socket).set_tcp_congestion(b"reno"))?;
+    }
     Ok(socket)
 }
 
