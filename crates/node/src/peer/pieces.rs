@@ -53,31 +53,31 @@ fn by_file(volume: &Volume, pieces: &[Piece]) -> Vec<(FileName, Wanted)> {
 }
 
 /// Groups the pieces that touch, and gives the stretch that each group covers.
-fn runs(wanted: &Wanted) -> impl Iterator<Item = (Range<u64>, &[(usize, Range<u64>)])> {
-    wanted.chunk_by(|(_, a), (_, b)| b.start <= a.end).map(|run| {
-        let start = run[0].1.start;
-        (start..run.iter().map(|(_, range)| range.end).fold(start, u64::max), run)
+fn groups(wanted: &Wanted) -> impl Iterator<Item = (Range<u64>, &[(usize, Range<u64>)])> {
+    wanted.chunk_by(|(_, a), (_, b)| b.start <= a.end).map(|group| {
+        let start = group[0].1.start;
+        (start..group.iter().map(|(_, range)| range.end).fold(start, u64::max), group)
     })
 }
 
 /// What the disk fails to read comes back empty, like any other bad fragment.
 fn read_pieces(volume: &Volume, pieces: &[Piece], reach: Reach) -> Pieces {
     let files = by_file(volume, pieces);
-    let all_runs = || files.iter().flat_map(|(_, wanted)| runs(wanted));
+    let all_groups = || files.iter().flat_map(|(_, wanted)| groups(wanted));
     let length = |stretch: &Range<u64>| (stretch.end - stretch.start) as usize;
-    let mut bytes = vec![0; all_runs().map(|(stretch, _)| length(&stretch)).sum()];
+    let mut bytes = vec![0; all_groups().map(|(stretch, _)| length(&stretch)).sum()];
     let mut rest = &mut bytes[..];
     let mut next = |(stretch, _): (Range<u64>, _)| {
         Some(Stretch { offset: stretch.start, buffer: rest.split_off_mut(..length(&stretch))?, outcome: None })
     };
     let mut reads: Vec<(_, Vec<_>)> =
-        files.iter().map(|(file, wanted)| (file.to_string(), runs(wanted).filter_map(&mut next).collect())).collect();
+        files.iter().map(|(file, wanted)| (file.to_string(), groups(wanted).filter_map(&mut next).collect())).collect();
     volume.read_scattered(&mut reads, reach);
 
     let (mut places, mut filled) = (vec![None; pieces.len()], 0);
-    for ((stretch, run), read) in all_runs().zip(reads.into_iter().flat_map(|(_, stretches)| stretches)) {
+    for ((stretch, group), read) in all_groups().zip(reads.into_iter().flat_map(|(_, stretches)| stretches)) {
         let place = |offset: u64| (filled + offset - stretch.start) as u32;
-        for (index, range) in run {
+        for (index, range) in group {
             places[*index] = match read.outcome {
                 Some(Ok(count)) => {
                     (range.end <= stretch.start + count as u64).then(|| place(range.start)..place(range.end))
