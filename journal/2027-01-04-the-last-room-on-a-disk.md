@@ -57,3 +57,9 @@ Over seeds 100 to 199 that happened 26 times, so seed 7 had only been lucky.
 A leader now fills a batch only to its *share* of the figure, which is that divided by the slots of a node. A request that is
 alone may still take it all, or a large one would be refused long before the disk was full. The same 100 seeds all pass, and the
 story runs with 12.
+
+## Logs book room too
+
+A stand-in whose room went after it was chosen failed its disk while copying the log, as a story now shows. A refusal can be
+tried again and a failed disk deletes nothing, so copies of logs, and batches of records alone, now book their room. They
+leave only a 1,024th, for promises and maps, so a full grid still deletes. Trimming a log books nothing, since it frees room.

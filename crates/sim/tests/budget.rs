@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gridvault_api::{Health, Order, Status};
-use gridvault_sim::{Ailment, Leg, Shape, SimGrid};
-use gridvault_wire::peer::Checkpointing;
+use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_wire::peer::{Checkpointing, Compare};
 
 /// Each node holds over 20,000 bytes of the backup, and may work through a quarter of that in this time.
 const A_WHILE: Duration = Duration::from_secs(20);
@@ -54,5 +54,29 @@ fn r13_a_checkpoint_that_finds_no_room_waits_and_fails_no_disk() {
     grid.calm();
     grid.wait(A_WHILE);
     grid.assert_reached("a checkpoint");
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
+}
+
+#[test]
+fn r13_a_copy_of_a_log_that_finds_no_room_waits_and_fails_no_disk() {
+    let mut shape = Shape { nodes: 13, disk_bytes: 8 << 20, ..Shape::default() };
+    shape.settings.checkpoint_after_bytes = 1 << 20;
+    let grid = SimGrid::new(7, shape);
+    let (ledger, peers) = (grid.data(200_000), grid.peers());
+    grid.back_up("ledger", &ledger);
+    let spare: Vec<_> = grid.nodes().into_iter().filter(|node| !peers.contains(node)).collect();
+    // Its room goes after it has been chosen, and before it copies.
+    grid.hold(Leg::Request, |_, _: Compare| true);
+    grid.strike(&peers[11..], Blow::Kill);
+    grid.wait_for_map(|_| grid.peers().contains(&spare[0]));
+    grid.ail(&spare, Ailment::Crowded(30_000));
+    grid.wait(Duration::from_millis(1100));
+    grid.let_go();
+    grid.wait(Duration::from_secs(5));
+    assert!(status(&grid).nodes.iter().all(|node| node.failed_disks == 0));
+    grid.assert_reached("a log that has no room");
+
+    grid.calm();
+    grid.settle();
     assert_eq!(grid.restore("ledger"), Ok(ledger));
 }

@@ -100,6 +100,7 @@ impl Peer {
             if frames.is_empty() || log.extend(&frames).is_err() {
                 return Err(Fault::NotNow(Corrupt.to_string()));
             }
+            let _room = self.store.book_for_log(frames.len())?;
             replica.notes.lock().copied_bytes += frames.len() as u64;
             self.store.commit(Edit::replace_from(log_file(replica.chain), offset, frames)).await?;
             replica.notes.lock().log = log.clone();

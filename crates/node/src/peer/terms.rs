@@ -124,8 +124,10 @@ impl Peer {
         };
 
         // With tiny blocks the manifest outweighs the fragments. A batch of records alone may use the reserve (R13).
-        let _room =
-            fragments.as_ref().map(|it| self.store.book_for_batch(it.bytes.len() + manifest.len())).transpose()?;
+        let _room = match &fragments {
+            Some(fragments) => self.store.book_for_batch(fragments.bytes.len() + manifest.len())?,
+            None => self.store.book_for_log(manifest.len())?,
+        };
         let end = offset + manifest.len() as u64;
         let mut edits = vec![Edit::Write { name: log_file(seat.prefix), offset, bytes: manifest }];
         let mut slab = None;

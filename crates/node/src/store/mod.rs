@@ -36,6 +36,7 @@ const MAX_WAITING_COMMITS: usize = 1024;
 const LEFT_BY_BATCHES: u64 = 16;
 const LEFT_BY_CONTAINERS: u64 = 32;
 const LEFT_BY_CHECKPOINTS: u64 = 64;
+const LEFT_BY_LOGS: u64 = 1024;
 
 #[derive(Serialize, Deserialize)]
 struct Identity {
@@ -201,6 +202,14 @@ impl Store {
         self.volume.book(bytes as u64, LEFT_BY_CHECKPOINTS).map_err(|_| {
             gridvault_protocol::mark("a checkpoint that has no room");
             Fault::NotNow("the disk has no room for a checkpoint".into())
+        })
+    }
+
+    /// Without its log a grid deletes nothing, so this leaves only enough for promises and maps.
+    pub fn book_for_log(&self, bytes: usize) -> Result<Booking, Fault> {
+        self.volume.book(2 * bytes as u64, LEFT_BY_LOGS).map_err(|_| {
+            gridvault_protocol::mark("a log that has no room");
+            Fault::NotNow("the disk has no room for a log".into())
         })
     }
 
