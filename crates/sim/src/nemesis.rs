@@ -50,6 +50,10 @@ pub enum Fault {
     AmbushGrowth,
     /// No container is filled for a while, so splits and moves stay unfinished.
     HeldFills,
+    /// All disks are quick enough for slabs, and some lose power between a write and its sync.
+    TornSlab,
+    /// Too many disks are slow for any one to be blamed, and perhaps the network is too.
+    GeneralStall,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -174,6 +178,25 @@ impl Nemesis {
                 wires.hold(Leg::Request, |_, request| request.get(1) == Some(&Fill::KIND));
                 self.pause().await;
                 wires.let_go();
+            }
+            Fault::TornSlab => {
+                let disks: Vec<_> = grid.nodes().iter().flat_map(|node| grid.disks(node)).collect();
+                let turn = |from, to| disks.iter().filter(|it| it.ailment() == from).for_each(|it| it.set_ailment(to));
+                turn(None, Some(Ailment::Quick));
+                for _ in 0..3 {
+                    self.calm.run_until_cancelled(sleep(dice.millis(500..=2_000))).await;
+                    if let Some(victim) = self.ambush_at(vec![Step::Disk("slab")], 64, Blow::PowerOff).await {
+                        let everyone = dice.chance(0.3);
+                        self.strike(&if everyone { grid.machines() } else { vec![victim] }, Blow::PowerOff).await;
+                    }
+                }
+                turn(Some(Ailment::Quick), None);
+            }
+            Fault::GeneralStall => {
+                wires.congest(if dice.chance(0.5) { dice.scale(20..=600) } else { 0 });
+                let nodes = dice.several(dice.within(4..=8), grid.nodes());
+                self.ail(&nodes, Ailment::Sluggish(dice.within(1_000..=4_000))).await;
+                wires.congest(0);
             }
             Fault::Partition => self.partition().await,
             Fault::BadWeather => {

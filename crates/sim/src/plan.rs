@@ -11,6 +11,8 @@ use crate::{grid::Shape, nemesis::Fault, workload::Chore, world::Dice};
 
 /// The seeds from this one on are about growth, which the others meet only by chance.
 pub const GROWTH_SEEDS: u64 = 1_000_000;
+/// And from this one on, about regrouping, slabs and general stalls.
+pub const STRAIN_SEEDS: u64 = 2_000_000;
 
 #[derive(Debug)]
 pub struct Plan {
@@ -33,7 +35,18 @@ impl Plan {
     pub fn of(seed: u64) -> Self {
         let dice = Dice::new(!seed);
         let mut plan = Self::draw(&dice);
-        if seed >= GROWTH_SEEDS {
+        if seed >= STRAIN_SEEDS {
+            plan.shape.settings.container_bytes = dice.scale(2 << 10..=6 << 10);
+            // One supernode has more to regroup, and only several can blame more than three nodes at once.
+            plan.shape.settings.slots_per_node = if dice.chance(0.6) { 0 } else { 3 };
+            plan.shape.settings.split_at_bytes = Settings::default().split_at_bytes;
+            plan.faults.truncate(4);
+            plan.faults.extend([[Fault::TornSlab, Fault::GeneralStall]; 3].concat());
+            plan.faults.push(Fault::AmbushGrowth);
+            plan.fault_gap_ms = dice.scale(2_000..=8_000);
+            plan.chores.extend([Chore::BackUp; 6]);
+            (plan.users, plan.keys) = (dice.within(3..=4), 8);
+        } else if seed >= GROWTH_SEEDS {
             plan.shape.settings.split_at_bytes = dice.scale(3 << 10..=10 << 10);
             plan.shape.settings.epoch_every = dice.millis(500..=4_000);
             plan.shape.settings.slots_per_node = 0;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use gridvault_sim::{GROWTH_SEEDS, Marks, growth_steps, run_seed, run_seeds};
+use gridvault_sim::{GROWTH_SEEDS, Marks, STRAIN_SEEDS, growth_steps, run_seed, run_seeds};
 use tracing::level_filters::LevelFilter;
 
 /// A run that never came near these would prove nothing about them.
@@ -43,6 +43,12 @@ fn the_promises_hold_through_crashes_at_each_step_of_growth() {
     let ambushes: Vec<_> = growth_steps().iter().map(|step| format!("ambush: {step:?}")).collect();
     let races = ["a split of an unfinished child", "a split that meets a verdict", "a rescued handover"];
     weather(GROWTH_SEEDS..GROWTH_SEEDS + 100, ambushes.iter().map(String::as_str).chain(races));
+}
+
+#[test]
+fn the_promises_hold_through_regrouping_torn_slabs_and_general_stalls() {
+    let races = ["regrouped containers", "a torn slab that had bypassed the journal", "a general stall"];
+    weather(STRAIN_SEEDS..STRAIN_SEEDS + 120, races);
 }
 
 #[test]

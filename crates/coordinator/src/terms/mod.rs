@@ -199,6 +199,7 @@ impl Terms {
             self.straggler_at = None;
             return all;
         }
+        gridvault_protocol::mark("a general stall");
         let is_due = self.straggler_at.take_if(|at| *at <= now).is_some();
         self.straggler_at.get_or_insert(now + patience);
         all.into_iter().take(usize::from(is_due)).collect()

@@ -17,6 +17,8 @@ pub struct SimDisk {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Ailment {
+    /// No ailment at all: each job takes no time, so slabs bypass the journal however small they are.
+    Quick,
     /// Each job takes up to a second.
     Slow,
     /// Each job takes up to so many milliseconds.
@@ -157,7 +159,9 @@ impl Disk for Mounted {
                 Some(Ailment::Sluggish(longest)) => longest,
                 _ => 7,
             };
-            sleep(disk.world.dice.millis(1..=longest)).await;
+            if disk.ailment() != Some(Ailment::Quick) {
+                sleep(disk.world.dice.millis(1..=longest)).await;
+            }
             while disk.ailment() == Some(Ailment::Stalled) {
                 sleep(Duration::from_millis(250)).await;
             }
@@ -225,7 +229,11 @@ impl Files for Mounted {
             let written = if fails { self.disk.world.dice.within(0..=bytes.len()) } else { bytes.len() };
             self.grow(state, name, offset.saturating_add(bytes.len() as u64))?.write(offset, &bytes[..written]);
             Ok(())
-        })
+        })?;
+        if self.disk.ailment() == Some(Ailment::Quick) && name.contains("container") {
+            self.disk.world.step(&self.process, Step::Disk("slab"));
+        }
+        Ok(())
     }
 
     fn set_length(&self, name: &str, length: u64) -> io::Result<()> {

@@ -141,6 +141,21 @@ fn r4_an_acknowledged_backup_is_on_every_platter() {
 }
 
 #[test]
+fn r4_an_acknowledged_slab_is_on_every_platter() {
+    for seed in 0..8 {
+        let grid = SimGrid::new(seed, Shape::default());
+        let (peers, ledger) = (grid.peers(), grid.data(3000));
+        grid.ail(&peers, Ailment::Quick);
+        // Until the journals have learnt how quick their disks are.
+        (0..8).for_each(|night| drop(grid.back_up(&format!("night {night}"), &grid.data(100))));
+        grid.back_up("monday", &ledger);
+        grid.blackout();
+        grid.scrap(&peers[..3]);
+        assert_eq!(grid.restore("monday"), Ok(ledger));
+    }
+}
+
+#[test]
 fn r4_eleven_nodes_serve_reads_and_refuse_writes() {
     let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
     let (peers, ledger) = (grid.peers(), grid.data(3000));
