@@ -53,6 +53,8 @@ An entry tells of the code as it was then. [docs/](../docs) tells of it as it is
 - [The index: packed pages in memory, sorted runs on disk](2027-01-04-the-index.md)
 - [What grew with the grid](2027-01-04-what-grew-with-the-grid.md)
 - [A saturated grid](2027-01-04-a-saturated-grid.md)
+- [Silent or late: ask the other nodes](2027-01-04-silent-or-late.md)
+- [Why a growing grid stalled](2027-01-04-stalls-while-growing.md)
 
 ## Access, operation and clients
 
@@ -60,6 +62,7 @@ An entry tells of the code as it was then. [docs/](../docs) tells of it as it is
 - [Locks, and clocks that are wrong](2027-01-04-locks-and-clocks.md)
 - [The cost of TLS](2027-01-04-the-cost-of-tls.md)
 - [Watching a grid](2027-01-04-watching-a-grid.md)
+- [What a status knows](2027-01-04-what-a-status-knows.md)
 - [Where the S3 endpoint runs, and what it rests on](2027-01-04-s3-endpoint.md)
 - [Cutting the seams of a multipart upload again](2027-01-04-s3-multipart.md)
 - [Directories: one stream, with its catalog at the end](2027-01-04-directories.md)
