@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use gridvault_api::{Error, Gateway, Key, NewBlock, Pace};
 use gridvault_block::{Address, Block, Domain, Origin, Packed};
-use gridvault_sim::{Blow, Shape, SimGrid};
+use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_wire::{control::SavedMap, peer::Append};
 
 const TICK: Duration = Duration::from_millis(100);
 /// In virtual time. It leaves a client the time to try another gateway within 3 s.
@@ -18,6 +19,12 @@ fn grid_of_four_supernodes(seed: u64) -> SimGrid {
 
 fn terms(grid: &SimGrid) -> u64 {
     grid.map().supernodes.values().map(|supernode| supernode.term.0).sum()
+}
+
+fn leaf(grid: &SimGrid) -> NewBlock {
+    let data = grid.data(500);
+    let address = Block::leaf(data.clone()).address(Domain::SHARED);
+    NewBlock { address, children: Vec::new(), packed: Packed::raw(data), origin: Origin::default() }
 }
 
 fn time_to_fail<T>(grid: &SimGrid, node: &str, call: impl AsyncFnOnce(&dyn Gateway) -> Result<T, Error>) -> Duration {
@@ -116,10 +123,8 @@ fn a_gateway_that_is_cut_off_sends_its_clients_on_after_one_wait() {
 #[test]
 fn a_leader_that_is_cut_off_from_everybody_does_not_keep_the_writes_of_its_own_gateway() {
     let grid = SimGrid::new(6, Shape::default());
-    let (leader, data) = (&grid.peers()[..1], grid.data(500));
+    let (leader, block) = (&grid.peers()[..1], leaf(&grid));
     grid.cut(leader, &[grid.nodes(), grid.coordinators()].concat());
-    let address = Block::leaf(data.clone()).address(Domain::SHARED);
-    let block = NewBlock { address, children: Vec::new(), packed: Packed::raw(data), origin: Origin::default() };
     assert!(time_to_fail(&grid, &leader[0], async |gateway| gateway.write(vec![block], Pace::Prompt).await) < LIMIT);
 }
 
@@ -131,4 +136,20 @@ fn a_call_that_shares_the_end_of_one_ping_does_not_wait_for_all_of_the_next() {
     drop(grid.begin_look_up_at(&gateway, &"monday".parse().unwrap()));
     grid.wait(4 * TICK);
     assert!(time_to_fail(&grid, &gateway, async |gateway| gateway.query(vec![Address([7; 32])]).await) < LIMIT);
+}
+
+#[test]
+fn headway_with_other_supernodes_does_not_keep_a_client_at_a_leader_that_is_cut_off() {
+    let grid = grid_of_four_supernodes(9);
+    let (map, mut peers) = (grid.map(), grid.peers());
+    let leader = [peers.remove(0)];
+    peers.retain(|peer| map.supernodes.values().all(|it| map.nodes[&it.leading_slot().owner.node].card.name != *peer));
+    grid.hold(Leg::Request, |_, _: SavedMap| true);
+    grid.cut(&leader, &grid.coordinators());
+    let term = grid.supernode().term;
+    grid.hold(Leg::Request, move |to, Append { seat, .. }| {
+        seat.prefix.contains(&Address([0; 32])) && seat.term == term && peers.iter().any(|peer| peer == to)
+    });
+    let blocks = (0..32).map(|_| leaf(&grid)).collect();
+    assert!(time_to_fail(&grid, &leader[0], async |gateway| gateway.write(blocks, Pace::Prompt).await) < LIMIT);
 }

@@ -108,10 +108,12 @@ impl Gateway {
                 newest.supernodes.get(&old.prefix).is_none_or(|it| it.term != old.term && !is_out_of_reach(it))
             };
             // In a saturated grid one pass outlasts all patience. If most of it got through and no leader is out of
-            // reach, the rest is worth another try, or the client would send everything again.
+            // reach, the rest is worth another try, or the client would send everything again. Not if no coordinator
+            // is heard: the leader that fails may be this very node, long since replaced.
             let failed = || groups.iter().zip(&replies).filter(|(_, reply)| reply.is_err()).map(|((it, _), _)| *it);
             if failed().count() * 2 < groups.len()
                 && !failed().any(is_out_of_reach)
+                && self.context.coordinator().is_some()
                 && began.elapsed() < HEADWAY_COUNTS_FOR
             {
                 retries.began = Instant::now();
