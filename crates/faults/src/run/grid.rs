@@ -18,7 +18,6 @@ use nix::{
 
 use super::{disks, network, sandbox::Abilities};
 
-pub const FIRST_NODES: usize = 16;
 /// Where coordinators and nodes listen for one another.
 pub const INNER_PORTS: &str = "{ 7410, 7411 }";
 
@@ -80,18 +79,20 @@ pub struct Grid {
     pub processes: Vec<Process>,
     pub abilities: Abilities,
     pub folder: PathBuf,
+    /// How many nodes it was formed with.
+    pub first_nodes: usize,
     program: PathBuf,
     authority: Authority,
 }
 
 impl Grid {
-    pub fn start(program: &Path, folder: &Path, abilities: Abilities) -> Result<Self> {
+    pub fn start(program: &Path, folder: &Path, abilities: Abilities, first_nodes: usize) -> Result<Self> {
         fs::create_dir_all(folder.join("logs"))?;
         let home = folder.join("authority");
         let authority = if Authority::exists(&home) { Authority::open(&home) } else { Authority::create(&home) }?;
-        let mut grid =
-            Self { processes: Vec::new(), abilities, folder: folder.into(), program: program.into(), authority };
-        for (role, count) in [(Role::Etcd, 3), (Role::Coordinator, 3), (Role::Node, FIRST_NODES)] {
+        let (folder, program) = (folder.into(), program.into());
+        let mut grid = Self { processes: Vec::new(), abilities, folder, first_nodes, program, authority };
+        for (role, count) in [(Role::Etcd, 3), (Role::Coordinator, 3), (Role::Node, first_nodes)] {
             for _ in 0..count {
                 grid.add(role)?;
             }
@@ -203,7 +204,8 @@ impl Grid {
             ),
             Role::Coordinator => format!(
                 "coordinator run --credentials {own} \
-                 --name {name} --listen {address}:7410 --form-at {FIRST_NODES} {SETTINGS} {}",
+                 --name {name} --listen {address}:7410 --form-at {} {SETTINGS} {}",
+                self.first_nodes,
                 each(Role::Etcd, |etcd| format!("--etcd {}:2379", etcd.address)).join(" ")
             ),
             Role::Node => format!(

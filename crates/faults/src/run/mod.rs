@@ -35,6 +35,9 @@ pub struct Options {
     /// The faults to inject [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Kind>,
+    /// How many nodes the grid starts with. Gateways use relays from 80 on
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(16..=200))]
+    nodes: u8,
     /// The program to test [default: the `gridvault` beside this one]
     #[arg(long)]
     gridvault: Option<PathBuf>,
@@ -61,7 +64,7 @@ pub fn run(options: &Options) -> Result<bool> {
 
     let (record, list) = (folder.join("record.jsonl"), folder.join("faults.txt"));
     let runtime = load::runtime()?;
-    let mut grid = Grid::start(&program, &folder, abilities)?;
+    let mut grid = Grid::start(&program, &folder, abilities, options.nodes.into())?;
     let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
     let until = async { drop(stopped.await) };
     let clients = runtime.spawn(load::run(grid.client_config(), Recorder::create(&record)?, options.load, until));

@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 
 use super::{
     disks,
-    grid::{FIRST_NODES, Grid, Role},
+    grid::{Grid, Role},
     injuries::{Injury, Kind, copy_disk, names},
 };
 use crate::{
@@ -23,7 +23,7 @@ use crate::{
 };
 
 const MOST_DOWN: usize = 3;
-const MOST_NODES: usize = 20;
+const MOST_ADDED: usize = 4;
 
 pub struct Nemesis<'a> {
     pub grid: &'a mut Grid,
@@ -142,11 +142,11 @@ impl Nemesis<'_> {
             Kind::Headless => coordinators,
             Kind::Quorum => self.grid.all(Role::Etcd).sample(&mut self.dice, 2).copied().collect(),
             Kind::Blackout => (0..self.grid.processes.len()).filter(|&index| self.is_present(index)).collect(),
-            Kind::Add if nodes.len() < MOST_NODES => vec![self.grid.add(Role::Node)?],
+            Kind::Add if nodes.len() < self.grid.first_nodes + MOST_ADDED => vec![self.grid.add(Role::Node)?],
             Kind::Add => Vec::new(),
             Kind::Drain => {
                 // Writes need 12 nodes, with three more down.
-                if nodes.len() < FIRST_NODES {
+                if nodes.len() < self.grid.first_nodes {
                     let new = self.grid.add(Role::Node)?;
                     self.grid.launch(new)?;
                 }
