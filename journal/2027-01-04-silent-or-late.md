@@ -19,7 +19,7 @@ Instead **any answer to any node counts as life**, since a saturated node is alw
 - Nodes name those that do not answer their pings. All are then asked, and if at least two accuse a node, and more than have heard it, it is
   replaced in every supernode (6d2a208).
 - A gateway does not wait in full twice for the same silent leader, and a leader that reaches neither its peers nor a coordinator
-  lets its writers go after 2 s instead of 20.
+  lets its writers go after 2 s instead of 20. Its gateway then does not try again, whatever headway it has made elsewhere: that once cost 3.65 s (1d48154).
 - The waits for confirmations, fences, inventories and the coordinator's probes are now stretched like the rest.
 
 No rule rests on any of this. [performance.md](../docs/performance.md) has the figures for real processes. In the simulator (`slow_peer`), a whole small backup takes at most
@@ -59,3 +59,6 @@ With the timing changed, seed 200 left a supernode fenced for ever. Its last bat
 had been mounted again, so none could show that it was never acknowledged, and R5 chose it as the end time after time. A disk that is told to
 adopt its own last batch now reads it, and drops it if it is rotten (ec7bfb6). **The promises hold:** nothing that could be read is lost, and to the
 next attempt the disk is one that was rolled back by a batch, which R5 allows for. `r5_a_term_ends_though_the_only_copy_of_its_last_batch_has_rotted` tells the story.
+
+Seed 3372 (at edaa5ac) failed for a fault of the test's. An order may be lost with the registry, and the simulator gives it again if the map's generation has changed
+and the map lacks it. But the first rebuilt map had been lost too, so the next had the same generation. It now counts the losses of the registry instead.

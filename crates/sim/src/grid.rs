@@ -59,6 +59,7 @@ struct Known {
     bytes: Bytes,
     map: Option<Arc<Map>>,
     epoch: Epoch,
+    registries_lost: u64,
 }
 
 struct Machine {
@@ -130,7 +131,7 @@ impl Grid {
         let mut known = self.known.lock();
         if let Some(bytes) = self.registry.peek(MAP_KEY).filter(|bytes| *bytes != known.bytes) {
             let map = decode_map(&bytes).ok()?;
-            *known = Known { bytes, epoch: known.epoch.max(map.collection.epoch), map: Some(map) };
+            (known.epoch, known.bytes, known.map) = (known.epoch.max(map.collection.epoch), bytes, Some(map));
         }
         known.map.clone()
     }
@@ -141,7 +142,13 @@ impl Grid {
         self.known.lock().epoch
     }
 
+    /// Two rebuilds in a row can give the same version, if no node has saved the first.
+    pub fn registries_lost(&self) -> u64 {
+        self.known.lock().registries_lost
+    }
+
     pub fn lose_registry(&self) {
+        self.known.lock().registries_lost += 1;
         tracing::info!("Lose the registry");
         self.map();
         self.registry.wipe();

@@ -9,7 +9,7 @@ use gridvault_block::Address;
 use gridvault_client::{Chunking, Client, Error, Options, PutOptions};
 use gridvault_protocol::{
     map::{Holder, Map, Slot, Standing, Supernode},
-    steering::{GENERATION, Refusal},
+    steering::Refusal,
 };
 use gridvault_wire::{ask, control::Probe};
 use tokio::time::{Instant, sleep};
@@ -139,10 +139,10 @@ impl User {
     /// It must be done within [`HEALING_TIME`] of first being given, even if it is lost with the registry meanwhile.
     pub async fn carry_out(&self, order: Order) -> Check<Status> {
         tracing::info!("{order:?}");
-        let rebuilds = || self.grid.map().map(|map| map.version / GENERATION);
+        let losses = || self.grid.registries_lost();
         let deadline = Instant::now() + HEALING_TIME;
         loop {
-            let before = rebuilds();
+            let before = losses();
             let ticket = match self.client.order(order.clone()).await {
                 Ok(ticket) => ticket,
                 Err(Error::Refused(why)) if lacks_a_twelfth_node(&order, &why) && Instant::now() < deadline => {
@@ -152,7 +152,7 @@ impl User {
                 Err(error) => return Err(format!("{order:?} failed: {error}")),
             };
             // Only an order that no node had heard of is lost. One that the rebuilt map has must go on by itself.
-            let is_lost = || rebuilds() != before && self.grid.map().is_some_and(|map| !knows_of(&map, &ticket));
+            let is_lost = || losses() != before && self.grid.map().is_some_and(|map| !knows_of(&map, &ticket));
             let is_over = |status: &Status| is_lost() || ticket.is_done(status);
             let status = self.wait_at_most(deadline, &format!("done with {order:?}"), is_over).await?;
             if !is_lost() {
