@@ -49,5 +49,5 @@ The two changes were not tried apart, and the wider general stall has no test of
 
 - Patience grows only after late answers, so the first seconds of a sudden overload still end terms for nothing.
 - `status` gives each node a second and is not stretched, so in a saturated grid it calls nodes down, and the grid unavailable, while the coordinator sees them all.
-- 1,000 nodes on 250 machines were barely usable, and we do not know why: see [scale.md](../docs/scale.md).
+- 1,000 nodes on 250 machines were barely usable, and we did not know why. [Counting packets](2027-01-04-counting-packets.md) found it.
 - Gateways should admit what the grid can take in a second or so, not a fixed number of bytes. Then the queues would not form.

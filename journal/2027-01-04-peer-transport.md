@@ -40,6 +40,7 @@ gRPC, because other languages matter there and only new data, in large batches, 
 - **The kernel finds dead connections** (`TCP_USER_TIMEOUT` of 5 s, with keep-alive probes). In a network namespace
   that dropped all packets for 1, 3.2, 8 and 14 s, calls worked again 684, 131, 165 and 143 ms after the cut ended, in one
   run each, and a call that was outstanding failed after 5.1 s. This was done by hand, and is not among the tests.
+  The probes [were later replaced](2027-01-04-counting-packets.md), and this was not repeated.
 
 ## Finding a frozen gateway
 
