@@ -47,6 +47,7 @@ An entry tells of the code as it was then. [docs/](../docs) tells of it as it is
 - [A beat that follows the crowd](2027-01-04-a-beat-for-the-crowd.md)
 - [A restore's CPU](2027-01-04-restore-cpu.md)
 - [Restore locality: regroup by stream, and read around](2027-01-04-restore-locality.md)
+- [Restores again: a shelf for SSDs, and longer extents for hard disks](2027-01-04-restores-again.md)
 
 ## Scale
 
