@@ -93,7 +93,7 @@ all that 30 nights wrote, and `scripts/hard-disks` now measures that too. MB/s, 
 - **Huge pages in the cache** (82c8ee2) halved the requests in a small test, and were a disaster on a grid: 213 reads for each
   MiB, nearly all of 4 KiB. We believe that ext4 reads a large page block by block if it is not in one piece on the disk.
 - The throttle counts a MiB as two reads when its pages lie scattered, which a disk would not. So the later runs made 28
-  MB/s and not 39. They read 1.6 to 2.6 times the bytes, which would cost a real disk something too.
+  MB/s and not 39. They read 1.6 to 3 times the bytes for one stream, which would cost a real disk something too.
 - A request that wants one fragment of a container, as in a large grid, still reads 256 KiB. So the full-size model stands.
 
 Aged is now 90% of fresh once collection has sorted each container, 62% where both are regrouped, and **43% straight after
