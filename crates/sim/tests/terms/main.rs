@@ -13,8 +13,11 @@ use bytes::Bytes;
 use gridvault_api::{Error, Key, NewBlock, Pace};
 use gridvault_block::{Address, Block, Domain, Origin, Packed, Receipt};
 use gridvault_protocol::map::Map;
-use gridvault_sim::{Ailment, Blow, Shape, SimGrid};
-use gridvault_wire::{control::Fence, peer::Seat};
+use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_wire::{
+    control::{Fence, Probe, SavedMap},
+    peer::Seat,
+};
 
 fn grid() -> SimGrid {
     SimGrid::new(7, Shape::default())
@@ -83,6 +86,9 @@ fn depose_leader(grid: &SimGrid, meanwhile: impl FnOnce()) -> String {
     grid.strike(alone, Blow::Freeze);
     grid.cut(alone, &grid.coordinators());
     meanwhile();
+    grid.hold(Leg::Request, |_, _: SavedMap| true);
     grid.revive(alone);
+    let version = grid.ask(&leader, &Probe::default()).unwrap().map.unwrap().1;
+    assert!(version < grid.map().version, "it has heard of its successor");
     leader
 }
