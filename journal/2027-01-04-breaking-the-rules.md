@@ -147,3 +147,9 @@ Somebody who had written none of these edits checked that each is as strict as w
   looking at the wrong slot would have passed. A fourth case puts only the former's slot behind.
 - **A peer now refuses batches of a term that its map has ended** (c6c92f5), which might have hidden a broken fence. It
   hides none of the patches, and has one of its own.
+
+## Two stories that lost their premise
+
+At 0762ccd two mutants of R7 survived, which answer without nine confirming. The rule was intact. But a node that has no
+coordinator now gossips at once, so the deposed leader in both stories heard of its successor before it was asked. The stories
+now hold the gossip back too, and assert that the leader's map is old. Both mutants are caught again.
