@@ -67,6 +67,8 @@ pub struct NodeConfig {
     pub coordinators: Vec<Endpoint>,
     /// How much of each disk may be used, if not all of it.
     pub disk_capacity_bytes: Option<u64>,
+    /// In a grid of so many nodes or more, its gateway reaches leaders through neighbours.
+    pub relay_from_nodes: usize,
 }
 
 pub struct Node {
@@ -84,7 +86,7 @@ impl Node {
     pub async fn start(config: NodeConfig, platform: Platform, disks: Vec<Arc<dyn Disk>>) -> io::Result<Arc<Self>> {
         let context = Arc::new(Context::new(platform));
         let (counters, peers, roster, holds) = Default::default();
-        let relay = Relay::new(context.clone(), config.card.name.clone());
+        let relay = Relay::new(context.clone(), config.card.name.clone(), config.relay_from_nodes);
         let node = Arc::new(Self { config, context, relay, counters, peers, roster, holds });
 
         let mut failure = io::Error::other("a node needs at least one disk");

@@ -29,8 +29,6 @@ use tokio::{
 
 use crate::context::Context;
 
-/// In a smaller grid a call's blocks share their packets anyway, and a second leg would only add to them.
-const FEWEST_NODES: usize = 80;
 const PATIENCE: Duration = Duration::from_secs(30);
 const MOST_BUNDLE_BYTES: usize = 1 << 20;
 /// Bundles to one neighbour are this many round trips apart. That is next to nothing on a grid with time to spare, and
@@ -54,6 +52,7 @@ pub struct Relay {
     context: Arc<Context>,
     /// This node's.
     name: String,
+    fewest_nodes: usize,
     square: Mutex<Option<Square>>,
     /// Each has a task that empties it. What bounds them is the admission of the calls that wait for their replies.
     ways: Mutex<BTreeMap<Way, Waiting>>,
@@ -88,9 +87,9 @@ impl Square {
 }
 
 impl Relay {
-    pub fn new(context: Arc<Context>, name: String) -> Arc<Self> {
+    pub fn new(context: Arc<Context>, name: String, fewest_nodes: usize) -> Arc<Self> {
         let (square, ways, round_trip) = Default::default();
-        Arc::new(Self { context, name, square, ways, round_trip })
+        Arc::new(Self { context, name, fewest_nodes, square, ways, round_trip })
     }
 
     /// `None` if the request had better be sent directly. It may have been handled even so.
@@ -119,7 +118,7 @@ impl Relay {
     }
 
     fn first_step(&self, to: NodeId) -> Option<(NodeId, Leg)> {
-        let map = self.context.map().ok().filter(|map| map.nodes.len() >= FEWEST_NODES)?;
+        let map = self.context.map().ok().filter(|map| map.nodes.len() >= self.fewest_nodes)?;
         let is_shunned = |node| self.context.shunned.contains(node);
         let mut square = self.square.lock();
         square.take_if(|square| square.map_version != map.version);

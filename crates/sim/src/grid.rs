@@ -230,7 +230,8 @@ impl Grid {
             host: name.clone(),
             rack: format!("rack{}", name.bytes().map(usize::from).sum::<usize>() % self.shape.racks),
         };
-        let config = NodeConfig { card, coordinators: self.coordinators(), disk_capacity_bytes: None };
+        let config =
+            NodeConfig { card, coordinators: self.coordinators(), disk_capacity_bytes: None, relay_from_nodes: 80 };
         let disks = disks.iter().map(|disk| disk.mount(&process)).collect();
         match Node::start(config, process.platform(), disks).await {
             Ok(_) if process.is_dead() => {}

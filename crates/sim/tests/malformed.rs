@@ -74,7 +74,7 @@ async fn a_peer_refuses_places_that_no_container_has() {
     let disk = SimDisk::new(&world, "disk".into(), 1 << 30).mount(&process);
     let [name, peer_endpoint, gateway_endpoint, host, rack] = ["node"; 5].map(String::from);
     let card = Card { name, peer_endpoint, gateway_endpoint, host, rack };
-    let config = NodeConfig { card, coordinators: Vec::new(), disk_capacity_bytes: None };
+    let config = NodeConfig { card, coordinators: Vec::new(), disk_capacity_bytes: None, relay_from_nodes: 80 };
     world.wires.listen(&process, Node::start(config, process.platform(), vec![disk.clone()]).await.unwrap());
 
     let holder = Holder { node: NodeId(0), disk: Inspector::open(disk.files()).unwrap().id().unwrap() };

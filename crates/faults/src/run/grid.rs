@@ -209,7 +209,7 @@ impl Grid {
                 each(Role::Etcd, |etcd| format!("--etcd {}:2379", etcd.address)).join(" ")
             ),
             Role::Node => format!(
-                "node run --credentials {own} --name {name} --host {name} --disk disk --capacity 2GiB --threads 2 \
+                "node run --credentials {own} --name {name} --host {name} --disk disk --capacity 2GiB --threads 2 --relay-from 80 \
                  --peer-listen {address}:7411 --gateway-listen {address}:7412 {}",
                 each(Role::Coordinator, |coordinator| format!("--coordinator {}:7410", coordinator.address)).join(" ")
             ),

@@ -25,6 +25,8 @@ const PEER_LISTEN: &str = "127.0.0.1:7411";
 pub const GATEWAY_LISTEN: &str = "127.0.0.1:7412";
 /// Tasks only pass messages around. Hashing, coding and disks have threads of their own.
 const MOST_THREADS: usize = 8;
+/// At 96 nodes a second leg halves the rate of a night, and at 240 it gains about what it costs.
+const RELAY_FROM_NODES: usize = 400;
 
 #[derive(Args)]
 pub struct Run {
@@ -76,6 +78,9 @@ pub struct Options {
     /// Threads for the network and the protocols [default: one for each core, up to 8]
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
+    /// In a grid of so many nodes or more, send queries and writes through a few neighbours [default: 400]
+    #[arg(long, value_name = "NODES")]
+    pub relay_from: Option<usize>,
 }
 
 impl Run {
@@ -117,6 +122,7 @@ async fn serve(options: Options, security: Security, disks: Vec<Arc<dyn Disk>>) 
     };
     let config = NodeConfig {
         card: card.clone(),
+        relay_from_nodes: options.relay_from.unwrap_or(RELAY_FROM_NODES),
         coordinators: if options.coordinators.is_empty() {
             vec![coordinator::LISTEN.into()]
         } else {
