@@ -55,6 +55,20 @@ difference beyond the noise, which was large.
 No rule is touched. The leader gets the very bytes that the gateway made, and a bundle that is lost is no more than a call that is lost.
 The storms have too few nodes to reach the relay: `sim/tests/relays.rs` and `--nodes N` do.
 
+## Where it begins
+
+Later nights are the main job, so that doubt was put to the test: `bench night --size 4GiB --nights 5` on one busy machine, with the
+disks in memory, two runs each in turn.
+
+| MB/s | Direct: first night | Later nights | Relayed: first night | Later nights |
+|---|---|---|---|---|
+| 96 nodes | 755, 705 | 4004, 4165 | 486, 678 | 2220, 1882 |
+| 240 nodes | 372, 400 | 2557, 2204 | 511, 434 | 2276, 1923 |
+
+At 96 it loses outright. At 240 it gains on new data what it loses on later nights, here as on separate machines. So it now begins at 400
+nodes, and `--relay-from` moves that. The 400 is a guess: all we know is that 1,000 nodes work with it, and we never ran them without.
+If they work without it too, it should go.
+
 ## Wrong guesses
 
 - That routing through neighbours would merge requests by itself. A link of the square carries a few dozen a second, so two legs are as many calls as one, unless they wait.

@@ -22,6 +22,7 @@ mod progress;
 mod put;
 mod roots;
 mod session;
+mod source;
 mod splice;
 mod tree;
 mod upload;
@@ -38,10 +39,10 @@ pub use error::{Error, Result};
 pub use expiry::Policy;
 use gateways::Gateways;
 pub use get::Download;
-pub use leaves::Piece;
 pub use progress::Progress;
 pub use put::{PutOptions, Stored};
 pub use roots::Change;
+pub use source::Piece;
 pub use tree::Child;
 
 /// A way into one grid. Clones share a connection, and keep to one gateway until it fails.

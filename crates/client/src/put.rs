@@ -16,9 +16,10 @@ use crate::{
     Change, Client, Error, Progress, Result,
     grower::Grower,
     keeper::{HOLD_EVERY, keep},
-    leaves::{Input, Leaf, Piece, Portion, Seekable, Source, leaves},
+    leaves::{Leaf, leaves},
     roots,
     session::Session,
+    source::{Input, Piece, Portion, Seekable, Source},
     upload::{MOST_RECOVERIES, Pending, Upload},
 };
 

@@ -1,0 +1,163 @@
+//! Where a stream's bytes come from, one job's portion at a time.
+
+use std::{
+    io,
+    ops::Range,
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, Stream, StreamExt};
+use parking_lot::Mutex;
+
+use crate::{Client, Error, Options, Progress, Result, tree::Child};
+
+/// What a source yields.
+#[derive(Clone, Debug)]
+pub enum Piece {
+    Data(Bytes),
+    /// Ends a leaf here, so that what follows is cut as if it began the stream.
+    Cut,
+    /// Part of a stream that the grid has, as [`Client::cover`] finds it. If it has gone, the put fails as expired.
+    Stored(Child),
+}
+
+/// Towards the size of a job, a piece without data counts as this much.
+const MARK_BYTES: usize = 1 << 10;
+
+pub(crate) enum Source<'a> {
+    /// Read by the put itself.
+    Stream(Input<'a>),
+    /// Read by each job in turn, straight into the cache of the core that cuts and hashes it. It is never pending.
+    Blocking { input: Arc<Mutex<Input<'static>>>, has_ended: Arc<AtomicBool> },
+    /// Read by several jobs at once.
+    Seekable { file: Arc<Seekable>, offset: u64 },
+}
+
+/// Gives a job its portion.
+pub(crate) type Fetch = Box<dyn FnOnce() -> Result<Portion> + Send>;
+
+impl Source<'_> {
+    pub fn blocking(input: Input<'static>) -> Self {
+        Self::Blocking { input: Arc::new(Mutex::new(input)), has_ended: Arc::default() }
+    }
+
+    pub async fn first(&mut self, client: &Client) -> Result<Portion> {
+        match self {
+            Self::Stream(input) => input.next().await,
+            Self::Blocking { input, has_ended } => client.host.compute(fetch_in_job(input, has_ended)).await,
+            Self::Seekable { file, offset } => client.host.compute(file.fetch(offset)).await,
+        }
+    }
+
+    /// The end of a source that jobs read is seen late, so a few empty portions may follow its last.
+    pub async fn next(&mut self) -> Option<Fetch> {
+        match self {
+            Self::Stream(input) if !input.has_ended => {
+                let portion = input.next().await;
+                Some(Box::new(|| portion))
+            }
+            Self::Blocking { input, has_ended } if !has_ended.load(Relaxed) => Some(fetch_in_job(input, has_ended)),
+            Self::Seekable { file, offset } if !file.has_ended.load(Relaxed) => Some(file.fetch(offset)),
+            _ => None,
+        }
+    }
+}
+
+pub(crate) struct Seekable {
+    pub read: Box<dyn Fn(u64, usize) -> io::Result<Bytes> + Send + Sync>,
+    pub options: Options,
+    pub progress: Arc<Progress>,
+    pub has_ended: AtomicBool,
+}
+
+impl Seekable {
+    /// For the portion at `offset`, which is moved on to the next.
+    fn fetch(self: &Arc<Self>, offset: &mut u64) -> Fetch {
+        let (file, start) = (self.clone(), *offset);
+        *offset += self.options.job_bytes() as u64;
+        let range = start..*offset;
+        Box::new(move || file.portion(range))
+    }
+
+    fn portion(&self, range: Range<u64>) -> Result<Portion> {
+        let (piece_bytes, mut pieces) = (self.options.piece_bytes(), Vec::new());
+        for offset in range.clone().step_by(piece_bytes) {
+            let wanted = piece_bytes.min((range.end - offset) as usize);
+            let piece = (self.read)(offset, wanted).map_err(Error::Input)?;
+            let is_last = piece.len() < wanted;
+            self.progress.read.add(piece.len() as u64);
+            pieces.push(Piece::Data(piece));
+            if is_last {
+                self.has_ended.store(true, Relaxed);
+                pieces.push(Piece::Cut);
+                return Ok(Portion { pieces, is_last });
+            }
+        }
+        Ok(Portion { pieces, is_last: false })
+    }
+}
+
+fn fetch_in_job(input: &Arc<Mutex<Input<'static>>>, has_ended: &Arc<AtomicBool>) -> Fetch {
+    let (input, has_ended) = (input.clone(), has_ended.clone());
+    Box::new(move || {
+        let mut input = input.lock();
+        let portion = input.next().now_or_never();
+        has_ended.store(input.has_ended, Relaxed);
+        portion.unwrap_or_else(|| Err(Error::Input(io::ErrorKind::WouldBlock.into())))
+    })
+}
+
+/// Pieces of any size, taken one job's worth at a time.
+pub(crate) struct Input<'a> {
+    source: Pin<Box<dyn Stream<Item = io::Result<Piece>> + Send + 'a>>,
+    /// What is left of a piece that was too large for one job.
+    rest: Bytes,
+    has_ended: bool,
+    job_bytes: usize,
+    progress: Arc<Progress>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Portion {
+    pub pieces: Vec<Piece>,
+    pub is_last: bool,
+}
+
+impl<'a> Input<'a> {
+    pub fn new(
+        source: impl Stream<Item = io::Result<Piece>> + Send + 'a,
+        job_bytes: usize,
+        progress: Arc<Progress>,
+    ) -> Self {
+        Self { source: Box::pin(source), rest: Bytes::new(), has_ended: false, job_bytes, progress }
+    }
+
+    async fn next(&mut self) -> Result<Portion> {
+        let (mut pieces, mut bytes) = (Vec::new(), 0);
+        while bytes < self.job_bytes && !self.has_ended {
+            if self.rest.is_empty() {
+                let piece = self.source.next().await;
+                self.has_ended = !matches!(piece, Some(Ok(_)));
+                match piece.transpose().map_err(Error::Input)? {
+                    Some(Piece::Data(data)) => self.rest = data,
+                    Some(mark) => {
+                        bytes += MARK_BYTES;
+                        pieces.push(mark);
+                    }
+                    None => pieces.push(Piece::Cut),
+                }
+                self.progress.read.add(self.rest.len() as u64);
+                continue;
+            }
+            let piece = self.rest.split_to(self.rest.len().min(self.job_bytes));
+            bytes += piece.len();
+            pieces.push(Piece::Data(piece));
+        }
+        Ok(Portion { pieces, is_last: self.has_ended })
+    }
+}
