@@ -16,3 +16,17 @@ names mounts, and a node that has restarted has new ones.
 - The rebuild could deliver its map itself. After the swap that only narrows the window. Before the swap it would spread a
   map that may never be committed.
 - The coordinator could take a later term back into the map on meeting it. That is a second way to make a map, for a rare case.
+
+## Two rebuilds in a row
+
+**This one lost data.** A storm showed two rebuilds arriving at the same generation, and a review asked what could come of that. If the first
+rebuilt map reaches only a leader, which is away during the second, both coordinators open a term of the same number. When that leader
+returned, the peers took it for their own: it gave an old root for the newest, and acknowledged a block that no disk held.
+`sim/tests/terms/rebuilding.rs` has that story, and two in which the supernode stalled for good.
+
+**Chosen.** A rebuild reserves its generation on the nodes' disks before it uses it, and takes a higher one if any node has had that
+one reserved. All but three must record it, so the next rebuild hears of it from at least six. The pledge now names the version that is being made.
+
+**Not chosen.** Taking the generation from the wall clock passed the same stories with fewer lines. But then a wrong clock would decide what is true.
+
+With `--force` and most nodes away, a generation can still be used twice. That is part of what forcing risks.

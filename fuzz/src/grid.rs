@@ -146,7 +146,12 @@ impl Machine {
         let host = Arc::new(Foreseeable(host, name.into(), AtomicU64::new(life << 32)));
         let [name, peer_endpoint, gateway_endpoint, host_name] = [name; 4].map(String::from);
         let card = Card { name, peer_endpoint, gateway_endpoint, host: host_name, rack: String::new() };
-        let config = NodeConfig { card, coordinators: vec![COORDINATOR.into()], disk_capacity_bytes: None, relay_from_nodes: 80 };
+        let config = NodeConfig {
+            card,
+            coordinators: vec![COORDINATOR.into()],
+            disk_capacity_bytes: None,
+            relay_from_nodes: 80,
+        };
         let node = Node::start(config, Platform { host, network }, vec![disk.mount(&process)]).await.ok()?;
         world.wires.listen(&process, node.clone());
         Some(Self { process, disk, node })

@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use gridvault_platform::{Endpoint, Platform, Registry};
+use gridvault_platform::{Endpoint, Network, Platform, Registry};
 use gridvault_protocol::{
     QUORUM, SLOTS,
     map::{Map, Standing},
@@ -18,7 +18,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     ask,
-    control::{LastLook, Probe, SavedMap},
+    control::{LastLook, Probe, Reserve, SavedMap},
 };
 
 use crate::store::{Store, StoreError};
@@ -99,15 +99,42 @@ pub async fn rebuild(
         Some(present) => present.revision,
         None => store.reserve().await?.ok_or(RebuildError::Overtaken)?,
     };
+    let generation = reserve(network, &answered, map.version / GENERATION + 1, silent, force).await?;
+    let look = LastLook { rebuilt: generation.saturating_mul(GENERATION) };
     // Waiting for the silent took long, and a map may have been on its way. Ours must not take a term back.
-    let versions = join_all(answered.values().map(|endpoint| ask(network, endpoint, &LastLook, LAST_LOOK))).await;
+    let versions = join_all(answered.values().map(|endpoint| ask(network, endpoint, &look, LAST_LOOK))).await;
     if !versions.into_iter().all(|version| version.is_ok_and(|version| version <= map.version)) {
         return Err(RebuildError::Overtaken);
     }
-    map.version = (map.version / GENERATION + 1).saturating_mul(GENERATION);
+    map.version = look.rebuilt;
     map.stamp = platform.host.random();
     // The lost map may have known of a loss. Fresh surveys will tell.
     map.loss_suspected = true;
     let stored = store.swap(Some(revision), map).await?;
     Ok(stored.ok_or(RebuildError::Overtaken)?.map)
+}
+
+/// An earlier rebuild may have reached only nodes that are silent now. Were its generation used again, so would its
+/// terms be, with other leaders. So each is made durable on all but three nodes before it is used.
+async fn reserve(
+    network: &dyn Network,
+    nodes: &BTreeMap<String, Endpoint>,
+    mut generation: u64,
+    silent: Vec<String>,
+    force: bool,
+) -> Result<u64, RebuildError> {
+    for _ in 0..2 {
+        let request = Reserve(generation);
+        let answers = join_all(nodes.values().map(|endpoint| ask(network, endpoint, &request, PATIENCE))).await;
+        let failed = nodes.keys().zip(&answers).filter(|(_, answer)| answer.is_err()).map(|(name, _)| name);
+        let silent: Vec<_> = silent.iter().chain(failed).cloned().collect();
+        if silent.len() > SLOTS - QUORUM && !force {
+            return Err(RebuildError::TooFewAnswers(silent));
+        }
+        match answers.into_iter().flatten().max() {
+            Some(taken) if taken >= generation => generation = taken.saturating_add(1),
+            _ => return Ok(generation),
+        }
+    }
+    Err(RebuildError::Overtaken)
 }

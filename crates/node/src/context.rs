@@ -6,7 +6,6 @@ use gridvault_platform::{Host, Network, Platform};
 use gridvault_protocol::{
     amendment::Amendment,
     map::{Map, NodeId},
-    steering::GENERATION,
 };
 use gridvault_wire::{Fault, Request, peer::Ping};
 use parking_lot::Mutex;
@@ -44,8 +43,8 @@ pub struct Context {
     pub turnstile: Turnstile,
     pub meter: Meter,
     map: watch::Sender<Option<Arc<Map>>>,
-    /// The version that a rebuild of the registry last saw here.
-    shown_to_rebuild: Mutex<Option<u64>>,
+    /// The version that a rebuild of the registry last saw here, and the one that it is making.
+    shown_to_rebuild: Mutex<Option<(u64, u64)>>,
     probed: Mutex<Option<Probed>>,
 }
 
@@ -104,16 +103,16 @@ impl Context {
     /// The same for a map from another node, which must not bring back a term that a rebuild has left out.
     pub fn offer_hearsay(&self, offered: Arc<Map>) {
         let shown = self.shown_to_rebuild.lock();
-        let kept = shown.filter(|shown| self.map().is_ok_and(|map| map.version == *shown));
-        if kept.is_none_or(|kept| offered.version / GENERATION > kept / GENERATION) {
+        let kept = shown.filter(|(shown, _)| self.map().is_ok_and(|map| map.version == *shown));
+        if kept.is_none_or(|(_, rebuilt)| offered.version >= rebuilt) {
             gridvault_protocol::mark("a map that came from another node");
             self.offer_map(offered);
         }
     }
 
-    pub fn show_map_to_rebuild(&self) -> Result<u64, Fault> {
+    pub fn show_map_to_rebuild(&self, rebuilt: u64) -> Result<u64, Fault> {
         let mut shown = self.shown_to_rebuild.lock();
-        Ok(*shown.insert(self.map()?.version))
+        Ok(shown.insert((self.map()?.version, rebuilt)).0)
     }
 
     /// Takes those that are news, if they fit, and returns the version of the map.

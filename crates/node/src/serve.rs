@@ -1,6 +1,6 @@
 //! A node's peer port: each kind of request, and who answers it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -9,7 +9,7 @@ use gridvault_platform::{Lane, Service};
 use gridvault_wire::{
     Fault, Incoming, Request,
     access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadTokens},
-    control::{Adopt, Amend, Fence, LastLook, Probe, SavedMap},
+    control::{Adopt, Amend, Fence, LastLook, Probe, Reserve, SavedMap},
     leader::{Announce, AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
         Append, AskBases, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping,
@@ -19,8 +19,12 @@ use gridvault_wire::{
     relay::{Asks, Parcel, PassAsks, PassWrites, Replies, Writes},
     round::{Conclude, Pull, Step},
 };
+use tokio::time::timeout;
 
-use crate::Node;
+use crate::{Node, peer::Peer};
+
+/// Less than a rebuild waits, so that one stalled disk does not silence its node.
+const RESERVE_PATIENCE: Duration = Duration::from_secs(3);
 
 #[async_trait]
 impl Service for Node {
@@ -44,7 +48,8 @@ impl Service for Node {
             ReadClock => |_request| Ok(self.context.host.wall_clock_ms()),
             KnowsRevoked => |request| self.until_revoked(request).await,
             Amend => |request| Ok(self.context.amend_map(&request.0)),
-            LastLook => |_request| self.context.show_map_to_rebuild(),
+            LastLook => |request| self.context.show_map_to_rebuild(request.rebuilt),
+            Reserve => |request| self.reserve_generation(request.0).await,
             SavedMap => |request| Ok(self.context.map().ok().filter(|map| map.version > request.after)),
 
             Fence => |request| self.peer(request.holder)?.fence(request).await,
@@ -92,6 +97,14 @@ impl Service for Node {
 }
 
 impl Node {
+    /// On every disk that can, and at least on one.
+    async fn reserve_generation(&self, generation: u64) -> Result<u64, Fault> {
+        let reserve =
+            async |peer: Arc<Peer>| timeout(RESERVE_PATIENCE, peer.store.reserve_generation(generation)).await;
+        let before = join_all(self.peers().into_iter().map(reserve)).await.into_iter().flatten().flatten().max();
+        before.ok_or_else(|| Fault::Disk("none could record the generation".into()))
+    }
+
     /// Other kinds might wait on their own lane, or be bundles again.
     async fn open_bundle(self: &Arc<Self>, parcels: Vec<Parcel>, kinds: &[u8]) -> Result<Replies, Fault> {
         let belongs =

@@ -24,7 +24,8 @@ requests! {
     7: Amend => u64, on Control;
     8: Recall => Vec<Sample>, on Background;
     9: LastLook => u64, on Control;
-    10: AskAfter => BTreeMap<NodeId, NodeReport>, on Background;
+    13: AskAfter => BTreeMap<NodeId, NodeReport>, on Background;
+    14: Reserve => u64, on Control;
 }
 
 /// To every coordinator, from a node that has not been probed lately. Those that stand by may ignore it.
@@ -78,7 +79,14 @@ pub struct SavedMap {
 /// A node that was not heard may have a newer map, whose terms the rebuilt one lacks. So for as long as this node keeps
 /// its map, it takes only a rebuilt one from other nodes. A restart may forget that: a new mount joins no older term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LastLook;
+pub struct LastLook {
+    /// The version that it is making.
+    pub rebuilt: u64,
+}
+
+/// R8: from a rebuild, of a generation. The reply means that it is durable, and is the highest that was reserved before.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reserve(pub u64);
 
 /// R5: has a disk durably refuse all further batches of a term. The reply is where its log ends.
 ///

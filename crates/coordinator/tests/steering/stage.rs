@@ -227,6 +227,7 @@ impl Network for Process {
             Probe::KIND => request.serve(|probe: Probe| ready(Ok(script.lock().probed(to, probe)))).await,
             Amend::KIND => request.serve(|amend: Amend| ready(Ok(script.lock().amended(to, amend)))).await,
             SavedMap::KIND => request.serve(|_: SavedMap| ready(Ok(script.lock().nodes[to].map.clone()))).await,
+            Reserve::KIND => request.serve(|_: Reserve| ready(Ok(0))).await,
             LastLook::KIND => {
                 let version = || script.lock().nodes[to].map.as_ref().map_or(0, |map| map.version);
                 request.serve(|_: LastLook| ready(Ok(version()))).await

@@ -3,6 +3,7 @@
 //! Small changes are committed through the journal. Large files are written as drafts and then installed.
 //! A store knows nothing of terms or blocks.
 
+mod generation;
 mod journal;
 mod name;
 mod sync_times;

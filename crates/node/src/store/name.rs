@@ -13,6 +13,7 @@ pub enum FileName {
     /// Still being written. Whatever drafts a crash leaves are deleted.
     Draft(u64),
     Chain(Prefix, ChainFile),
+    Generation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +32,7 @@ impl FileName {
         let name = match path.split('/').collect::<Vec<_>>()[..] {
             ["identity"] => Self::Identity,
             ["map"] => Self::Map,
+            ["generation"] => Self::Generation,
             ["journal", number] => Self::Journal(number.parse().ok()?),
             ["drafts", number] => Self::Draft(number.parse().ok()?),
             ["chains", chain, file] => Self::Chain(chain.strip_prefix('p')?.parse().ok()?, ChainFile::parse(file)?),
@@ -60,6 +62,7 @@ impl fmt::Display for FileName {
         match self {
             Self::Identity => write!(f, "identity"),
             Self::Map => write!(f, "map"),
+            Self::Generation => write!(f, "generation"),
             Self::Journal(number) => write!(f, "journal/{number}"),
             Self::Draft(number) => write!(f, "drafts/{number}"),
             Self::Chain(chain, ChainFile::Promise) => write!(f, "chains/p{chain}/promise"),

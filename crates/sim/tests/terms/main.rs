@@ -5,6 +5,7 @@ mod confirming;
 mod copying;
 mod doubt;
 mod ending;
+mod rebuilding;
 mod returning;
 
 use std::sync::Arc;
