@@ -30,3 +30,12 @@ one reserved. All but three must record it, so the next rebuild hears of it from
 **Not chosen.** Taking the generation from the wall clock passed the same stories with fewer lines. But then a wrong clock would decide what is true.
 
 With `--force` and most nodes away, a generation can still be used twice. That is part of what forcing risks.
+
+## A coordinator's last map
+
+The review of that fix found one more. The pledge held only against gossip, so a map that a dead coordinator had sent could still land after
+the rebuild. The peers joined its term and acknowledged backups, which the rebuilt map then put out of reach. The pledge now holds against every map.
+
+The price is that a rebuild which stops half way leaves nodes that wait for the next. So it first makes sure that the registry is not in use.
+One that is pointed at the wrong registry still stops all failover, until the nodes restart. And a node that lies about its reservation can
+block rebuilds for good; nodes are trusted, so we left that.

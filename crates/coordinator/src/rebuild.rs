@@ -34,6 +34,8 @@ pub enum RebuildError {
     MixedGrids,
     #[error("no map came from {}; start them, or force the rebuild and risk losing the latest backups", .0.join(", "))]
     TooFewAnswers(Vec<String>),
+    #[error("these nodes are silent, or have no disk that can be written: {}", .0.join(", "))]
+    NotRecorded(Vec<String>),
     #[error("the registry already has the newest map")]
     NotNeeded,
     #[error("the grid changed during the rebuild; try again")]
@@ -83,8 +85,8 @@ pub async fn rebuild(
 
     let mut map = Arc::unwrap_or_clone(newest.ok_or(RebuildError::NoMap)?);
     let members = map.nodes.values().filter(|member| member.standing != Standing::Forgotten);
-    let silent: Vec<_> =
-        members.map(|member| member.card.name.clone()).filter(|name| !answered.contains_key(name)).collect();
+    let (heard, silent): (Vec<_>, Vec<_>) =
+        members.map(|member| member.card.name.clone()).partition(|name| answered.contains_key(name));
     if silent.len() > SLOTS - QUORUM && !force {
         return Err(RebuildError::TooFewAnswers(silent));
     }
@@ -96,10 +98,15 @@ pub async fn rebuild(
         _ => {}
     }
     let revision = match present {
-        Some(present) => present.revision,
+        // From the last look on, nodes take no map but a rebuilt one. So a registry that is in use must be seen by now.
+        Some(present) => {
+            let now = store.read(Some(&present)).await?;
+            now.filter(|now| now.revision == present.revision).ok_or(RebuildError::Overtaken)?.revision
+        }
         None => store.reserve().await?.ok_or(RebuildError::Overtaken)?,
     };
-    let generation = reserve(network, &answered, map.version / GENERATION + 1, silent, force).await?;
+    let members = heard.into_iter().filter_map(|name| answered.get(&name).cloned().map(|it| (name, it))).collect();
+    let generation = reserve(network, &members, map.version / GENERATION + 1, silent, force).await?;
     let look = LastLook { rebuilt: generation.saturating_mul(GENERATION) };
     // Waiting for the silent took long, and a map may have been on its way. Ours must not take a term back.
     let versions = join_all(answered.values().map(|endpoint| ask(network, endpoint, &look, LAST_LOOK))).await;
@@ -129,7 +136,7 @@ async fn reserve(
         let failed = nodes.keys().zip(&answers).filter(|(_, answer)| answer.is_err()).map(|(name, _)| name);
         let silent: Vec<_> = silent.iter().chain(failed).cloned().collect();
         if silent.len() > SLOTS - QUORUM && !force {
-            return Err(RebuildError::TooFewAnswers(silent));
+            return Err(RebuildError::NotRecorded(silent));
         }
         match answers.into_iter().flatten().max() {
             Some(taken) if taken >= generation => generation = taken.saturating_add(1),

@@ -89,8 +89,14 @@ impl Context {
         self.map_where(|map| map.version > version).await
     }
 
-    /// R8: a map is taken only if it is newer than the last, and of the same grid.
+    /// R8: a map is taken only if it is newer than the last, and of the same grid. Nor may one that comes late, from a
+    /// coordinator or from another node, bring back a term that a rebuild has left out.
     pub fn offer_map(&self, offered: Arc<Map>) {
+        let shown = self.shown_to_rebuild.lock();
+        let kept = shown.filter(|(shown, _)| self.map().is_ok_and(|map| map.version == *shown));
+        if kept.is_some_and(|(_, rebuilt)| offered.version < rebuilt) {
+            return;
+        }
         self.map.send_if_modified(|map| {
             let newer = map.as_ref().is_none_or(|map| map.grid == offered.grid && map.version < offered.version);
             if newer {
@@ -98,16 +104,6 @@ impl Context {
             }
             newer
         });
-    }
-
-    /// The same for a map from another node, which must not bring back a term that a rebuild has left out.
-    pub fn offer_hearsay(&self, offered: Arc<Map>) {
-        let shown = self.shown_to_rebuild.lock();
-        let kept = shown.filter(|(shown, _)| self.map().is_ok_and(|map| map.version == *shown));
-        if kept.is_none_or(|(_, rebuilt)| offered.version >= rebuilt) {
-            gridvault_protocol::mark("a map that came from another node");
-            self.offer_map(offered);
-        }
     }
 
     pub fn show_map_to_rebuild(&self, rebuilt: u64) -> Result<u64, Fault> {

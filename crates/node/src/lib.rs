@@ -204,7 +204,8 @@ impl Node {
             let request = SavedMap { after: map.version };
             let ask = async |node: &NodeId| {
                 if let Ok(Some(newer)) = self.context.ask(*node, &request, FORSAKEN_AFTER).await {
-                    self.context.offer_hearsay(newer);
+                    gridvault_protocol::mark("a map that came from another node");
+                    self.context.offer_map(newer);
                 }
             };
             let asked: Vec<_> = (0..GOSSIP_WITH).filter_map(pick).map(ask).collect();

@@ -77,7 +77,7 @@ pub struct SavedMap {
 /// R8: the version of a node's map, just before a lost registry is rebuilt.
 ///
 /// A node that was not heard may have a newer map, whose terms the rebuilt one lacks. So for as long as this node keeps
-/// its map, it takes only a rebuilt one from other nodes. A restart may forget that: a new mount joins no older term.
+/// its map, it takes only the rebuilt one, or a later. A restart may forget that: a new mount joins no older term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LastLook {
     /// The version that it is making.

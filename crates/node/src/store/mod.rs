@@ -20,7 +20,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::Fault;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{RwLock, mpsc, oneshot};
+use tokio::sync::{Mutex, RwLock, mpsc, oneshot};
 
 use self::journal::{Journal, Request};
 pub use self::{
@@ -55,6 +55,8 @@ pub struct Store {
     journal: mpsc::Sender<Request>,
     /// Each job holds this for reading, so that the disk can be mounted again when none is left.
     jobs: Arc<RwLock<()>>,
+    /// Held while a generation is reserved.
+    reserving: Mutex<()>,
 }
 
 impl Store {
@@ -86,7 +88,17 @@ impl Store {
         let (journal, requests) = mpsc::channel(MAX_WAITING_COMMITS);
         let capacity_bytes = capacity_bytes.unwrap_or(volume.space().total_bytes);
         let (mount, volume, jobs) = (Mount(host.random()), Arc::new(volume), Arc::default());
-        let store = Arc::new(Self { id, mount, volume, disk, host, capacity_bytes, journal, jobs });
+        let store = Arc::new(Self {
+            id,
+            mount,
+            volume,
+            disk,
+            host,
+            capacity_bytes,
+            journal,
+            jobs,
+            reserving: Mutex::default(),
+        });
         tasks.spawn(Journal::new(store.clone()).run(requests));
         Ok(store)
     }

@@ -1,4 +1,4 @@
-//! R8: the registry is lost twice, and the first rebuilt map has reached only one node, which the second rebuild misses.
+//! R8: maps that a rebuild of the registry has missed, because they were on their way or on a node that was away.
 
 use std::{
     sync::{
@@ -15,7 +15,8 @@ use gridvault_wire::control::SavedMap;
 
 use crate::{grid, key, leaf, read, write};
 
-/// Returns the leader, frozen, after `change` has changed the map that it alone has. The coordinators are stopped.
+/// The first rebuilt map, and what `change` makes of it, reach only the leader, which the second rebuild misses.
+/// Returns that leader, still frozen. The coordinators are stopped.
 fn rebuild_twice(grid: &SimGrid, change: impl FnOnce()) -> String {
     grid.back_up("ledger", &grid.data(100));
     let (leader, is_hidden) = (grid.peers()[0].clone(), Arc::new(AtomicBool::new(true)));
@@ -86,4 +87,19 @@ fn r8_a_map_of_a_forgotten_rebuild_does_not_spread_before_the_coordinators_are_b
     grid.wait(Duration::from_secs(20));
     grid.revive(&grid.coordinators());
     grid.back_up("tuesday", &grid.data(100));
+}
+
+#[test]
+fn r8_a_map_that_arrives_after_the_last_look_brings_back_no_term() {
+    let grid = grid();
+    let old = grid.back_up("ledger", &grid.data(100));
+    grid.hold_maps(|_, _| true);
+    begin_a_term(&grid);
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.lose_and_rebuild_registry();
+    grid.let_go();
+    grid.wait(Duration::from_secs(2));
+    grid.revive(&grid.coordinators());
+    grid.back_up("tuesday", &grid.data(100));
+    assert_eq!(grid.call(&grid.peers()[0], async |gateway| gateway.look_up(key("ledger"), None).await), Ok(old));
 }
