@@ -39,3 +39,7 @@ the rebuild. The peers joined its term and acknowledged backups, which the rebui
 The price is that a rebuild which stops half way leaves nodes that wait for the next. So it first makes sure that the registry is not in use.
 One that is pointed at the wrong registry still stops all failover, until the nodes restart. And a node that lies about its reservation can
 block rebuilds for good; nodes are trusted, so we left that.
+
+**Open.** With a registry that is old and not empty, a rebuild that stops half way, or two at once, can leave nodes waiting while every later
+rebuild says that none is needed. Writes then stop at the next failover, and nothing is lost. Emptying the registry and rebuilding mends it, and the guide says so. The
+cure is for a rebuild to go on whenever some node has reserved a generation above the registry's.
