@@ -45,3 +45,12 @@ Rot shows only when it is read, and reading 20 TB after each restart would keep 
 disk has its log and the newest 128 MiB of each slot verified before it counts, and all of a slot if any of that is bad.
 The rest is scrubbed at once, at low priority. So a large disk with one rotten old fragment counts as caught up until
 the scrub or a reader gets there, exactly as it would have if it had never restarted.
+
+## Later: writers waited for a repair
+
+The fault test on separate machines failed at 0762ccd: with three nodes slow, one supernode took no write for 34 s, while its rounds went on.
+Writers wait until a new leader has heard what all 12 peers hold. Chores may begin when nine have answered, and the next survey came only after
+those, each of which may take 90 s. The story in `sim/tests/terms/first_look.rs` shows that with the same error. We have no log of the
+leader from that run, so that it was the cause there is inferred.
+
+Now the first look is finished beside the chores. Holding the chores back instead would have stopped all repair while one peer is silent and cannot be replaced.

@@ -4,6 +4,7 @@
 
 use std::{
     collections::BTreeSet,
+    convert::Infallible,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -121,7 +122,11 @@ impl Leader {
                 Next::Rest(rest) => rest,
                 Next::Work(state, chores) => {
                     let reexaminations = chores.iter().filter(|chore| matches!(chore, Chore::Reexamine(_))).count();
-                    let done = self.do_chores(state, chores).await;
+                    let done = tokio::select! {
+                        biased;
+                        done = self.do_chores(state, chores) => done,
+                        never = self.finish_first_look() => match never {},
+                    };
                     done.rotten_slots.iter().for_each(|slot| memory.holdings[usize::from(*slot)].distrusted = true);
                     if reexaminations > 0 && done.reexamined == reexaminations {
                         memory.reexamined = Some(Instant::now());
@@ -146,6 +151,18 @@ impl Leader {
                 () = rested => {}
             }
         }
+    }
+
+    /// Chores may begin when nine peers have answered, and take minutes. Writers wait for all twelve, but not for that.
+    async fn finish_first_look(&self) -> Infallible {
+        let mut holdings = Default::default();
+        while self.reconciler.out_of_reach.borrow().is_none() {
+            let chain = self.chain_where(|chain| chain.open).await;
+            let Ok(supernode) = self.in_map() else { break };
+            self.look(&mut holdings, &chain.state, true, &supernode).await;
+            tokio::time::sleep(SHORT_REST / 3).await;
+        }
+        std::future::pending().await
     }
 
     async fn survey(

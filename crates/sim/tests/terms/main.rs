@@ -5,6 +5,7 @@ mod confirming;
 mod copying;
 mod doubt;
 mod ending;
+mod first_look;
 mod rebuilding;
 mod returning;
 
