@@ -40,6 +40,6 @@ The price is that a rebuild which stops half way leaves nodes that wait for the 
 One that is pointed at the wrong registry still stops all failover, until the nodes restart. And a node that lies about its reservation can
 block rebuilds for good; nodes are trusted, so we left that.
 
-**Open.** With a registry that is old and not empty, a rebuild that stops half way, or two at once, can leave nodes waiting while every later
-rebuild says that none is needed. Writes then stop at the next failover, and nothing is lost. Emptying the registry and rebuilding mends it, and the guide says so. The
-cure is for a rebuild to go on whenever some node has reserved a generation above the registry's.
+A third review showed that two rebuilds at once, or one that stops half way with an old registry, could leave nodes waiting while every later
+rebuild said that none was needed. We meant to leave that, since it loses nothing, and then seed 69 ran into it. So a rebuild now goes on whenever
+some node has reserved a generation above the registry's. That may replace a map that is in use, which is no worse than losing the registry.

@@ -93,7 +93,11 @@ pub async fn rebuild(
     match &present {
         Some(present) if present.map.grid != map.grid && !force => return Err(RebuildError::MixedGrids),
         Some(present) if present.map.grid == map.grid && present.map.version >= map.version => {
-            return Err(RebuildError::NotNeeded);
+            // A rebuild that stopped half way has left nodes that take no map of this generation.
+            let reserved = join_all(answered.values().map(|node| ask(network, node, &Reserve(0), PATIENCE))).await;
+            if reserved.into_iter().flatten().all(|reserved| reserved <= present.map.version / GENERATION) {
+                return Err(RebuildError::NotNeeded);
+            }
         }
         _ => {}
     }
