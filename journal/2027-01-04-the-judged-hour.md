@@ -114,3 +114,54 @@ its storm. Fills waited for a former holder that was dead, and starved one anoth
 
 On 7fea89d each of the 16 shares of seeds took exactly as many virtual seconds as on 2896efa. So the storms seem not to reach
 what that commit changed, which is general stalls and overload, and are no evidence for it.
+
+## After witnesses, relays and the new read path
+
+The same layout, load and limits, with `--split-at 4MiB`. Only the whole grid's power losses were given as excuses.
+
+| Commit | Seconds | Entries | Faults | Epochs | Splits | Found |
+|---|---|---|---|---|---|---|
+| 0762ccd | 1,790 | 1,442,778 | 57 | 383 | 95 | **`Served` was broken:** a write waited 36 s |
+| 02cd9dc | 350 | 296,899 | | | | Nothing, but it was cut short for the fix and had no final read |
+| **2db4eb5** | 790 | 650,741 | 24 | 182 | 31 | **Every promise was kept** |
+
+**The failure.** Three nodes were delayed by 600 ms for 25 s, soon after another had joined. One supernode replaced three slow
+peers and then took no write for 34 s, well past the fault's end, until a move happened to end its term. Nothing was lost or wrong.
+Writers were waiting for [the reconciler's chores](2027-01-04-one-reconciler.md); 2db4eb5 mends that and adds a story. Its run
+repeated the plan that had failed and then that fault three more times, and no write waited over 6.8 s. The unmended 02cd9dc also
+came through that fault once, on a young grid, so the story is better evidence for the fix than this pass is.
+
+The first run had every kind of fault that the hour had. The last had power loss on one node, on 3 and on all; kills, freezes, and
+partitions in one and both directions; slow, empty, old and rotten disks; no etcd quorum; a clock jump; and 2 joins. It had no full
+disk, lossy link or drain. No process crashed in these three. bc01cbb, which changes only the rebuild of a registry, did not run on
+separate machines, and **no run here loses the registry.**
+
+On one busy machine, with `run`:
+
+| Commit | Nodes | Seed | Seconds | Entries | Faults | Found |
+|---|---|---|---|---|---|---|
+| 177b4c0 | 16 | 401 | 480 | 212,724 | 51 | Only that two frozen etcd members died of SIGHUP, as the shell that began the run ended |
+| 177b4c0 | 84 | 402 | 300 | 108,273 | 32 | Nothing |
+| 0762ccd | 84 | 403 | 480 | 245,301 | 59 | Nothing |
+| 0762ccd | 16 | 404 | 480 | 255,591 | 43 | Nothing |
+| 02cd9dc | 84 | 405 | 480 | 186,502 | 49 | Nothing |
+| 2db4eb5 | 84 | 406 | 480 | 211,070 | 63 | Nothing |
+| bc01cbb | 16 | 407 | 330 | 192,382 | 45 | Nothing |
+
+The load's streams are short. So on 0762ccd a stream of 520 MiB was also put 34 times and got 130 times, through files, pipes and
+ranges, while 3 of 16 nodes at a time were killed or frozen. Every byte was right.
+
+Two things break no rule of the checker, and are not mended:
+
+- **Reads waited up to 26 s during partitions** (20 s on 2db4eb5). A gateway that is cut off from its peers but not from its
+  clients can hold a read for 10 s, so such a caller never reaches the six gateways that `Served` asks for.
+- With 2 nodes cut off from 5 others and a third down, the status said `unavailable`, with 283 lost blocks, for 16 s. None was lost.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 177b4c0 | 40000..42000, 1040000..1041000 | none |
+| 0762ccd | 42000..50000, 1041000..1043000, 2040000..2041000 | none |
+| 2db4eb5 | the same | **47911, 1041268** |
+| bc01cbb | the same | none |
+
+Both seeds lose the registry, log that the grid changed during its rebuild, and never heal. That fits what bc01cbb mends.
