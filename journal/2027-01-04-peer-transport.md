@@ -11,7 +11,7 @@ not wait behind bulk, and a node that freezes must not use up a buffer that othe
 gRPC (tonic on hyper, which the public API needs anyway), and frames of our own on TCP: a length, a call's number and
 the bytes, with one connection for each lane, and all waiting frames gathered into one vectored write.
 
-`cargo run --release --example transports` at 5dcecbc, both ends in one process on loopback with four threads and glibc's
+`cargo run --release --example transports` at 5dcecbc (it has since been removed), both ends in one process on loopback with four threads and glibc's
 allocator. CPU microseconds for one call, both ends together; the lowest and highest of three runs. The 32 cores were
 busy with other work (load about 21), so trust the ratios and not the figures.
 

@@ -7,7 +7,7 @@ use gridvault_block::{MAX_HEIGHT, Subtree};
 
 use crate::{
     Client, Error, Result,
-    fetch::read,
+    get::fetch::read,
     session::Session,
     tree::{Child, children_of, is_of_a_stream},
 };

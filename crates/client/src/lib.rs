@@ -3,30 +3,23 @@
 //! A stream is cut by content into a tree of blocks (`docs/streams.md`). Only the blocks that the grid lacks are sent,
 //! and whatever can be retried is, on other gateways too. This crate has no sockets, files or threads of its own, so
 //! the same code runs against a real grid and in the simulator.
+//!
+//! Begin at `put/` and `get/`. `chunking` and `tree` are the format that they share, and every call of theirs goes
+//! through a `session`, which retries it at one of the `gateways`.
 
 mod admin;
 mod chunking;
 mod cover;
-mod delivery;
 mod error;
 mod expiry;
-mod fetch;
 mod gateways;
 mod get;
-mod grower;
-mod keeper;
-mod leaves;
-mod ledger;
-mod outbox;
 mod progress;
 mod put;
 mod roots;
 mod session;
-mod source;
 mod splice;
 mod tree;
-mod upload;
-mod verify;
 
 use std::{sync::Arc, time::Duration};
 
@@ -40,9 +33,8 @@ pub use expiry::Policy;
 use gateways::Gateways;
 pub use get::Download;
 pub use progress::Progress;
-pub use put::{PutOptions, Stored};
+pub use put::{Piece, PutOptions, Stored};
 pub use roots::Change;
-pub use source::Piece;
 pub use tree::Child;
 
 /// A way into one grid. Clones share a connection, and keep to one gateway until it fails.

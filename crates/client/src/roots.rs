@@ -10,9 +10,7 @@ use tokio::time::sleep;
 
 use crate::{
     Client, Error, Result,
-    keeper::{HOLD_EVERY, hold},
-    session::Session,
-    upload::MOST_RECOVERIES,
+    session::{HOLD_EVERY, MOST_RECOVERIES, Session},
 };
 
 /// What one root request does. See [`RootRequest`].
@@ -145,7 +143,7 @@ pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut()
         let session = Session::new(client);
         loop {
             sleep(HOLD_EVERY).await;
-            let _ = hold(&session, epoch).await;
+            let _ = session.hold(epoch).await;
         }
     };
     let outcome = tokio::select! {

@@ -3,11 +3,14 @@
 use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
 use gridvault_api::{self as api, Gateway};
-use gridvault_block::Domain;
+use gridvault_block::{Domain, Epoch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, Error, Result, progress::Counter};
 
+/// How often receipts may expire under one block, or one root request, before it is given up.
+pub(crate) const MOST_RECOVERIES: usize = 3;
+pub(crate) const HOLD_EVERY: Duration = Duration::from_secs(1);
 /// How often a call that is waiting looks at the clock.
 const TICK: Duration = Duration::from_millis(500);
 /// The transport notices a dead or frozen gateway far sooner, and a gateway gives up by itself. This catches one that
@@ -131,6 +134,17 @@ impl Session {
             gateways.learn(welcome.gateways);
         }
         Ok(welcome.domain)
+    }
+
+    /// Asks the grid to wait with the round that would expire `oldest`. That is a courtesy of the grid's, so its failure
+    /// ends nothing, unless the token has been revoked.
+    pub async fn hold(&self, oldest: Epoch) -> Result<()> {
+        match self.call(|gateway| async move { gateway.hold(oldest).await }).await {
+            Ok(epoch) => self.client.gateways.saw_epoch(epoch),
+            Err(revoked @ Error::Refused(api::Error::Denied(_))) => return Err(revoked),
+            Err(_) => {}
+        }
+        Ok(())
     }
 
     pub async fn domain(&self) -> Result<Domain> {

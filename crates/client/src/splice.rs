@@ -14,9 +14,8 @@ use gridvault_block::{Domain, Receipt};
 use crate::{
     Chunking, Client, Error, Part, Result,
     chunking::Cutter,
-    fetch::{not_as_described, read},
-    leaves::Leaf,
-    put::store_leaves,
+    get::fetch::{not_as_described, read},
+    put::{Leaf, store_leaves},
     roots::ask_for,
     session::Session,
     tree::children_of,

@@ -2,7 +2,8 @@ use std::collections::BTreeSet;
 
 use gridvault_api::Root;
 
-use crate::{Client, Error, Progress, Result, fetch::read, session::Session};
+use super::fetch::read;
+use crate::{Client, Error, Progress, Result, session::Session};
 
 const BLOCKS_AT_ONCE: usize = 32;
 

@@ -12,12 +12,14 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::{
-    Result,
+use super::{
     leaves::Leaf,
     outbox::PERMIT_BYTES,
-    tree::{Builder, Closing, Pointer},
     upload::{Parent, Pending, Upload, Wave},
+};
+use crate::{
+    Result,
+    tree::{Builder, Closing, Pointer},
 };
 
 /// One wave is gathered while the one before is asked for, and what was missing is on its way.
@@ -25,7 +27,7 @@ const WAVES_IN_WINDOW: usize = 3;
 /// So long may a slow source take to fill a wave.
 const LINGER: Duration = Duration::from_millis(250);
 
-pub(crate) struct Grower<'a> {
+pub(super) struct Grower<'a> {
     upload: &'a Upload<'a>,
     domain: Domain,
     builder: Builder<Pending>,

@@ -15,11 +15,11 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{
-    Error, Result,
+use super::{
     outbox::{Errand, Load, NewLeaf, NewPointer, PERMIT_BYTES, PUT_OFF_FOR},
     upload::Upload,
 };
+use crate::{Error, Result};
 
 /// The data in one job of compression.
 const JOB_BYTES: usize = 2 << 20;

@@ -20,12 +20,8 @@ use gridvault_platform::Host;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{
-    Client, Error, Options, Result,
-    chunking::Cutter,
-    source::{Fetch, Piece, Portion, Source},
-    tree::Child,
-};
+use super::source::{Fetch, Piece, Portion, Source};
+use crate::{Client, Error, Options, Result, chunking::Cutter, tree::Child};
 
 /// Enough cores to hash as fast as one can read.
 const MOST_JOBS: usize = 3;
@@ -44,7 +40,7 @@ impl Leaf {
 }
 
 /// The leaves of `first` and of all that follows it in `source`, in order.
-pub(crate) fn leaves<'a>(
+pub(super) fn leaves<'a>(
     client: &'a Client,
     domain: Domain,
     first: Portion,
@@ -71,7 +67,7 @@ pub(crate) fn leaves<'a>(
 
 impl Options {
     /// How much to give one core at a time. Waking a thread costs as much as hashing some hundred KiB.
-    pub(crate) fn job_bytes(&self) -> usize {
+    pub(super) fn job_bytes(&self) -> usize {
         let leaf_bytes = self.chunking.mean_leaf_bytes();
         (self.window_bytes / 3 / MOST_JOBS).clamp(16 * leaf_bytes, 64 * leaf_bytes)
     }

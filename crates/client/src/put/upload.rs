@@ -14,20 +14,20 @@ use gridvault_api::{Answer, MAX_ADDRESSES, NewBlock};
 use gridvault_block::{Address, Origin, Packed, Receipt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::{
-    Error, Progress, Result,
+use super::{
     ledger::{Ledger, Need, State},
     outbox::{Awaited, Load, NewLeaf, NewPointer, Outbox, PERMIT_BYTES},
-    session::{Session, one_each},
+};
+use crate::{
+    Error, Progress, Result,
+    session::{MOST_RECOVERIES, Session, one_each},
 };
 
-/// How often receipts may expire under one block before the backup is given up.
-pub(crate) const MOST_RECOVERIES: usize = 3;
 /// Compressed blocks, and the messages that they are copied into, take memory beside the source's buffers.
-pub(crate) const MOST_PACKED_BYTES: usize = 18 << 20;
+const MOST_PACKED_BYTES: usize = 18 << 20;
 
 /// A block whose parent is not stored yet.
-pub(crate) struct Pending {
+pub(super) struct Pending {
     pub need: Need,
     /// Only of a leaf, and only until the grid has been asked for it.
     pub data: Option<Bytes>,
@@ -35,7 +35,7 @@ pub(crate) struct Pending {
 }
 
 /// A pointer block that has been undertaken in the ledger.
-pub(crate) struct Parent {
+pub(super) struct Parent {
     pub need: Need,
     pub data: Bytes,
     pub children: Vec<Pending>,
@@ -46,12 +46,12 @@ pub(crate) struct Parent {
     pub share: OwnedSemaphorePermit,
 }
 
-pub(crate) struct Wave<'a> {
+pub(super) struct Wave<'a> {
     pub parents: Vec<Parent>,
     pub awaited: Awaited<'a>,
 }
 
-pub(crate) struct Upload<'a> {
+pub(super) struct Upload<'a> {
     pub session: &'a Session,
     pub ledger: Arc<Ledger>,
     pub outbox: Outbox,

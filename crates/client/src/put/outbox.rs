@@ -17,16 +17,16 @@ use tokio::{
 };
 
 /// The window is counted in these.
-pub(crate) const PERMIT_BYTES: usize = 256;
+pub(super) const PERMIT_BYTES: usize = 256;
 /// With the standard window, leaves that compress by half then fill one write.
 const LOADS_IN_WINDOW: usize = 6;
 /// So long may a block wait for others.
 const LINGER: Duration = Duration::from_millis(500);
 /// By then whoever announced a leaf has most likely written it.
-pub(crate) const PUT_OFF_FOR: Duration = Duration::from_millis(700);
+pub(super) const PUT_OFF_FOR: Duration = Duration::from_millis(700);
 
 /// A leaf that has been undertaken in the ledger.
-pub(crate) struct NewLeaf {
+pub(super) struct NewLeaf {
     pub address: Address,
     pub data: Bytes,
     pub origin: Origin,
@@ -34,19 +34,19 @@ pub(crate) struct NewLeaf {
 }
 
 /// A pointer block whose children have receipts.
-pub(crate) struct NewPointer {
+pub(super) struct NewPointer {
     pub block: NewBlock,
     /// Dropped unanswered if one of them has expired.
     pub stored: oneshot::Sender<()>,
 }
 
 #[derive(Default)]
-pub(crate) struct Load {
+pub(super) struct Load {
     pub leaves: Vec<NewLeaf>,
     pub pointers: Vec<NewPointer>,
 }
 
-pub(crate) enum Errand {
+pub(super) enum Errand {
     Deliver(Load),
     /// The last of them was put off at `since`.
     AskAgain {
@@ -55,7 +55,7 @@ pub(crate) enum Errand {
     },
 }
 
-pub(crate) struct Outbox {
+pub(super) struct Outbox {
     load_bytes: usize,
     state: Mutex<State>,
     changed: Notify,
@@ -78,7 +78,7 @@ struct State {
 }
 
 /// Keeps a hurried outbox from sending a little just before more comes.
-pub(crate) struct Awaited<'a> {
+pub(super) struct Awaited<'a> {
     outbox: &'a Outbox,
     count: fn(&mut State) -> &mut usize,
 }

@@ -1,21 +1,17 @@
 //! Keeps a backup's receipts alive (R14), whatever its input and its writes are doing.
 
-use std::time::Duration;
-
 use gridvault_api::MAX_ADDRESSES;
 use gridvault_block::{Epoch, Receipt};
 use tokio::{sync::Notify, time::sleep};
 
+use super::ledger::Ledger;
 use crate::{
     Client, Error, Result,
-    ledger::Ledger,
-    session::{Session, one_each},
+    session::{HOLD_EVERY, Session, one_each},
 };
 
-pub(crate) const HOLD_EVERY: Duration = Duration::from_secs(1);
-
 /// Returns only if the backup can no longer succeed.
-pub(crate) async fn keep(client: &Client, ledger: &Ledger) -> Error {
+pub(super) async fn keep(client: &Client, ledger: &Ledger) -> Error {
     // In a session of its own, because being kept alive is not progress.
     let session = Session::new(client);
     let held = Notify::new();
@@ -24,7 +20,7 @@ pub(crate) async fn keep(client: &Client, ledger: &Ledger) -> Error {
             let recorded = ledger.next_record();
             match ledger.oldest() {
                 Some(oldest) => {
-                    if let Err(revoked) = hold(&session, oldest).await {
+                    if let Err(revoked) = session.hold(oldest).await {
                         return revoked;
                     }
                     held.notify_one();
@@ -49,16 +45,6 @@ pub(crate) async fn keep(client: &Client, ledger: &Ledger) -> Error {
         error = renewing => error,
         error = holding => error,
     }
-}
-
-/// Holding is a courtesy of the grid's, so its failure ends nothing, unless the token has been revoked.
-pub(crate) async fn hold(session: &Session, oldest: Epoch) -> Result<()> {
-    match session.call(|gateway| async move { gateway.hold(oldest).await }).await {
-        Ok(epoch) => session.client.gateways.saw_epoch(epoch),
-        Err(revoked @ Error::Refused(gridvault_api::Error::Denied(_))) => return Err(revoked),
-        Err(_) => {}
-    }
-    Ok(())
 }
 
 async fn renew_all(session: &Session, ledger: &Ledger) -> Result<()> {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, futures::Notified};
 
 #[derive(Default)]
-pub(crate) struct Ledger {
+pub(super) struct Ledger {
     entries: Mutex<BTreeMap<Address, Entry>>,
     recorded: Notify,
 }
@@ -21,7 +21,7 @@ struct Entry {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum State {
+pub(super) enum State {
     Unknown,
     /// Some part of the backup has taken it upon itself to get the receipt.
     Undertaken,
@@ -29,7 +29,7 @@ pub(crate) enum State {
 }
 
 /// Keeps a block in the ledger.
-pub(crate) struct Need {
+pub(super) struct Need {
     ledger: Arc<Ledger>,
     pub address: Address,
 }

@@ -1,4 +1,23 @@
 //! A backup: cut, hash, ask, send, and retain, all at once and in bounded memory.
+//!
+//! A block passes through the files in this order:
+//!
+//! 1. `source` reads a portion of the stream, and `leaves` cuts and hashes it.
+//! 2. `grower` puts pointer blocks over the leaves, and hands them on in waves.
+//! 3. `upload` asks the grid for a wave's blocks, and posts those that are missing.
+//! 4. `outbox` gathers them until they are worth a write, and `delivery` compresses and sends that.
+//! 5. `ledger` holds each receipt until the block's parent is stored, and `keeper` renews it meanwhile.
+//!
+//! This file runs them together, and then writes the root.
+
+mod delivery;
+mod grower;
+mod keeper;
+mod leaves;
+mod ledger;
+mod outbox;
+mod source;
+mod upload;
 
 use std::{io, pin::pin, sync::Arc, time::Duration};
 
@@ -12,16 +31,19 @@ use gridvault_api::{self as api, Key, Lock, MAX_METADATA_BYTES, Retention, Retir
 use gridvault_block::{Domain, Origin, Receipt};
 use tokio::{sync::mpsc, time::sleep};
 
-use crate::{
-    Change, Client, Error, Progress, Result,
+use self::{
     grower::Grower,
-    keeper::{HOLD_EVERY, keep},
-    leaves::{Leaf, leaves},
-    roots,
-    session::Session,
-    source::{Input, Piece, Portion, Seekable, Source},
-    upload::{MOST_RECOVERIES, Pending, Upload},
+    keeper::keep,
+    leaves::leaves,
+    source::{Input, Portion, Seekable, Source},
+    upload::{Pending, Upload},
 };
+use crate::{
+    Change, Client, Error, Progress, Result, roots,
+    session::{HOLD_EVERY, MOST_RECOVERIES, Session},
+};
+pub(crate) use leaves::Leaf;
+pub use source::Piece;
 
 #[derive(Clone, Debug, Default)]
 pub struct PutOptions {

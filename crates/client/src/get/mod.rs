@@ -3,6 +3,9 @@
 //! Batches are large because each costs the grid a message to every node, and because a disk can order only the reads
 //! that it sees together. Leaves stay packed until the reader is nearly there, and are then unpacked on many cores.
 
+pub(crate) mod fetch;
+mod verify;
+
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
@@ -11,9 +14,9 @@ use gridvault_api::{self as api, Root};
 use gridvault_block::{Block, Domain, MAX_HEIGHT, Subtree};
 use tokio::sync::{mpsc, oneshot};
 
+use self::fetch::{Fetched, Wanted, fetch, not_as_described, read};
 use crate::{
     Client, Error, Result,
-    fetch::{Fetched, Wanted, fetch, not_as_described, read},
     session::Session,
     tree::{Child, children_of, is_of_a_stream},
 };

@@ -29,7 +29,7 @@ pub enum Piece {
 /// Towards the size of a job, a piece without data counts as this much.
 const MARK_BYTES: usize = 1 << 10;
 
-pub(crate) enum Source<'a> {
+pub(super) enum Source<'a> {
     /// Read by the put itself.
     Stream(Input<'a>),
     /// Read by each job in turn, straight into the cache of the core that cuts and hashes it. It is never pending.
@@ -39,7 +39,7 @@ pub(crate) enum Source<'a> {
 }
 
 /// Gives a job its portion.
-pub(crate) type Fetch = Box<dyn FnOnce() -> Result<Portion> + Send>;
+pub(super) type Fetch = Box<dyn FnOnce() -> Result<Portion> + Send>;
 
 impl Source<'_> {
     pub fn blocking(input: Input<'static>) -> Self {
@@ -68,7 +68,7 @@ impl Source<'_> {
     }
 }
 
-pub(crate) struct Seekable {
+pub(super) struct Seekable {
     pub read: Box<dyn Fn(u64, usize) -> io::Result<Bytes> + Send + Sync>,
     pub options: Options,
     pub progress: Arc<Progress>,
@@ -113,7 +113,7 @@ fn fetch_in_job(input: &Arc<Mutex<Input<'static>>>, has_ended: &Arc<AtomicBool>)
 }
 
 /// Pieces of any size, taken one job's worth at a time.
-pub(crate) struct Input<'a> {
+pub(super) struct Input<'a> {
     source: Pin<Box<dyn Stream<Item = io::Result<Piece>> + Send + 'a>>,
     /// What is left of a piece that was too large for one job.
     rest: Bytes,
@@ -123,7 +123,7 @@ pub(crate) struct Input<'a> {
 }
 
 #[derive(Clone)]
-pub(crate) struct Portion {
+pub(super) struct Portion {
     pub pieces: Vec<Piece>,
     pub is_last: bool,
 }
