@@ -116,7 +116,7 @@ class Backup:
             with self.lock:
                 if self.orphans:
                     oldest = min(receipt.epoch for receipt in self.orphans)
-                    if self.grid.call("Hold", api.HoldRequest(oldest=oldest)).epoch > oldest:
+                    if self.grid.call("Postpone", api.PostponeRequest(oldest=oldest)).epoch > oldest:
                         self.orphans[:] = self.grid.call("Renew", api.RenewRequest(receipts=self.orphans)).receipts
 
     def add(self, leaves):

@@ -60,7 +60,7 @@ pub fn settings() -> Settings {
         container_bytes: 1 << 10,
         checkpoint_after_bytes: 1 << 10,
         rebuild_after: Duration::ZERO,
-        hold_at_most: Duration::ZERO,
+        postpone_at_most: Duration::ZERO,
         ..Settings::default()
     }
 }

@@ -35,7 +35,7 @@ impl BlockApi for Shelf {
         refuse()
     }
 
-    async fn hold(&self, _: Epoch) -> Result<Epoch> {
+    async fn postpone(&self, _: Epoch) -> Result<Epoch> {
         refuse()
     }
 

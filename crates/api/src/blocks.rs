@@ -38,7 +38,7 @@ pub trait BlockApi: Send + Sync + 'static {
     ///
     /// Call it every second or so while a backup is open, and renew when the epoch has passed `oldest`. The grid
     /// waits for that, for a bounded time, before it lets the receipts expire.
-    async fn hold(&self, oldest: Epoch) -> Result<Epoch>;
+    async fn postpone(&self, oldest: Epoch) -> Result<Epoch>;
 
     /// The first of the blocks asked for: at least one, and all unless they pass [`MAX_READ_BYTES`].
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>>;

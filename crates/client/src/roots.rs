@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::{
     Client, Error, Result,
-    session::{HOLD_EVERY, MOST_RECOVERIES, Session},
+    session::{POSTPONE_EVERY, MOST_RECOVERIES, Session},
 };
 
 /// What one root request does. See [`RootRequest`].
@@ -142,8 +142,8 @@ pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut()
     let holding = async {
         let session = Session::new(client);
         loop {
-            sleep(HOLD_EVERY).await;
-            let _ = session.hold(epoch).await;
+            sleep(POSTPONE_EVERY).await;
+            let _ = session.postpone(epoch).await;
         }
     };
     let outcome = tokio::select! {

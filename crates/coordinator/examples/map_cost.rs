@@ -102,14 +102,14 @@ fn node(number: u64, disks: u64) -> NodeReport {
     };
     let card =
         Card { host: name.clone(), rack: format!("rack-{}", number / 20), name, peer_endpoint, gateway_endpoint };
-    let (map, leading, oldest_hold, coordinator, sweep_due, usage, served) = Default::default();
+    let (map, leading, oldest_receipt, coordinator, sweep_due, usage, served) = Default::default();
     let disks = (0..disks).map(disk).collect();
     NodeReport {
         card,
         map,
         disks,
         leading,
-        oldest_hold,
+        oldest_receipt,
         coordinator,
         sweep_due,
         usage,

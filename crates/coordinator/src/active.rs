@@ -267,7 +267,7 @@ impl Active {
         }
 
         let outlook = watch.outlook(&map);
-        self.schedule.draft(&mut map, &outlook, watch.oldest_hold(), now_ms);
+        self.schedule.draft(&mut map, &outlook, watch.oldest_receipt(), now_ms);
         // Before, for what the surveys of the ending terms say; after, for what the new terms lack.
         self.losses.review(&map, &outlook);
         self.terms.draft(&mut map, &outlook, &watch);

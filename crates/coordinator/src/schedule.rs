@@ -19,7 +19,7 @@ const EPOCHS_TO_KILL: u64 = 5;
 /// A week, at the usual four hours an epoch.
 const AUDIT_EVERY: u64 = 42;
 /// A client looks at the epoch once a second, and its renewal may have to wait out a failover.
-const SHORTEST_HOLD: Duration = Duration::from_secs(3);
+const SHORTEST_POSTPONEMENT: Duration = Duration::from_secs(3);
 
 pub struct Schedule {
     round: Round,
@@ -90,12 +90,12 @@ impl Schedule {
         }
     }
 
-    pub fn draft(&mut self, map: &mut Map, outlook: &Outlook, oldest_hold: Option<Epoch>, now_ms: u64) {
-        self.draft_epoch(map, outlook, oldest_hold, now_ms);
+    pub fn draft(&mut self, map: &mut Map, outlook: &Outlook, oldest_receipt: Option<Epoch>, now_ms: u64) {
+        self.draft_epoch(map, outlook, oldest_receipt, now_ms);
         self.draft_scrub(map, outlook, now_ms);
     }
 
-    fn draft_epoch(&mut self, map: &mut Map, outlook: &Outlook, oldest_hold: Option<Epoch>, now_ms: u64) {
+    fn draft_epoch(&mut self, map: &mut Map, outlook: &Outlook, oldest_receipt: Option<Epoch>, now_ms: u64) {
         // A rebuilt map may have missed the opening of an epoch.
         let entered = map.supernodes.values().filter_map(|supernode| Some(outlook.chain(supernode)?.contents?.epoch));
         map.collection.epoch = entered.fold(map.collection.epoch, Epoch::max);
@@ -115,10 +115,10 @@ impl Schedule {
         if !due && collection.epoch >= collection.ordered {
             return;
         }
-        let held = oldest_hold.is_some_and(|hold| hold < round.epoch);
-        if !held
+        let postponed = oldest_receipt.is_some_and(|oldest| oldest < round.epoch);
+        if !postponed
             || round.held_since.get_or_insert_with(Instant::now).elapsed()
-                >= map.settings.hold_at_most.max(SHORTEST_HOLD)
+                >= map.settings.postpone_at_most.max(SHORTEST_POSTPONEMENT)
         {
             (collection.epoch, collection.opened_ms) = (round.epoch.next(), now_ms);
         }

@@ -23,7 +23,7 @@ const STRAGGLING_OFFENCES: u32 = 5;
 /// Offences are forgiven after this long without another.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(120);
 /// Long enough for a client to move from a dead gateway to another.
-const HOLD_OUTLIVES_GATEWAY: Duration = Duration::from_secs(6);
+const POSTPONEMENT_OUTLIVES_GATEWAY: Duration = Duration::from_secs(6);
 
 /// Longer than that, and than most of the patience with which terms are ended.
 const CALM_AFTER: Duration = Duration::from_secs(8);
@@ -40,7 +40,7 @@ pub struct Watch {
     down_since: BTreeMap<NodeId, Instant>,
     records: BTreeMap<Holder, Record>,
     /// The holds of gateways that have died or restarted, and when they did.
-    orphaned_holds: BTreeMap<NodeId, (Epoch, Instant)>,
+    orphaned_postponements: BTreeMap<NodeId, (Epoch, Instant)>,
     /// The highest version of this grid's map that any node has shown.
     pub newest_version: u64,
     /// When something last happened that may call for a new map.
@@ -67,7 +67,7 @@ impl Watch {
             heard: BTreeMap::new(),
             down_since: BTreeMap::new(),
             records: BTreeMap::new(),
-            orphaned_holds: BTreeMap::new(),
+            orphaned_postponements: BTreeMap::new(),
             newest_version: 0,
             news: Instant::now(),
             used: Instant::now(),
@@ -113,7 +113,7 @@ impl Watch {
         }
         if !self.heard.contains_key(&node) {
             // It may have been holding anything for the coordinator before.
-            self.orphaned_holds.insert(node, (Epoch::default(), Instant::now()));
+            self.orphaned_postponements.insert(node, (Epoch::default(), Instant::now()));
         }
         self.orphan_hold(node);
         self.news = Instant::now();
@@ -123,8 +123,8 @@ impl Watch {
     }
 
     fn orphan_hold(&mut self, node: NodeId) {
-        if let Some(epoch) = self.reports.get(&node).and_then(|report| report.oldest_hold) {
-            self.orphaned_holds.insert(node, (epoch, Instant::now()));
+        if let Some(epoch) = self.reports.get(&node).and_then(|report| report.oldest_receipt) {
+            self.orphaned_postponements.insert(node, (epoch, Instant::now()));
         }
     }
 
@@ -199,9 +199,10 @@ impl Watch {
     }
 
     /// The oldest epoch of any receipt that an open backup may hold.
-    pub fn oldest_hold(&self) -> Option<Epoch> {
-        let orphaned = self.orphaned_holds.values().filter(|(_, at)| at.elapsed() < HOLD_OUTLIVES_GATEWAY);
-        self.reports.values().filter_map(|report| report.oldest_hold).chain(orphaned.map(|(epoch, _)| *epoch)).min()
+    pub fn oldest_receipt(&self) -> Option<Epoch> {
+        let orphaned =
+            self.orphaned_postponements.values().filter(|(_, at)| at.elapsed() < POSTPONEMENT_OUTLIVES_GATEWAY);
+        self.reports.values().filter_map(|report| report.oldest_receipt).chain(orphaned.map(|(epoch, _)| *epoch)).min()
     }
 
     /// To be called several times within [`STUMBLE`].

@@ -97,8 +97,8 @@ impl BlockApi for Remote {
         Wire::decode(self.reply(self.blocks().await?.renew(request).await)?.receipts)
     }
 
-    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
-        Ok(Epoch(self.reply(self.blocks().await?.hold(proto::HoldRequest { oldest: oldest.0 }).await)?.epoch))
+    async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
+        Ok(Epoch(self.reply(self.blocks().await?.postpone(proto::PostponeRequest { oldest: oldest.0 }).await)?.epoch))
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {

@@ -56,9 +56,9 @@ impl Blocks for Services {
         reply(async { Ok(RenewReply { receipts: self.0.renew(receipts?).await?.encode() }) }).await
     }
 
-    async fn hold(&self, request: Request<HoldRequest>) -> Reply<HoldReply> {
+    async fn postpone(&self, request: Request<PostponeRequest>) -> Reply<PostponeReply> {
         let oldest = Epoch(request.into_inner().oldest);
-        reply(async { Ok(HoldReply { epoch: self.0.hold(oldest).await?.0 }) }).await
+        reply(async { Ok(PostponeReply { epoch: self.0.postpone(oldest).await?.0 }) }).await
     }
 
     async fn read(&self, request: Request<ReadRequest>) -> Reply<ReadReply> {

@@ -94,7 +94,7 @@ impl BlockApi for Mirror {
         Ok(receipts)
     }
 
-    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
+    async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
         Ok(oldest.next())
     }
 

@@ -48,7 +48,7 @@ use tokio::time::Instant;
 pub use crate::census::Census;
 use crate::{
     context::{Context, FORSAKEN_AFTER},
-    gateway::{Gateway, Holds, NodeGate},
+    gateway::{Gateway, NodeGate, Postponements},
     leader::Roster,
     peer::Peer,
     relay::Relay,
@@ -78,16 +78,16 @@ pub struct Node {
     peers: RwLock<Vec<Arc<Peer>>>,
     roster: Roster,
     relay: Arc<Relay>,
-    holds: Arc<Holds>,
+    postponements: Arc<Postponements>,
 }
 
 impl Node {
     /// Recovers the disks and joins the grid. A disk that cannot be opened is left out, unless it is the only one.
     pub async fn start(config: NodeConfig, platform: Platform, disks: Vec<Arc<dyn Disk>>) -> io::Result<Arc<Self>> {
         let context = Arc::new(Context::new(platform));
-        let (counters, peers, roster, holds) = Default::default();
+        let (counters, peers, roster, postponements) = Default::default();
         let relay = Relay::new(context.clone(), config.card.name.clone(), config.relay_from_nodes);
-        let node = Arc::new(Self { config, context, relay, counters, peers, roster, holds });
+        let node = Arc::new(Self { config, context, relay, counters, peers, roster, postponements });
 
         let mut failure = io::Error::other("a node needs at least one disk");
         let mut too_full = Vec::new();
@@ -124,9 +124,9 @@ impl Node {
     }
 
     fn gateway_for(&self, grant: Grant, token_key: Option<TokenKey>) -> Gateway {
-        let (context, holds, coordinators) =
-            (self.context.clone(), self.holds.clone(), self.config.coordinators.clone());
-        Gateway { context, relay: self.relay.clone(), holds, coordinators, grant: grant.into(), token_key }
+        let (context, postponements, coordinators) =
+            (self.context.clone(), self.postponements.clone(), self.config.coordinators.clone());
+        Gateway { context, relay: self.relay.clone(), postponements, coordinators, grant: grant.into(), token_key }
     }
 
     /// `None` until it has joined a grid.
@@ -257,7 +257,7 @@ impl Node {
             map: self.context.map().ok().map(|map| (map.grid, map.version)),
             disks: peers.iter().map(|peer| peer.store.report()).collect(),
             leading: self.roster.reports(),
-            oldest_hold: self.holds.oldest(),
+            oldest_receipt: self.postponements.oldest(),
             coordinator: self.context.coordinator().map(|(name, _)| name),
             sweep_due: peers.iter().any(|peer| peer.sweep_due()),
             served: self.context.meter.served(),

@@ -292,7 +292,7 @@ pub struct Settings {
     pub rebuild_after: Duration,
     pub epoch_every: Duration,
     /// The longest that an epoch is held back for backups that have not renewed their receipts.
-    pub hold_at_most: Duration,
+    pub postpone_at_most: Duration,
     pub scrub_every: Duration,
     /// How fast each node may do background work while it has nothing else to do (R13).
     pub budget_bytes_per_second: u64,
@@ -321,7 +321,7 @@ impl Default for Settings {
             slots_per_node: 12,
             rebuild_after: Duration::from_secs(600),
             epoch_every: Duration::from_secs(4 * 3600),
-            hold_at_most: Duration::from_secs(30),
+            postpone_at_most: Duration::from_secs(30),
             scrub_every: Duration::from_secs(30 * 24 * 3600),
             budget_bytes_per_second: 200 << 20,
             container_bytes: 64 << 20,

@@ -20,7 +20,7 @@ pub struct NodeReport {
     pub disks: Vec<DiskReport>,
     pub leading: Vec<ChainReport>,
     /// The epoch of the oldest receipt that a backup has lately said it holds, through this gateway.
-    pub oldest_hold: Option<Epoch>,
+    pub oldest_receipt: Option<Epoch>,
     /// The coordinator that has probed it lately.
     pub coordinator: Option<String>,
     /// It has not yet asked, under its present map, which of its files it may delete.

@@ -111,8 +111,9 @@ impl BlockApi for Link {
         self.call(move |link, gateway| async move { link.judge("renew", oldest, gateway.renew(receipts).await) }).await
     }
 
-    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
-        self.call(move |link, gateway| async move { link.judge("hold", None, gateway.hold(oldest).await) }).await
+    async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
+        self.call(move |link, gateway| async move { link.judge("postpone", None, gateway.postpone(oldest).await) })
+            .await
     }
 
     /// Whether a block may be missing depends on the root that it is read for, so that is for the reader to judge.

@@ -67,7 +67,7 @@ impl Plan {
             slots_per_node: dice.within(1..=3),
             rebuild_after: dice.millis(500..=20_000),
             epoch_every: if dice.chance(0.7) { dice.millis(500..=8_000) } else { usual.epoch_every },
-            hold_at_most: dice.millis(500..=10_000),
+            postpone_at_most: dice.millis(500..=10_000),
             scrub_every: if dice.chance(0.2) { dice.millis(10_000..=60_000) } else { usual.scrub_every },
             budget_bytes_per_second: dice.scale(256 << 10..=usual.budget_bytes_per_second),
             container_bytes: dice.scale(1 << 10..=64 << 10),

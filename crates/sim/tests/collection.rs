@@ -45,7 +45,7 @@ fn a_backup_whose_input_is_quiet_for_many_epochs_succeeds() {
 
 #[test]
 fn a_backup_that_is_cut_off_past_its_receipts_gets_an_error_and_no_root() {
-    let grid = with(|settings| settings.hold_at_most = Duration::from_secs(1));
+    let grid = with(|settings| settings.postpone_at_most = Duration::from_secs(1));
     let backup = grid.begin_back_up("monday", &grid.data(100_000), Duration::from_secs(25));
     grid.wait(Duration::from_secs(2));
     grid.cut(&["monday".into()], &grid.nodes());

@@ -67,7 +67,7 @@ enum Call {
     Query(Held, Number),
     Read(Held, Number),
     Renew(Held, Number),
-    Hold(Number),
+    Postpone(Number),
     Root {
         id: u8,
         epoch: Number,
@@ -193,7 +193,7 @@ impl Enemy<'_> {
             Call::Renew(held, times) => {
                 self.receipts.extend(gateway.renew(vec![self.held(held); times.count()]).await?.pop())
             }
-            Call::Hold(epoch) => drop(gateway.hold(Epoch(epoch.get())).await?),
+            Call::Postpone(epoch) => drop(gateway.postpone(Epoch(epoch.get())).await?),
             Call::Root { id, epoch, key: name, retain, retire } => {
                 let retain = retain.map(|(held, length)| Retention {
                     receipt: self.held(held),

@@ -38,7 +38,7 @@ pub fn run(input: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let sizes = ["split-at", "budget", "container-size", "checkpoint-after"].map(|name| (name, "'15.5EiB'"));
-    let spans = ["rebuild-after", "epoch-every", "hold-at-most", "scrub-every"]
+    let spans = ["rebuild-after", "epoch-every", "postpone-at-most", "scrub-every"]
         .map(|name| (name, "'18446744073709551615s 9ms'"));
     let both = |(name, value): (&str, &str)| {
         [format!("--{name}={}", value.trim_matches('\'')), format!("{} = {value}", name.replace('-', "_"))]

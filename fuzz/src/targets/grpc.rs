@@ -33,7 +33,7 @@ const METHODS: [&str; 11] = [
     "Blocks/Query",
     "Blocks/Write",
     "Blocks/Renew",
-    "Blocks/Hold",
+    "Blocks/Postpone",
     "Blocks/Read",
     "Blocks/WriteRoot",
     "Blocks/LookUp",
@@ -116,7 +116,7 @@ pub fn run(input: &[u8]) {
             1 => drop(client.query(addresses).await),
             2 => drop(client.write(Vec::new(), gridvault_api::Pace::Bulk).await),
             3 => drop(client.renew(Vec::new()).await),
-            4 => drop(client.hold(Epoch::FIRST).await),
+            4 => drop(client.postpone(Epoch::FIRST).await),
             5 => drop(client.read(addresses).await),
             6 => {
                 let request = RootRequest {
@@ -171,7 +171,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         ),
         (2, WriteRequest { blocks: vec![block], bulk: true }.encode_to_vec()),
         (3, RenewRequest { receipts }.encode_to_vec()),
-        (4, HoldRequest { oldest: 1 }.encode_to_vec()),
+        (4, PostponeRequest { oldest: 1 }.encode_to_vec()),
         (5, ReadReply { blocks: vec![StoredBlock { children: addresses, packed }] }.encode_to_vec()),
         (
             6,

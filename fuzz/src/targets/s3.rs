@@ -133,7 +133,7 @@ impl BlockApi for Agreeable {
         Ok(receipts)
     }
 
-    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
+    async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
         Ok(oldest)
     }
 

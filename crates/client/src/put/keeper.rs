@@ -7,7 +7,7 @@ use tokio::{sync::Notify, time::sleep};
 use super::ledger::Ledger;
 use crate::{
     Client, Error, Result,
-    session::{HOLD_EVERY, Session, one_each},
+    session::{POSTPONE_EVERY, Session, one_each},
 };
 
 /// Returns only if the backup can no longer succeed.
@@ -20,11 +20,11 @@ pub(super) async fn keep(client: &Client, ledger: &Ledger) -> Error {
             let recorded = ledger.next_record();
             match ledger.oldest() {
                 Some(oldest) => {
-                    if let Err(revoked) = session.hold(oldest).await {
+                    if let Err(revoked) = session.postpone(oldest).await {
                         return revoked;
                     }
                     held.notify_one();
-                    sleep(HOLD_EVERY).await;
+                    sleep(POSTPONE_EVERY).await;
                 }
                 None => recorded.await,
             }

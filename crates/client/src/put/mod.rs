@@ -40,7 +40,7 @@ use self::{
 };
 use crate::{
     Change, Client, Error, Progress, Result, roots,
-    session::{HOLD_EVERY, MOST_RECOVERIES, Session},
+    session::{POSTPONE_EVERY, MOST_RECOVERIES, Session},
 };
 pub(crate) use leaves::Leaf;
 pub use source::Piece;
@@ -261,7 +261,7 @@ pub(crate) async fn store_leaves(
 async fn keep_alive(upload: &Upload<'_>) -> Error {
     if upload.is_small {
         // Nearly all are over by then, and have saved the call.
-        sleep(HOLD_EVERY).await;
+        sleep(POSTPONE_EVERY).await;
     }
     keep(&upload.session.client, &upload.ledger).await
 }

@@ -202,7 +202,7 @@ impl BlockApi for Door {
         self.serve("renew", |state| receipts.iter().map(|old| renew(state, old)).collect()).await
     }
 
-    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
+    async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
         self.serve("hold", |state| {
             state.held = oldest;
             Ok(state.epoch)

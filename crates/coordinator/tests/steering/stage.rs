@@ -170,7 +170,7 @@ impl Script {
             map: node.map.as_ref().map(|map| (map.grid, map.version)),
             disks: vec![DiskReport { id, mount, capacity_bytes: 1 << 40, used_bytes: 0, full: false, failed: false }],
             leading: leading.collect(),
-            oldest_hold: node.hold,
+            oldest_receipt: node.hold,
             coordinator: None,
             sweep_due: false,
             usage: Default::default(),

@@ -116,8 +116,8 @@ impl BlockApi for Tap {
         self.record(self.remote.renew(old), |answer| Event::Renew { receipts, answer: answer.map(|r| held(r)) }).await
     }
 
-    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
-        self.record(self.remote.hold(oldest), |answer| Event::Epoch { answer: answer.map(|epoch| epoch.0) }).await
+    async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
+        self.record(self.remote.postpone(oldest), |answer| Event::Epoch { answer: answer.map(|epoch| epoch.0) }).await
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {

@@ -22,7 +22,7 @@ use super::{disks, network, sandbox::Abilities};
 pub const INNER_PORTS: &str = "{ 7410, 7411 }";
 
 /// Everything that takes hours in service takes seconds here.
-const SETTINGS: &str = "--epoch-every 3s --hold-at-most 3s --rebuild-after 8s --split-at 2MiB --slots-per-node 4 \
+const SETTINGS: &str = "--epoch-every 3s --postpone-at-most 3s --rebuild-after 8s --split-at 2MiB --slots-per-node 4 \
                         --container-size 256KiB --checkpoint-after 32KiB --regroup-after 0s";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

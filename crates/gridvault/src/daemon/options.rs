@@ -53,7 +53,7 @@ pub struct SettingsOptions {
     epoch_every: Option<Span>,
     /// The longest that an epoch waits for open backups to renew their receipts, and at least 3s [default: 30s]
     #[arg(long, value_name = "DURATION")]
-    hold_at_most: Option<Span>,
+    postpone_at_most: Option<Span>,
     /// How often every fragment is checked [default: 30d]
     #[arg(long, value_name = "DURATION")]
     scrub_every: Option<Span>,
@@ -79,7 +79,7 @@ impl SettingsOptions {
             slots_per_node: self.slots_per_node.unwrap_or(usual.slots_per_node),
             rebuild_after: self.rebuild_after.map_or(usual.rebuild_after, Span::duration),
             epoch_every: self.epoch_every.map_or(usual.epoch_every, Span::duration),
-            hold_at_most: self.hold_at_most.map_or(usual.hold_at_most, Span::duration),
+            postpone_at_most: self.postpone_at_most.map_or(usual.postpone_at_most, Span::duration),
             scrub_every: self.scrub_every.map_or(usual.scrub_every, Span::duration),
             budget_bytes_per_second: self.budget.map_or(usual.budget_bytes_per_second, Size::bytes),
             container_bytes: self.container_size.map_or(usual.container_bytes, Size::bytes),

@@ -96,7 +96,7 @@ async fn try_everything(gateway: &Remote, leaf: Receipt, name: &str) -> Vec<(&'s
         ("announce", Role::Append, refusal(gateway.announce(vec![leaf.address]).await)),
         ("write", Role::Append, refusal(gateway.write(block(Domain::SHARED, "new", &[]), Pace::Prompt).await)),
         ("renew", Role::Append, refusal(gateway.renew(vec![leaf]).await)),
-        ("hold", Role::Append, refusal(gateway.hold(leaf.epoch).await)),
+        ("postpone", Role::Append, refusal(gateway.postpone(leaf.epoch).await)),
         ("retain", Role::Append, root(retention(name, leaf)).await),
         ("retain and lock", Role::Append, root(RootRequest { lock: lock(None), ..retention(name, leaf) }).await),
         ("lock", Role::Append, root(RootRequest { lock: lock(Some(first)), ..bare() }).await),

@@ -86,9 +86,9 @@ impl BlockApi for Guard {
         self.0.renew(receipts).await
     }
 
-    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
+    async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
         self.may_store()?;
-        self.0.hold(oldest).await
+        self.0.postpone(oldest).await
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {

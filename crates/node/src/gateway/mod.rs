@@ -4,9 +4,9 @@
 
 mod admin;
 mod guard;
-mod holds;
 mod list;
 mod orders;
+mod postponements;
 mod read;
 mod roll_call;
 mod route;
@@ -27,7 +27,7 @@ use gridvault_protocol::{
 use gridvault_wire::leader::{Announce, LookUp, Query, Renew, Upload, Write, WriteRoot};
 
 use self::route::Retries;
-pub use self::{guard::NodeGate, holds::Holds};
+pub use self::{guard::NodeGate, postponements::Postponements};
 use crate::{context::Context, relay::Relay};
 
 /// A client is told of at most this many other gateways.
@@ -36,7 +36,7 @@ const GATEWAYS_NAMED: usize = 32;
 pub struct Gateway {
     pub context: Arc<Context>,
     pub relay: Arc<Relay>,
-    pub holds: Arc<Holds>,
+    pub postponements: Arc<Postponements>,
     pub coordinators: Vec<Endpoint>,
     /// Of the caller that this gateway serves. `guard.rs` has checked each call against it.
     pub grant: Arc<Grant>,
@@ -48,7 +48,7 @@ impl Gateway {
     fn begin(&self, items: usize) -> Result<Arc<Map>> {
         check_count(items)?;
         let map = self.context.map()?;
-        self.holds.note(map.collection.epoch);
+        self.postponements.note(map.collection.epoch);
         Ok(map)
     }
 
@@ -79,7 +79,12 @@ impl Gateway {
     }
 
     fn hold_for<'a>(&self, receipts: impl IntoIterator<Item = &'a Receipt>) {
-        receipts.into_iter().map(|receipt| receipt.epoch).min().into_iter().for_each(|epoch| self.holds.note(epoch));
+        receipts
+            .into_iter()
+            .map(|receipt| receipt.epoch)
+            .min()
+            .into_iter()
+            .for_each(|epoch| self.postponements.note(epoch));
     }
 }
 
@@ -146,10 +151,10 @@ impl BlockApi for Gateway {
         Ok(renewed)
     }
 
-    async fn hold(&self, oldest: Epoch) -> Result<Epoch> {
+    async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
         let epoch = self.context.map()?.collection.epoch;
         if epoch.honours(oldest) {
-            self.holds.note(oldest.min(epoch));
+            self.postponements.note(oldest.min(epoch));
         }
         Ok(epoch)
     }

@@ -30,7 +30,7 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         map: None,
         disks: vec![disk],
         leading: Vec::new(),
-        oldest_hold: None,
+        oldest_receipt: None,
         coordinator: None,
         sweep_due: false,
         usage: Default::default(),

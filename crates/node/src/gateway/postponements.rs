@@ -12,16 +12,16 @@ use tokio::time::Instant;
 const LINGER: Duration = Duration::from_millis(3500);
 
 #[derive(Default)]
-pub struct Holds(Mutex<BTreeMap<Epoch, Instant>>);
+pub struct Postponements(Mutex<BTreeMap<Epoch, Instant>>);
 
-impl Holds {
+impl Postponements {
     pub fn note(&self, epoch: Epoch) {
         self.0.lock().insert(epoch, Instant::now());
     }
 
     pub fn oldest(&self) -> Option<Epoch> {
-        let mut holds = self.0.lock();
-        holds.retain(|_, noted| noted.elapsed() < LINGER);
-        holds.keys().next().copied()
+        let mut postponements = self.0.lock();
+        postponements.retain(|_, noted| noted.elapsed() < LINGER);
+        postponements.keys().next().copied()
     }
 }
