@@ -81,11 +81,11 @@ impl Blocks for Services {
         reply(async { Ok(self.0.list(request?).await?.encode()) }).await
     }
 
-    type PulseStream = BoxStream<'static, Result<Beat, Status>>;
+    type PulseStream = BoxStream<'static, Result<PulseReply, Status>>;
 
     async fn pulse(&self, _: Request<PulseRequest>) -> Reply<Self::PulseStream> {
-        let beats = futures::stream::repeat(()).then(|()| tokio::time::sleep(PULSE_EVERY)).map(|()| Ok(Beat {}));
-        Ok(Response::new(Box::pin(beats)))
+        let pulse = futures::stream::repeat(()).then(|()| tokio::time::sleep(PULSE_EVERY)).map(|()| Ok(PulseReply {}));
+        Ok(Response::new(Box::pin(pulse)))
     }
 }
 

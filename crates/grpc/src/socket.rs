@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, Sleep, sleep, timeout},
 };
 
-/// A gateway from which nothing has come for this long, not even a beat of its pulse, is given up.
+/// A gateway from which nothing has come for this long, not even its pulse, is given up.
 const LONGEST_SILENCE: Duration = Duration::from_millis(1400);
 /// A gateway that speaks again after this long was probably behind a saturated network. Leaving it, and sending all
 /// again, would add to that. So for a while, silence is borne for some multiple of the gap.
