@@ -1,4 +1,4 @@
-//! Getting each new map to every node: as amendments to the one that it has, or else whole.
+//! Getting each new map to every node: as deltas to the one that it has, or else whole.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Short, since the next map waits behind one that was lost, as it is when its node restarts.
-const AMEND_PATIENCE: Duration = Duration::from_millis(700);
+const DELTA_PATIENCE: Duration = Duration::from_millis(700);
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// `outdated` is notified when a heartbeat shows an old map, so a delivery that fails needs no retry of its own.
@@ -36,8 +36,8 @@ pub async fn keep_current(shared: &Shared, node: NodeId, outdated: &Notify) {
 async fn deliver(shared: &Shared, node: NodeId, has: u64, map: &Arc<Map>) -> Result<u64, Fault> {
     let slack = shared.watch.lock().slack.factor();
     // Even an empty one is worth sending. The heartbeat may be older than the last delivery.
-    let (amend, endpoint) = (shared.history.lock().since(has), map.endpoint(node).ok_or(Fault::Misdirected)?);
-    let now = ask(shared.network(), endpoint, &amend, AMEND_PATIENCE * slack.into()).await?;
+    let (deltas, endpoint) = (shared.history.lock().since(has), map.endpoint(node).ok_or(Fault::Misdirected)?);
+    let now = ask(shared.network(), endpoint, &deltas, DELTA_PATIENCE * slack.into()).await?;
     if now >= map.version {
         return Ok(now);
     }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use gridvault_platform::{Host, Network, Platform};
 use gridvault_protocol::{
-    amendment::Amendment,
+    delta::Delta,
     map::{Map, NodeId},
 };
 use gridvault_wire::{Fault, Request, peer::Ping};
@@ -112,11 +112,11 @@ impl Context {
     }
 
     /// Takes those that are news, if they fit, and returns the version of the map.
-    pub fn amend_map(&self, amendments: &[Arc<Amendment>]) -> u64 {
+    pub fn apply_deltas(&self, deltas: &[Arc<Delta>]) -> u64 {
         let Ok(map) = self.map() else { return 0 };
-        let news = || amendments.iter().map(Arc::as_ref).skip_while(|amendment| amendment.base() < map.version);
-        if let Some(amended) = news().next().and_then(|_| Map::clone(&map).amended(news())) {
-            self.offer_map(Arc::new(amended));
+        let news = || deltas.iter().map(Arc::as_ref).skip_while(|delta| delta.base() < map.version);
+        if let Some(changed) = news().next().and_then(|_| Map::clone(&map).with_deltas(news())) {
+            self.offer_map(Arc::new(changed));
         }
         self.map().map_or(0, |map| map.version)
     }

@@ -9,7 +9,7 @@ use gridvault_platform::{Lane, Service};
 use gridvault_wire::{
     Fault, Incoming, Request,
     access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadTokens},
-    control::{Adopt, Amend, Fence, LastLook, Probe, Reserve, SavedMap},
+    control::{Adopt, Deltas, Fence, LastLook, Probe, Reserve, SavedMap},
     leader::{Announce, AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
         Append, AskBases, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping,
@@ -47,7 +47,7 @@ impl Service for Node {
             Ping => |_ping| Ok(()),
             ReadClock => |_request| Ok(self.context.host.wall_clock_ms()),
             KnowsRevoked => |request| self.until_revoked(request).await,
-            Amend => |request| Ok(self.context.amend_map(&request.0)),
+            Deltas => |request| Ok(self.context.apply_deltas(&request.0)),
             LastLook => |request| self.context.show_map_to_rebuild(request.rebuilt),
             Reserve => |request| self.reserve_generation(request.0).await,
             SavedMap => |request| Ok(self.context.map().ok().filter(|map| map.version > request.after)),

@@ -1,10 +1,10 @@
 //! The grid's decisions, as pure functions and state machines with no clock, socket or disk.
 
 pub mod access;
-pub mod amendment;
 pub mod checkpoint;
 pub mod chores;
 pub mod coding;
+pub mod delta;
 pub mod frame;
 pub mod locate;
 pub mod manifest;

@@ -123,6 +123,6 @@ fn name_of(kind: u8) -> String {
     macro_rules! among {
         ($($request:ident)*) => { [$(($request::KIND, stringify!($request))),*] };
     }
-    let names = among!(Register Submit Probe Amend SavedMap Fence Adopt Step Conclude Pull Join Confirm TakeInventory Fill Sweep Ping List AskRelease);
+    let names = among!(Register Submit Probe Deltas SavedMap Fence Adopt Step Conclude Pull Join Confirm TakeInventory Fill Sweep Ping List AskRelease);
     names.iter().find(|(known, _)| *known == kind).map_or(format!("kind {kind}"), |(_, name)| name.to_string())
 }

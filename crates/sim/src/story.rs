@@ -12,7 +12,7 @@ use gridvault_node::inspect::Inspector;
 use gridvault_protocol::map::{Map, Supernode};
 use gridvault_wire::{
     Fault, Request, ask,
-    control::{Amend, Fence, Probe},
+    control::{Deltas, Fence, Probe},
 };
 use tokio::{task::JoinHandle, time::sleep};
 use tracing::level_filters::LevelFilter;
@@ -130,11 +130,11 @@ impl SimGrid {
         });
     }
 
-    /// Keeps back the coordinator's maps, whole or as amendments. Of an amendment, `picks` sees only what changes.
+    /// Keeps back the coordinator's maps, whole or as deltas. Of a delta, `picks` sees only what changes.
     pub fn hold_maps(&self, picks: impl Fn(&str, &Map) -> bool + Clone + Send + 'static) {
         let picks_whole = picks.clone();
         self.hold(Leg::Request, move |to, probe: Probe| probe.map.is_some_and(|map| picks_whole(to, &map)));
-        self.hold(Leg::Request, move |to, Amend(amendments)| amendments.iter().any(|it| picks(to, it.changed())));
+        self.hold(Leg::Request, move |to, Deltas(deltas)| deltas.iter().any(|it| picks(to, it.changed())));
     }
 
     pub fn let_go(&self) {

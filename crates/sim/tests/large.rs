@@ -3,7 +3,7 @@
 use gridvault_api::{Gateway, ListRequest};
 use gridvault_sim::{Shape, SimGrid, run_large};
 use gridvault_wire::{
-    control::{Amend, Probe},
+    control::{Deltas, Probe},
     round::{Pull, Step},
 };
 use tracing::level_filters::LevelFilter;
@@ -16,8 +16,8 @@ fn a_large_grid_is_told_only_what_changes_and_pulls_only_what_is_sent() {
     let stage = |name: &str| stages.iter().find(|stage| stage.name.starts_with(name)).unwrap();
 
     let collection = stage("collection");
-    let ((amendments, amended_bytes), (probes, probed_bytes)) = (collection.of::<Amend>(), collection.of::<Probe>());
-    assert!(amendments >= collection.maps * NODES / 2 && amended_bytes / amendments < 1000, "{collection}");
+    let ((deltas, delta_bytes), (probes, probed_bytes)) = (collection.of::<Deltas>(), collection.of::<Probe>());
+    assert!(deltas >= collection.maps * NODES / 2 && delta_bytes / deltas < 1000, "{collection}");
     assert!(probed_bytes / probes < 1000, "whole maps were sent: {collection}");
     assert!(collection.of::<Pull>().0 < collection.of::<Step>().0, "{collection}");
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use gridvault_api::{Deed, Order, Ticket};
 use gridvault_protocol::{
-    amendment::Amendment,
+    delta::Delta,
     map::{Holder, Map, NodeId, Position, Term},
     prefix::Prefix,
     report::NodeReport,
@@ -21,7 +21,7 @@ requests! {
     4: SavedMap => Option<Arc<Map>>, on Control;
     5: Fence => Position, on Control;
     6: Adopt => (), on Append;
-    7: Amend => u64, on Control;
+    7: Deltas => u64, on Control;
     8: Recall => Vec<Sample>, on Background;
     9: LastLook => u64, on Control;
     13: AskAfter => BTreeMap<NodeId, NodeReport>, on Background;
@@ -65,7 +65,7 @@ pub struct Probe {
 
 /// The changes of the map since one that the node is thought to have. The reply is the version that it then has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Amend(pub Vec<Arc<Amendment>>);
+pub struct Deltas(pub Vec<Arc<Delta>>);
 
 /// The newest map that a node has: for rebuilding a lost registry, and for a node that no coordinator reaches.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

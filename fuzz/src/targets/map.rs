@@ -17,7 +17,7 @@ use gridvault_protocol::{
 use gridvault_sim::world::{Process, SimRegistry};
 use gridvault_wire::{
     Fault, Request, ask,
-    control::{Amend, Fence, Probe, Register, Submit},
+    control::{Deltas, Fence, Probe, Register, Submit},
 };
 use tokio::time::sleep;
 
@@ -85,13 +85,13 @@ pub fn any_supernode() -> Supernode {
 /// Each map of the recording, with what the nodes last said before the next.
 pub fn moments() -> Vec<(Arc<Map>, Vec<NodeReport>)> {
     let (mut moments, mut reports) = (BTreeMap::new(), BTreeMap::new());
-    for message in RECORDING.messages.iter().filter(|message| matches!(message.kind, Probe::KIND | Amend::KIND)) {
-        if message.kind == Amend::KIND {
-            let amendments = decode::<Amend>(&message.bytes[2..]).filter(|_| !message.is_reply);
-            for amendment in amendments.into_iter().flat_map(|amend| amend.0) {
-                let base = moments.get(&amendment.base()).map(|(map, _): &(Arc<Map>, _)| Map::clone(map));
-                let amended = base.and_then(|base| base.amended([&*amendment]));
-                moments.extend(amended.map(|map| (map.version, (Arc::new(map), reports.values().cloned().collect()))));
+    for message in RECORDING.messages.iter().filter(|message| matches!(message.kind, Probe::KIND | Deltas::KIND)) {
+        if message.kind == Deltas::KIND {
+            let deltas = decode::<Deltas>(&message.bytes[2..]).filter(|_| !message.is_reply);
+            for delta in deltas.into_iter().flat_map(|deltas| deltas.0) {
+                let base = moments.get(&delta.base()).map(|(map, _): &(Arc<Map>, _)| Map::clone(map));
+                let changed = base.and_then(|base| base.with_deltas([&*delta]));
+                moments.extend(changed.map(|map| (map.version, (Arc::new(map), reports.values().cloned().collect()))));
             }
         } else if message.is_reply {
             reports.extend(decode::<NodeReport>(&message.bytes[1..]).map(|report| (message.callee.clone(), report)));

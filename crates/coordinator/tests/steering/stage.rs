@@ -180,9 +180,9 @@ impl Script {
         }
     }
 
-    fn amended(&mut self, name: &str, Amend(amendments): Amend) -> u64 {
+    fn with_deltas(&mut self, name: &str, Deltas(deltas): Deltas) -> u64 {
         let map =
-            self.nodes[name].map.as_deref().cloned().and_then(|map| map.amended(amendments.iter().map(Arc::as_ref)));
+            self.nodes[name].map.as_deref().cloned().and_then(|map| map.with_deltas(deltas.iter().map(Arc::as_ref)));
         self.probed(name, Probe { map: map.map(Arc::new), ..Probe::default() }).map.map_or(0, |(_, version)| version)
     }
 
@@ -225,7 +225,7 @@ impl Network for Process {
         };
         Ok(match request.kind {
             Probe::KIND => request.serve(|probe: Probe| ready(Ok(script.lock().probed(to, probe)))).await,
-            Amend::KIND => request.serve(|amend: Amend| ready(Ok(script.lock().amended(to, amend)))).await,
+            Deltas::KIND => request.serve(|deltas: Deltas| ready(Ok(script.lock().with_deltas(to, deltas)))).await,
             SavedMap::KIND => request.serve(|_: SavedMap| ready(Ok(script.lock().nodes[to].map.clone()))).await,
             Reserve::KIND => request.serve(|_: Reserve| ready(Ok(0))).await,
             LastLook::KIND => {

@@ -1,8 +1,8 @@
-//! The map on a disk (R8): a whole one, and then amendments until they are as long as it is.
+//! The map on a disk (R8): a whole one, and then deltas until they are as long as it is.
 
 use std::sync::Arc;
 
-use gridvault_protocol::{amendment::Amendment, frame, map::Map};
+use gridvault_protocol::{delta::Delta, frame, map::Map};
 
 use super::Peer;
 use crate::store::{Edit, FileName};
@@ -16,8 +16,8 @@ struct File {
 
 impl File {
     /// A new scrub pass has the file written afresh, like the others that no other disk could mend.
-    fn amendment_to(&self, map: &Map) -> Option<Vec<u8>> {
-        let frame = frame::encode(&Amendment::between(&self.map, map)?);
+    fn delta_to(&self, map: &Map) -> Option<Vec<u8>> {
+        let frame = frame::encode(&Delta::between(&self.map, map)?);
         let fits = self.bytes + frame.len() as u64 <= 2 * self.whole_bytes;
         (fits && map.scrub.pass == self.map.scrub.pass).then_some(frame)
     }
@@ -29,8 +29,8 @@ impl Peer {
         loop {
             let saved = self.saved_map.borrow().as_ref().map_or(0, |map| map.version);
             let map = self.context.map_after(saved).await;
-            let amended = file.and_then(|file| Some((file.bytes, file.amendment_to(&map)?, file.whole_bytes)));
-            let (offset, frame, whole_bytes) = amended.unwrap_or_else(|| {
+            let changed = file.and_then(|file| Some((file.bytes, file.delta_to(&map)?, file.whole_bytes)));
+            let (offset, frame, whole_bytes) = changed.unwrap_or_else(|| {
                 let frame = frame::encode(&map);
                 let whole_bytes = frame.len() as u64;
                 (0, frame, whole_bytes)

@@ -9,7 +9,7 @@ use crate::{
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Amendment {
+pub struct Delta {
     /// The version and the stamp of the only map that it fits.
     base: (u64, u64),
     /// The newer map, less the nodes and supernodes that are as they were.
@@ -17,7 +17,7 @@ pub struct Amendment {
     changed: Map,
 }
 
-impl Amendment {
+impl Delta {
     /// `None` if `new` lacks a node of `old`, as only a rebuilt map can.
     pub fn between(old: &Map, new: &Map) -> Option<Self> {
         let follows = old.grid == new.grid && !old.nodes.diff(&new.nodes).any(|it| matches!(it, DiffItem::Remove(..)));
@@ -45,9 +45,9 @@ fn changed<K: Ord + Copy, V: PartialEq + Clone>(old: &OrdMap<K, V>, new: &OrdMap
 }
 
 impl Map {
-    /// `None` unless each amendment fits what those before it have left.
-    pub fn amended<'a>(mut self, amendments: impl IntoIterator<Item = &'a Amendment>) -> Option<Self> {
-        for Amendment { base, changed } in amendments {
+    /// `None` unless each delta fits what those before it have left.
+    pub fn with_deltas<'a>(mut self, deltas: impl IntoIterator<Item = &'a Delta>) -> Option<Self> {
+        for Delta { base, changed } in deltas {
             if *base != (self.version, self.stamp) || changed.grid != self.grid {
                 return None;
             }
@@ -62,14 +62,14 @@ impl Map {
         covers_once(&self.supernodes).then_some(self)
     }
 
-    /// Reads a node's saved map: a frame with a whole one, and a frame for each amendment since.
+    /// Reads a node's saved map: a frame with a whole one, and a frame for each delta since.
     ///
     /// It is all or nothing. With a part of the file, a disk could show a map that is older than its promises (R8).
     pub fn from_saved(mut file: &[u8]) -> Result<Self, Corrupt> {
-        let (map, mut amendments): (Self, _) = (frame::take(&mut file)?, Vec::new());
+        let (map, mut deltas): (Self, _) = (frame::take(&mut file)?, Vec::new());
         while !file.is_empty() {
-            amendments.push(frame::take(&mut file)?);
+            deltas.push(frame::take(&mut file)?);
         }
-        map.amended(&amendments).ok_or(Corrupt)
+        map.with_deltas(&deltas).ok_or(Corrupt)
     }
 }
