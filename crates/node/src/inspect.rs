@@ -14,8 +14,8 @@ use gridvault_protocol::{
 
 use crate::{
     peer::{
+        fragments::read_fragments,
         log::{Log, run_reader},
-        pieces::read_fragments,
         replica::Replica,
     },
     store::{ChainFile, FileName, Volume, read_identity, replay},

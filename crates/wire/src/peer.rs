@@ -31,8 +31,8 @@ requests! {
     25: ReadLog => Bytes, on Read;
     26: ReadRun => Bytes, on Copy;
     27: Find => Vec<Option<Whereabouts>>, on Read;
-    28: ReadFragments => Pieces, on Read;
-    29: CopyFragments => Pieces, on Copy;
+    28: ReadFragments => FragmentsRead, on Read;
+    29: CopyFragments => FragmentsRead, on Copy;
 
     30: TakeInventory => Inventory, on Read;
     31: Fill => Filled, on Background;
@@ -167,13 +167,13 @@ pub struct Find {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadFragments {
     pub holder: Holder,
-    pub pieces: Vec<Piece>,
+    pub spans: Vec<Span>,
     pub reach: Reach,
 }
 
 /// Where one fragment lies on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Piece {
+pub struct Span {
     pub prefix: Prefix,
     pub container: ContainerId,
     pub slot: u8,
@@ -181,7 +181,7 @@ pub struct Piece {
     pub length: u32,
 }
 
-impl Piece {
+impl Span {
     pub fn of(prefix: Prefix, slot: u8, location: &Location) -> Self {
         let Location { container, offset, payload, .. } = *location;
         Self { prefix, container, slot, offset, length: payload.fragment_bytes() }
@@ -193,14 +193,14 @@ impl Piece {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Pieces {
-    /// Of each piece in `bytes`, or `None` where the disk has none.
+pub struct FragmentsRead {
+    /// Of each span in `bytes`, or `None` where the disk has none.
     pub places: Vec<Option<Range<u32>>>,
     #[serde(deserialize_with = "gridvault_block::lent::bytes")]
     pub bytes: Bytes,
 }
 
-impl Pieces {
+impl FragmentsRead {
     pub fn into_fragments(self) -> impl Iterator<Item = Option<Bytes>> {
         let Self { places, bytes } = self;
         places.into_iter().map(move |place| {

@@ -9,7 +9,7 @@ use gridvault_protocol::{
     manifest::{ContainerId, Location},
     map::{NodeId, Supernode},
 };
-use gridvault_wire::peer::{Piece, Seat};
+use gridvault_wire::peer::{Seat, Span};
 
 use super::{Shortfall, is_owner, seats};
 
@@ -85,8 +85,8 @@ impl<'a> Gathering<'a> {
         !is_owner(self.supernode, &self.sources[source])
     }
 
-    pub fn piece(&self, source: usize, block: usize) -> Piece {
-        Piece::of(self.supernode.prefix, self.sources[source].slot, &self.blocks[block].location)
+    pub fn span(&self, source: usize, block: usize) -> Span {
+        Span::of(self.supernode.prefix, self.sources[source].slot, &self.blocks[block].location)
     }
 
     pub fn take(&mut self, source: usize, block: usize, fragment: Option<Bytes>) {

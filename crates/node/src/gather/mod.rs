@@ -21,7 +21,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     leader::Suspect,
-    peer::{CopyFragments, Piece, Pieces, Reach, ReadFragments, Seat, Urgency},
+    peer::{CopyFragments, FragmentsRead, Reach, ReadFragments, Seat, Span, Urgency},
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -89,23 +89,23 @@ pub async fn copy_or_shun(
     locations: Vec<Location>,
     urgency: Urgency,
 ) -> Option<Vec<Option<Bytes>>> {
-    let pieces = locations.iter().map(|location| Piece::of(seat.prefix, seat.slot, location)).collect();
-    let copy = timeout(LONGEST_WAIT, read(context, seat.holder, pieces, Purpose::Background(urgency)));
-    let pieces = copy.await.ok().and_then(Result::ok);
-    if pieces.is_none() {
+    let spans = locations.iter().map(|location| Span::of(seat.prefix, seat.slot, location)).collect();
+    let copy = timeout(LONGEST_WAIT, read(context, seat.holder, spans, Purpose::Background(urgency)));
+    let spans = copy.await.ok().and_then(Result::ok);
+    if spans.is_none() {
         context.shunned.add(seat.holder.node);
     }
-    pieces.map(|pieces| pieces.into_fragments().collect())
+    spans.map(|spans| spans.into_fragments().collect())
 }
 
-async fn read(context: &Context, holder: Holder, pieces: Vec<Piece>, purpose: Purpose) -> Result<Pieces, Fault> {
+async fn read(context: &Context, holder: Holder, spans: Vec<Span>, purpose: Purpose) -> Result<FragmentsRead, Fault> {
     match purpose {
         Purpose::Client(reach) => {
             let patience = Duration::from_secs(if reach == Reach::Around { 30 } else { 10 });
-            context.ask(holder.node, &ReadFragments { holder, pieces, reach }, patience).await
+            context.ask(holder.node, &ReadFragments { holder, spans, reach }, patience).await
         }
         Purpose::Background(urgency) => {
-            let request = CopyFragments(ReadFragments { holder, pieces, reach: Reach::Exact }, urgency);
+            let request = CopyFragments(ReadFragments { holder, spans, reach: Reach::Exact }, urgency);
             context.ask(holder.node, &request, Duration::from_secs(20)).await
         }
     }
@@ -132,12 +132,12 @@ pub async fn gather_many(
     let (mut calls, mut watch) = (FuturesUnordered::new(), Watch::new());
     while !gatherings.iter().all(Gathering::is_complete) {
         for (holder, asked) in next_requests(&mut gatherings) {
-            let pieces = asked.iter().map(|it| gatherings[it.share].piece(it.source, it.block)).collect();
+            let spans = asked.iter().map(|it| gatherings[it.share].span(it.source, it.block)).collect();
             let is_former = asked.iter().all(|it| gatherings[it.share].is_former(it.source));
             calls.push(async move {
                 let reply = tokio::select! {
                     biased;
-                    reply = read(context, holder, pieces, purpose) => reply,
+                    reply = read(context, holder, spans, purpose) => reply,
                     // A former may be dead for good, and a repair that waits for it keeps others from their turns.
                     fault = context.until_silent(holder.node), if is_former && purpose.is_background() => Err(fault),
                 };
@@ -146,9 +146,9 @@ pub async fn gather_many(
             watch.asked(holder);
         }
         match timeout_at(watch.since + purpose.allowance(watch.usual), calls.next()).await {
-            Ok(Some((holder, asked, Ok(pieces)))) if pieces.places.len() == asked.len() => {
+            Ok(Some((holder, asked, Ok(spans)))) if spans.places.len() == asked.len() => {
                 watch.heard(holder);
-                let fragments = asked.iter().zip(pieces.into_fragments());
+                let fragments = asked.iter().zip(spans.into_fragments());
                 fragments.for_each(|(it, fragment)| gatherings[it.share].take(it.source, it.block, fragment));
             }
             Ok(Some((holder, asked, failure))) => {

@@ -25,7 +25,7 @@ use tokio::sync::Semaphore;
 use super::{
     Peer,
     containers::{check_place, container_file},
-    pieces::read_fragments,
+    fragments::read_fragments,
 };
 use crate::{
     context::within,

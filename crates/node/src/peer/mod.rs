@@ -8,8 +8,8 @@ pub mod containers;
 mod fill;
 mod find;
 mod finder;
+pub mod fragments;
 pub mod log;
-pub mod pieces;
 pub mod replica;
 mod saved_map;
 mod states;
@@ -30,7 +30,7 @@ use tokio::sync::{RwLock, Semaphore, watch};
 use self::{
     containers::Checks,
     fill::Fills,
-    pieces::Restores,
+    fragments::Restores,
     replica::{Promise, Replica},
     sweep::Sweeper,
 };

@@ -7,7 +7,7 @@ use gridvault_platform::{MAX_MESSAGE_BYTES, Stretch};
 use gridvault_protocol::{manifest::Location, prefix::Prefix};
 use gridvault_wire::{
     Fault,
-    peer::{CopyFragments, Piece, Pieces, Reach, ReadFragments},
+    peer::{CopyFragments, FragmentsRead, Reach, ReadFragments, Span},
 };
 use tokio::sync::Semaphore;
 
@@ -38,21 +38,21 @@ impl Default for Restores {
 /// The stretches of one file that are wanted, in order, each with its place in the request.
 type Wanted = Vec<(usize, Range<u64>)>;
 
-fn by_file(volume: &Volume, pieces: &[Piece]) -> Vec<(FileName, Wanted)> {
-    let mut order: Vec<_> = pieces.iter().enumerate().collect();
-    order.sort_unstable_by_key(|(_, piece)| *piece);
-    let file_of = |piece: &Piece| (piece.prefix, piece.container, piece.slot);
-    let in_one_file = |pieces: &[(usize, &Piece)]| {
-        let (prefix, container, slot) = file_of(pieces[0].1);
+fn by_file(volume: &Volume, spans: &[Span]) -> Vec<(FileName, Wanted)> {
+    let mut order: Vec<_> = spans.iter().enumerate().collect();
+    order.sort_unstable_by_key(|(_, span)| *span);
+    let file_of = |span: &Span| (span.prefix, span.container, span.slot);
+    let in_one_file = |spans: &[(usize, &Span)]| {
+        let (prefix, container, slot) = file_of(spans[0].1);
         let file = container_file(volume, prefix, container, slot)?;
         let length = volume.length(file)?;
-        let wanted = pieces.iter().map(|(index, piece)| (*index, piece.range()));
+        let wanted = spans.iter().map(|(index, span)| (*index, span.range()));
         Some((file, wanted.filter(|(_, range)| range.end <= length).collect()))
     };
     order.chunk_by(|(_, a), (_, b)| file_of(a) == file_of(b)).filter_map(in_one_file).collect()
 }
 
-/// Groups the pieces that touch, and gives the stretch that each group covers.
+/// Groups the spans that touch, and gives the stretch that each group covers.
 fn groups(wanted: &Wanted) -> impl Iterator<Item = (Range<u64>, &[(usize, Range<u64>)])> {
     wanted.chunk_by(|(_, a), (_, b)| b.start <= a.end).map(|group| {
         let start = group[0].1.start;
@@ -61,8 +61,8 @@ fn groups(wanted: &Wanted) -> impl Iterator<Item = (Range<u64>, &[(usize, Range<
 }
 
 /// What the disk fails to read comes back empty, like any other bad fragment.
-fn read_pieces(volume: &Volume, pieces: &[Piece], reach: Reach) -> Pieces {
-    let files = by_file(volume, pieces);
+fn read_spans(volume: &Volume, spans: &[Span], reach: Reach) -> FragmentsRead {
+    let files = by_file(volume, spans);
     let all_groups = || files.iter().flat_map(|(_, wanted)| groups(wanted));
     let length = |stretch: &Range<u64>| (stretch.end - stretch.start) as usize;
     let mut bytes = vec![0; all_groups().map(|(stretch, _)| length(&stretch)).sum()];
@@ -74,7 +74,7 @@ fn read_pieces(volume: &Volume, pieces: &[Piece], reach: Reach) -> Pieces {
         files.iter().map(|(file, wanted)| (file.to_string(), groups(wanted).filter_map(&mut next).collect())).collect();
     volume.read_scattered(&mut reads, reach);
 
-    let (mut places, mut filled) = (vec![None; pieces.len()], 0);
+    let (mut places, mut filled) = (vec![None; spans.len()], 0);
     for ((stretch, group), read) in all_groups().zip(reads.into_iter().flat_map(|(_, stretches)| stretches)) {
         let place = |offset: u64| (filled + offset - stretch.start) as u32;
         for (index, range) in group {
@@ -87,26 +87,26 @@ fn read_pieces(volume: &Volume, pieces: &[Piece], reach: Reach) -> Pieces {
         }
         filled += stretch.end - stretch.start;
     }
-    Pieces { places, bytes: bytes.into() }
+    FragmentsRead { places, bytes: bytes.into() }
 }
 
 /// One slot's bytes at each location, unchecked.
 pub(crate) fn read_fragments(volume: &Volume, prefix: Prefix, slot: u8, locations: &[Location]) -> Vec<Option<Bytes>> {
-    let pieces: Vec<_> = locations.iter().map(|location| Piece::of(prefix, slot, location)).collect();
-    read_pieces(volume, &pieces, Reach::Exact).into_fragments().collect()
+    let spans: Vec<_> = locations.iter().map(|location| Span::of(prefix, slot, location)).collect();
+    read_spans(volume, &spans, Reach::Exact).into_fragments().collect()
 }
 
-fn total_bytes(pieces: &[Piece]) -> usize {
-    pieces.iter().map(|piece| piece.length as usize).sum()
+fn total_bytes(spans: &[Span]) -> usize {
+    spans.iter().map(|span| span.length as usize).sum()
 }
 
 impl Peer {
-    pub async fn read_fragments(self: Arc<Self>, request: ReadFragments) -> Result<Pieces, Fault> {
-        let ReadFragments { pieces, reach, .. } = request;
-        if total_bytes(&pieces) > MAX_MESSAGE_BYTES / 2 {
+    pub async fn read_fragments(self: Arc<Self>, request: ReadFragments) -> Result<FragmentsRead, Fault> {
+        let ReadFragments { spans, reach, .. } = request;
+        if total_bytes(&spans) > MAX_MESSAGE_BYTES / 2 {
             return Err(Fault::Malformed("it asks for more fragments than a reply can hold".into()));
         }
-        let read = self.read(move |volume| Ok(read_pieces(volume, &pieces, reach)));
+        let read = self.read(move |volume| Ok(read_spans(volume, &spans, reach)));
         if reach == Reach::Exact {
             return read.await;
         }
@@ -117,9 +117,9 @@ impl Peer {
         read.await
     }
 
-    pub async fn copy_fragments(self: Arc<Self>, request: CopyFragments) -> Result<Pieces, Fault> {
+    pub async fn copy_fragments(self: Arc<Self>, request: CopyFragments) -> Result<FragmentsRead, Fault> {
         let CopyFragments(request, urgency) = request;
-        self.context.budget.spend(total_bytes(&request.pieces).min(MAX_MESSAGE_BYTES), urgency).await;
+        self.context.budget.spend(total_bytes(&request.spans).min(MAX_MESSAGE_BYTES), urgency).await;
         self.read_fragments(request).await
     }
 }
