@@ -6,9 +6,9 @@
 #![no_main]
 
 mod allocator;
+mod canned;
 mod grid;
 mod input;
-mod shelf;
 mod targets;
 
 // Private to the crates that they belong to, so they are compiled here a second time.

@@ -26,7 +26,7 @@ use tokio::{
     runtime::Runtime,
 };
 
-use crate::shelf::Shelf;
+use crate::canned::Canned;
 
 const METHODS: [&str; 11] = [
     "Blocks/Hello",
@@ -59,7 +59,7 @@ static ENDS: LazyLock<Ends> = LazyLock::new(|| {
         socket.set_nodelay(true).unwrap();
         tokio::spawn(gridvault_grpc::serve(
             listener,
-            Arc::new(gridvault_api::OpenGate(Arc::new(Shelf::default()))),
+            Arc::new(gridvault_api::OpenGate(Arc::new(Canned::default()))),
             Default::default(),
         ));
         let (to_server, connection) = handshake(TokioExecutor::new(), TokioIo::new(socket)).await.unwrap();

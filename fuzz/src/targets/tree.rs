@@ -8,9 +8,9 @@ use gridvault_block::{Block, Domain, Packed};
 use gridvault_client::{Policy, Progress};
 
 use crate::{
+    canned::Canned,
     grid::{client, simulate},
     input::extreme,
-    shelf::Shelf,
 };
 
 /// A few blocks can honestly describe exabytes, so only the start of a range is read.
@@ -36,7 +36,7 @@ pub fn run(input: &[u8]) {
     else {
         return;
     };
-    let mut shelf = Shelf::default();
+    let mut canned = Canned::default();
     let mut built = vec![(Block::leaf("missing").address(Domain::SHARED), 0u8, 7u64)];
     for part in parts.into_iter().take(48) {
         let earlier = |back: u8| built[built.len() - 1 - usize::from(back) % built.len()];
@@ -61,7 +61,7 @@ pub fn run(input: &[u8]) {
         };
         built.push((block.address(Domain::SHARED), height, bytes));
         let stored = StoredBlock { packed: Packed::raw(block.data), children: block.children };
-        shelf.0.insert(built[built.len() - 1].0, stored);
+        canned.0.insert(built[built.len() - 1].0, stored);
     }
 
     let (address, _, bytes) = built[built.len() - 1];
@@ -80,7 +80,7 @@ pub fn run(input: &[u8]) {
     };
     Policy { last: 1, daily: 1, weekly: 1, monthly: 1 }.reasons(std::slice::from_ref(&root));
     simulate(async |world| {
-        let (client, start) = (client(world, Arc::new(shelf)), start % bytes.max(1));
+        let (client, start) = (client(world, Arc::new(canned)), start % bytes.max(1));
         let (mut download, mut read) = (client.get(&root, start..u64::MAX), 0);
         for _ in 0..MOST_PIECES {
             match tokio::time::timeout(Duration::from_secs(60), download.next()).await.expect("a download hangs") {

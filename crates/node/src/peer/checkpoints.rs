@@ -42,21 +42,21 @@ impl Peer {
         match step {
             // A piece that comes twice, or late, has the same bytes.
             CheckpointStep::Write { run, offset, bytes } => {
-                if let Some(_shelf) = replica.shelf.try_lock().ok().filter(|_| offset == 0) {
+                if let Some(_runs) = replica.runs_lock.try_lock().ok().filter(|_| offset == 0) {
                     self.remove_other_runs(&replica, Some(run)).await?;
                 }
                 self.write_piece(run_file(seat.prefix, run), offset, bytes).await
             }
             // It has all the older runs too, unless it missed the last trim.
             CheckpointStep::Seal(checkpoint) => {
-                let _shelf = replica.shelf.lock().await;
+                let _runs = replica.runs_lock.lock().await;
                 let leader = supernode_of(&*self.context.map()?, &seat)?.leading_slot().owner;
                 self.obtain(&replica, &checkpoint, (leader, seat.prefix), Some(Urgency::High)).await?;
                 replica.notes.lock().sealed = Some(checkpoint);
                 Ok(())
             }
             CheckpointStep::Trim(checkpoint) => {
-                let _shelf = replica.shelf.lock().await;
+                let _runs = replica.runs_lock.lock().await;
                 if replica.log().base.as_ref() != Some(&checkpoint) {
                     if replica.notes.lock().sealed.as_ref() != Some(&checkpoint) {
                         return Err(Fault::Misdirected);
@@ -103,7 +103,7 @@ impl Peer {
         seat: Seat,
         urgency: Option<Urgency>,
     ) -> Result<(), Fault> {
-        let _shelf = replica.shelf.lock().await;
+        let _runs = replica.runs_lock.lock().await;
         replica.check_joined(seat.term)?;
         if replica.has_base(&self.store.volume) {
             return Ok(());
@@ -164,7 +164,7 @@ impl Peer {
         if base == own.base { Ok(()) } else { self.rebase(replica, seat, (log, bytes)).await }
     }
 
-    /// Makes every run of a checkpoint durable here. The caller holds the shelf.
+    /// Makes every run of a checkpoint durable here. The caller holds `runs_lock`.
     async fn obtain(
         &self,
         replica: &Replica,
@@ -237,7 +237,7 @@ impl Peer {
         self.store.run(verify).await
     }
 
-    /// Gives the log another beginning, which must end at one of its positions. The caller holds the shelf.
+    /// Gives the log another beginning, which must end at one of its positions. The caller holds `runs_lock`.
     async fn rebase(&self, replica: &Replica, seat: Seat, (mut log, mut bytes): (Log, Vec<u8>)) -> Result<(), Fault> {
         let pen = replica.pen.lock().await;
         replica.check_joined(seat.term)?;

@@ -40,7 +40,7 @@ pub struct Replica {
     /// Held by whoever changes the files, for as long as that takes. Readers do without, and verify what they read.
     pub pen: Arc<tokio::sync::Mutex<()>>,
     /// Held by whoever adds runs or changes the base, which takes too long for the pen. It is taken first.
-    pub shelf: tokio::sync::Mutex<()>,
+    pub runs_lock: tokio::sync::Mutex<()>,
     /// Held while the log is checked. That may outlast many requests, and a second check would halve its budget.
     pub checking: tokio::sync::Mutex<()>,
     /// Only for use inside a job of the disk.
@@ -67,8 +67,8 @@ pub struct Notes {
 
 impl Replica {
     pub fn new(chain: Prefix) -> Self {
-        let (pen, shelf, checking, finder, notes) = Default::default();
-        Self { chain, pen, shelf, checking, finder, notes }
+        let (pen, runs_lock, checking, finder, notes) = Default::default();
+        Self { chain, pen, runs_lock, checking, finder, notes }
     }
 
     pub fn load(volume: &Volume, chain: Prefix) -> Self {

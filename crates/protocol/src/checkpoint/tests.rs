@@ -12,12 +12,12 @@ use crate::{
 
 /// A peer's runs, and the checkpoint that its log follows.
 #[derive(Clone, Default)]
-struct Shelf {
+struct TestDisk {
     files: BTreeMap<u64, Vec<u8>>,
     base: Option<Checkpoint>,
 }
 
-impl Shelf {
+impl TestDisk {
     fn read(&self) -> impl ReadAt {
         |run: &Run, offset, length| {
             let rest = self.files[&run.id].get(offset as usize..).unwrap_or_default();
@@ -81,19 +81,19 @@ fn the_whole_state_comes_back() {
         many_roots.request(&request);
     }
     for chain in [Chain::new(), busy_chain(4), busy_chain(90_000), many_roots] {
-        Shelf::default().write(&chain, 0);
+        TestDisk::default().write(&chain, 0);
     }
 }
 
 #[test]
 fn a_checkpoint_costs_what_has_changed_and_not_what_is_stored() {
-    let (mut chain, mut shelf) = (busy_chain(20_000), Shelf::default());
-    let whole = shelf.write(&chain, 0);
+    let (mut chain, mut disk) = (busy_chain(20_000), TestDisk::default());
+    let whole = disk.write(&chain, 0);
     let mut written = 0;
     for block in (50_000..50_200).step_by(2) {
         chain.append([leaf(block, at(container(2, 0), block))]);
-        written += shelf.write(&chain, shelf.base.as_ref().unwrap().runs_to_keep(100, &chain.state, false));
-        assert!(shelf.base.as_ref().unwrap().runs.len() <= 5);
+        written += disk.write(&chain, disk.base.as_ref().unwrap().runs_to_keep(100, &chain.state, false));
+        assert!(disk.base.as_ref().unwrap().runs.len() <= 5);
     }
     assert!(written < whole / 4, "a hundred checkpoints took {written} bytes, and the first {whole}");
 }
@@ -102,7 +102,7 @@ fn a_checkpoint_costs_what_has_changed_and_not_what_is_stored() {
 fn no_older_run_brings_a_killed_block_back() {
     // Each digit says how many runs the checkpoint after one of the steps keeps.
     for plan in ["01234567", "01111111", "01222222", "01232121", "01201201", "0-1-2-3-", "0------1", "-0---1-1"] {
-        let (mut chain, mut shelf) = (Chain::new(), Shelf::default());
+        let (mut chain, mut disk) = (Chain::new(), TestDisk::default());
         let spared = Record::Touch { address: address(2), oldest_receipt: None };
         let counted = (address(2), Tally { count: 0, counted: true, condemned: None });
         for (step, kept) in plan.chars().enumerate() {
@@ -114,39 +114,39 @@ fn no_older_run_brings_a_killed_block_back() {
                 6 => chain.advance(vec![counted]),
                 _ => chain.advance(Vec::new()),
             }
-            kept.to_digit(10).map(|kept| shelf.write(&chain, kept as usize));
+            kept.to_digit(10).map(|kept| disk.write(&chain, kept as usize));
         }
         let left: Vec<_> = (0..4).filter(|block| chain.state.index.get(&address(*block)).is_some()).collect();
         assert_eq!(left, [0, 2, 3]);
-        assert!(left.iter().all(|block| shelf.children(*block).as_deref() == Some(&[address(9)])), "{plan}");
+        assert!(left.iter().all(|block| disk.children(*block).as_deref() == Some(&[address(9)])), "{plan}");
     }
 }
 
 #[test]
 fn a_child_of_a_split_builds_on_its_parents_runs_until_it_has_written_its_own() {
-    let (mut parent, mut shelf) = (Chain::new(), Shelf::default());
+    let (mut parent, mut disk) = (Chain::new(), TestDisk::default());
     parent.append((0..100).map(|block| pointer(block, block + 1, at(container(1, 0), block), 1)));
-    let whole = shelf.write(&parent, 0);
+    let whole = disk.write(&parent, 0);
     for (prefix, bit) in Prefix::ALL.children().unwrap().into_iter().zip(0..) {
-        let (mut child, mut shelf) = (parent.clone(), shelf.clone());
+        let (mut child, mut disk) = (parent.clone(), disk.clone());
         child.open(prefix, true);
-        let base = shelf.base.clone().unwrap();
+        let base = disk.base.clone().unwrap();
         assert!(base.weight().is_due(0, &child.state, 1024, false) && base.runs_to_keep(0, &child.state, false) == 0);
-        shelf.write(&child, 1);
-        assert!(shelf.write(&child, 0) < whole * 6 / 10);
-        assert!(shelf.children(bit).is_some() && shelf.children(1 - bit).is_none());
+        disk.write(&child, 1);
+        assert!(disk.write(&child, 0) < whole * 6 / 10);
+        assert!(disk.children(bit).is_some() && disk.children(1 - bit).is_none());
     }
 }
 
 #[test]
 fn blocks_are_found_in_every_run_and_on_every_page_without_loading_the_index() {
-    let (mut chain, mut shelf) = (busy_chain(1100), Shelf::default());
-    shelf.write(&chain, 0);
+    let (mut chain, mut disk) = (busy_chain(1100), TestDisk::default());
+    disk.write(&chain, 0);
     let copies = (0..600).step_by(6).map(|block| (address(block), at(container(1, 0), block))).collect();
     chain.append([Record::Rewrite { into: container(2, 1), copies }]);
-    shelf.write(&chain, 1);
+    disk.write(&chain, 1);
     let addresses: Vec<_> = (0..2300).map(address).chain([Address([0xff; 32])]).collect();
-    let found = shelf.reader().unwrap().whereabouts(&shelf.read(), &addresses).unwrap();
+    let found = disk.reader().unwrap().whereabouts(&disk.read(), &addresses).unwrap();
     for (address, found) in addresses.iter().zip(found) {
         let expected = chain.state.index.get(address).map(|entry| (entry.shape, vec![entry.location]));
         assert_eq!(found.map(|found| ((&found.shape).into(), found.copies)), expected);
@@ -155,16 +155,16 @@ fn blocks_are_found_in_every_run_and_on_every_page_without_loading_the_index() {
 
 #[test]
 fn no_rotten_or_torn_run_is_believed() {
-    let mut shelf = Shelf::default();
-    shelf.write(&busy_chain(4), 0);
-    let (run, file) = (shelf.base.as_ref().unwrap().runs[0], shelf.files[&0].clone());
+    let mut disk = TestDisk::default();
+    disk.write(&busy_chain(4), 0);
+    let (run, file) = (disk.base.as_ref().unwrap().runs[0], disk.files[&0].clone());
     for at in 0..file.len() {
         let mut rotten = file.clone();
         rotten[at] ^= 1;
         for bad in [rotten, file[..at].to_vec()] {
-            shelf.files.insert(0, bad);
-            let children = shelf.reader().and_then(|reader| reader.children(&shelf.read(), &[address(10)]));
-            assert!(run.verify(&shelf.read()).is_err() && (shelf.load().is_err() || children.is_err()));
+            disk.files.insert(0, bad);
+            let children = disk.reader().and_then(|reader| reader.children(&disk.read(), &[address(10)]));
+            assert!(run.verify(&disk.read()).is_err() && (disk.load().is_err() || children.is_err()));
         }
     }
 }

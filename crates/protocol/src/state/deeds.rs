@@ -14,14 +14,14 @@ use crate::prefix::Prefix;
 const MAX_BYTES: u64 = 8 << 20;
 
 /// A token's orders are kept apart from its deletions, which are far more.
-type Shelf = (Serial, bool);
+type Account = (Serial, bool);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Deeds {
     #[serde(deserialize_with = "super::read_map")]
-    deeds: OrdMap<(Shelf, DeedId), Deed>,
+    deeds: OrdMap<(Account, DeedId), Deed>,
     #[serde(deserialize_with = "super::read_map")]
-    shelf_bytes: OrdMap<Shelf, u64>,
+    account_bytes: OrdMap<Account, u64>,
     bytes: u64,
 }
 
@@ -35,19 +35,19 @@ impl Deeds {
 
     /// Does nothing if it is there already.
     pub(super) fn add(&mut self, deed: Deed) {
-        let (shelf, bytes) = ((deed.serial, deed.act.key().is_some()), weight(&deed));
-        if self.deeds.insert((shelf, deed.id), deed).is_none() {
-            let shelved = self.shelf_bytes.entry(shelf).or_default();
-            (*shelved, self.bytes) = (shelved.saturating_add(bytes), self.bytes.saturating_add(bytes));
+        let (account, bytes) = ((deed.serial, deed.act.key().is_some()), weight(&deed));
+        if self.deeds.insert((account, deed.id), deed).is_none() {
+            let charged = self.account_bytes.entry(account).or_default();
+            (*charged, self.bytes) = (charged.saturating_add(bytes), self.bytes.saturating_add(bytes));
         }
         while self.bytes > MAX_BYTES && self.evict().is_some() {}
     }
 
     fn evict(&mut self) -> Option<()> {
-        let (&fullest, &shelved) = self.shelf_bytes.iter().max_by_key(|(_, bytes)| **bytes)?;
+        let (&fullest, &charged) = self.account_bytes.iter().max_by_key(|(_, bytes)| **bytes)?;
         let (&oldest, _) = self.deeds.get_next(&(fullest, DeedId::default()))?;
         let bytes = weight(&self.deeds.remove(&oldest)?);
-        self.shelf_bytes.insert(fullest, shelved.saturating_sub(bytes));
+        self.account_bytes.insert(fullest, charged.saturating_sub(bytes));
         self.bytes = self.bytes.saturating_sub(bytes);
         Some(())
     }

@@ -7,14 +7,14 @@ use gridvault_api::{Pace, *};
 use gridvault_block::{Address, Domain, Epoch, Receipt};
 
 #[derive(Default)]
-pub struct Shelf(pub BTreeMap<Address, StoredBlock>);
+pub struct Canned(pub BTreeMap<Address, StoredBlock>);
 
 fn refuse<T>() -> Result<T> {
-    Err(Error::NotFound("it is not on the shelf".into()))
+    Err(Error::NotFound("it is not among the canned blocks".into()))
 }
 
 #[async_trait]
-impl BlockApi for Shelf {
+impl BlockApi for Canned {
     async fn hello(&self) -> Result<Welcome> {
         Ok(Welcome { domain: Domain::SHARED, epoch: Epoch::FIRST, gateways: Vec::new() })
     }
@@ -53,7 +53,7 @@ impl BlockApi for Shelf {
 }
 
 #[async_trait]
-impl AdminApi for Shelf {
+impl AdminApi for Canned {
     async fn status(&self) -> Result<Status> {
         refuse()
     }
