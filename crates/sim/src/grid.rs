@@ -15,8 +15,8 @@ use gridvault_protocol::map::{Card, Map, Settings};
 use parking_lot::Mutex;
 
 use crate::{
-    ledger::Ledger,
     oracle::Oracle,
+    transcript::Transcript,
     world::{Blow, Process, SimDisk, SimRegistry, World},
 };
 
@@ -48,7 +48,7 @@ pub struct Grid {
     pub world: Arc<World>,
     pub shape: Shape,
     pub registry: Arc<SimRegistry>,
-    pub ledger: Ledger,
+    pub transcript: Transcript,
     machines: Mutex<BTreeMap<String, Machine>>,
     known: Mutex<Known>,
     oracle: Mutex<Oracle>,

@@ -89,7 +89,7 @@ async fn live(grid: &Arc<Grid>, mut report: impl FnMut(Stage)) -> Check {
     dice.several(3, grid.nodes()).iter().for_each(|node| grid.strike(node, Blow::PowerOff));
     user.restore_all().await?;
     end("restoring all, with three nodes down");
-    grid.ledger.check_histories()
+    grid.transcript.check_histories()
 }
 
 /// New data from each machine, about a block for each node in all.

@@ -77,7 +77,7 @@ impl Link {
         let fair = match error {
             Error::Unavailable(_) | Error::Overloaded | Error::Full => true,
             Error::Expired => oldest.is_some_and(|oldest| !self.grid.epoch().honours(oldest)),
-            Error::Lost(_) | Error::NotFound(_) => self.grid.ledger.is_beyond_the_promise(),
+            Error::Lost(_) | Error::NotFound(_) => self.grid.transcript.is_beyond_the_promise(),
             Error::Invalid(_) | Error::Denied(_) | Error::Conflict => false,
         };
         self.expect(if fair { Ok(()) } else { Err(format!("P4: {call} failed for good: {error:?}")) });
@@ -100,7 +100,7 @@ impl BlockApi for Link {
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
-        self.grid.ledger.blocks_sent(&blocks);
+        self.grid.transcript.blocks_sent(&blocks);
         let oldest = blocks.iter().flat_map(|block| &block.children).map(|child| child.epoch).min();
         self.call(move |link, gateway| async move { link.judge("write", oldest, gateway.write(blocks, pace).await) })
             .await
@@ -132,9 +132,9 @@ impl BlockApi for Link {
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
         let oldest = request.retain.iter().map(|retention| retention.receipt.epoch).chain([request.epoch]).min();
         self.call(move |link, gateway| async move {
-            link.grid.ledger.root_asked(&request);
+            link.grid.transcript.root_asked(&request);
             let root = link.judge("write_root", oldest, gateway.write_root(request.clone()).await)?;
-            link.expect(link.grid.ledger.root_acknowledged(&request, root.as_ref()));
+            link.expect(link.grid.transcript.root_acknowledged(&request, root.as_ref()));
             Ok(root)
         })
         .await
@@ -142,12 +142,12 @@ impl BlockApi for Link {
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
         self.call(move |link, gateway| async move {
-            let began = link.grid.ledger.tick();
+            let began = link.grid.transcript.tick();
             let outcome = gateway.look_up(key.clone(), version).await;
             if !matches!(outcome, Ok(_) | Err(Error::NotFound(_))) {
                 return link.judge("look_up", None, outcome);
             }
-            link.expect(link.grid.ledger.looked_up(began, &key, version, outcome.as_ref().ok()));
+            link.expect(link.grid.transcript.looked_up(began, &key, version, outcome.as_ref().ok()));
             outcome
         })
         .await
@@ -156,10 +156,10 @@ impl BlockApi for Link {
     async fn list(&self, request: ListRequest) -> Result<Listing> {
         let everything = request == ListRequest { all_versions: true, limit: request.limit, ..ListRequest::default() };
         self.call(move |link, gateway| async move {
-            let began = link.grid.ledger.tick();
+            let began = link.grid.transcript.tick();
             let listing = link.judge("list", None, gateway.list(request).await)?;
             if everything && !listing.more {
-                link.expect(link.grid.ledger.listed(began, &listing.roots));
+                link.expect(link.grid.transcript.listed(began, &listing.roots));
             }
             Ok(listing)
         })

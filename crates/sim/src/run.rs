@@ -74,7 +74,7 @@ async fn weather(grid: &Arc<Grid>, plan: &Plan) -> Check {
         disaster(grid).await?;
     }
     reckon(grid).await?;
-    grid.ledger.check_histories()
+    grid.transcript.check_histories()
 }
 
 async fn storm(grid: &Arc<Grid>, plan: &Plan) -> Check {
@@ -162,7 +162,7 @@ async fn disaster(grid: &Arc<Grid>) -> Check {
     user.wait_until_settled().await?;
     let roots = user.roots().await?;
     grid.world.mark("fault: disaster");
-    grid.ledger.set_beyond_the_promise(true);
+    grid.transcript.set_beyond_the_promise(true);
     let lost = dice.several(dice.within(4..=8), grid.nodes());
     for node in &lost {
         if dice.chance(0.5) {
@@ -186,14 +186,14 @@ async fn disaster(grid: &Arc<Grid>) -> Check {
     }
     user.wait_until("writable after a disaster", |status| status.writable).await?;
     for root in &roots {
-        let mended = match grid.ledger.content_of(root) {
+        let mended = match grid.transcript.content_of(root) {
             Some(content) => async { user.restore(&user.back_up(&root.key, &content).await?).await }.await,
             None => user.client.retire(&root.key, Retire::Only(root.version)).await.map(drop),
         };
         mended.map_err(|error| format!("R10: after a disaster, a new backup of {root:?} is not whole: {error}"))?;
     }
     user.carry_out(Order::Collect { audit: true }).await?;
-    grid.ledger.set_beyond_the_promise(false);
+    grid.transcript.set_beyond_the_promise(false);
     Ok(())
 }
 
@@ -204,7 +204,7 @@ async fn reckon(grid: &Arc<Grid>) -> Check {
     let user = User::new(grid, "checker", PATIENCE);
     user.wait_until_settled().await?;
     let roots = user.roots().await?;
-    inspector::check_fragments(grid, &grid.ledger.reachable_from(&roots), 0)?;
+    inspector::check_fragments(grid, &grid.transcript.reachable_from(&roots), 0)?;
     collect_exactly(&user).await?;
     power_three_off(grid, Vec::new());
     let roots = user.restore_all().await?;
@@ -218,7 +218,7 @@ pub async fn collect_exactly(user: &User) -> Check {
     let roots = user.roots().await?;
     user.carry_out(Order::Collect { audit: true }).await?;
     let status = user.wait_until_settled().await?;
-    let live = user.grid.ledger.reachable_from(&roots);
+    let live = user.grid.transcript.reachable_from(&roots);
     if status.blocks != live.len() as u64 {
         return Err(format!("P3: after collection there are {} blocks, and roots reach {}", status.blocks, live.len()));
     }

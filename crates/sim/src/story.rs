@@ -99,7 +99,7 @@ impl SimGrid {
         self.with(async |user| user.client.remove(&key(name), None).await.map_err(|error| error.to_string()));
     }
 
-    /// One call at one node's gateway, with no retry, and past the ledger.
+    /// One call at one node's gateway, with no retry, and past the transcript.
     pub fn call<T>(&self, node: &str, call: impl AsyncFnOnce(&dyn Gateway) -> api::Result<T>) -> api::Result<T> {
         let (process, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
         self.run(async { process.run(call(&*gateway)).await.ok_or_else(|| format!("{node} died")) })
@@ -169,10 +169,10 @@ impl SimGrid {
     #[track_caller]
     pub fn watch_fragments(&self, time: Duration) {
         const EVERY: Duration = Duration::from_millis(100);
-        let (grid, ledger) = (self.grid(), &self.grid().ledger);
+        let (grid, ledger) = (self.grid(), &self.grid().transcript);
         self.run(async {
             for _ in 0..time.div_duration_f64(EVERY) as u32 {
-                inspector::check_fragments(grid, &ledger.reachable_from(&ledger.certainly_live()), 0)?;
+                inspector::check_fragments(grid, &transcript.reachable_from(&transcript.certainly_live()), 0)?;
                 sleep(EVERY).await;
             }
             Ok(())
@@ -407,7 +407,7 @@ impl SimGrid {
 impl Drop for SimGrid {
     fn drop(&mut self) {
         if !std::thread::panicking() {
-            self.run(async { self.grid().ledger.check_histories() });
+            self.run(async { self.grid().transcript.check_histories() });
         }
     }
 }

@@ -69,14 +69,14 @@ impl User {
         source: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
         replace: bool,
     ) -> Result<Root, Error> {
-        let tag = self.grid.ledger.begin_backup(Some(content.clone()));
+        let tag = self.grid.transcript.begin_backup(Some(content.clone()));
         tracing::debug!("put {key}: {tag:?}, {} bytes, replace: {replace}", content.len());
         let options = PutOptions { replace, metadata: tag.clone(), ..PutOptions::default() };
         let outcome = self.client.put(key, source, options).await.map(|stored| stored.root);
         tracing::debug!("put {key}: {outcome:?}");
         match &outcome {
             Ok(_) | Err(Error::InDoubt(_)) => {}
-            Err(Error::Refused(_) | Error::TimedOut(_)) => self.grid.ledger.deny_backup(&tag),
+            Err(Error::Refused(_) | Error::TimedOut(_)) => self.grid.transcript.deny_backup(&tag),
             Err(error) => self.grid.world.fail(format!("P4: the backup of {key} failed for good: {error:?}")),
         }
         outcome
@@ -84,8 +84,8 @@ impl User {
 
     /// P1 to P3: reads a whole tree. It may be out of reach, but not wrong, and not gone unless it may be retired.
     pub async fn restore(&self, root: &Root) -> Result<(), Error> {
-        let (world, ledger) = (&self.grid.world, &self.grid.ledger);
-        let outcome = match ledger.content_of(root) {
+        let (world, ledger) = (&self.grid.world, &self.grid.transcript);
+        let outcome = match transcript.content_of(root) {
             Some(content) => self.client.get_bytes(root).await.map(|restored| {
                 if restored != content {
                     world.fail(format!("P1: {root:?} was restored with other bytes than were backed up"));
@@ -96,7 +96,7 @@ impl User {
         tracing::debug!("get {} version {}: {outcome:?}", root.key, root.version);
         match &outcome {
             Ok(()) | Err(Error::TimedOut(_)) => {}
-            Err(_) if ledger.may_be_retired(root) || ledger.is_beyond_the_promise() => {}
+            Err(_) if transcript.may_be_retired(root) || transcript.is_beyond_the_promise() => {}
             Err(error) => world.fail(format!("P1, P3: part of {root:?} is gone: {error}")),
         }
         outcome

@@ -164,7 +164,7 @@ pub fn paced(pieces: impl IntoIterator<Item = (Duration, Bytes)>) -> impl Stream
 }
 
 async fn bring_back(user: &User, key: &Key) -> Option<()> {
-    let content = user.grid.ledger.content_of(&user.client.look_up(key, None).await.ok()?)?;
+    let content = user.grid.transcript.content_of(&user.client.look_up(key, None).await.ok()?)?;
     user.client.remove(key, None).await.ok()?;
     let epoch = user.grid.epoch();
     await_epoch(user, Epoch(epoch.0 + user.grid.world.dice.within(1..=4))).await;
@@ -185,7 +185,7 @@ async fn build_by_hand(user: &User, key: Key) -> api::Result<()> {
         id: RequestId(u128::from(dice.any()).to_le_bytes()),
         epoch: user.call(|link| async move { link.hello().await }).await?.epoch,
         key,
-        retain: Some(Retention { receipt, metadata: user.grid.ledger.begin_backup(None) }),
+        retain: Some(Retention { receipt, metadata: user.grid.transcript.begin_backup(None) }),
         retire: None,
         only_if: None,
         lock: None,

@@ -32,7 +32,7 @@ pub struct Counters {
 pub struct Volume {
     files: Arc<dyn Files>,
     counters: Arc<Counters>,
-    ledger: Mutex<Ledger>,
+    sizes: Mutex<Sizes>,
     /// By the batches, containers and checkpoints that are being written just now.
     booked_bytes: AtomicU64,
     failure: OnceLock<io::Error>,
@@ -52,7 +52,7 @@ impl Drop for Booking {
     }
 }
 
-struct Ledger {
+struct Sizes {
     lengths: BTreeMap<FileName, u64>,
     used_bytes: u64,
     /// The part of that in logs and checkpoints.
@@ -65,22 +65,22 @@ impl Volume {
         let ours = |(path, length): (String, u64)| Some((FileName::parse(&path)?, length));
         let lengths: BTreeMap<_, _> = files.list()?.into_iter().filter_map(ours).collect();
         let state_bytes = lengths.iter().filter(|(name, _)| is_state(**name)).map(|(_, length)| length).sum();
-        let ledger = Ledger { used_bytes: lengths.values().sum(), state_bytes, lengths, space: files.space()? };
-        Ok(Self { files, counters, ledger: Mutex::new(ledger), booked_bytes: 0.into(), failure: OnceLock::new() })
+        let sizes = Sizes { used_bytes: lengths.values().sum(), state_bytes, lengths, space: files.space()? };
+        Ok(Self { files, counters, sizes: Mutex::new(sizes), booked_bytes: 0.into(), failure: OnceLock::new() })
     }
 
     pub fn length(&self, name: FileName) -> Option<u64> {
-        self.ledger.lock().lengths.get(&name).copied()
+        self.sizes.lock().lengths.get(&name).copied()
     }
 
     pub fn names(&self) -> Vec<FileName> {
-        self.ledger.lock().lengths.keys().copied().collect()
+        self.sizes.lock().lengths.keys().copied().collect()
     }
 
     /// The files that are kept under a chain, with their lengths.
     pub fn files_of(&self, chain: Prefix) -> Vec<(ChainFile, u64)> {
-        let ledger = self.ledger.lock();
-        let files = ledger.lengths.range(FileName::Chain(chain, ChainFile::Promise)..);
+        let sizes = self.sizes.lock();
+        let files = sizes.lengths.range(FileName::Chain(chain, ChainFile::Promise)..);
         let of_chain = |(name, length): (&FileName, &u64)| match *name {
             FileName::Chain(prefix, file) if prefix == chain => Some((file, *length)),
             _ => None,
@@ -96,9 +96,9 @@ impl Volume {
 
     /// Every chain that has a file here.
     pub fn chains(&self) -> Vec<Prefix> {
-        let ledger = self.ledger.lock();
+        let sizes = self.sizes.lock();
         let mut chains = Vec::new();
-        for name in ledger.lengths.keys() {
+        for name in sizes.lengths.keys() {
             if let FileName::Chain(prefix, _) = *name
                 && chains.last() != Some(&prefix)
             {
@@ -109,21 +109,21 @@ impl Volume {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.ledger.lock().used_bytes
+        self.sizes.lock().used_bytes
     }
 
     pub fn state_bytes(&self) -> u64 {
-        self.ledger.lock().state_bytes
+        self.sizes.lock().state_bytes
     }
 
     /// As it was when last measured.
     pub fn space(&self) -> Space {
-        self.ledger.lock().space
+        self.sizes.lock().space
     }
 
     pub fn measure_space(&self) {
         if let Ok(space) = self.files.space() {
-            self.ledger.lock().space = space;
+            self.sizes.lock().space = space;
         }
     }
 
@@ -155,7 +155,7 @@ impl Volume {
         check_length(name, offset)?;
         self.change(|files| files.write(&name.to_string(), offset, bytes))?;
         self.counters.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        self.ledger.lock().resize(name, |length| Some(length.unwrap_or(0).max(offset + bytes.len() as u64)));
+        self.sizes.lock().resize(name, |length| Some(length.unwrap_or(0).max(offset + bytes.len() as u64)));
         Ok(())
     }
 
@@ -176,7 +176,7 @@ impl Volume {
     pub fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {
         check_length(name, length)?;
         self.change(|files| files.set_length(&name.to_string(), length))?;
-        self.ledger.lock().resize(name, |_| Some(length));
+        self.sizes.lock().resize(name, |_| Some(length));
         Ok(())
     }
 
@@ -189,9 +189,9 @@ impl Volume {
     pub fn install(&self, draft: FileName, name: FileName) -> io::Result<()> {
         self.sync(draft)?;
         self.change(|files| files.rename(&draft.to_string(), &name.to_string()))?;
-        let mut ledger = self.ledger.lock();
-        let length = ledger.resize(draft, |_| None);
-        ledger.resize(name, |_| length);
+        let mut sizes = self.sizes.lock();
+        let length = sizes.resize(draft, |_| None);
+        sizes.resize(name, |_| length);
         Ok(())
     }
 
@@ -200,13 +200,13 @@ impl Volume {
         // A file that cannot be read, or has just been deleted, is no reason to give the disk up.
         let length = self.length(name).filter(|_| self.failure().is_none()).ok_or(io::ErrorKind::NotFound)?;
         let linked = self.files.link(&name.to_string(), &draft.to_string());
-        self.ledger.lock().resize(draft, |_| Some(length));
+        self.sizes.lock().resize(draft, |_| Some(length));
         linked
     }
 
     pub fn remove(&self, name: FileName) -> io::Result<()> {
         self.change(|files| files.remove(&name.to_string()))?;
-        self.ledger.lock().resize(name, |_| None);
+        self.sizes.lock().resize(name, |_| None);
         Ok(())
     }
 
@@ -234,7 +234,7 @@ fn too_long(name: FileName, length: u64) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("{name} cannot be {length} bytes long"))
 }
 
-impl Ledger {
+impl Sizes {
     /// Returns the length that the file had.
     fn resize(&mut self, name: FileName, resize: impl FnOnce(Option<u64>) -> Option<u64>) -> Option<u64> {
         let old = self.lengths.get(&name).copied();

@@ -20,7 +20,7 @@ use tokio::{
 
 use super::{
     frame::{self, Frame},
-    outbox::Outbox,
+    queue::SendQueue,
     stream,
 };
 
@@ -31,10 +31,10 @@ const NUDGE_AFTER: Duration = Duration::from_secs(2);
 
 type Outcome = Result<Bytes, String>;
 
-/// Its outbox holds only the requests of callers who are still waiting, so it cannot outgrow what they hold anyway.
+/// Its queue holds only the requests of callers who are still waiting, so it cannot outgrow what they hold anyway.
 #[derive(Default)]
 pub struct Link {
-    outbox: Outbox,
+    queue: SendQueue,
     calls: Mutex<Calls>,
 }
 
@@ -80,14 +80,14 @@ impl Link {
         calls.started += 1;
         calls.last_sent = Some(Instant::now());
         calls.waiting.insert(number, done);
-        Call { link: self.clone(), number, place: self.outbox.push(Frame { call: number, body }), outcome }
+        Call { link: self.clone(), number, place: self.queue.push(Frame { call: number, body }), outcome }
     }
 
     fn nudge_if_quiet(&self) {
         let mut calls = self.calls.lock();
-        if calls.last_sent.is_none_or(|sent| sent.elapsed() >= NUDGE_AFTER) && self.outbox.is_empty() {
+        if calls.last_sent.is_none_or(|sent| sent.elapsed() >= NUDGE_AFTER) && self.queue.is_empty() {
             calls.last_sent = Some(Instant::now());
-            self.outbox.push(Frame::NUDGE);
+            self.queue.push(Frame::NUDGE);
         }
     }
 
@@ -95,7 +95,7 @@ impl Link {
         let (reader, mut writer) = stream::connect(to, tls).await?;
         writer.write_all(&frame::greeting(lane)).await?;
         tokio::select! {
-            Err(error) = self.outbox.send(writer) => Err(error),
+            Err(error) = self.queue.send(writer) => Err(error),
             Err(error) = self.receive(reader) => Err(error),
             () = self.close_when_idle() => Ok(()),
         }
@@ -147,7 +147,7 @@ impl Call {
 
 impl Drop for Call {
     fn drop(&mut self) {
-        self.link.outbox.withdraw(self.place);
+        self.link.queue.withdraw(self.place);
         self.link.calls.lock().waiting.remove(&self.number);
     }
 }

@@ -7,7 +7,7 @@
 mod frame;
 mod lanes;
 mod link;
-mod outbox;
+mod queue;
 mod server;
 mod stream;
 

@@ -17,7 +17,7 @@ use tokio::{
 use super::{
     frame::{self, Frame},
     lanes::Lanes,
-    outbox::Outbox,
+    queue::SendQueue,
     stream,
 };
 
@@ -64,7 +64,7 @@ async fn converse(socket: TcpStream, tls: &Acceptor, guest: Guest, lanes: &Lanes
         Ok((lane?, reader, writer))
     };
     let (lane, reader, writer) = guest.prove(greeting).await?;
-    let replies = Arc::new(Outbox::default());
+    let replies = Arc::new(SendQueue::default());
     tokio::select! {
         failure = replies.send(writer) => failure,
         failure = receive(reader, lane, lanes, &replies) => failure,
@@ -75,7 +75,7 @@ async fn receive(
     mut from: impl AsyncRead + Unpin,
     lane: Lane,
     lanes: &Lanes,
-    replies: &Arc<Outbox>,
+    replies: &Arc<SendQueue>,
 ) -> io::Result<Infallible> {
     loop {
         replies.drained_to(MOST_UNSENT_BYTES).await;

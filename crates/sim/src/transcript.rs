@@ -15,7 +15,7 @@ use crate::{
 };
 
 #[derive(Default)]
-pub struct Ledger(Mutex<Books>);
+pub struct Transcript(Mutex<Books>);
 
 #[derive(Default)]
 struct Books {
@@ -44,7 +44,7 @@ struct Asked {
     ended: Option<Tick>,
 }
 
-impl Ledger {
+impl Transcript {
     pub fn tick(&self) -> Tick {
         let mut books = self.0.lock();
         books.now += 1;

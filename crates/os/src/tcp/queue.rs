@@ -18,14 +18,14 @@ const BATCH_BYTES: usize = 1 << 20;
 
 /// The frames that are waiting for one connection.
 #[derive(Default)]
-pub struct Outbox {
-    queue: Mutex<Queue>,
+pub struct SendQueue {
+    waiting: Mutex<Waiting>,
     filled: Notify,
     drained: Notify,
 }
 
 #[derive(Default)]
-struct Queue {
+struct Waiting {
     /// By place in the queue.
     frames: BTreeMap<u64, Frame>,
     next_place: u64,
@@ -37,32 +37,32 @@ fn weight(frame: &Frame) -> usize {
     frame.body.len() + 2 * size_of::<Frame>()
 }
 
-impl Outbox {
+impl SendQueue {
     /// Returns its place.
     pub fn push(&self, frame: Frame) -> u64 {
-        let mut queue = self.queue.lock();
-        let place = queue.next_place;
-        queue.next_place += 1;
-        queue.bytes += weight(&frame);
-        queue.frames.insert(place, frame);
-        drop(queue);
+        let mut waiting = self.waiting.lock();
+        let place = waiting.next_place;
+        waiting.next_place += 1;
+        waiting.bytes += weight(&frame);
+        waiting.frames.insert(place, frame);
+        drop(waiting);
         self.filled.notify_one();
         place
     }
 
     /// Does nothing if it is already on its way.
     pub fn withdraw(&self, place: u64) {
-        let mut queue = self.queue.lock();
-        queue.bytes -= queue.frames.remove(&place).as_ref().map_or(0, weight);
+        let mut waiting = self.waiting.lock();
+        waiting.bytes -= waiting.frames.remove(&place).as_ref().map_or(0, weight);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.lock().frames.is_empty()
+        self.waiting.lock().frames.is_empty()
     }
 
     /// For one waiter at a time.
     pub async fn drained_to(&self, bytes: usize) {
-        while self.queue.lock().bytes > bytes {
+        while self.waiting.lock().bytes > bytes {
             self.drained.notified().await;
         }
     }
@@ -90,16 +90,16 @@ impl Outbox {
     }
 
     fn take_batch(&self) -> Vec<([u8; 12], Frame)> {
-        let mut queue = self.queue.lock();
+        let mut waiting = self.waiting.lock();
         let (mut batch, mut bytes) = (Vec::new(), 0);
         while batch.len() < BATCH_FRAMES
             && bytes < BATCH_BYTES
-            && let Some((_, frame)) = queue.frames.pop_first()
+            && let Some((_, frame)) = waiting.frames.pop_first()
         {
             bytes += weight(&frame);
             batch.push((frame.header(), frame));
         }
-        queue.bytes -= bytes;
+        waiting.bytes -= bytes;
         batch
     }
 }
