@@ -73,13 +73,13 @@ struct Machine {
 
 impl Grid {
     pub fn start(world: &Arc<World>, shape: Shape) -> Arc<Self> {
-        let (ledger, machines, known, oracle) = Default::default();
+        let (transcript, machines, known, oracle) = Default::default();
         let grid = Arc::new_cyclic(|grid: &Weak<Self>| {
             let grid = grid.clone();
             let registry = SimRegistry::new(world, move |key, value| {
                 grid.upgrade().iter().for_each(|grid| grid.observe(key, value))
             });
-            Self { world: world.clone(), shape, registry, ledger, machines, known, oracle }
+            Self { world: world.clone(), shape, registry, transcript, machines, known, oracle }
         });
         for name in grid.coordinators() {
             grid.install(&name, Vec::new());

@@ -1,7 +1,7 @@
 //! Checks that read what a power cut would leave on the disks, and trust no status.
 //!
 //! The node's census, behind `gridvault inspect`, counts much the same. This shares only the reading of a disk with it, on
-//! purpose: it judges a running grid, counts formers too, and takes the live blocks from the ledger, not from the grid.
+//! purpose: it judges a running grid, counts formers too, and takes the live blocks from the transcript, not from the grid.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,6 +1,6 @@
 //! A client's connection to one gateway, in place of gRPC.
 //!
-//! Every call is checked and entered in the ledger at the gateway's end, where it takes the least time and where even
+//! Every call is checked and entered in the transcript at the gateway's end, where it takes the least time and where even
 //! a reply that will be lost can be seen.
 
 use std::{sync::Arc, time::Duration};

@@ -259,7 +259,7 @@ impl Nemesis {
 
     /// At any moment, each block of a backup that is certainly live has all the fragments that were not destroyed.
     pub fn inspect(&self) {
-        let (ledger, harmed) = (&self.grid.transcript, self.books.lock().harmed.len());
+        let (transcript, harmed) = (&self.grid.transcript, self.books.lock().harmed.len());
         let blocks = transcript.reachable_from(&transcript.certainly_live());
         inspector::check_fragments(&self.grid, &blocks, harmed).unwrap_or_else(|reason| self.grid.world.fail(reason));
     }

@@ -169,7 +169,7 @@ impl SimGrid {
     #[track_caller]
     pub fn watch_fragments(&self, time: Duration) {
         const EVERY: Duration = Duration::from_millis(100);
-        let (grid, ledger) = (self.grid(), &self.grid().transcript);
+        let (grid, transcript) = (self.grid(), &self.grid().transcript);
         self.run(async {
             for _ in 0..time.div_duration_f64(EVERY) as u32 {
                 inspector::check_fragments(grid, &transcript.reachable_from(&transcript.certainly_live()), 0)?;

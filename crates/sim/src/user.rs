@@ -84,7 +84,7 @@ impl User {
 
     /// P1 to P3: reads a whole tree. It may be out of reach, but not wrong, and not gone unless it may be retired.
     pub async fn restore(&self, root: &Root) -> Result<(), Error> {
-        let (world, ledger) = (&self.grid.world, &self.grid.transcript);
+        let (world, transcript) = (&self.grid.world, &self.grid.transcript);
         let outcome = match transcript.content_of(root) {
             Some(content) => self.client.get_bytes(root).await.map(|restored| {
                 if restored != content {

@@ -203,7 +203,7 @@ impl BlockApi for Door {
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
-        self.serve("hold", |state| {
+        self.serve("postpone", |state| {
             state.held = oldest;
             Ok(state.epoch)
         })

@@ -153,7 +153,7 @@ async fn an_audit_that_disagrees_stops_killing_before_the_next_epoch_and_until_o
 #[tokio::test(start_paused = true)]
 async fn an_open_backup_holds_an_epoch_back_but_not_for_ever() {
     let stage = Stage::formed(16, &["a"]).await;
-    stage.direct("n3", |node| node.hold = Some(Epoch(1)));
+    stage.direct("n3", |node| node.oldest_receipt = Some(Epoch(1)));
     sleep(SECOND).await;
     stage.order(Order::Collect { audit: false }).await.unwrap();
     assert!(stage.until(|map| map.collection.epoch == Epoch(2)).await < SECOND);

@@ -48,7 +48,7 @@ pub struct Actor {
     pub straggles: bool,
     /// How long calls take to reach it, beyond the usual.
     pub delay: Duration,
-    pub hold: Option<Epoch>,
+    pub oldest_receipt: Option<Epoch>,
     pub coordinator: Option<String>,
     number: u64,
 }
@@ -170,7 +170,7 @@ impl Script {
             map: node.map.as_ref().map(|map| (map.grid, map.version)),
             disks: vec![DiskReport { id, mount, capacity_bytes: 1 << 40, used_bytes: 0, full: false, failed: false }],
             leading: leading.collect(),
-            oldest_receipt: node.hold,
+            oldest_receipt: node.oldest_receipt,
             coordinator: None,
             sweep_due: false,
             usage: Default::default(),
