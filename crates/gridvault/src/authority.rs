@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use clap::Subcommand;
 use gridvault_api::Grant;
 use gridvault_grpc::ClientConfig;
-use gridvault_tls::{Authority, Holder, write_secret};
+use gridvault_tls::{Authority, Subject, write_secret};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -47,8 +47,8 @@ impl Command {
             Self::Issue { folder, name, mut hosts, etcd, out } => {
                 let out = out.unwrap_or_else(|| Path::new(&name).into());
                 hosts.push(name.clone());
-                let holder = if etcd { Holder::Etcd } else { Holder::Member };
-                Authority::open(&folder)?.issue(&name, &hosts, holder, &out)?;
+                let subject = if etcd { Subject::Etcd } else { Subject::Member };
+                Authority::open(&folder)?.issue(&name, &hosts, subject, &out)?;
                 eprintln!("Made {}. Move it to {name}, where only the daemon's user may read it.", out.display());
             }
         }

@@ -6,7 +6,7 @@ import {
 
 const [SLOTS, NEEDED] = [12, 9];
 
-const VERDICTS = {
+const HEADLINES = {
   healthy: ['good', 'Healthy', 'Every block has all 12 of its fragments.'],
   degraded: ['warn', 'Degraded', 'Every backup can be read, but some blocks lack fragments.'],
   unavailable: ['bad', 'Unavailable', 'Some data cannot be read.'],
@@ -43,7 +43,7 @@ function advice(status) {
 }
 
 function showHealth(status) {
-  const [tone, word, meaning] = VERDICTS[status.health];
+  const [tone, word, meaning] = HEADLINES[status.health];
   const withCode = text => text.split('`').map((part, at) => (at % 2 ? html('code', {}, part) : part));
   const margin = (left, thing, tone) =>
     html('span', {}, html('b', { class: tone }, left), left === 1 ? thing : `${thing}s`);
@@ -54,7 +54,7 @@ function showHealth(status) {
   document.title = `${word} · Gridvault`;
   byId('health').className = `card ${tone}`;
   show('health',
-    html('div', { class: 'verdict' },
+    html('div', { class: 'headline' },
       html('strong', {}, word),
       html('p', {}, meaning, ' ', status.writable ? 'Writes are taken.' : html('b', { class: 'bad' }, 'Some writes must wait.')),
       html('ul', {}, advice(status).map(line => html('li', {}, withCode(line))))),

@@ -10,14 +10,14 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// A block is remembered for one to two of these.
-const GENERATION: Duration = Duration::from_secs(1);
-const MOST_IN_GENERATION: usize = 1 << 16;
+const PERIOD: Duration = Duration::from_secs(1);
+const MOST_IN_PERIOD: usize = 1 << 16;
 
 #[derive(Default)]
-pub struct Expected(Mutex<Generations>);
+pub struct Expected(Mutex<Periods>);
 
 #[derive(Default)]
-struct Generations {
+struct Periods {
     young: BTreeSet<(Domain, u64)>,
     old: BTreeSet<(Domain, u64)>,
     born: Option<Instant>,
@@ -26,11 +26,11 @@ struct Generations {
 impl Expected {
     /// Returns whether it was expected already. No domain learns of another's announcements (R1).
     pub fn note(&self, domain: Domain, address: &Address) -> bool {
-        let (Generations { young, old, born }, now) = (&mut *self.0.lock(), Instant::now());
+        let (Periods { young, old, born }, now) = (&mut *self.0.lock(), Instant::now());
         let age = now - *born.get_or_insert(now);
-        if age >= GENERATION || young.len() >= MOST_IN_GENERATION {
+        if age >= PERIOD || young.len() >= MOST_IN_PERIOD {
             (*old, *born) = (std::mem::take(young), Some(now));
-            if age >= 2 * GENERATION {
+            if age >= 2 * PERIOD {
                 old.clear();
             }
         }
@@ -47,7 +47,7 @@ mod tests {
     async fn an_announcement_is_seen_only_in_its_domain_and_for_a_moment() {
         let (expected, address) = (Expected::default(), Address([7; 32]));
         assert_eq!([1, 1, 2].map(|domain| expected.note(Domain(domain), &address)), [false, true, false]);
-        tokio::time::sleep(2 * GENERATION).await;
+        tokio::time::sleep(2 * PERIOD).await;
         assert!(!expected.note(Domain(1), &address));
     }
 }

@@ -55,8 +55,8 @@ pub struct Endpoint {
     pub memory_bytes: u64,
     /// How long a multipart upload may go without a new part.
     pub abandon_after: Duration,
-    /// Where `BUCKET.DOMAIN` names a bucket. Buckets can always be named by the path.
-    pub domain: Option<String>,
+    /// Where `BUCKET.NAME` names a bucket. Buckets can always be named by the path.
+    pub dns_name: Option<String>,
 }
 
 impl Endpoint {
@@ -68,8 +68,8 @@ impl Endpoint {
         service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
         service.set_auth(Secrets(self.token_key.clone()));
         service.set_access(Callers::new(self.token_key, self.connect, Memory::new(self.memory_bytes)));
-        if let Some(domain) = self.domain {
-            service.set_host(http::BucketsAsHosts(domain));
+        if let Some(name) = self.dns_name {
+            service.set_host(http::BucketsAsHosts(name));
         }
         tokio::select! {
             never = http::serve(listener, self.tls, service.build()) => never,

@@ -20,7 +20,7 @@ pub struct Authority {
 
 /// Who is to hold a certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Holder {
+pub enum Subject {
     /// One of the grid's own daemons.
     Member,
     /// It gets no key for tokens.
@@ -60,7 +60,7 @@ impl Authority {
     }
 
     /// Fills `folder` with credentials. `hosts` are the names and addresses that programs other than ours will check.
-    pub fn issue(&self, name: &str, hosts: &[String], holder: Holder, folder: &Path) -> io::Result<()> {
+    pub fn issue(&self, name: &str, hosts: &[String], subject: Subject, folder: &Path) -> io::Result<()> {
         let names: Vec<_> = std::iter::once(SERVER_NAME.to_owned()).chain(hosts.iter().cloned()).collect();
         let mut params = CertificateParams::new(names).map_err(io::Error::other)?;
         params.distinguished_name = named(name);
@@ -73,7 +73,7 @@ impl Authority {
 
         write_secret(&folder.join(AUTHORITY_FILE), &self.certificate)?;
         write_secret(&folder.join(CERTIFICATE_FILE), certificate.map_err(io::Error::other)?.pem())?;
-        if holder == Holder::Member {
+        if subject == Subject::Member {
             write_secret(&folder.join(TOKEN_KEY_FILE), self.token_key().0)?;
         }
         write_secret(&folder.join(KEY_FILE), key.serialize_pem())

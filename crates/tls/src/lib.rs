@@ -9,7 +9,7 @@ mod files;
 mod lobby;
 mod stream;
 
-pub use authority::{Authority, Holder};
+pub use authority::{Authority, Subject};
 pub use credentials::{Credentials, client_config};
 pub use files::{read_secret, write_secret};
 pub use lobby::{Guest, Lobby};

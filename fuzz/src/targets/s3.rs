@@ -40,7 +40,7 @@ static ENDPOINT: LazyLock<(Runtime, SocketAddr)> = LazyLock::new(|| {
             tls: Default::default(),
             memory_bytes: 1 << 30,
             abandon_after: Duration::MAX,
-            domain: Some("s3".into()),
+            dns_name: Some("s3".into()),
         };
         let address = listener.local_addr().unwrap();
         tokio::spawn(endpoint.serve(listener));

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use gridvault_tls::{Acceptor, Authority, Connector, Credentials, Holder};
+use gridvault_tls::{Acceptor, Authority, Connector, Credentials, Subject};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, duplex},
     runtime::{Builder, Runtime},
@@ -11,7 +11,7 @@ use tokio::{
 
 static ENDS: LazyLock<(Runtime, Connector, Acceptor)> = LazyLock::new(|| {
     let folder = tempfile::tempdir().unwrap();
-    Authority::create(folder.path()).unwrap().issue("n", &[], Holder::Member, folder.path()).unwrap();
+    Authority::create(folder.path()).unwrap().issue("n", &[], Subject::Member, folder.path()).unwrap();
     let own = Credentials::load(folder.path()).unwrap();
     let ends = (Connector(own.peer_client_config(&[]).ok()), Acceptor(own.peer_server_config().ok()));
     (Builder::new_current_thread().build().unwrap(), ends.0, ends.1)

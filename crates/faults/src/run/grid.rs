@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use gridvault_api::Grant;
 use gridvault_grpc::ClientConfig;
-use gridvault_tls::{Authority, Holder};
+use gridvault_tls::{Authority, Subject};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -134,8 +134,8 @@ impl Grid {
         };
         let folder = self.folder.join("data").join(&name);
         fs::create_dir_all(&folder)?;
-        let holder = if role == Role::Etcd { Holder::Etcd } else { Holder::Member };
-        self.authority.issue(&name, &[address.to_string()], holder, &self.folder.join("credentials").join(&name))?;
+        let subject = if role == Role::Etcd { Subject::Etcd } else { Subject::Member };
+        self.authority.issue(&name, &[address.to_string()], subject, &self.folder.join("credentials").join(&name))?;
         let can_fill = self.abilities.mounts && role == Role::Node && number.is_multiple_of(2);
         if can_fill {
             disks::mount(&folder)?;

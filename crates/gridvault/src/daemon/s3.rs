@@ -57,9 +57,9 @@ pub struct Options {
     /// Speak HTTP without TLS: on the loopback interface, or behind a proxy that has it
     #[arg(long, num_args = 0, default_missing_value = "true")]
     pub plain: Option<bool>,
-    /// Also take BUCKET.DOMAIN for a bucket's address
+    /// Also take BUCKET.NAME for a bucket's address
     #[arg(long)]
-    pub domain: Option<String>,
+    pub dns_name: Option<String>,
     /// For the data of all requests together [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<Size>,
@@ -109,7 +109,7 @@ async fn serve(options: Options) -> anyhow::Result<()> {
         tls: if options.plain == Some(true) { Acceptor::default() } else { security.acceptor(&["http/1.1"])? },
         memory_bytes: options.memory.map_or(MEMORY_BYTES, Size::bytes),
         abandon_after: options.abandon_after.map_or(ABANDON_AFTER, Span::duration),
-        domain: options.domain,
+        dns_name: options.dns_name,
     };
     let listener = listen(options.listen.as_deref().unwrap_or(LISTEN)).await?;
     super::tell_systemd_of_start();

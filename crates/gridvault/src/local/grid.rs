@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use gridvault_api::Grant;
 use gridvault_grpc::ClientConfig;
-use gridvault_tls::{AUTHORITY_FILE, Authority, Holder, KEY_FILE, write_secret};
+use gridvault_tls::{AUTHORITY_FILE, Authority, KEY_FILE, Subject, write_secret};
 use serde::{Deserialize, Serialize};
 
 use super::{ports, process::Process};
@@ -205,8 +205,8 @@ impl Grid {
         let Some((authority, folder)) = self.authority()?.zip(self.credentials(member)) else { return Ok(()) };
         let known = fs::read_to_string(folder.join(AUTHORITY_FILE)).is_ok_and(|pem| pem == authority.certificate());
         if !known || !folder.join(KEY_FILE).exists() {
-            let holder = if member.role == Role::Etcd { Holder::Etcd } else { Holder::Member };
-            authority.issue(&member.name, &["127.0.0.1".into(), "localhost".into()], holder, &folder)?;
+            let subject = if member.role == Role::Etcd { Subject::Etcd } else { Subject::Member };
+            authority.issue(&member.name, &["127.0.0.1".into(), "localhost".into()], subject, &folder)?;
         }
         Ok(())
     }

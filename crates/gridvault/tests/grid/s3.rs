@@ -238,7 +238,7 @@ fn a_delete_that_began_before_versioning_retires_nothing_that_it_keeps() {
         tls: Acceptor::default(),
         memory_bytes: 64 * MIB,
         abandon_after: Duration::from_secs(3600),
-        domain: None,
+        dns_name: None,
     };
     let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let slow = shell.clone().with("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));

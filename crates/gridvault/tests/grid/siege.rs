@@ -7,7 +7,7 @@ use gridvault_api::{BlockApi, Error};
 use gridvault_grpc::ClientConfig;
 use gridvault_os::TcpNetwork;
 use gridvault_platform::{Lane, Network};
-use gridvault_tls::{Acceptor, Authority, Connector, Credentials, Holder, Stream, client_config};
+use gridvault_tls::{Acceptor, Authority, Connector, Credentials, Stream, Subject, client_config};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -167,7 +167,7 @@ async fn only_members_of_the_grid_get_through_to_peers_coordinators_and_etcd() {
     let grid = Grid::up("--etcd");
     let client = ClientConfig::read(&grid.path("grid/client.toml")).unwrap();
     let (ours, theirs) = (grid.path("grid/config/node-02"), grid.path("theirs"));
-    Authority::create(&grid.path("another")).unwrap().issue("node-02", &[], Holder::Member, &theirs).unwrap();
+    Authority::create(&grid.path("another")).unwrap().issue("node-02", &[], Subject::Member, &theirs).unwrap();
     // The impostor trusts this grid, so that it is the grid that has to refuse.
     std::fs::copy(ours.join("authority.pem"), theirs.join("authority.pem")).unwrap();
 

@@ -96,7 +96,7 @@ async fn answer(
     Ok(response)
 }
 
-/// Takes a host under this domain for a bucket's name, and any other for the endpoint's own.
+/// Takes a host under this name for a bucket's name, and any other for the endpoint's own.
 pub struct BucketsAsHosts(pub String);
 
 impl S3Host for BucketsAsHosts {
