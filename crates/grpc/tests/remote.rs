@@ -196,7 +196,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
     same!(write(vec![block(0, 1023); MAX_WRITE_BYTES / block(0, 1023).weight()], Pace::Bulk));
     same!(write(Vec::new(), Pace::Bulk));
     same!(renew(vec![receipt(addresses[1])]));
-    same!(hold(Epoch(7)));
+    same!(postpone(Epoch(7)));
     same!(read(addresses));
     for retire in [None, Some(Retire::Only(Version(0))), Some(Retire::Through(Version(4)))] {
         for retain in [None, Some(Retention { receipt: receipt(addresses[2]), metadata: "note".into() })] {

@@ -167,13 +167,13 @@ pub struct Find {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadFragments {
     pub holder: Holder,
-    pub spans: Vec<Span>,
+    pub spans: Vec<FragmentSpan>,
     pub reach: Reach,
 }
 
 /// Where one fragment lies on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Span {
+pub struct FragmentSpan {
     pub prefix: Prefix,
     pub container: ContainerId,
     pub slot: u8,
@@ -181,7 +181,7 @@ pub struct Span {
     pub length: u32,
 }
 
-impl Span {
+impl FragmentSpan {
     pub fn of(prefix: Prefix, slot: u8, location: &Location) -> Self {
         let Location { container, offset, payload, .. } = *location;
         Self { prefix, container, slot, offset, length: payload.fragment_bytes() }

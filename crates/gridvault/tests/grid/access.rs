@@ -204,7 +204,7 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     let leaf = confined.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     grid.gateway().write_root(retention("dbx", leaf)).await.unwrap();
     for (call, least, refusal) in try_everything(&confined, leaf, "dbx").await {
-        let names_no_key = ["hello", "read", "list", "query", "announce", "write", "renew", "hold"].contains(&call);
+        let names_no_key = ["hello", "read", "list", "query", "announce", "write", "renew", "postpone"].contains(&call);
         assert_eq!(matches!(refusal, Some(Error::Denied(_))), !names_no_key, "{call} ({least}): {refusal:?}");
     }
     grid.run_as("db", "put db/a").succeeds();

@@ -9,7 +9,7 @@ use gridvault_protocol::{
     manifest::{ContainerId, Location},
     map::{NodeId, Supernode},
 };
-use gridvault_wire::peer::{Seat, Span};
+use gridvault_wire::peer::{FragmentSpan, Seat};
 
 use super::{Shortfall, is_owner, seats};
 
@@ -85,8 +85,8 @@ impl<'a> Gathering<'a> {
         !is_owner(self.supernode, &self.sources[source])
     }
 
-    pub fn span(&self, source: usize, block: usize) -> Span {
-        Span::of(self.supernode.prefix, self.sources[source].slot, &self.blocks[block].location)
+    pub fn span(&self, source: usize, block: usize) -> FragmentSpan {
+        FragmentSpan::of(self.supernode.prefix, self.sources[source].slot, &self.blocks[block].location)
     }
 
     pub fn take(&mut self, source: usize, block: usize, fragment: Option<Bytes>) {

@@ -21,7 +21,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     leader::Suspect,
-    peer::{CopyFragments, FragmentsRead, Reach, ReadFragments, Seat, Span, Urgency},
+    peer::{CopyFragments, FragmentSpan, FragmentsRead, Reach, ReadFragments, Seat, Urgency},
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -89,7 +89,7 @@ pub async fn copy_or_shun(
     locations: Vec<Location>,
     urgency: Urgency,
 ) -> Option<Vec<Option<Bytes>>> {
-    let spans = locations.iter().map(|location| Span::of(seat.prefix, seat.slot, location)).collect();
+    let spans = locations.iter().map(|location| FragmentSpan::of(seat.prefix, seat.slot, location)).collect();
     let copy = timeout(LONGEST_WAIT, read(context, seat.holder, spans, Purpose::Background(urgency)));
     let spans = copy.await.ok().and_then(Result::ok);
     if spans.is_none() {
@@ -98,7 +98,12 @@ pub async fn copy_or_shun(
     spans.map(|spans| spans.into_fragments().collect())
 }
 
-async fn read(context: &Context, holder: Holder, spans: Vec<Span>, purpose: Purpose) -> Result<FragmentsRead, Fault> {
+async fn read(
+    context: &Context,
+    holder: Holder,
+    spans: Vec<FragmentSpan>,
+    purpose: Purpose,
+) -> Result<FragmentsRead, Fault> {
     match purpose {
         Purpose::Client(reach) => {
             let patience = Duration::from_secs(if reach == Reach::Around { 30 } else { 10 });

@@ -7,7 +7,7 @@ use gridvault_platform::{MAX_MESSAGE_BYTES, Stretch};
 use gridvault_protocol::{manifest::Location, prefix::Prefix};
 use gridvault_wire::{
     Fault,
-    peer::{CopyFragments, FragmentsRead, Reach, ReadFragments, Span},
+    peer::{CopyFragments, FragmentSpan, FragmentsRead, Reach, ReadFragments},
 };
 use tokio::sync::Semaphore;
 
@@ -38,11 +38,11 @@ impl Default for Restores {
 /// The stretches of one file that are wanted, in order, each with its place in the request.
 type Wanted = Vec<(usize, Range<u64>)>;
 
-fn by_file(volume: &Volume, spans: &[Span]) -> Vec<(FileName, Wanted)> {
+fn by_file(volume: &Volume, spans: &[FragmentSpan]) -> Vec<(FileName, Wanted)> {
     let mut order: Vec<_> = spans.iter().enumerate().collect();
     order.sort_unstable_by_key(|(_, span)| *span);
-    let file_of = |span: &Span| (span.prefix, span.container, span.slot);
-    let in_one_file = |spans: &[(usize, &Span)]| {
+    let file_of = |span: &FragmentSpan| (span.prefix, span.container, span.slot);
+    let in_one_file = |spans: &[(usize, &FragmentSpan)]| {
         let (prefix, container, slot) = file_of(spans[0].1);
         let file = container_file(volume, prefix, container, slot)?;
         let length = volume.length(file)?;
@@ -61,7 +61,7 @@ fn groups(wanted: &Wanted) -> impl Iterator<Item = (Range<u64>, &[(usize, Range<
 }
 
 /// What the disk fails to read comes back empty, like any other bad fragment.
-fn read_spans(volume: &Volume, spans: &[Span], reach: Reach) -> FragmentsRead {
+fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> FragmentsRead {
     let files = by_file(volume, spans);
     let all_groups = || files.iter().flat_map(|(_, wanted)| groups(wanted));
     let length = |stretch: &Range<u64>| (stretch.end - stretch.start) as usize;
@@ -92,11 +92,11 @@ fn read_spans(volume: &Volume, spans: &[Span], reach: Reach) -> FragmentsRead {
 
 /// One slot's bytes at each location, unchecked.
 pub(crate) fn read_fragments(volume: &Volume, prefix: Prefix, slot: u8, locations: &[Location]) -> Vec<Option<Bytes>> {
-    let spans: Vec<_> = locations.iter().map(|location| Span::of(prefix, slot, location)).collect();
+    let spans: Vec<_> = locations.iter().map(|location| FragmentSpan::of(prefix, slot, location)).collect();
     read_spans(volume, &spans, Reach::Exact).into_fragments().collect()
 }
 
-fn total_bytes(spans: &[Span]) -> usize {
+fn total_bytes(spans: &[FragmentSpan]) -> usize {
     spans.iter().map(|span| span.length as usize).sum()
 }
 
