@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::{
     Client, Error, Result,
-    session::{POSTPONE_EVERY, MOST_RECOVERIES, Session},
+    session::{MOST_RECOVERIES, POSTPONE_EVERY, Session},
 };
 
 /// What one root request does. See [`RootRequest`].

@@ -10,7 +10,7 @@ use crate::{Client, Error, Result, progress::Counter};
 
 /// How often receipts may expire under one block, or one root request, before it is given up.
 pub(crate) const MOST_RECOVERIES: usize = 3;
-pub(crate) const HOLD_EVERY: Duration = Duration::from_secs(1);
+pub(crate) const POSTPONE_EVERY: Duration = Duration::from_secs(1);
 /// How often a call that is waiting looks at the clock.
 const TICK: Duration = Duration::from_millis(500);
 /// The transport notices a dead or frozen gateway far sooner, and a gateway gives up by itself. This catches one that

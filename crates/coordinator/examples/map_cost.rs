@@ -8,7 +8,7 @@ use gridvault_block::ReceiptKey;
 use gridvault_coordinator::{decode_map, encode_map};
 use gridvault_protocol::{
     SLOTS,
-    delta::Delta,
+    delta::MapDelta,
     frame,
     map::*,
     prefix::Prefix,
@@ -85,7 +85,7 @@ fn main() {
             steering::end_term(&mut after, &outlook, &mut layout, (ended.prefix, ended.term), ended.start, &cause);
         }
     });
-    println!("their delta: {} kB", frame::encode(&Delta::between(&map, &after)).len() / 1000);
+    println!("their delta: {} kB", frame::encode(&MapDelta::between(&map, &after)).len() / 1000);
 }
 
 fn noise(number: u64) -> u64 {

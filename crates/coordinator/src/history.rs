@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use gridvault_protocol::{delta::Delta, map::Map};
+use gridvault_protocol::{delta::MapDelta, map::Map};
 use gridvault_wire::control::Deltas;
 
 /// A node that has missed more than this gets a whole map.
@@ -10,11 +10,11 @@ const DELTAS_KEPT: usize = 64;
 
 /// Oldest first.
 #[derive(Default)]
-pub struct History(VecDeque<Arc<Delta>>);
+pub struct History(VecDeque<Arc<MapDelta>>);
 
 impl History {
     pub fn note(&mut self, old: &Map, new: &Map) {
-        match Delta::between(old, new) {
+        match MapDelta::between(old, new) {
             Some(delta) => self.0.push_back(Arc::new(delta)),
             None => self.0.clear(),
         }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use gridvault_platform::{Host, Network, Platform};
 use gridvault_protocol::{
-    delta::Delta,
+    delta::MapDelta,
     map::{Map, NodeId},
 };
 use gridvault_wire::{Fault, Request, peer::Ping};
@@ -112,7 +112,7 @@ impl Context {
     }
 
     /// Takes those that are news, if they fit, and returns the version of the map.
-    pub fn apply_deltas(&self, deltas: &[Arc<Delta>]) -> u64 {
+    pub fn apply_deltas(&self, deltas: &[Arc<MapDelta>]) -> u64 {
         let Ok(map) = self.map() else { return 0 };
         let news = || deltas.iter().map(Arc::as_ref).skip_while(|delta| delta.base() < map.version);
         if let Some(changed) = news().next().and_then(|_| Map::clone(&map).with_deltas(news())) {

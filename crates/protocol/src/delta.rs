@@ -9,7 +9,7 @@ use crate::{
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Delta {
+pub struct MapDelta {
     /// The version and the stamp of the only map that it fits.
     base: (u64, u64),
     /// The newer map, less the nodes and supernodes that are as they were.
@@ -17,7 +17,7 @@ pub struct Delta {
     changed: Map,
 }
 
-impl Delta {
+impl MapDelta {
     /// `None` if `new` lacks a node of `old`, as only a rebuilt map can.
     pub fn between(old: &Map, new: &Map) -> Option<Self> {
         let follows = old.grid == new.grid && !old.nodes.diff(&new.nodes).any(|it| matches!(it, DiffItem::Remove(..)));
@@ -46,8 +46,8 @@ fn changed<K: Ord + Copy, V: PartialEq + Clone>(old: &OrdMap<K, V>, new: &OrdMap
 
 impl Map {
     /// `None` unless each delta fits what those before it have left.
-    pub fn with_deltas<'a>(mut self, deltas: impl IntoIterator<Item = &'a Delta>) -> Option<Self> {
-        for Delta { base, changed } in deltas {
+    pub fn with_deltas<'a>(mut self, deltas: impl IntoIterator<Item = &'a MapDelta>) -> Option<Self> {
+        for MapDelta { base, changed } in deltas {
             if *base != (self.version, self.stamp) || changed.grid != self.grid {
                 return None;
             }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use gridvault_api::{Deed, Order, Ticket};
 use gridvault_protocol::{
-    delta::Delta,
+    delta::MapDelta,
     map::{Holder, Map, NodeId, Position, Term},
     prefix::Prefix,
     report::NodeReport,
@@ -65,7 +65,7 @@ pub struct Probe {
 
 /// The changes of the map since one that the node is thought to have. The reply is the version that it then has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Deltas(pub Vec<Arc<Delta>>);
+pub struct Deltas(pub Vec<Arc<MapDelta>>);
 
 /// The newest map that a node has: for rebuilding a lost registry, and for a node that no coordinator reaches.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -40,7 +40,7 @@ use self::{
 };
 use crate::{
     Change, Client, Error, Progress, Result, roots,
-    session::{POSTPONE_EVERY, MOST_RECOVERIES, Session},
+    session::{MOST_RECOVERIES, POSTPONE_EVERY, Session},
 };
 pub(crate) use leaves::Leaf;
 pub use source::Piece;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridvault_protocol::{delta::Delta, frame, map::Map};
+use gridvault_protocol::{delta::MapDelta, frame, map::Map};
 
 use super::Peer;
 use crate::store::{Edit, FileName};
@@ -17,7 +17,7 @@ struct File {
 impl File {
     /// A new scrub pass has the file written afresh, like the others that no other disk could mend.
     fn delta_to(&self, map: &Map) -> Option<Vec<u8>> {
-        let frame = frame::encode(&Delta::between(&self.map, map)?);
+        let frame = frame::encode(&MapDelta::between(&self.map, map)?);
         let fits = self.bytes + frame.len() as u64 <= 2 * self.whole_bytes;
         (fits && map.scrub.pass == self.map.scrub.pass).then_some(frame)
     }
