@@ -138,8 +138,8 @@ impl Session {
 
     /// Asks the grid to wait with the round that would expire `oldest`. That is a courtesy of the grid's, so its failure
     /// ends nothing, unless the token has been revoked.
-    pub async fn hold(&self, oldest: Epoch) -> Result<()> {
-        match self.call(|gateway| async move { gateway.hold(oldest).await }).await {
+    pub async fn postpone(&self, oldest: Epoch) -> Result<()> {
+        match self.call(|gateway| async move { gateway.postpone(oldest).await }).await {
             Ok(epoch) => self.client.gateways.saw_epoch(epoch),
             Err(revoked @ Error::Refused(api::Error::Denied(_))) => return Err(revoked),
             Err(_) => {}
