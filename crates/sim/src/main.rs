@@ -41,7 +41,10 @@ fn main() -> ExitCode {
         return if verdict.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     }
     let (mut seeds, mut failed, mut virtual_seconds, mut marks) = (0, 0, 0, gridvault_sim::Marks::new());
+    // The same for two builds just when every message and every write came at the same time in both.
+    let mut trace = 0;
     let mut tally = |outcome: Outcome| {
+        trace ^= outcome.trace_hash;
         if let Err(reason) = outcome.verdict {
             println!("seed {} failed: {reason}", outcome.seed);
             failed += 1;
@@ -58,6 +61,7 @@ fn main() -> ExitCode {
     if args.marks {
         marks.iter().for_each(|(mark, seeds)| println!("{seeds:>7}  {mark}"));
     }
+    println!("trace {trace:016x}");
     println!("{failed} of {seeds} seeds failed; {virtual_seconds} virtual seconds in {:.1?}", began.elapsed());
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
