@@ -16,7 +16,7 @@ use gridvault_wire::{
     leader::{Announce, Locate, Located, Query, Renew, Upload, Write},
 };
 
-use super::{Leader, OPENING_PATIENCE, not_writable, sequencer::Item};
+use super::{Leader, OPENING_PATIENCE, batch::Item, not_writable};
 use crate::context::within;
 
 /// Less than this is verified in under a millisecond, and waking another thread would add a tenth to that or more.
@@ -92,25 +92,30 @@ impl Leader {
             false => self.context.host.compute(|| verify_and_code(uploads)).await,
         };
         let items = items.map_err(Error::from)?;
-        let applied = self.propose(items, pace).await?;
-
-        // R6: a new copy of a damaged block takes the old one's place only now that it is known to be whole.
-        let state = self.state().await?;
-        let mut unsound = BTreeMap::<Address, Option<Location>>::new();
-        for (index, (outcome, copy)) in new.into_iter().zip(applied) {
+        let mut copies = Vec::with_capacity(new.len());
+        for (index, (outcome, copy)) in new.into_iter().zip(self.propose(items, pace).await?) {
             let Receipt { address, domain, subtree, .. } = receipts[index];
             receipts[index] = map.receipt_key.sign(address, domain, subtree, touched_in(outcome)?);
-            if !self.is_sound(&state, &address) {
-                // A batch stores one copy of a block, however many uploads name it.
-                unsound.entry(address).and_modify(|stored| *stored = stored.or(copy)).or_insert(copy);
-            }
+            copies.push((address, copy));
+        }
+        self.heal_with(copies, pace).await?;
+        Ok(receipts)
+    }
+
+    /// R6: a new copy of a damaged block takes the old one's place only once it is acknowledged, and so known to be whole.
+    async fn heal_with(&self, copies: Vec<(Address, Option<Location>)>, pace: Pace) -> Result<(), Fault> {
+        let state = self.state().await?;
+        let mut unsound = BTreeMap::<Address, Option<Location>>::new();
+        for (address, copy) in copies.into_iter().filter(|(address, _)| !self.is_sound(&state, address)) {
+            // A batch stores one copy of a block, however many uploads name it.
+            unsound.entry(address).and_modify(|stored| *stored = stored.or(copy)).or_insert(copy);
         }
         let heal = |(address, copy): (&Address, &Option<Location>)| {
             Some(Item::Record(Record::Healed { address: *address, location: (*copy)? }))
         };
         let outcomes = self.propose(unsound.iter().filter_map(heal).collect(), pace).await?;
         let healed = outcomes.iter().filter(|(outcome, _)| *outcome == Outcome::Done).count() == unsound.len();
-        if healed { Ok(receipts) } else { Err(raced()) }
+        if healed { Ok(()) } else { Err(raced()) }
     }
 
     pub async fn renew(self: Arc<Self>, Renew { mut receipts, .. }: Renew) -> Result<Vec<Receipt>, Fault> {
@@ -157,7 +162,7 @@ impl Leader {
             self.reconciler.first_look().await;
             self.chain_where(|chain| chain.open).await
         };
-        let chain = within(OPENING_PATIENCE, "", ready).await;
+        let chain = tokio::time::timeout(OPENING_PATIENCE, ready).await;
         Ok((self.context.map()?, chain.map_err(|_| not_writable())?.state))
     }
 

@@ -4,15 +4,17 @@
 //! never replaces a peer or ends its own term: it reports what it sees, and is dropped when the map moves on.
 
 mod access;
+mod batch;
 mod blocks;
-mod chores;
 mod lateness;
 mod peers;
+mod pins;
 mod reconciler;
 mod roots;
 mod roster;
 mod round;
 mod sequencer;
+mod wait;
 
 use std::{sync::Arc, time::Duration};
 
@@ -28,14 +30,15 @@ use gridvault_protocol::{
     state::{Recount, State},
 };
 use gridvault_wire::{Fault, peer::Seat};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 
 pub use self::roster::Roster;
 use self::{
     peers::Peers,
+    pins::Pins,
     reconciler::Reconciler,
     round::Rounds,
-    sequencer::{Proposal, Sequencer},
+    sequencer::{Queue, Sequencer},
 };
 use crate::{
     context::{Context, first_where, within},
@@ -58,6 +61,7 @@ pub struct Leader {
     peers: Peers,
     chain: watch::Sender<Option<Chain>>,
     sequencer: Sequencer,
+    pins: Pins,
     reconciler: Reconciler,
     rounds: Arc<Rounds>,
 }
@@ -84,17 +88,18 @@ impl Leader {
         let rounds = before.filter(same).map(|before| before.rounds.clone()).unwrap_or_default();
         let before = before.and_then(Self::chain);
         let tasks = Tasks::new(context.host.clone());
-        let (sequencer, proposals) = Sequencer::new();
+        let (sequencer, queue) = Sequencer::new();
         let peers = Peers::new(context.clone(), &supernode);
-        let (chain, reconciler) = (watch::Sender::new(None), Reconciler::default());
-        let leader = Arc::new(Self { context, tasks, supernode, disk, peers, chain, sequencer, reconciler, rounds });
-        leader.tasks.spawn(leader.clone().lead(before, proposals));
+        let (chain, pins, reconciler) = (watch::Sender::new(None), Pins::default(), Reconciler::default());
+        let leader =
+            Arc::new(Self { context, tasks, supernode, disk, peers, chain, sequencer, pins, reconciler, rounds });
+        leader.tasks.spawn(leader.clone().lead(before, queue));
         leader.tasks.spawn(leader.clone().reconcile());
         leader.tasks.spawn(leader.clone().follow_epochs());
         leader
     }
 
-    async fn lead(self: Arc<Self>, before: Option<Chain>, proposals: mpsc::Receiver<Proposal>) {
+    async fn lead(self: Arc<Self>, before: Option<Chain>, queue: Queue) {
         let (joined, loaded) = tokio::join!(biased; self.peers.join_all(), self.load(before));
         let open = async {
             let (state, first) = loaded?;
@@ -103,7 +108,7 @@ impl Leader {
             self.chain.send_replace(Some(Chain { state: state.clone(), open: true }));
             self.reconciler.wake();
             tracing::debug!(prefix = ?self.supernode.prefix, term = %self.supernode.term, "the term is open");
-            self.sequence(state, proposals).await
+            self.sequence(state, queue).await
         };
         let Err(fault) = open.await;
         self.peers.give_up(&fault);
@@ -179,7 +184,7 @@ impl Leader {
     }
 
     fn report(&self) -> ChainReport {
-        let (chain, (laggards, isolated)) = (self.chain(), self.peers.laggards());
+        let chain = self.chain();
         let condition = match &chain {
             _ if self.peers.is_broken() => Condition::Broken,
             Some(Chain { open: true, .. }) => Condition::Open,
@@ -190,9 +195,9 @@ impl Leader {
             prefix: self.supernode.prefix,
             term: self.supernode.term,
             condition,
-            laggards,
+            laggards: self.peers.laggards(),
             stragglers: self.peers.stragglers(),
-            isolated,
+            isolated: self.peers.is_isolated(),
             contents,
             survey,
         }

@@ -27,13 +27,12 @@ use gridvault_wire::{
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
-use super::lateness::Lateness;
+use super::{lateness::Lateness, wait::Wait};
 use crate::context::Context;
 
 /// A request that has had no answer for this long is sent again.
 const PATIENCE: Duration = Duration::from_secs(8);
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
-/// A peer lags once it is this far behind the ninth to answer, and twice as far as that one took.
 const LAG: Duration = Duration::from_millis(1200);
 const ISOLATED_AFTER: Duration = Duration::from_secs(2);
 
@@ -50,14 +49,6 @@ pub struct Peers {
     confirmations_begun: AtomicU64,
     /// The number of the last round of confirmations that succeeded. One runs at a time, for all who wait.
     confirmed: tokio::sync::Mutex<u64>,
-}
-
-/// The batch, or the joining, that is under way.
-struct Wait {
-    began: Instant,
-    ninth_answer: Option<Instant>,
-    /// When each peer that is still awaited was last seen to make progress.
-    awaited: [Option<Instant>; SLOTS],
 }
 
 impl Peers {
@@ -91,10 +82,10 @@ impl Peers {
         let mut copied = 0;
         while let Joined::Copying { copied_bytes } = self.insist(seat, &Join(seat)).await? {
             if copied_bytes != std::mem::replace(&mut copied, copied_bytes) {
-                self.heard_from(slot, Some(Instant::now()));
+                self.note(|wait| wait.note_progress(slot));
             }
         }
-        self.heard_from(slot, None);
+        self.note(|wait| wait.note_answer(slot));
         self.joined.send_modify(|joined| joined[slot] = true);
         Ok(())
     }
@@ -122,7 +113,7 @@ impl Peers {
         let append = async |request: Append| {
             let slot = usize::from(request.seat.slot);
             self.note_room(slot, self.insist(request.seat, &request).await?.spare_bytes);
-            self.heard_from(slot, None);
+            self.note(|wait| wait.note_answer(slot));
             Ok::<_, Fault>(began.elapsed())
         };
         self.begin_waiting();
@@ -208,25 +199,21 @@ impl Peers {
         self.spare_bytes() == 0
     }
 
-    /// The slots that keep the chain waiting, and whether so many do that the fault may be the leader's own.
-    pub fn laggards(&self) -> (Vec<u8>, bool) {
-        let Some(wait) = &*self.wait.lock() else { return (Vec::new(), false) };
-        let Some(ninth) = wait.ninth_answer else {
-            let patience = self.context.stretched(ISOLATED_AFTER);
-            let moving = wait.awaited.iter().filter(|seen| seen.is_none_or(|seen| seen.elapsed() < patience));
-            return (Vec::new(), moving.count() < QUORUM);
-        };
-        let allowance = self.context.stretched(LAG).max(2 * (ninth - wait.began));
-        let lags =
-            |slot: &u8| wait.awaited[usize::from(*slot)].is_some_and(|seen| seen.max(ninth).elapsed() > allowance);
-        ((0..SLOTS as u8).filter(lags).collect(), false)
+    /// The slots that keep the chain waiting.
+    pub fn laggards(&self) -> Vec<u8> {
+        self.wait.lock().as_ref().map(|wait| wait.laggards(self.context.stretched(LAG))).unwrap_or_default()
+    }
+
+    /// Whether so many do that the fault may be the leader's own.
+    pub fn is_isolated(&self) -> bool {
+        self.wait.lock().as_ref().is_some_and(|wait| wait.lacks_nine(self.context.stretched(ISOLATED_AFTER)))
     }
 
     /// Returns once this leader reaches neither nine peers nor a coordinator, and so would never learn of its successor.
     pub async fn until_cut_off(&self) {
         loop {
             tokio::time::sleep(ISOLATED_AFTER / 8).await;
-            if self.laggards().1 && self.context.coordinator().is_none() {
+            if self.is_isolated() && self.context.coordinator().is_none() {
                 return;
             }
         }
@@ -238,17 +225,10 @@ impl Peers {
     }
 
     fn begin_waiting(&self) {
-        let began = Instant::now();
-        *self.wait.lock() = Some(Wait { began, ninth_answer: None, awaited: [Some(began); SLOTS] });
+        *self.wait.lock() = Some(Wait::new());
     }
 
-    /// `None` if the peer has finished.
-    fn heard_from(&self, slot: usize, progress: Option<Instant>) {
-        if let Some(wait) = &mut *self.wait.lock() {
-            wait.awaited[slot] = progress;
-            if wait.awaited.iter().filter(|awaited| awaited.is_none()).count() >= QUORUM {
-                wait.ninth_answer.get_or_insert_with(Instant::now);
-            }
-        }
+    fn note(&self, change: impl FnOnce(&mut Wait)) {
+        self.wait.lock().as_mut().map(change);
     }
 }

@@ -1,7 +1,8 @@
 //! A leader's part in collection: entering epochs, and working through the levels of a round.
 
+mod exchange;
+
 use std::{
-    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -9,11 +10,9 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream};
 use gridvault_block::{Address, Epoch};
 use gridvault_protocol::{
     manifest::Record,
-    map::{self, NodeId},
     prefix::Prefix,
     region::Region,
     round::{Changes, Phase, Round, Sending, add_children, sum},
@@ -22,18 +21,16 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     peer::Urgency,
-    round::{Conclude, Conclusion, Level, Pull, Pulled, Step},
+    round::{Conclude, Conclusion, Level, Step},
 };
 use parking_lot::Mutex;
-use tokio::time::Instant;
 
-use super::{Leader, Roster};
+use super::Leader;
 use crate::context::within;
 
+const ADVANCE_AGAIN_AFTER: Duration = Duration::from_millis(200);
 const CHANGES_PER_MESSAGE: usize = 1 << 15;
 const PARENTS_AT_ONCE: usize = 2048;
-const PULLS_AT_ONCE: usize = 16;
-const PULL_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(5);
 /// A round can take as much memory as the index, and its epoch lasts for hours. So it is forgotten this long after its
 /// verdict. Should a straggler need it after all, the coordinator has everyone run it again.
@@ -75,7 +72,7 @@ impl Leader {
             if self.frozen(epoch).await.is_ok() {
                 self.reconciler.wake();
             } else {
-                tokio::time::sleep(Duration::from_millis(200)).await;
+                tokio::time::sleep(ADVANCE_AGAIN_AFTER).await;
             }
         }
     }
@@ -183,85 +180,5 @@ impl Leader {
         let result;
         (result, *round) = self.context.host.compute(move || (work(&mut lent), lent)).await;
         result
-    }
-
-    /// All that `senders` sent to this supernode in `level`.
-    ///
-    /// In a growing grid some sender always has a new leader, so what has come is kept while that one replays its part.
-    async fn receive(&self, epoch: Epoch, level: u32, senders: &Region) -> Result<Changes, Fault> {
-        let (began, prefix, mut received) = (Instant::now(), self.supernode.prefix, Changes::new());
-        let mut unheard: Vec<_> = senders.supernodes(&*self.context.map()?).iter().map(|it| it.prefix).collect();
-        loop {
-            let pulls = self.leaders_by_node(&std::mem::take(&mut unheard))?;
-            let pull = async |(node, leaders): (NodeId, Vec<map::Leader>)| {
-                let mut pull = Pull { leaders, epoch, level, prefix, skip: 0 };
-                (self.pull_from(node, &mut pull).await, pull.leaders)
-            };
-            let mut pulls = stream::iter(pulls).map(pull).buffer_unordered(PULLS_AT_ONCE);
-            while let Some((pulled, leaders)) = pulls.next().await {
-                match pulled {
-                    Ok(changes) => received.extend(changes),
-                    Err(fault) if began.elapsed() > PATIENCE / 2 => return Err(fault),
-                    Err(_) => unheard.extend(leaders.iter().map(|leader| leader.prefix)),
-                }
-            }
-            if unheard.is_empty() {
-                return Ok(received);
-            }
-            tokio::time::sleep(PULL_AGAIN_AFTER).await;
-        }
-    }
-
-    /// The leaders of these supernodes, or of what they have split into.
-    fn leaders_by_node(&self, supernodes: &[Prefix]) -> Result<Vec<(NodeId, Vec<map::Leader>)>, Fault> {
-        let (map, mut by_node) = (self.context.map()?, BTreeMap::<_, Vec<_>>::new());
-        // A rebuilt map has undone a split, and the parent's changes would be counted in part twice.
-        if supernodes.iter().any(|prefix| map.heirs(*prefix).next().is_none()) {
-            return Err(Fault::Misdirected);
-        }
-        for heir in supernodes.iter().flat_map(|prefix| map.heirs(*prefix)) {
-            let (node, leader) = heir.leader().ok_or(Fault::Misdirected)?;
-            by_node.entry(node).or_default().push(leader);
-        }
-        let mut by_node: Vec<_> = by_node.into_iter().collect();
-        // Or every leader in the grid would begin with the same few nodes.
-        let first = self.context.host.random() as usize % by_node.len().max(1);
-        by_node.rotate_left(first);
-        Ok(by_node)
-    }
-
-    async fn pull_from(&self, node: NodeId, pull: &mut Pull) -> Result<Vec<(Address, u64)>, Fault> {
-        let mut changes = Vec::new();
-        loop {
-            let pulled = self.context.ask(node, &*pull, PATIENCE).await?;
-            if pulled.more && pulled.changes.is_empty() {
-                return Err(Fault::Malformed("it promises more changes, and has none".into()));
-            }
-            changes.extend(pulled.changes);
-            if !pulled.more {
-                return Ok(changes);
-            }
-            pull.skip = changes.len() as u64;
-        }
-    }
-}
-
-impl Roster {
-    pub fn pull(&self, Pull { leaders, epoch, level, prefix, skip }: Pull) -> Result<Pulled, Fault> {
-        let sent_by = |leader| {
-            let sent = self.get(leader)?.rounds.sent(epoch, level as usize);
-            sent.ok_or_else(|| Fault::NotNow("a new leader has yet to replay its part of the round".into()))
-        };
-        let sent = leaders.into_iter().map(sent_by).collect::<Result<Vec<_>, _>>()?;
-        let mut skip = skip as usize;
-        let shares = sent.iter().flat_map(|sent| {
-            let rest = &sent[sent.partition_point(|(address, _)| address < prefix.addresses().start())..];
-            let share = &rest[..rest.partition_point(|(address, _)| prefix.contains(address))];
-            let skipped = skip.min(share.len());
-            skip -= skipped;
-            &share[skipped..]
-        });
-        let mut theirs = shares.copied();
-        Ok(Pulled { changes: theirs.by_ref().take(CHANGES_PER_MESSAGE).collect(), more: theirs.next().is_some() })
     }
 }

@@ -1,0 +1,140 @@
+//! Putting one batch together: what goes into it, whether the disks have room, and where its blocks come to lie.
+
+use std::collections::BTreeSet;
+
+use gridvault_block::{Address, Epoch, Origin};
+use gridvault_protocol::{
+    SLOTS,
+    chores::container_length,
+    coding::Coded,
+    manifest::{ContainerId, Location, MAX_CONTAINER_BLOCKS, Record, Shape},
+    state::State,
+};
+use gridvault_wire::peer::Fragments;
+
+use super::Leader;
+
+const MAX_BATCH_BYTES: usize = 8 << 20;
+/// A batch this large gains little by waiting for the beat.
+const WORTHWHILE_BYTES: usize = 4 << 20;
+/// A record costs a leader about as much time as this many bytes of a block. Without it, a batch of tiny blocks would
+/// take a second.
+const RECORD_WEIGHT: usize = 1024;
+/// A block's record is no longer than this, besides its children.
+const BLOCK_RECORD_BYTES: u64 = 128;
+
+pub enum Item {
+    Record(Record),
+    /// Becomes a touch if the block is stored by the time that its turn comes.
+    Block {
+        address: Address,
+        shape: Shape,
+        oldest_receipt: Option<Epoch>,
+        coded: Coded,
+        origin: Origin,
+    },
+}
+
+impl Item {
+    /// Roughly what it adds to a batch, before coding.
+    pub fn weight(&self) -> usize {
+        RECORD_WEIGHT
+            + match self {
+                Self::Block { shape, coded, .. } => coded.payload.packed_bytes as usize + 32 * shape.children().len(),
+                Self::Record(Record::Root { request, .. }) => {
+                    request.key.as_str().len() + request.retain.as_ref().map_or(0, |retention| retention.metadata.len())
+                }
+                Self::Record(Record::Verdict { tallies, .. }) => 64 * tallies.len(),
+                Self::Record(Record::Rewrite { copies, .. } | Record::Lost(copies) | Record::Whole(copies)) => {
+                    64 * copies.len()
+                }
+                Self::Record(_) => 0,
+            }
+    }
+
+    /// The room that it needs on each disk. All may pass through the journal, and a record calls for headroom too.
+    fn disk_bytes(&self) -> u64 {
+        let Self::Block { shape, coded, .. } = self else { return 0 };
+        2 * u64::from(coded.payload.fragment_bytes()) + 3 * (BLOCK_RECORD_BYTES + 32 * shape.children().len() as u64)
+    }
+}
+
+#[derive(Default)]
+pub struct Batch {
+    pub weight: usize,
+    records: Vec<Record>,
+    blocks: Vec<(Location, Coded)>,
+    addresses: BTreeSet<Address>,
+    disk_bytes: u64,
+}
+
+impl Batch {
+    pub fn is_complete(&self) -> bool {
+        // A block that followed a `Close` in its batch would open the same container again.
+        self.weight >= MAX_BATCH_BYTES || matches!(self.records.last(), Some(Record::Close))
+    }
+
+    pub fn is_worthwhile(&self) -> bool {
+        self.weight >= WORTHWHILE_BYTES
+    }
+
+    /// Its records, and each slot's fragments if it has blocks.
+    pub fn into_parts(self) -> (Vec<Record>, Option<[Fragments; SLOTS]>) {
+        let fragments = self.blocks.first().map(|&(Location { container, offset, .. }, _)| {
+            std::array::from_fn(|slot| {
+                let fragments: Vec<_> = self.blocks.iter().map(|(_, coded)| coded.fragment(slot)).collect();
+                Fragments { container, offset, bytes: fragments.concat().into() }
+            })
+        });
+        (self.records, fragments)
+    }
+}
+
+impl Leader {
+    /// R13: thousands of blocks may have been let in before a disk said that it was nearly full.
+    pub(super) fn find_room(&self, batch: &mut Batch, state: &State, items: &[Item]) -> bool {
+        let disk_bytes = batch.disk_bytes + items.iter().map(Item::disk_bytes).sum::<u64>();
+        let is_new = |item: &Item| matches!(item, Item::Block { address, .. } if !self.is_sound(state, address));
+        // Every leader on a disk is told the same figure, and all send on the same beat.
+        let sharers =
+            self.context.map().map_or(1, |map| (map.supernodes.len() * SLOTS).div_ceil(map.nodes.len().max(1)));
+        let share = self.peers.spare_bytes() / if batch.disk_bytes == 0 { 1 } else { sharers.max(1) as u64 };
+        if disk_bytes > share {
+            return !items.iter().any(is_new);
+        }
+        batch.disk_bytes = disk_bytes;
+        true
+    }
+
+    /// Adds one record, and returns where the item's fragments go if they are needed.
+    pub(super) fn add(&self, batch: &mut Batch, state: &State, item: Item) -> Option<Location> {
+        let (record, location) = match item {
+            Item::Record(record) => (record, None),
+            Item::Block { address, oldest_receipt, .. }
+                if self.is_sound(state, &address) || !batch.addresses.insert(address) =>
+            {
+                (Record::Touch { address, oldest_receipt }, None)
+            }
+            Item::Block { address, shape, oldest_receipt, coded, origin } => {
+                let (container, offset) = match batch.blocks.last() {
+                    Some((last, _)) => (last.container, last.end()),
+                    None => self.place(state),
+                };
+                let location = Location { container, offset, payload: coded.payload, origin };
+                batch.blocks.push((location, coded));
+                (Record::Block { address, shape, location, oldest_receipt }, Some(location))
+            }
+        };
+        batch.records.push(record);
+        location
+    }
+
+    /// Where a batch's first block goes. All its blocks go into one container.
+    fn place(&self, state: &State) -> (ContainerId, u32) {
+        let limit = self.context.map().map_or(0, |map| container_length(&map.settings));
+        match state.index.open() {
+            Some((id, open)) if open.length < limit && open.blocks < MAX_CONTAINER_BLOCKS => (id, open.length),
+            _ => (self.pins.new_container(self.supernode.term), 0),
+        }
+    }
+}

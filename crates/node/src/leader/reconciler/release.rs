@@ -1,0 +1,83 @@
+//! Telling holders what they may delete (R11). They ask, in `peer/sweep.rs`, and are nudged when there is cause to.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use futures::future::join_all;
+use gridvault_protocol::{SLOTS, manifest::ContainerId, map::Supernode, state::State, survey::Holdings};
+use gridvault_wire::{
+    Fault,
+    leader::{AskRelease, Release},
+    peer::Sweep,
+};
+
+use super::SHORT_REST;
+use crate::{
+    context::within,
+    gather::{is_owner, seats},
+    leader::{Chain, Leader, OPENING_PATIENCE},
+};
+
+impl Leader {
+    pub async fn release(self: Arc<Self>, request: AskRelease) -> Result<Release, Fault> {
+        let AskRelease { term, map_version, holder, chain, files, .. } = request;
+        within(OPENING_PATIENCE, "the map", self.context.map_where(|map| map.version >= map_version)).await?;
+        let supernode = self.in_map().ok().filter(|supernode| supernode.term == term).ok_or(Fault::Fenced)?;
+        // A rebuilt map may have taken a rescue back, and the next may keep a batch that this leader's state lacks.
+        if self.supernode.predecessor.is_none() && supernode.start != self.supernode.start {
+            return Err(Fault::Fenced);
+        }
+        // In this order: a container is unpinned only after the state that names it has been published.
+        let pinned = self.pins.pinned();
+        let Chain { state, open } = within(OPENING_PATIENCE, "the leader", self.chain_where(|_| true)).await?;
+        let caught_up = self.reconciler.survey().filter(|survey| !survey.mending).map(|survey| survey.caught_up);
+
+        let mut ask_again = false;
+        let release = |&(id, slot): &(ContainerId, u8)| {
+            let Some(holders) = supernode.slots.get(usize::from(slot)) else { return false };
+            if id.term > term || pinned.contains(&id) {
+                return false;
+            }
+            if !state.index.containers().contains_key(&id) {
+                return true;
+            }
+            if holders.holders().any(|counted_on| counted_on == holder) {
+                return false;
+            }
+            // That the map has dropped this holder is not enough: this leader must have seen the owner's copy.
+            let replaced = caught_up.is_some_and(|caught_up| caught_up[usize::from(slot)]);
+            ask_again |= !replaced;
+            replaced
+        };
+        let files = files.iter().map(release).collect();
+        // Once the term is open all 12 owners have the log, under this very prefix, but perhaps not its checkpoint.
+        let safe = open && self.reconciler.logs_whole.load(Relaxed);
+        let spare_log = chain != supernode.prefix || supernode.slots.iter().all(|slot| slot.owner != holder);
+        Ok(Release { files, log: spare_log && safe, ask_again: ask_again || (spare_log && !safe) })
+    }
+
+    /// Tells those that have files which the chain no longer names. Returns whether any of those is ours alone.
+    pub(super) async fn nudge_holders(
+        &self,
+        state: &State,
+        supernode: &Supernode,
+        holdings: &[Holdings; SLOTS],
+    ) -> bool {
+        let (pinned, now) = (self.pins.pinned(), self.chain());
+        let state = now.as_ref().map_or(state, |chain| &chain.state);
+        let (mut nudges, mut unswept) = (Vec::new(), false);
+        for seat in seats(supernode) {
+            let slot = &holdings[usize::from(seat.slot)];
+            let former = slot.formers.iter().find(|(holder, _)| *holder == seat.holder).map(|(_, inventory)| inventory);
+            let inventory = if is_owner(supernode, &seat) { slot.answering() } else { former };
+            let Some(inventory) = inventory else { continue };
+            let needed = |id: &ContainerId| pinned.contains(id) || state.index.containers().contains_key(id);
+            let spare: Vec<_> = inventory.containers.iter().filter(|(id, _)| !needed(id)).collect();
+            unswept |= is_owner(supernode, &seat) && spare.iter().any(|(_, held)| !held.shared);
+            if !spare.is_empty() {
+                nudges.push(async move { self.context.ask(seat.holder.node, &Sweep(seat), SHORT_REST).await });
+            }
+        }
+        join_all(nudges).await;
+        unswept
+    }
+}
