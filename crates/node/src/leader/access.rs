@@ -23,7 +23,7 @@ impl Leader {
     pub async fn issue(self: Arc<Self>, Issue { token, deed, .. }: Issue) -> Result<Grant, Fault> {
         self.is_office()?;
         let ((_, state), map) = (self.ready_for_writers().await?, self.context.map()?);
-        let bearer = state.roots.tokens.named(&token.name).map(|issued| issued.grant.serial);
+        let bearer = state.tokens.named(&token.name).map(|issued| issued.grant.serial);
         let revoked = bearer.filter(|serial| map.access.revoked.contains(serial));
         match self.record(Record::Issue { token: token.into(), revoked, deed: deed.into() }).await? {
             Outcome::Issued(grant) => Ok(*grant),
@@ -37,8 +37,8 @@ impl Leader {
         let (state, map) = (self.confirmed_state().await?, self.context.map()?);
         let told = |issued: &Issued| Issued { revoked: map.access.admits(&issued.grant).is_err(), ..issued.clone() };
         Ok(match name {
-            Some(name) => state.roots.tokens.named(&name).map(told).into_iter().collect(),
-            None => state.roots.tokens.all().map(told).collect(),
+            Some(name) => state.tokens.named(&name).map(told).into_iter().collect(),
+            None => state.tokens.all().map(told).collect(),
         })
     }
 

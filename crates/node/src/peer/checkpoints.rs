@@ -14,13 +14,13 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    peer::{AskBases, CheckLog, CheckpointStep, Checkpointing, ReadLog, ReadRun, Seat, Urgency},
+    peer::{AskBases, CheckpointStep, Checkpointing, ReadLog, ReadRun, Seat, Urgency},
 };
 
 use super::{
     Peer,
     catch_up::PATIENCE,
-    log::{Log, log_file, run_file, run_reader},
+    log::{Log, log_file, run_file},
     replica::Replica,
     supernode_of,
 };
@@ -64,34 +64,9 @@ impl Peer {
                     self.rebase(&replica, seat, Log::after(Some(checkpoint))).await?;
                 }
                 // The space is not free while the journal has a copy of what was trimmed.
-                self.store.settle(log_file(seat.prefix)).await
+                self.store.purge(log_file(seat.prefix)).await
             }
         }
-    }
-
-    pub async fn check_log(self: Arc<Self>, CheckLog(seat): CheckLog) -> Result<(), Fault> {
-        let host = self.context.host.clone();
-        // Fetching a large checkpoint may outlast the request.
-        let check = async move {
-            let (replica, pass) = (self.known_replica(seat.prefix)?, self.scrub_pass());
-            let _alone = replica.checking.try_lock().map_err(|_| Fault::NotNow("it is still being checked".into()))?;
-            self.complete_base(&replica, seat, Some(Urgency::High)).await?;
-            let log = replica.log();
-            for run in log.runs() {
-                let mut checking = run.check();
-                while !checking.is_done() {
-                    self.context.budget.spend(checking.next_bytes(), Urgency::Normal).await;
-                    let check = move |_: &Log, volume: &Volume| checking.step(&run_reader(volume, seat.prefix));
-                    checking = self.read_or_drop(&replica, seat, &log, check).await?;
-                }
-            }
-            self.context.budget.spend(log.bytes() as usize, Urgency::Normal).await;
-            self.read_or_drop(&replica, seat, &log, move |log, volume| log.verify(volume, seat.prefix)).await?;
-            replica.check_joined(seat.term)?;
-            replica.notes.lock().checked = Some(pass);
-            Ok(())
-        };
-        host.detach(check).await
     }
 
     /// Sees to it that the log follows a checkpoint which is all here. Batches are taken meanwhile.

@@ -61,8 +61,8 @@ impl Fills {
     }
 }
 
-/// The file as it is being put together.
-struct Draft {
+/// The file as it is being put together, in memory.
+struct Image {
     slot: usize,
     wanted: Vec<Wanted>,
     bytes: Vec<u8>,
@@ -74,7 +74,7 @@ struct Draft {
     silent: BTreeSet<Holder>,
 }
 
-impl Draft {
+impl Image {
     /// Starts from all that this disk has.
     fn from_disk(volume: &Volume, Fill { seat, container, length, wanted, .. }: Fill) -> Self {
         // Bytes that nobody asked for stay too: a block may have been healed into them since the leader looked.
@@ -90,14 +90,14 @@ impl Draft {
             fragment.is_some_and(|fragment| from.payload.verifies(slot, fragment))
         };
         let missing = (0..wanted.len()).filter(|&index| !present(&wanted[index])).collect();
-        let mut draft = Self { slot, wanted, bytes, missing, changed, in_doubt: false, silent: BTreeSet::new() };
+        let mut image = Self { slot, wanted, bytes, missing, changed, in_doubt: false, silent: BTreeSet::new() };
 
-        if draft.wanted.iter().any(|wanted| wanted.from.container != container) {
-            let missing = std::mem::take(&mut draft.missing);
-            let sources: Vec<_> = missing.iter().map(|&index| draft.wanted[index].from).collect();
-            draft.missing = draft.take(&missing, read_fragments(volume, seat.prefix, seat.slot, &sources));
+        if image.wanted.iter().any(|wanted| wanted.from.container != container) {
+            let missing = std::mem::take(&mut image.missing);
+            let sources: Vec<_> = missing.iter().map(|&index| image.wanted[index].from).collect();
+            image.missing = image.take(&missing, read_fragments(volume, seat.prefix, seat.slot, &sources));
         }
-        draft
+        image
     }
 
     /// Puts in the fragments that verify, and returns the indexes that are still missing.
@@ -143,8 +143,8 @@ impl Peer {
 
         let old = container_file(&self.store.volume, seat.prefix, container, seat.slot);
         let was_there = old.and_then(|file| self.store.volume.length(file)) >= Some(length.into());
-        let mut draft = self.store.run(move |volume| Ok(Draft::from_disk(volume, request))).await?;
-        let was_rotten = was_there && draft.missing.iter().any(|&index| !draft.wanted[index].damaged);
+        let mut image = self.store.run(move |volume| Ok(Image::from_disk(volume, request))).await?;
+        let was_rotten = was_there && image.missing.iter().any(|&index| !image.wanted[index].damaged);
         if was_rotten {
             tracing::warn!(chain = ?seat.prefix, ?container, disk = self.store.disk.label(), "mending rotten fragments");
             gridvault_protocol::mark("a rotten fragment");
@@ -153,15 +153,15 @@ impl Peer {
 
         let mut unreadable = Vec::new();
         let mut formers: Vec<_> = seats(&supernode).filter(|other| other.slot == seat.slot && *other != seat).collect();
-        while !draft.missing.is_empty() {
-            let step = draft.step();
-            let step = self.copy_from_formers(&mut draft, step, &mut formers, urgency).await;
-            unreadable.extend(self.decode(&mut draft, &step, &seat, urgency).await?);
+        while !image.missing.is_empty() {
+            let step = image.step();
+            let step = self.copy_from_formers(&mut image, step, &mut formers, urgency).await;
+            unreadable.extend(self.decode(&mut image, &step, &seat, urgency).await?);
         }
 
-        if unreadable.iter().all(|&index| draft.wanted[index].damaged) {
-            if draft.changed {
-                self.install(&seat, container, draft.bytes).await?;
+        if unreadable.iter().all(|&index| image.wanted[index].damaged) {
+            if image.changed {
+                self.install(&seat, container, image.bytes).await?;
             }
             match unreadable[..] {
                 [] => self.checks.note(&seat, container, pass),
@@ -171,14 +171,14 @@ impl Peer {
         Ok(Filled {
             unreadable: unreadable.into_iter().map(|index| index as u32).collect(),
             was_rotten,
-            in_doubt: draft.in_doubt,
+            in_doubt: image.in_doubt,
         })
     }
 
     /// Returns what is still missing. A former that fails to answer is not asked again.
     async fn copy_from_formers(
         &self,
-        draft: &mut Draft,
+        image: &mut Image,
         mut missing: Vec<usize>,
         formers: &mut Vec<Seat>,
         urgency: Urgency,
@@ -187,9 +187,9 @@ impl Peer {
             if missing.is_empty() || self.context.shunned.contains(former.holder.node) {
                 continue;
             }
-            let locations = missing.iter().map(|&index| draft.wanted[index].from).collect();
+            let locations = missing.iter().map(|&index| image.wanted[index].from).collect();
             match gather::copy_or_shun(&self.context, former, locations, urgency).await {
-                Some(fragments) => missing = draft.take(&missing, fragments),
+                Some(fragments) => missing = image.take(&missing, fragments),
                 None => formers.retain(|other| *other != former),
             }
         }
@@ -199,7 +199,7 @@ impl Peer {
     /// Returns what cannot be decoded. Fails if, for a sound block, that might only be because of a silent owner.
     async fn decode(
         &self,
-        draft: &mut Draft,
+        image: &mut Image,
         missing: &[usize],
         seat: &Seat,
         urgency: Urgency,
@@ -207,27 +207,27 @@ impl Peer {
         if missing.is_empty() {
             return Ok(Vec::new());
         }
-        let locations: Vec<_> = missing.iter().map(|&index| draft.wanted[index].from).collect();
+        let locations: Vec<_> = missing.iter().map(|&index| image.wanted[index].from).collect();
         let bytes = locations.iter().map(|location| location.payload.packed_bytes as usize).sum();
         self.context.budget.spend(bytes, urgency).await;
         let mut supernode: Supernode = self.claim(seat).await?;
-        supernode.slots.iter_mut().for_each(|slot| slot.formers.retain(|former| !draft.silent.contains(former)));
+        supernode.slots.iter_mut().for_each(|slot| slot.formers.retain(|former| !image.silent.contains(former)));
         let blocks = gather(&self.context, &supernode, &locations, Purpose::Background(urgency)).await;
 
         for (block, &index) in blocks.iter().zip(missing) {
             let Err(shortfall) = block else { continue };
-            draft.silent.extend(shortfall.silent.iter().map(|seat| seat.holder));
+            image.silent.extend(shortfall.silent.iter().map(|seat| seat.holder));
             let in_doubt = shortfall.might_be_met(|seat| is_owner(&supernode, seat));
             // A damaged block must not hold the sound ones up: a dead owner's stand-in may be waiting for them.
-            if in_doubt && !draft.wanted[index].damaged {
+            if in_doubt && !image.wanted[index].damaged {
                 return Err(Fault::NotNow("too few of the other owners answered".into()));
             }
-            draft.in_doubt |= in_doubt;
+            image.in_doubt |= in_doubt;
         }
-        let slot = draft.slot;
+        let slot = image.slot;
         let recode = move |packed| Bytes::copy_from_slice(Coded::new(&packed).fragment(slot));
         let recode_all = move || blocks.into_iter().map(|block| block.ok().map(recode)).collect::<Vec<_>>();
-        Ok(draft.take(missing, self.context.host.compute(recode_all).await))
+        Ok(image.take(missing, self.context.host.compute(recode_all).await))
     }
 
     async fn install(&self, seat: &Seat, container: ContainerId, bytes: Vec<u8>) -> Result<(), Fault> {

@@ -36,9 +36,9 @@ impl Default for Restores {
 }
 
 /// The stretches of one file that are wanted, in order, each with its place in the request.
-type Wanted = Vec<(usize, Range<u64>)>;
+type Stretches = Vec<(usize, Range<u64>)>;
 
-fn by_file(volume: &Volume, spans: &[FragmentSpan]) -> Vec<(FileName, Wanted)> {
+fn by_file(volume: &Volume, spans: &[FragmentSpan]) -> Vec<(FileName, Stretches)> {
     let mut order: Vec<_> = spans.iter().enumerate().collect();
     order.sort_unstable_by_key(|(_, span)| *span);
     let file_of = |span: &FragmentSpan| (span.prefix, span.container, span.slot);
@@ -53,7 +53,7 @@ fn by_file(volume: &Volume, spans: &[FragmentSpan]) -> Vec<(FileName, Wanted)> {
 }
 
 /// Groups the spans that touch, and gives the stretch that each group covers.
-fn groups(wanted: &Wanted) -> impl Iterator<Item = (Range<u64>, &[(usize, Range<u64>)])> {
+fn groups(wanted: &Stretches) -> impl Iterator<Item = (Range<u64>, &[(usize, Range<u64>)])> {
     wanted.chunk_by(|(_, a), (_, b)| b.start <= a.end).map(|group| {
         let start = group[0].1.start;
         (start..group.iter().map(|(_, range)| range.end).fold(start, u64::max), group)

@@ -11,6 +11,7 @@ mod finder;
 pub mod fragments;
 pub mod log;
 pub mod replica;
+mod rot;
 mod saved_map;
 mod states;
 mod sweep;

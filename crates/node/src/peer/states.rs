@@ -1,13 +1,10 @@
 //! What the leader on a disk reads from it: the state at a term's start, and the makings of the next checkpoint.
-//!
-//! A file that cannot be read has rotted. The disk then drops the log and leaves the term, and copies the log anew.
 
-use std::{io, sync::Arc};
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_protocol::{
     checkpoint::{Checkpoint, Delta, Reader, Writer},
-    frame::Corrupt,
     map::Position,
     state::State,
 };
@@ -24,7 +21,7 @@ use crate::store::Volume;
 const PARTS_AT_ONCE: usize = 8;
 
 /// The run that a leader is writing, and the log from which it began.
-pub struct Draft {
+pub struct NewRun {
     pub run: u64,
     log: Log,
     writer: Option<Writer>,
@@ -69,7 +66,7 @@ impl Peer {
         Ok(state)
     }
 
-    pub async fn begin_checkpoint(&self, seat: Seat, state: State, thorough: bool) -> Result<Draft, Fault> {
+    pub async fn begin_checkpoint(&self, seat: Seat, state: State, thorough: bool) -> Result<NewRun, Fault> {
         let (replica, run) = (self.known_replica(seat.prefix)?, self.context.host.random());
         let log = replica.log().through(state.position).ok_or(Fault::Misdirected)?;
         let begin = move |log: &Log, volume: &Volume| {
@@ -84,64 +81,15 @@ impl Peer {
             Ok(Writer::new(run, state, last, kept, delta))
         };
         let writer = Some(self.read_or_drop(&replica, seat, &log, begin).await?);
-        Ok(Draft { run, log, writer })
+        Ok(NewRun { run, log, writer })
     }
 
-    pub async fn next_piece(&self, seat: Seat, draft: &mut Draft) -> Result<(Vec<u8>, Option<Checkpoint>), Fault> {
-        let (replica, mut writer) = (self.known_replica(seat.prefix)?, draft.writer.take().ok_or(Fault::Misdirected)?);
+    pub async fn next_piece(&self, seat: Seat, new_run: &mut NewRun) -> Result<(Vec<u8>, Option<Checkpoint>), Fault> {
+        let (replica, mut writer) =
+            (self.known_replica(seat.prefix)?, new_run.writer.take().ok_or(Fault::Misdirected)?);
         let write = move |_: &Log, volume: &Volume| Ok((writer.piece(&run_reader(volume, seat.prefix))?, Some(writer)));
         let piece;
-        (piece, draft.writer) = self.read_or_drop(&replica, seat, &draft.log, write).await?;
+        (piece, new_run.writer) = self.read_or_drop(&replica, seat, &new_run.log, write).await?;
         Ok(piece)
     }
-
-    /// Reads a log without holding its pen.
-    pub(super) async fn read_or_drop<T: Send + 'static>(
-        &self,
-        replica: &Replica,
-        seat: Seat,
-        log: &Log,
-        read: impl FnOnce(&Log, &Volume) -> io::Result<T> + Send + 'static,
-    ) -> Result<T, Fault> {
-        replica.check_joined(seat.term)?;
-        let copy = log.clone();
-        let outcome = self.store.run(move |volume| Ok(read(&copy, volume))).await?;
-        self.unless_rotten(replica, seat, log, outcome).await
-    }
-
-    /// If reading `log` has failed though nobody has rewritten the file, it has rotted.
-    pub(super) async fn unless_rotten<T>(
-        &self,
-        replica: &Replica,
-        seat: Seat,
-        log: &Log,
-        outcome: io::Result<T>,
-    ) -> Result<T, Fault> {
-        match outcome {
-            Ok(value) => return Ok(value),
-            Err(error) if is_for_want_of_resources(&error) => return Err(Fault::NotNow(error.to_string())),
-            Err(_) => {}
-        }
-        let _pen = replica.pen.lock().await;
-        replica.check_joined(seat.term)?;
-        if replica.notes.lock().log.base != log.base {
-            return Err(Fault::NotNow("the log was trimmed while it was being read".into()));
-        }
-        Err(self.drop_rotten_log(replica).await)
-    }
-
-    /// Leaves the term. On joining the next, the disk copies the log from another peer.
-    pub(super) async fn drop_rotten_log(&self, replica: &Replica) -> Fault {
-        tracing::warn!(chain = ?replica.chain, disk = self.store.disk.label(), "dropping a log that has rotted");
-        gridvault_protocol::mark("a rotten log");
-        replica.notes.lock().has_rotted = true;
-        self.restart_log(replica, None).await.err().unwrap_or_else(|| Fault::Disk(Corrupt.to_string()))
-    }
-}
-
-/// Such an error says nothing about the file, and may strike all twelve peers at once.
-fn is_for_want_of_resources(error: &io::Error) -> bool {
-    const TOO_MANY_OPEN_FILES: [i32; 2] = [23, 24];
-    error.kind() == io::ErrorKind::OutOfMemory
-        || error.raw_os_error().is_some_and(|code| TOO_MANY_OPEN_FILES.contains(&code))
 }

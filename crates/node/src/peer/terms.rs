@@ -25,7 +25,7 @@ use super::{
 use crate::{
     context::within,
     gather::seats,
-    store::{ChainFile, Edit, FileName, Slab, Volume},
+    store::{ChainFile, Edit, FileName, Slab},
 };
 
 const CLOSING_POLL: Duration = Duration::from_millis(3);
@@ -189,27 +189,6 @@ impl Peer {
         }
         self.drop_rotten_end(&replica, end).await?;
         self.catch_up(&replica, holder, end, &sources).await
-    }
-
-    /// If no other disk has that batch, a term could never be ended there, and would be tried for ever.
-    async fn drop_rotten_end(&self, replica: &Replica, end: Position) -> Result<(), Fault> {
-        let (log, chain) = (replica.log(), replica.chain);
-        let Some(before) = log.latest().nth(1).filter(|_| log.last() == end) else { return Ok(()) };
-        let Some(span) = log.span(before, end, u64::MAX) else { return Ok(()) };
-        let read = move |volume: &Volume| {
-            let bytes = volume.read(log_file(chain), span.start, (span.end - span.start) as usize);
-            Ok(bytes.is_ok_and(|bytes| frame::take_body(&mut &bytes[..]).is_err()))
-        };
-        if self.store.run(read).await?
-            && let Some(log) = log.through(before)
-        {
-            gridvault_protocol::mark("a rotten last batch");
-            self.store.commit(vec![Edit::SetLength { name: log_file(chain), length: log.bytes() }]).await?;
-            replica.forget_finds();
-            let mut notes = replica.notes.lock();
-            (notes.log, notes.sealed) = (log, None);
-        }
-        Ok(())
     }
 
     fn room(&self) -> Room {

@@ -77,6 +77,10 @@ impl Volume {
         self.sizes.lock().lengths.keys().copied().collect()
     }
 
+    pub fn drafts(&self) -> impl Iterator<Item = FileName> + use<> {
+        self.names().into_iter().filter(|name| matches!(name, FileName::Draft(_)))
+    }
+
     /// The files that are kept under a chain, with their lengths.
     pub fn files_of(&self, chain: Prefix) -> Vec<(ChainFile, u64)> {
         let sizes = self.sizes.lock();
@@ -165,8 +169,7 @@ impl Volume {
         space.free_bytes.saturating_sub(space.total_bytes.min(8 << 30) / share)
     }
 
-    /// Succeeds if a write and all others under way fit in that room. A write must be refused before it fails: a failed
-    /// disk deletes nothing, and never has room again.
+    /// Succeeds if a write and all others under way fit in that room.
     pub fn book(self: &Arc<Self>, bytes: u64, share: u64) -> Result<Booking, Booking> {
         let booked = self.booked_bytes.fetch_add(bytes, Relaxed) + bytes;
         let booking = Booking { volume: self.clone(), bytes, is_alone: booked == bytes };

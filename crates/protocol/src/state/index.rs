@@ -2,49 +2,15 @@
 
 use std::{collections::BTreeMap, ops::RangeBounds};
 
-use gridvault_block::{Address, Origin};
+use gridvault_block::Address;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Calendar, Entry, Outcome, Shards, filtered, table::Table};
+use super::{Calendar, Container, Entry, Outcome, Recount, Shards, filtered, sums::Sums, table::Table};
 use crate::{
     manifest::{ContainerId, Location, Shape, Tally, rewritten},
     prefix::Prefix,
 };
-
-/// Sizes are those of one peer's file.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Container {
-    /// A peer whose file is this long has a fragment of each of its blocks that is not damaged.
-    pub length: u32,
-    pub live_bytes: u32,
-    pub blocks: u32,
-    /// The least and the greatest origin of the blocks that have been put in it.
-    pub first_origin: Origin,
-    pub last_origin: Origin,
-}
-
-impl Container {
-    fn admit(&mut self, Location { payload, origin, .. }: Location) {
-        (self.first_origin, self.last_origin) = match self.blocks {
-            0 => (origin, origin),
-            _ => (self.first_origin.min(origin), self.last_origin.max(origin)),
-        };
-        self.blocks = self.blocks.saturating_add(1);
-        self.live_bytes = self.live_bytes.saturating_add(payload.fragment_bytes());
-    }
-
-    fn absorb(&mut self, more: Self) {
-        self.first_origin = self.first_origin.min(more.first_origin);
-        self.last_origin = self.last_origin.max(more.last_origin);
-        self.blocks = self.blocks.saturating_add(more.blocks);
-        self.live_bytes = self.live_bytes.saturating_add(more.live_bytes);
-    }
-
-    pub fn garbage_bytes(&self) -> u32 {
-        self.length.saturating_sub(self.live_bytes)
-    }
-}
 
 /// R6: a damaged block is counted and read like any other, but is reported missing to writers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,10 +31,7 @@ pub struct Index {
     #[serde(deserialize_with = "super::read_map")]
     damaged: OrdMap<Address, Damage>,
     tail: Option<Tail>,
-    packed_bytes: u64,
-    /// Now, and once the waiting verdict has taken effect.
-    condemned_bytes: [u64; 2],
-    blocks: u64,
+    sums: Sums,
 }
 
 /// What the last batch added, which is in doubt until another batch follows it.
@@ -77,30 +40,6 @@ struct Tail {
     container: ContainerId,
     offset: u32,
     blocks: imbl::Vector<Address>,
-}
-
-/// What the blocks under some prefix come to.
-#[derive(Default)]
-pub struct Recount {
-    /// Without their lengths.
-    containers: BTreeMap<ContainerId, Container>,
-    /// Nothing else of this is filled in.
-    sums: Index,
-    judged: bool,
-}
-
-impl Recount {
-    pub fn and(mut self, Self { containers, sums, judged }: Self) -> Self {
-        for (id, more) in containers {
-            self.containers.entry(id).and_modify(|container| container.absorb(more)).or_insert(more);
-        }
-        let own = &mut self.sums;
-        own.blocks = own.blocks.saturating_add(sums.blocks);
-        own.packed_bytes = own.packed_bytes.saturating_add(sums.packed_bytes);
-        own.condemned_bytes = [0, 1].map(|when| own.condemned_bytes[when].saturating_add(sums.condemned_bytes[when]));
-        self.judged |= judged;
-        self
-    }
 }
 
 impl Index {
@@ -119,11 +58,11 @@ impl Index {
     }
 
     pub fn len(&self) -> usize {
-        self.blocks as usize
+        self.sums.blocks as usize
     }
 
     pub fn is_empty(&self) -> bool {
-        self.blocks == 0
+        self.sums.blocks == 0
     }
 
     /// What the entries take.
@@ -163,11 +102,11 @@ impl Index {
     }
 
     pub fn packed_bytes(&self) -> u64 {
-        self.packed_bytes
+        self.sums.packed_bytes
     }
 
     pub fn condemned_bytes(&self) -> u64 {
-        self.condemned_bytes[0]
+        self.sums.condemned_bytes()
     }
 
     pub(super) fn begin_batch(&mut self, previous_in_doubt: bool) {
@@ -224,15 +163,15 @@ impl Index {
         for (address, tally) in tallies.iter().copied().collect::<BTreeMap<_, _>>() {
             let Some(old) = self.get(&address) else { continue };
             let new = Entry { verdict: Some(tally), ..old };
-            let [_, next] = &mut self.condemned_bytes;
-            *next = next.saturating_sub(condemned_bytes(&old)[1]).saturating_add(condemned_bytes(&new)[1]);
+            self.sums.subtract(&old);
+            self.sums.add(&new);
             judged.push((address, new));
         }
         self.entries.put(&judged);
     }
 
     pub(super) fn advance(&mut self, calendar: Calendar) {
-        self.condemned_bytes[0] = self.condemned_bytes[1];
+        self.sums.advance();
         let mut entries = std::mem::take(&mut self.entries);
         entries.advance(calendar, |address, killed| {
             self.damaged.remove(&address);
@@ -281,17 +220,13 @@ impl Index {
     /// The one step of a split that looks at every block. Parts can be counted side by side, and added up.
     pub fn recount(&self, part: Prefix) -> Recount {
         let mut recount = Recount::default();
-        for (_, entry) in self.entries.narrowed(part).range(..) {
-            recount.judged |= entry.verdict.is_some();
-            recount.containers.entry(entry.location.container).or_default().admit(entry.location);
-            recount.sums.add_to_sums(&entry);
-        }
+        self.entries.narrowed(part).range(..).for_each(|(_, entry)| recount.add(&entry));
         recount
     }
 
     /// Forgets the blocks that are not under `prefix`. The containers stay as they are, seen through that prefix.
     pub(super) fn narrow(&mut self, prefix: Prefix, Recount { containers, sums, judged }: Recount) {
-        let whole = std::mem::replace(self, sums);
+        let whole = std::mem::replace(self, Self { sums, ..Self::default() });
         self.damaged = filtered(&whole.damaged, |address, _| prefix.contains(address));
         self.entries = whole.entries.narrowed(prefix);
         if judged {
@@ -323,27 +258,12 @@ impl Index {
 
     fn add(&mut self, entry: &Entry) {
         self.containers.entry(entry.location.container).or_default().admit(entry.location);
-        self.add_to_sums(entry);
-    }
-
-    fn add_to_sums(&mut self, entry: &Entry) {
-        self.blocks = self.blocks.saturating_add(1);
-        self.packed_bytes = self.packed_bytes.saturating_add(entry.location.payload.packed_bytes.into());
-        for (sum, bytes) in self.condemned_bytes.iter_mut().zip(condemned_bytes(entry)) {
-            *sum = sum.saturating_add(bytes);
-        }
+        self.sums.add(entry);
     }
 
     fn subtract(&mut self, entry: &Entry) {
-        let payload = entry.location.payload;
-        let container = self.containers.entry(entry.location.container).or_default();
-        container.blocks = container.blocks.saturating_sub(1);
-        container.live_bytes = container.live_bytes.saturating_sub(payload.fragment_bytes());
-        self.packed_bytes = self.packed_bytes.saturating_sub(u64::from(payload.packed_bytes));
-        self.blocks = self.blocks.saturating_sub(1);
-        for (sum, bytes) in self.condemned_bytes.iter_mut().zip(condemned_bytes(entry)) {
-            *sum = sum.saturating_sub(bytes);
-        }
+        self.containers.entry(entry.location.container).or_default().dismiss(entry.location);
+        self.sums.subtract(entry);
         self.drop_if_empty(entry.location.container);
     }
 
@@ -352,9 +272,4 @@ impl Index {
             self.containers.remove(&id);
         }
     }
-}
-
-/// What a block adds to the condemned bytes: now, and in the next epoch.
-fn condemned_bytes(entry: &Entry) -> [u64; 2] {
-    [entry.tally, entry.judged()].map(|tally| tally.condemned.map_or(0, |_| entry.location.payload.packed_bytes.into()))
 }

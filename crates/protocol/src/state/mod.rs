@@ -10,6 +10,7 @@ mod entry;
 mod index;
 mod page;
 mod roots;
+mod sums;
 mod table;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -26,8 +27,9 @@ pub use self::{
     collection::{Calendar, Collection},
     deeds::Deeds,
     entry::{Entry, Outline},
-    index::{Container, Damage, Index, Recount},
+    index::{Damage, Index},
     roots::{Burden, Roots},
+    sums::{Container, Recount},
     table::Shards,
     tokens::{OFFICE, Tokens},
 };
@@ -47,6 +49,8 @@ pub struct State {
     pub position: Position,
     pub index: Index,
     pub roots: Roots,
+    /// Of use only in the supernode of the [`OFFICE`].
+    pub tokens: Tokens,
     pub collection: Collection,
 }
 
@@ -104,7 +108,7 @@ impl State {
             Record::Close => self.index.close(),
             Record::Root { request, stamp } => return self.roots.apply(request, stamp, self.epoch()),
             Record::Issue { token, revoked, deed } => {
-                let issued = self.roots.tokens.issue(token, *revoked, deed.id.time_ms);
+                let issued = self.tokens.issue(token, *revoked, deed.id.time_ms);
                 let issued = issued.inspect(|_| self.roots.deeds.add(*deed.clone()));
                 return issued.map_or_else(Outcome::Refused, |grant| Outcome::Issued(grant.into()));
             }
@@ -131,6 +135,9 @@ impl State {
             (self.prefix, self.born) = (prefix, self.position.term);
             self.index.narrow(prefix, recount.unwrap_or_else(|| self.index.recount(prefix)));
             self.roots.narrow(prefix);
+            if !prefix.contains(&OFFICE) {
+                self.tokens = Tokens::default();
+            }
         }
     }
 

@@ -13,7 +13,7 @@ use gridvault_block::{Address, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{Deeds, OFFICE, Outcome, Tokens, filtered};
+use super::{Deeds, Outcome, filtered};
 use crate::{manifest::Stamp, prefix::Prefix};
 
 /// How many keys without a live version are remembered one by one, before they are folded into a floor.
@@ -37,7 +37,6 @@ pub struct Roots {
     #[serde(deserialize_with = "super::read_map")]
     burdens: OrdMap<Serial, Burden>,
     pub deeds: Deeds,
-    pub tokens: Tokens,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -315,9 +314,6 @@ impl Roots {
         self.keep_requests(|key, _| ours(key));
         self.keys.clone().values().flat_map(|history| history.live.values()).for_each(|root| self.count(root, 1));
         self.deeds.narrow(prefix);
-        if !prefix.contains(&OFFICE) {
-            self.tokens = Tokens::default();
-        }
     }
 }
 

@@ -191,18 +191,18 @@ impl Leader {
     /// R3: no peer trims its log before all 12 have the checkpoint.
     async fn checkpoint(&self, thorough: bool) -> Result<(), Fault> {
         let state = self.chain_where(|chain| chain.open).await.state;
-        let draft = self.disk.begin_checkpoint(self.own_seat(), Arc::unwrap_or_clone(state), thorough).await;
-        let (mut draft, mut offset) = (draft.map_err(|fault| self.failed_to_read(fault))?, 0);
+        let new_run = self.disk.begin_checkpoint(self.own_seat(), Arc::unwrap_or_clone(state), thorough).await;
+        let (mut new_run, mut offset) = (new_run.map_err(|fault| self.failed_to_read(fault))?, 0);
         let tell_all = async |step: CheckpointStep| {
             let tell = async |request: Checkpointing| self.context.ask(request.0.holder.node, &request, PATIENCE).await;
             try_join_all(self.peers.seats.map(|seat| tell(Checkpointing(seat, step.clone())))).await
         };
         let checkpoint = loop {
-            let next = self.disk.next_piece(self.own_seat(), &mut draft).await;
+            let next = self.disk.next_piece(self.own_seat(), &mut new_run).await;
             let (piece, finished) = next.map_err(|fault| self.failed_to_read(fault))?;
             let bytes = Bytes::from(piece);
             self.context.budget.spend(bytes.len() * SLOTS, Urgency::High).await;
-            tell_all(CheckpointStep::Write { run: draft.run, offset, bytes: bytes.clone() }).await?;
+            tell_all(CheckpointStep::Write { run: new_run.run, offset, bytes: bytes.clone() }).await?;
             offset += bytes.len() as u64;
             if let Some(checkpoint) = finished {
                 break checkpoint;

@@ -1,0 +1,118 @@
+//! Finding rot in a log or its checkpoint, and what a disk does then.
+//!
+//! Nothing is mended in place. The disk drops the log and leaves the term, and copies the log anew on joining the next.
+
+use std::{io, sync::Arc};
+
+use gridvault_protocol::{
+    frame::{self, Corrupt},
+    map::Position,
+};
+use gridvault_wire::{
+    Fault,
+    peer::{CheckLog, Seat, Urgency},
+};
+
+use super::{
+    Peer,
+    log::{Log, log_file, run_reader},
+    replica::Replica,
+};
+use crate::store::{Edit, Volume};
+
+impl Peer {
+    pub async fn check_log(self: Arc<Self>, CheckLog(seat): CheckLog) -> Result<(), Fault> {
+        let host = self.context.host.clone();
+        // Fetching a large checkpoint may outlast the request.
+        let check = async move {
+            let (replica, pass) = (self.known_replica(seat.prefix)?, self.scrub_pass());
+            let _alone = replica.checking.try_lock().map_err(|_| Fault::NotNow("it is still being checked".into()))?;
+            self.complete_base(&replica, seat, Some(Urgency::High)).await?;
+            let log = replica.log();
+            for run in log.runs() {
+                let mut checking = run.check();
+                while !checking.is_done() {
+                    self.context.budget.spend(checking.next_bytes(), Urgency::Normal).await;
+                    let check = move |_: &Log, volume: &Volume| checking.step(&run_reader(volume, seat.prefix));
+                    checking = self.read_or_drop(&replica, seat, &log, check).await?;
+                }
+            }
+            self.context.budget.spend(log.bytes() as usize, Urgency::Normal).await;
+            self.read_or_drop(&replica, seat, &log, move |log, volume| log.verify(volume, seat.prefix)).await?;
+            replica.check_joined(seat.term)?;
+            replica.notes.lock().checked = Some(pass);
+            Ok(())
+        };
+        host.detach(check).await
+    }
+
+    /// Reads a log without holding its pen.
+    pub(super) async fn read_or_drop<T: Send + 'static>(
+        &self,
+        replica: &Replica,
+        seat: Seat,
+        log: &Log,
+        read: impl FnOnce(&Log, &Volume) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Fault> {
+        replica.check_joined(seat.term)?;
+        let copy = log.clone();
+        let outcome = self.store.run(move |volume| Ok(read(&copy, volume))).await?;
+        self.unless_rotten(replica, seat, log, outcome).await
+    }
+
+    /// If reading `log` has failed though nobody has rewritten the file, it has rotted.
+    pub(super) async fn unless_rotten<T>(
+        &self,
+        replica: &Replica,
+        seat: Seat,
+        log: &Log,
+        outcome: io::Result<T>,
+    ) -> Result<T, Fault> {
+        match outcome {
+            Ok(value) => return Ok(value),
+            Err(error) if is_for_want_of_resources(&error) => return Err(Fault::NotNow(error.to_string())),
+            Err(_) => {}
+        }
+        let _pen = replica.pen.lock().await;
+        replica.check_joined(seat.term)?;
+        if replica.notes.lock().log.base != log.base {
+            return Err(Fault::NotNow("the log was trimmed while it was being read".into()));
+        }
+        Err(self.drop_rotten_log(replica).await)
+    }
+
+    pub(super) async fn drop_rotten_log(&self, replica: &Replica) -> Fault {
+        tracing::warn!(chain = ?replica.chain, disk = self.store.disk.label(), "dropping a log that has rotted");
+        gridvault_protocol::mark("a rotten log");
+        replica.notes.lock().has_rotted = true;
+        self.restart_log(replica, None).await.err().unwrap_or_else(|| Fault::Disk(Corrupt.to_string()))
+    }
+
+    /// A last batch that has rotted is cut off. If no other disk had it, a term could never be ended there.
+    pub(super) async fn drop_rotten_end(&self, replica: &Replica, end: Position) -> Result<(), Fault> {
+        let (log, chain) = (replica.log(), replica.chain);
+        let Some(before) = log.latest().nth(1).filter(|_| log.last() == end) else { return Ok(()) };
+        let Some(span) = log.span(before, end, u64::MAX) else { return Ok(()) };
+        let read = move |volume: &Volume| {
+            let bytes = volume.read(log_file(chain), span.start, (span.end - span.start) as usize);
+            Ok(bytes.is_ok_and(|bytes| frame::take_body(&mut &bytes[..]).is_err()))
+        };
+        if self.store.run(read).await?
+            && let Some(log) = log.through(before)
+        {
+            gridvault_protocol::mark("a rotten last batch");
+            self.store.commit(vec![Edit::SetLength { name: log_file(chain), length: log.bytes() }]).await?;
+            replica.forget_finds();
+            let mut notes = replica.notes.lock();
+            (notes.log, notes.sealed) = (log, None);
+        }
+        Ok(())
+    }
+}
+
+/// Such an error says nothing about the file, and may strike all twelve peers at once.
+fn is_for_want_of_resources(error: &io::Error) -> bool {
+    const TOO_MANY_OPEN_FILES: [i32; 2] = [23, 24];
+    error.kind() == io::ErrorKind::OutOfMemory
+        || error.raw_os_error().is_some_and(|code| TOO_MANY_OPEN_FILES.contains(&code))
+}

@@ -1,0 +1,59 @@
+//! The file that says which disk this is, and in what format.
+
+use std::io;
+
+use gridvault_platform::OtherVersion;
+use gridvault_protocol::{frame, map::DiskId};
+use gridvault_wire::Fault;
+use serde::{Deserialize, Serialize};
+
+use super::{ChainFile, Edit, FileName, Store, Volume};
+
+/// Raised with every change to the files that an older node would misread.
+const FORMAT: u32 = 2;
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    format: u32,
+    disk: DiskId,
+}
+
+impl Store {
+    /// Writes the identity again, and empties the journal of all that has had time to rot in it.
+    pub async fn refresh(&self) -> Result<(), Fault> {
+        let identity = frame::encode_twice(&Identity { format: FORMAT, disk: self.id });
+        self.commit(Edit::replace(FileName::Identity, identity)).await?;
+        self.purge(FileName::Identity).await
+    }
+}
+
+pub fn read_identity(volume: &Volume) -> io::Result<Option<DiskId>> {
+    let bytes = volume.read_all(FileName::Identity)?;
+    // The number alone comes first, since in another format anything may follow it.
+    let Ok(format) = frame::decode_either::<u32>(&bytes) else { return Ok(None) };
+    OtherVersion::check("the disk's format", format, FORMAT)?;
+    Ok(frame::decode_either(&bytes).ok().map(|Identity { disk, .. }| disk))
+}
+
+/// A disk that cannot tell what it has promised must not answer under the name that it promised it in.
+pub(super) fn keep_or_renew(volume: &Volume, known: Option<DiskId>, fresh: DiskId) -> io::Result<DiskId> {
+    match known.filter(|_| volume.failure().is_some() || illegible_promises(volume).is_empty()) {
+        Some(id) => Ok(id),
+        None => write_identity(volume, fresh),
+    }
+}
+
+fn illegible_promises(volume: &Volume) -> Vec<FileName> {
+    let legible = |name| volume.read_all(name).is_ok_and(|bytes| frame::decode_either::<()>(&bytes).is_ok());
+    let promises = volume.names().into_iter().filter(|name| matches!(name, FileName::Chain(_, ChainFile::Promise)));
+    promises.filter(|name| !legible(*name)).collect()
+}
+
+/// R8: the disk starts anew. Fragments that it may have are kept until they are released, like any others.
+fn write_identity(volume: &Volume, disk: DiskId) -> io::Result<DiskId> {
+    let draft = FileName::Draft(disk.0);
+    volume.write(draft, 0, &frame::encode_twice(&Identity { format: FORMAT, disk }))?;
+    volume.install(draft, FileName::Identity)?;
+    illegible_promises(volume).into_iter().try_for_each(|name| volume.remove(name))?;
+    Ok(disk)
+}

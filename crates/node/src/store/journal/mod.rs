@@ -1,0 +1,193 @@
+//! One journal in front of all the files of a disk, so that one sync serves every supernode that is waiting.
+//!
+//! A commit is written to the journal and synced, and only then applied to its files, unsynced. Now and then a new
+//! segment is begun, and the files that the last one touched are synced in the background before it is deleted.
+//! After a crash, whatever segments there are are applied again, in order.
+//!
+//! That writes every byte twice. So on a disk that syncs quickly, a *slab* of fragments bypasses the journal, which
+//! notes only its checksum, and its file is synced as part of the commit.
+
+mod segment;
+mod sync_times;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use gridvault_api::Pace;
+use gridvault_protocol::frame;
+use gridvault_wire::Fault;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
+
+pub use self::segment::replay;
+use self::{
+    segment::{Bypassed, Group, flush},
+    sync_times::SyncTimes,
+};
+use super::{Edit, FileName, Slab, Store, Volume};
+
+/// The most that one sync waits to have written.
+const MAX_GROUP_BYTES: usize = 16 << 20;
+const MAX_SEGMENT_BYTES: u64 = 64 << 20;
+/// An idle disk empties its journal, and looks at its free space, this often.
+const IDLE: Duration = Duration::from_secs(1);
+/// Batches that were sent on the same beat arrive within about this long.
+const GATHER: Duration = Duration::from_millis(2);
+
+type Flush = Shared<BoxFuture<'static, Result<(), Fault>>>;
+
+pub(super) enum Request {
+    Commit(Vec<Edit>, Option<Slab>, Pace, oneshot::Sender<Result<(), Fault>>),
+    /// Asks for a flush after which the journal will never touch this file again, if one is needed.
+    Purge(FileName, oneshot::Sender<Option<Flush>>),
+}
+
+/// The commits that will share a sync.
+#[derive(Default)]
+struct Commits {
+    edits: Vec<Edit>,
+    slabs: Vec<Slab>,
+    replies: Vec<oneshot::Sender<Result<(), Fault>>>,
+}
+
+pub(super) struct Journal {
+    store: Arc<Store>,
+    segment: u64,
+    length: u64,
+    touched: BTreeSet<FileName>,
+    /// Of the segment before, with the files that it touched.
+    last_flush: Option<(Flush, BTreeSet<FileName>)>,
+    purges: Vec<(FileName, oneshot::Sender<Option<Flush>>)>,
+    sync_times: SyncTimes,
+}
+
+impl Journal {
+    pub fn new(store: Arc<Store>) -> Self {
+        let (touched, last_flush, purges) = Default::default();
+        Self { store, segment: 0, length: 0, touched, last_flush, purges, sync_times: SyncTimes::new() }
+    }
+
+    pub async fn run(mut self, mut requests: mpsc::Receiver<Request>) {
+        loop {
+            let first = tokio::select! {
+                biased;
+                () = self.flushed(), if !self.purges.is_empty() => {
+                    self.answer_purges().await;
+                    continue;
+                }
+                first = tokio::time::timeout(IDLE, requests.recv()) => first,
+            };
+            let Ok(first) = first else {
+                self.rotate_unless_flushing().await;
+                self.store.measure_space().await;
+                continue;
+            };
+            let Some(first) = first else { return };
+            let Commits { edits, slabs, replies } = self.gather(first, &mut requests).await;
+            if !replies.is_empty() {
+                let outcome = self.commit(edits, slabs).await;
+                replies.into_iter().for_each(|reply| drop(reply.send(outcome.clone())));
+            }
+            if self.length >= MAX_SEGMENT_BYTES.min(self.store.capacity_bytes / 64) {
+                self.rotate().await;
+            }
+            self.answer_purges().await;
+        }
+    }
+
+    /// Takes all that is waiting. While it has only bulk commits, it waits a moment for the others of their beat.
+    async fn gather(&mut self, first: Request, requests: &mut mpsc::Receiver<Request>) -> Commits {
+        let (mut commits, mut weight) = (Commits::default(), 0);
+        let (mut next, mut gather_until) = (Some(first), Some(Instant::now() + GATHER));
+        while let Some(request) = next {
+            gather_until = gather_until.filter(|_| matches!(request, Request::Commit(_, _, Pace::Bulk, _)));
+            match request {
+                Request::Purge(name, reply) => self.purges.push((name, reply)),
+                Request::Commit(edits, slab, _, reply) => {
+                    weight += edits.iter().map(Edit::weight).sum::<usize>();
+                    weight += slab.as_ref().map_or(0, |slab| slab.bytes.len());
+                    commits.edits.extend(edits);
+                    commits.slabs.extend(slab);
+                    commits.replies.push(reply);
+                }
+            }
+            next = match gather_until {
+                _ if weight >= MAX_GROUP_BYTES => None,
+                Some(until) => tokio::time::timeout_at(until, requests.recv()).await.ok().flatten(),
+                None => requests.try_recv().ok(),
+            };
+        }
+        commits
+    }
+
+    /// Answers those that it can, and keeps the rest until the flush before theirs is over.
+    async fn answer_purges(&mut self) {
+        if self.purges.iter().any(|(name, _)| self.touched.contains(name)) {
+            self.rotate_unless_flushing().await;
+        }
+        for (name, reply) in self.purges.extract_if(.., |(name, _)| !self.touched.contains(name)) {
+            let flush = self.last_flush.as_ref().filter(|(_, touched)| touched.contains(&name));
+            drop(reply.send(flush.map(|(flush, _)| flush.clone())));
+        }
+    }
+
+    async fn flushed(&self) {
+        if let Some((flush, _)) = &self.last_flush {
+            drop(flush.clone().await);
+        }
+    }
+
+    /// A flush syncs a file or two of every slot. Commits wait for that only when the journal is full.
+    async fn rotate_unless_flushing(&mut self) {
+        if self.flushed().now_or_never().is_some() {
+            self.rotate().await;
+        }
+    }
+
+    async fn commit(&mut self, mut edits: Vec<Edit>, mut slabs: Vec<Slab>) -> Result<(), Fault> {
+        let too_short = slabs.extract_if(.., |slab| !self.sync_times.is_worth_a_sync(slab.bytes.len()));
+        edits.extend(too_short.map(|Slab { name, offset, bytes }| Edit::Write { name, offset, bytes }));
+        let syncs = 1 + slabs.len() as u32;
+        self.touched.extend(edits.iter().map(Edit::name).chain(slabs.iter().map(|slab| slab.name)));
+        let (segment, offset, began) = (FileName::Journal(self.segment), self.length, Instant::now());
+        let write = move |volume: &Volume| {
+            let mut frame = Vec::with_capacity(edits.iter().map(Edit::weight).sum::<usize>() + 64 * (1 + slabs.len()));
+            let group = Group { edits, bypassed: slabs.iter().map(Bypassed::of).collect() };
+            frame::append(&mut frame, &group);
+            volume.write(segment, offset, &frame)?;
+            volume.sync(segment)?;
+            group.edits.iter().try_for_each(|edit| edit.apply(volume))?;
+            for slab in &slabs {
+                volume.write(slab.name, slab.offset, &slab.bytes)?;
+                volume.sync(slab.name)?;
+            }
+            volume.measure_space();
+            Ok(frame.len() as u64)
+        };
+        self.length += self.store.run(write).await?;
+        self.sync_times.note(began.elapsed() / syncs);
+        Ok(())
+    }
+
+    async fn rotate(&mut self) {
+        if self.touched.is_empty() {
+            return;
+        }
+        // At most two segments exist, and they are deleted in order. A failure is remembered by the volume.
+        if let Some((flush, _)) = self.last_flush.take() {
+            drop(flush.await);
+        }
+        let (store, segment) = (self.store.clone(), FileName::Journal(self.segment));
+        let touched = self.touched.clone();
+        let flush = async move { store.run(move |volume| flush(volume, &touched, &[segment])).await };
+        self.last_flush = Some((self.store.host.detach(flush).boxed().shared(), std::mem::take(&mut self.touched)));
+        (self.segment, self.length) = (self.segment + 1, 0);
+    }
+}

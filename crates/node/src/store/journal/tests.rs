@@ -1,0 +1,140 @@
+use std::{collections::BTreeMap, io, pin::pin};
+
+use gridvault_os::{OsDisk, OsHost};
+use gridvault_platform::{Disk, Files, Job, Space};
+use gridvault_protocol::{manifest::ContainerId, map::Term, prefix::Prefix};
+use parking_lot::Mutex;
+
+use super::*;
+use crate::{store::ChainFile, tasks::Tasks};
+
+const CONTAINER: FileName =
+    FileName::Chain(Prefix::ALL, ChainFile::Container(ContainerId { term: Term(1), number: 0 }, 0));
+
+/// What is left of a container that a crash left as `found`, after two slabs of "abc" and "def" were noted.
+fn recovered(found: &str) -> String {
+    recover(found).0
+}
+
+/// The same, and the bytes that the recovery has taken to the platter.
+fn recover(found: &str) -> (String, String) {
+    let folder = tempfile::tempdir().unwrap();
+    let cache = OsDisk::open(folder.path()).unwrap().files();
+    let files = Arc::new(Watched { cache, dirty: Mutex::default(), synced: Mutex::default() });
+    let volume = Volume::open(files.clone(), Arc::default()).unwrap();
+    let mut frames = Vec::new();
+    for (offset, bytes) in [(0, "abc"), (3, "def")] {
+        let bypassed = vec![Bypassed::of(&Slab { name: CONTAINER, offset, bytes: bytes.into() })];
+        frame::append(&mut frames, &Group { edits: Vec::new(), bypassed });
+    }
+    volume.write(FileName::Journal(0), 0, &frames).unwrap();
+    volume.write(CONTAINER, 0, found.as_bytes()).unwrap();
+    // As a failed sync leaves them.
+    files.dirty.lock().clear();
+    replay(&volume).unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    (text(volume.read_all(CONTAINER).unwrap()), text(files.synced.lock().clone()))
+}
+
+#[test]
+fn a_slab_that_bypassed_the_journal_is_recovered_whole_or_not_at_all() {
+    assert_eq!(["abcdef", "abc", "abcde", "abcd\0f"].map(recovered), ["abcdef", "abc", "abc", "abc"]);
+}
+
+/// Notes what each sync takes to the platter: only what has been written through this since the last.
+struct Watched {
+    cache: Arc<dyn Files>,
+    dirty: Mutex<BTreeMap<String, Vec<u8>>>,
+    synced: Mutex<Vec<u8>>,
+}
+
+impl Files for Watched {
+    fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.dirty.lock().entry(name.into()).or_default().extend(bytes);
+        self.cache.write(name, offset, bytes)
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        self.synced.lock().extend(self.dirty.lock().remove(name).unwrap_or_default());
+        self.cache.sync(name)
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.cache.list()
+    }
+
+    fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.cache.read(name, offset, length)
+    }
+
+    fn set_length(&self, name: &str, length: u64) -> io::Result<()> {
+        self.cache.set_length(name, length)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.cache.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.cache.remove(name)
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        self.cache.space()
+    }
+}
+
+#[test]
+fn a_slab_that_a_failed_sync_left_only_in_the_cache_is_written_again() {
+    assert_eq!(recover("abcdef").1, "def");
+}
+
+/// Hands the next job to the test instead of running it, when asked to.
+struct Gated(Arc<OsDisk>, Mutex<Option<oneshot::Sender<Job>>>);
+
+impl Disk for Gated {
+    fn label(&self) -> String {
+        self.0.label()
+    }
+
+    fn files(&self) -> Arc<dyn Files> {
+        self.0.files()
+    }
+
+    fn submit(&self, job: Job) {
+        match self.1.lock().take() {
+            Some(place) => drop(place.send(job)),
+            None => self.0.submit(job),
+        }
+    }
+}
+
+#[tokio::test]
+async fn commits_do_not_wait_for_a_flush_because_files_are_being_deleted() {
+    let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
+    let disk = Arc::new(Gated(OsDisk::open(folder.path()).unwrap(), Mutex::default()));
+    let store = Store::open(&tasks, disk.clone(), None, Arc::default()).await.unwrap();
+    let commit = |name| store.commit(Edit::replace(name, "abc"));
+    commit(CONTAINER).await.unwrap();
+    let (place, flush) = oneshot::channel();
+    *disk.1.lock() = Some(place);
+    let mut first = pin!(store.remove(CONTAINER));
+    assert!(first.as_mut().now_or_never().is_none());
+    let flush = flush.await.unwrap();
+
+    commit(FileName::Map).await.unwrap();
+    let mut second = pin!(store.remove(FileName::Map));
+    assert!(second.as_mut().now_or_never().is_none());
+    for _ in 0..2 {
+        let commit = commit(FileName::Chain(Prefix::ALL, ChainFile::Log));
+        tokio::time::timeout(Duration::from_secs(60), commit).await.unwrap().unwrap();
+    }
+    assert!(second.as_mut().now_or_never().is_none());
+    disk.submit(flush);
+    assert_eq!((first.await, second.await), (Ok(()), Ok(())));
+}
+
+#[test]
+fn rot_in_an_earlier_slab_costs_no_later_one() {
+    assert_eq!(recovered("a?cdef"), "a?cdef");
+}

@@ -1,0 +1,116 @@
+//! What a supernode's blocks come to: in each container, and in all.
+//!
+//! The index keeps these in step with its entries. Only a split has to count them afresh.
+
+use std::collections::BTreeMap;
+
+use gridvault_block::Origin;
+use serde::{Deserialize, Serialize};
+
+use super::Entry;
+use crate::manifest::{ContainerId, Location};
+
+/// Sizes are those of one peer's file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Container {
+    /// A peer whose file is this long has a fragment of each of its blocks that is not damaged.
+    pub length: u32,
+    pub live_bytes: u32,
+    pub blocks: u32,
+    /// The least and the greatest origin of the blocks that have been put in it.
+    pub first_origin: Origin,
+    pub last_origin: Origin,
+}
+
+impl Container {
+    pub(super) fn admit(&mut self, Location { payload, origin, .. }: Location) {
+        (self.first_origin, self.last_origin) = match self.blocks {
+            0 => (origin, origin),
+            _ => (self.first_origin.min(origin), self.last_origin.max(origin)),
+        };
+        self.blocks = self.blocks.saturating_add(1);
+        self.live_bytes = self.live_bytes.saturating_add(payload.fragment_bytes());
+    }
+
+    pub(super) fn dismiss(&mut self, location: Location) {
+        self.blocks = self.blocks.saturating_sub(1);
+        self.live_bytes = self.live_bytes.saturating_sub(location.payload.fragment_bytes());
+    }
+
+    fn absorb(&mut self, more: Self) {
+        self.first_origin = self.first_origin.min(more.first_origin);
+        self.last_origin = self.last_origin.max(more.last_origin);
+        self.blocks = self.blocks.saturating_add(more.blocks);
+        self.live_bytes = self.live_bytes.saturating_add(more.live_bytes);
+    }
+
+    pub fn garbage_bytes(&self) -> u32 {
+        self.length.saturating_sub(self.live_bytes)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Sums {
+    pub packed_bytes: u64,
+    /// Now, and once the waiting verdict has taken effect.
+    condemned_bytes: [u64; 2],
+    pub blocks: u64,
+}
+
+impl Sums {
+    fn of(entry: &Entry) -> Self {
+        let packed_bytes = entry.location.payload.packed_bytes.into();
+        let condemned_bytes = [entry.tally, entry.judged()].map(|tally| tally.condemned.map_or(0, |_| packed_bytes));
+        Self { packed_bytes, condemned_bytes, blocks: 1 }
+    }
+
+    pub fn condemned_bytes(&self) -> u64 {
+        self.condemned_bytes[0]
+    }
+
+    pub fn add(&mut self, entry: &Entry) {
+        self.combine(Self::of(entry), u64::saturating_add);
+    }
+
+    pub fn subtract(&mut self, entry: &Entry) {
+        self.combine(Self::of(entry), u64::saturating_sub);
+    }
+
+    /// The waiting verdict takes effect.
+    pub fn advance(&mut self) {
+        self.condemned_bytes[0] = self.condemned_bytes[1];
+    }
+
+    fn combine(&mut self, other: Self, by: impl Fn(u64, u64) -> u64) {
+        self.packed_bytes = by(self.packed_bytes, other.packed_bytes);
+        self.condemned_bytes = [0, 1].map(|when| by(self.condemned_bytes[when], other.condemned_bytes[when]));
+        self.blocks = by(self.blocks, other.blocks);
+    }
+}
+
+/// All of the sums, for the blocks under some prefix.
+#[derive(Default)]
+pub struct Recount {
+    /// Without their lengths.
+    pub(super) containers: BTreeMap<ContainerId, Container>,
+    pub(super) sums: Sums,
+    /// Some of the blocks have a verdict waiting.
+    pub(super) judged: bool,
+}
+
+impl Recount {
+    pub(super) fn add(&mut self, entry: &Entry) {
+        self.containers.entry(entry.location.container).or_default().admit(entry.location);
+        self.sums.add(entry);
+        self.judged |= entry.verdict.is_some();
+    }
+
+    pub fn and(mut self, Self { containers, sums, judged }: Self) -> Self {
+        for (id, more) in containers {
+            self.containers.entry(id).and_modify(|container| container.absorb(more)).or_insert(more);
+        }
+        self.sums.combine(sums, u64::saturating_add);
+        self.judged |= judged;
+        self
+    }
+}
