@@ -5,7 +5,8 @@
 //! 1799059230   1799059236 power loss on all nodes [outage]
 //! ```
 //!
-//! It can excuse slowness and nothing else. No fault excuses a wrong answer or lost data.
+//! It can excuse slowness, and a lock that many wrong clocks have ended at the wrong time. No fault excuses another
+//! wrong answer, or lost data.
 
 use anyhow::{Context, Result};
 
@@ -17,6 +18,8 @@ pub const OUTAGE: &str = "[outage]";
 pub const NO_WRITES: &str = "[no writes]";
 /// From its start to its end, fewer than 12 nodes were running, so nothing new may be acknowledged (R4).
 pub const UNDER_TWELVE: &str = "[under twelve]";
+/// More than four nodes' clocks were wrong, so a lock may end at any time.
+pub const WRONG_CLOCKS: &str = "[wrong clocks]";
 /// Not a fault, but something wrong that only whoever injects them can see, such as a crash.
 pub const VIOLATION: &str = "[violation]";
 

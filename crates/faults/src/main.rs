@@ -12,6 +12,9 @@ enum Command {
         /// An administrator's `client.toml`, which names all the gateways
         #[arg(long, env = "GRIDVAULT_CONFIG")]
         config: PathBuf,
+        /// Where S3 endpoints listen without TLS [default: S3 is not used]
+        #[arg(long = "s3", value_name = "HOST:PORT", value_delimiter = ',')]
+        endpoints: Vec<String>,
         /// The file to write
         #[arg(long)]
         record: PathBuf,
@@ -25,6 +28,7 @@ enum Command {
         ///
         /// Add `[no writes]` to one during which writes and lookups may stop, and `[outage]` if reads may stop too.
         /// Add `[under twelve]` if fewer than 12 nodes were running all that time: nothing may then be acknowledged.
+        /// Add `[wrong clocks]` if those of more than 4 nodes were.
         #[arg(long)]
         faults: Option<PathBuf>,
         /// The SVG file to draw [default: beside the record]
@@ -48,11 +52,12 @@ fn main() -> ExitCode {
 
 fn execute(command: Command) -> Result<bool> {
     match command {
-        Command::Load { config, record, options } => {
+        Command::Load { config, endpoints, record, options } => {
             let recorder = Recorder::create(&record)?;
             let until = async { tokio::time::sleep(Duration::from_secs(options.seconds)).await };
             load::runtime()?.block_on(load::run(
                 gridvault_grpc::ClientConfig::read(&config)?,
+                endpoints,
                 recorder,
                 options,
                 until,

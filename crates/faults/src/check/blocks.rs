@@ -60,11 +60,19 @@ pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, report: &mut Re
 
 fn check_final_read(entries: &[Entry], graph: &Graph, report: &mut Report) {
     let Some(begin) = entries.iter().position(|entry| matches!(entry.event, Event::FinalRead)) else { return };
-    let (mut listing, mut read) = (None, HashSet::<Id>::new());
+    let (mut listing, mut read, mut aside) = (None, HashSet::<Id>::new(), Vec::<Id>::new());
     for (index, entry) in entries.iter().enumerate().skip(begin) {
         match &entry.event {
             Event::List { answer: Ok(roots), .. } => listing = Some((index, roots)),
             Event::Read { answer: Ok(hashes), .. } => read.extend(hashes),
+            Event::ReadAside { answer: Ok(ids) } => aside.extend(ids),
+            Event::ReadAside { answer: Err(error) } => {
+                report.add(
+                    Rule::Whole,
+                    index,
+                    format!("a tree of S3's, or one that was guarded, is not whole: {error}"),
+                );
+            }
             _ => {}
         }
     }
@@ -78,6 +86,7 @@ fn check_final_read(entries: &[Entry], graph: &Graph, report: &mut Report) {
             report.add(Rule::Whole, index, format!("block {unread:?} of {root:?} could not be read at the end"));
         }
     }
+    reached.extend(aside);
     report.count("roots read at the end", roots.len());
     report.count("blocks read at the end", reached.len());
 

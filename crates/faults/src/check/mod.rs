@@ -2,7 +2,10 @@
 
 mod blocks;
 mod epochs;
+mod guards;
 mod linear;
+mod objects;
+mod register;
 mod roots;
 mod service;
 mod timeline;
@@ -10,11 +13,11 @@ mod timeline;
 use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result};
-use gridvault_api::Error;
+use gridvault_api::{Error, Order};
 
 use crate::{
     faults::{self, Fault, VIOLATION, seconds},
-    record::{self, Entry, Event},
+    record::{self, Entry, Event, ObjectCall, Outcome, VersionCall},
 };
 use epochs::Epochs;
 
@@ -28,6 +31,10 @@ pub enum Rule {
     Whole,
     /// The history of each key is linearizable.
     Roots,
+    /// So is that of each S3 object.
+    Objects,
+    /// A hold or a lock stops a deletion while it lasts, and no longer.
+    Guards,
     /// A receipt is honoured for as long as R14 says, and no longer.
     Receipts,
     /// Nothing is acknowledged by fewer than 12 nodes.
@@ -46,6 +53,8 @@ pub enum Rule {
     Heals,
     /// Collection leaves only what roots reach.
     Collected,
+    /// The status counts no block as lost while at most three nodes are down.
+    Alarms,
     /// No node has two slots of one supernode.
     Spread,
     /// Whoever injected the faults saw nothing wrong, such as a crash.
@@ -85,6 +94,8 @@ pub fn judge(entries: &[Entry], faults: &[Fault]) -> Report {
     let lives = roots::check(entries, &mut report);
     blocks::check(entries, &lives, &epochs, &mut report);
     service::check(entries, faults, &epochs, &mut report);
+    objects::check(entries, &mut report);
+    guards::check(entries, faults, &mut report);
     tally(entries, &mut report);
 
     let last = entries.len().saturating_sub(1);
@@ -112,6 +123,18 @@ fn tally(entries: &[Entry], report: &mut Report) {
             (_, Some(Error::Expired)) => "calls refused as expired",
             (Event::WriteRoot { .. }, Some(Error::Conflict)) => "root writes refused for their condition",
             (Event::WriteRoot { .. }, Some(Error::Denied(_))) => "root writes refused for a lock",
+            (Event::S3Failure { .. }, _) => "S3 requests that failed",
+            (Event::Object { call: ObjectCall::Write { outcome, .. }, .. }, _) => match outcome {
+                Outcome::Done => "S3 writes",
+                Outcome::Refused => "S3 writes refused for their condition",
+                Outcome::Unknown => "S3 writes left in doubt",
+            },
+            (Event::Object { .. }, _) => "S3 reads",
+            (Event::Version { call: VersionCall::Remove { outcome: Outcome::Refused, .. }, .. }, _) => {
+                "S3 deletions refused for a lock"
+            }
+            (Event::Version { .. }, _) => "S3 calls on versions",
+            (Event::Order { order: Order::RevokeToken { .. }, .. }, None) => "revocations",
             (_, Some(error)) if error.is_retryable() => "calls with a retryable error",
             (Event::Read { .. }, None) => "reads",
             (Event::Write { .. }, None) => "writes",

@@ -7,7 +7,7 @@ use gridvault_api::Error;
 use super::{Report, Rule, blocks::receipts_in, epochs::Epochs, roots};
 use crate::{
     faults::{Fault, UNDER_TWELVE, seconds},
-    record::{Entry, Event, Id, Need, SECOND, Time},
+    record::{Entry, Event, Id, Need, SECOND, SeenStatus, Time},
 };
 
 /// The documents give no figures, so these are ours: far more than a failover should take.
@@ -42,6 +42,7 @@ pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut 
                     add(Rule::Receipts, format!("epoch {oldest} was refused as expired while it was honoured"));
                 }
             }
+            (Some(error), Event::S3Failure { what, .. }, _) => add(Rule::Errors, format!("{what}: {error}")),
             (Some(error), ..) => add(Rule::Errors, format!("a correct request was refused for good: {error:?}")),
         }
 
@@ -75,6 +76,13 @@ pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut 
             Event::Status { answer: Ok(status) } if !status.crowded.is_empty() => {
                 add(Rule::Spread, format!("a node has two slots of {:?}", status.crowded));
             }
+            Event::Status { answer: Ok(status) } if status.lost_blocks > 0 && !is_in_outage(entry, faults) => {
+                let SeenStatus { lost_blocks, nodes_up, nodes, .. } = status;
+                add(
+                    Rule::Alarms,
+                    format!("{lost_blocks} blocks are said to be lost, with {nodes_up} of {nodes} nodes up"),
+                );
+            }
             Event::Wait { need, failures, last } if *failures >= ENOUGH_GATEWAYS => {
                 let waited = longest_unexcused(entry, *need, faults);
                 if waited > if *need == Need::Read { READ_PATIENCE } else { WRITE_PATIENCE } {
@@ -82,6 +90,15 @@ pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut 
                 }
             }
             _ => {}
+        }
+        if let Event::Wait { need, .. } = event {
+            let what = if *need == Need::Read {
+                "ms, a read's longest wait"
+            } else {
+                "ms, a write's or lookup's longest wait"
+            };
+            let longest = report.counts.entry(what).or_default();
+            *longest = (*longest).max(longest_unexcused(entry, *need, faults) as usize / 1000);
         }
         if accepted.is_some_and(|oldest| epochs.opened_by(entry.start) > oldest) {
             report.count("writes accepted in their last epoch", 1);
@@ -100,6 +117,7 @@ pub fn error_of(event: &Event) -> Option<&Error> {
         Event::List { answer, .. } => answer.as_ref().err(),
         Event::Status { answer } => answer.as_ref().err(),
         Event::Order { answer, .. } => answer.as_ref().err(),
+        Event::S3Failure { error, .. } => Some(error),
         _ => None,
     }
 }
@@ -127,6 +145,12 @@ fn answers_match(event: &Event) -> bool {
         Event::Read { ids, answer: Ok(hashes), .. } => (1..=ids.len()).contains(&hashes.len()),
         _ => true,
     }
+}
+
+/// Nodes need a while to start, for which they get as long as a read does.
+fn is_in_outage(entry: &Entry, faults: &[Fault]) -> bool {
+    let covers = |fault: &Fault| fault.start < entry.end && entry.start < fault.end + READ_PATIENCE;
+    faults.iter().any(|fault| fault.excuses(Need::Read) && covers(fault))
 }
 
 /// The longest stretch of a wait that lies outside every fault that excuses it.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use gridvault_api::Token;
 use gridvault_block::Domain;
 use gridvault_grpc::{ClientConfig, Remote};
 
@@ -13,6 +14,7 @@ pub struct Account {
     pub gateways: Arc<[(String, Arc<Remote>)]>,
     /// That of the blocks which it writes and reads.
     pub domain: Domain,
+    pub token: Option<Token>,
 }
 
 impl Account {
@@ -21,7 +23,7 @@ impl Account {
         for endpoint in &config.gateways {
             gateways.push((endpoint.clone(), Arc::new(Remote::new(endpoint, &pass, Arc::default())?)));
         }
-        Ok(Self { gateways: gateways.into(), domain })
+        Ok(Self { gateways: gateways.into(), domain, token: config.token.clone() })
     }
 
     pub fn tap(&self, recorder: &Arc<Recorder>, client: &str, index: usize) -> Tap {

@@ -15,7 +15,7 @@ use gridvault_block::{Address, Epoch, Origin, Packed, Receipt};
 use rand::prelude::*;
 
 use super::{Load, account::Account, tap::Tap, tree::Tree};
-use crate::record::{Event, Need, SECOND, Time, now};
+use crate::record::{Event, Need, Pending, SECOND, Time, now};
 
 /// Longer than the checker's patience, so that giving up never hides a stall.
 const GIVE_UP_AFTER: Time = 90 * SECOND;
@@ -46,6 +46,15 @@ impl Caller {
 
     pub fn note(&self, start: Time, event: Event) {
         self.load.recorder.add(start, &self.name, "", event);
+    }
+
+    pub fn begin(&self, unanswered: Event) -> Pending {
+        Pending { recorder: self.load.recorder.clone(), start: now(), client: self.name.clone(), event: unanswered }
+    }
+
+    /// Whether what began then may go on waiting for the grid.
+    pub fn has_time(&self, start: Time) -> bool {
+        now() - start < self.load.options.settle_seconds * SECOND
     }
 
     /// A name that nobody has used, in this run or another.
@@ -215,7 +224,7 @@ impl Caller {
     }
 }
 
-async fn all_pages(tap: &Tap, prefix: &str) -> Result<Vec<Root>> {
+pub async fn all_pages(tap: &Tap, prefix: &str) -> Result<Vec<Root>> {
     let mut roots: Vec<Root> = Vec::new();
     loop {
         let after = roots.last().map(|root| (root.key.clone(), root.version));

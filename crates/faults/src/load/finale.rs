@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use gridvault_api::{AdminApi, Health, Order, Status};
+use gridvault_api::{AdminApi, Health, Order, RESERVED_KEYS, Result, Status};
 
-use super::caller::Caller;
-use crate::record::{Event, SECOND, Time, now};
+use super::caller::{Caller, all_pages};
+use crate::record::{Event, Id, Need, SECOND, Time, now};
 
 impl Caller {
     pub async fn finale(&mut self) {
+        let last_folder = self.load.folder();
         let is_well = |status: &Status| status.health == Health::Healthy && status.settled;
         // After one goal is missed the rest would only repeat the wait. The final read is worth having anyway.
         let _ = self.reach("healthy and settled", now(), is_well).await
@@ -37,7 +38,21 @@ impl Caller {
             }
         });
         futures::future::join_all(readers).await;
+        if !self.load.endpoints.is_empty() {
+            self.read_all_objects(last_folder).await;
+        }
+        let (start, answer) = (now(), self.read_aside().await);
+        self.note(start, Event::ReadAside { answer });
         self.note(now(), Event::End);
+    }
+
+    async fn read_aside(&mut self) -> Result<Vec<Id>> {
+        let mut seen = BTreeSet::new();
+        for prefix in [&self.load.aside.clone(), RESERVED_KEYS] {
+            let roots = self.retry(Need::Leader, |tap| async move { all_pages(&tap, prefix).await }).await?;
+            self.walk(roots.iter().map(|root| root.address).collect(), &mut seen).await?;
+        }
+        Ok(seen.into_iter().map(Id::from).collect())
     }
 
     async fn carry_out(&mut self, order: Order) -> bool {
@@ -64,9 +79,5 @@ impl Caller {
         }
         self.note(start, Event::Goal { goal: goal.into(), reached });
         reached
-    }
-
-    fn has_time(&self, start: Time) -> bool {
-        now() - start < self.load.options.settle_seconds * SECOND
     }
 }

@@ -6,6 +6,8 @@ mod backups;
 mod caller;
 mod finale;
 mod guards;
+mod holds;
+mod s3;
 mod stories;
 mod tap;
 mod tree;
@@ -18,7 +20,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use gridvault_api::{AdminApi, BlockApi, Root};
 use gridvault_block::{Domain, Epoch};
 use gridvault_grpc::ClientConfig;
@@ -26,7 +28,7 @@ use gridvault_os::OsHost;
 use parking_lot::Mutex;
 use tokio::{runtime::Runtime, task::JoinSet};
 
-use crate::record::{Recorder, SECOND, now};
+use crate::record::{Recorder, SECOND, Time, now};
 use access::Lesser;
 use account::Account;
 use caller::Caller;
@@ -41,7 +43,7 @@ pub struct Options {
     /// Decides what the clients and the faults do, though not how they interleave
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// How many teams of about 60 clients there are
+    /// How many teams of about 70 clients there are
     #[arg(long, default_value_t = 1)]
     pub teams: u32,
     /// How long the grid may take to start, to heal, or to carry out an order
@@ -67,10 +69,23 @@ enum Story {
     Trespasser,
     Operator,
     Watcher,
+    Holder,
+    ShortLocker,
+    Revoker,
+    ObjectUser,
+    VersionUser,
+    ObjectHolder,
+    ObjectTrespasser,
+}
+
+impl Story {
+    fn uses_s3(self) -> bool {
+        matches!(self, Self::ObjectUser | Self::VersionUser | Self::ObjectHolder | Self::ObjectTrespasser)
+    }
 }
 
 /// Revenants and the tardy are many because they mostly sleep.
-const TEAM: [(Story, u32); 16] = [
+const TEAM: [(Story, u32); 23] = [
     (Story::Loose, 2),
     (Story::Writer, 6),
     (Story::Reader, 4),
@@ -87,6 +102,13 @@ const TEAM: [(Story, u32); 16] = [
     (Story::Trespasser, 1),
     (Story::Operator, 1),
     (Story::Watcher, 2),
+    (Story::Holder, 1),
+    (Story::ShortLocker, 2),
+    (Story::Revoker, 1),
+    (Story::ObjectUser, 4),
+    (Story::VersionUser, 3),
+    (Story::ObjectHolder, 2),
+    (Story::ObjectTrespasser, 1),
 ];
 
 /// What the clients have in common.
@@ -97,6 +119,11 @@ struct Load {
     host: Arc<OsHost>,
     /// Goes into every key and all data, so that runs on one grid do not meet.
     prefix: String,
+    /// The same for buckets, and for other keys whose root requests are not in the record.
+    aside: String,
+    start: Time,
+    endpoints: Vec<String>,
+    http: reqwest::Client,
     /// The highest that anybody has seen.
     epoch: AtomicU64,
     archive: Mutex<Vec<Root>>,
@@ -115,18 +142,22 @@ pub fn runtime() -> Result<Runtime> {
 /// Runs the clients from when the grid first takes writes until `until`, and then the final read.
 pub async fn run(
     config: ClientConfig,
+    endpoints: Vec<String>,
     recorder: Arc<Recorder>,
     options: Options,
     until: impl Future<Output = ()>,
 ) -> Result<()> {
-    let load = Arc::new(greet(Account::new(&config, Domain::SHARED)?, recorder, options).await?);
+    let load = Arc::new(greet(Account::new(&config, Domain::SHARED)?, endpoints, recorder, options).await?);
     let lesser = match config.token {
         Some(_) => Some(Arc::new(Caller::new(&load, "token".into()).make_tokens(&config).await?)),
         None => None,
     };
+    if !load.endpoints.is_empty() {
+        Caller::new(&load, "bucket".into()).make_buckets().await.context("cannot make the buckets")?;
+    }
 
     let mut clients = JoinSet::new();
-    for (story, count) in TEAM {
+    for (story, count) in TEAM.into_iter().filter(|(story, _)| !story.uses_s3() || !load.endpoints.is_empty()) {
         for number in 0..count * options.teams {
             clients.spawn(repeat(
                 Caller::new(&load, format!("{story:?}-{number}").to_lowercase()),
@@ -144,10 +175,13 @@ pub async fn run(
     load.recorder.ensure_complete()
 }
 
-async fn greet(admin: Account, recorder: Arc<Recorder>, options: Options) -> Result<Load> {
+async fn greet(admin: Account, endpoints: Vec<String>, recorder: Arc<Recorder>, options: Options) -> Result<Load> {
     let (start, host, prefix) = (now(), OsHost::current(), format!("faults/{:x}/", now()));
     let (epoch, archive) = (AtomicU64::new(0), Mutex::default());
-    let load = Load { options, admin, recorder, host, prefix, epoch, archive };
+    // A request that is sent twice would be two in the endpoints' eyes, and one in the record.
+    let http = reqwest::Client::builder().no_proxy().retry(reqwest::retry::never()).build()?;
+    let aside = format!("faults-{start:x}-");
+    let load = Load { options, admin, recorder, host, prefix, aside, start, endpoints, http, epoch, archive };
     let mut index = 0;
     while now() - start < options.settle_seconds * SECOND {
         let gateway = load.admin.tap(&load.recorder, "first", index);
@@ -182,12 +216,19 @@ async fn repeat(mut caller: Caller, story: Story, lesser: Option<Arc<Lesser>>) {
             Story::Nightly => caller.backup(false).await,
             Story::Long => caller.backup(true).await,
             Story::Forger => caller.forger().await,
-            Story::Tenant | Story::Trespasser => match (&lesser, story) {
+            Story::Tenant | Story::Trespasser | Story::Revoker | Story::ObjectTrespasser => match (&lesser, story) {
                 (Some(lesser), Story::Tenant) => caller.tenant(lesser).await,
+                (Some(lesser), Story::Revoker) => caller.revoker(lesser).await,
+                (Some(lesser), Story::ObjectTrespasser) => caller.object_trespasser(lesser).await,
                 (Some(lesser), _) => caller.trespasser(lesser).await,
                 // The grid asks for no tokens.
                 (None, _) => std::future::pending().await,
             },
+            Story::Holder => caller.holder().await,
+            Story::ShortLocker => caller.short_locker().await,
+            Story::ObjectUser => caller.object_user().await,
+            Story::VersionUser => caller.version_user().await,
+            Story::ObjectHolder => caller.object_holder().await,
             Story::Operator => caller.operator().await,
             Story::Watcher => caller.any_gateway().hello().await.map(|welcome| {
                 caller.load.epoch.fetch_max(welcome.epoch.0, Ordering::Relaxed);

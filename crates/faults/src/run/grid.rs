@@ -1,4 +1,4 @@
-//! A real grid on this machine, started as an operator would: etcd, coordinators and nodes, each its own process.
+//! A real grid on this machine, started as an operator would: etcd, coordinators, nodes and S3 endpoints.
 
 use std::{
     fs::{self, File},
@@ -30,6 +30,7 @@ pub enum Role {
     Etcd,
     Coordinator,
     Node,
+    Endpoint,
 }
 
 pub struct Process {
@@ -92,7 +93,7 @@ impl Grid {
         let authority = if Authority::exists(&home) { Authority::open(&home) } else { Authority::create(&home) }?;
         let (folder, program) = (folder.into(), program.into());
         let mut grid = Self { processes: Vec::new(), abilities, folder, first_nodes, program, authority };
-        for (role, count) in [(Role::Etcd, 3), (Role::Coordinator, 3), (Role::Node, first_nodes)] {
+        for (role, count) in [(Role::Etcd, 3), (Role::Coordinator, 3), (Role::Node, first_nodes), (Role::Endpoint, 2)] {
             for _ in 0..count {
                 grid.add(role)?;
             }
@@ -109,6 +110,10 @@ impl Grid {
 
     pub fn gateways(&self) -> Vec<String> {
         self.all(Role::Node).into_iter().map(|index| format!("{}:7412", self.processes[index].address)).collect()
+    }
+
+    pub fn endpoints(&self) -> Vec<String> {
+        self.all(Role::Endpoint).into_iter().map(|index| format!("{}:7413", self.processes[index].address)).collect()
     }
 
     pub fn client_config(&self) -> ClientConfig {
@@ -208,6 +213,12 @@ impl Grid {
                 self.first_nodes,
                 each(Role::Etcd, |etcd| format!("--etcd {}:2379", etcd.address)).join(" ")
             ),
+            Role::Endpoint => {
+                format!(
+                    "s3 run --credentials {own} --plain --listen {address}:7413 --gateway {}",
+                    self.gateways().join(",")
+                )
+            }
             Role::Node => format!(
                 "node run --credentials {own} --name {name} --host {name} --disk disk --capacity 2GiB --threads 2 --relay-from 80 \
                  --peer-listen {address}:7411 --gateway-listen {address}:7412 {}",

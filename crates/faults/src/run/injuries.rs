@@ -43,6 +43,8 @@ pub enum Kind {
     Delay,
     /// The wall clocks of many nodes and coordinators jump, by up to a year either way
     Clock,
+    /// The same for four nodes, which must move no lock's end
+    Skew,
     /// Kill or freeze the active coordinator
     Coordinator,
     /// Kill all coordinators
@@ -63,7 +65,7 @@ impl Kind {
     /// Its victims count among the three nodes that may be down.
     pub fn downs_nodes(self) -> bool {
         use Kind::*;
-        !matches!(self, Clock | Coordinator | Headless | Quorum | Add | Drain | Eleven | Blackout)
+        !matches!(self, Clock | Skew | Coordinator | Headless | Quorum | Add | Drain | Eleven | Blackout)
     }
 
     /// Without a coordinator nobody takes the place of a node that fails.
@@ -81,7 +83,7 @@ impl Kind {
         match self {
             Isolate | Partition | OneWay | Partial | Loss | Delay if !abilities.network => Some("root and nftables"),
             Full if !abilities.mounts => Some("root"),
-            Clock if abilities.faketime.is_none() => Some("root and libfaketime"),
+            Clock | Skew if abilities.faketime.is_none() => Some("root and libfaketime"),
             _ => None,
         }
     }
@@ -103,7 +105,7 @@ impl Injury {
             }
             Freeze => self.signal(grid, Signal::SIGSTOP)?,
             Kill | Restart | Empty | Decay | Coordinator | Headless | Quorum | Eleven | Blackout => self.kill(grid)?,
-            Old | Rot | Full | Delay | Clock | Add | Drain => {}
+            Old | Rot | Full | Delay | Clock | Skew | Add | Drain => {}
         }
         for &victim in &self.victims {
             let process = &grid.processes[victim];
@@ -116,7 +118,7 @@ impl Injury {
                 Decay => disks::rot(&process.disk(), "", dice),
                 Full => disks::fill(&process.folder)?,
                 Delay => network::delay(&process.name, dice.random_range(50..800))?,
-                Clock => {
+                Clock | Skew => {
                     let seconds = [20, 3600, 365 * 86400][dice.random_range(0..3)];
                     grid.set_clock(victim, if dice.random() { seconds } else { -seconds })?;
                 }
@@ -140,7 +142,7 @@ impl Injury {
                 Old => disks::copy(&old_disk(grid, victim), &process.disk())?,
                 Full => disks::unfill(&process.folder)?,
                 Delay => network::undelay(&process.name)?,
-                Clock => {
+                Clock | Skew => {
                     grid.set_clock(victim, 0)?;
                     continue;
                 }

@@ -67,7 +67,13 @@ pub fn run(options: &Options) -> Result<bool> {
     let mut grid = Grid::start(&program, &folder, abilities, options.nodes.into())?;
     let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
     let until = async { drop(stopped.await) };
-    let clients = runtime.spawn(load::run(grid.client_config(), Recorder::create(&record)?, options.load, until));
+    let clients = runtime.spawn(load::run(
+        grid.client_config(),
+        grid.endpoints(),
+        Recorder::create(&record)?,
+        options.load,
+        until,
+    ));
     let mut nemesis = Nemesis {
         grid: &mut grid,
         kinds,
@@ -76,6 +82,7 @@ pub fn run(options: &Options) -> Result<bool> {
         runtime: runtime.handle().clone(),
         dice: StdRng::seed_from_u64(options.load.seed),
         start: now(),
+        bouts: 0,
     };
     nemesis.run()?;
     drop(stop);

@@ -17,7 +17,7 @@ use super::{
     injuries::{Injury, Kind, copy_disk, names},
 };
 use crate::{
-    faults::{Fault, NO_WRITES, OUTAGE, UNDER_TWELVE, VIOLATION, seconds},
+    faults::{Fault, NO_WRITES, OUTAGE, UNDER_TWELVE, VIOLATION, WRONG_CLOCKS, seconds},
     load::{self, limited},
     record::{SECOND, Time, now},
 };
@@ -33,6 +33,7 @@ pub struct Nemesis<'a> {
     pub runtime: Handle,
     pub dice: StdRng,
     pub start: Time,
+    pub bouts: usize,
 }
 
 impl Nemesis<'_> {
@@ -108,12 +109,15 @@ impl Nemesis<'_> {
             let how = injury.inflict(self.grid, &mut self.dice)?;
             let what = match kind {
                 Kind::Blackout => format!("blackout {OUTAGE}"),
+                Kind::Clock => format!("clock {} {WRONG_CLOCKS} {excuse}", names(self.grid, &injury.victims)),
                 _ => format!("{} {} {how} {excuse}", kind.name(), names(self.grid, &injury.victims)),
             };
             eprintln!("{:6.1} s  {what}", seconds(start - self.start));
             open.push((injury, start, what));
             self.pause(0..1500);
         }
+
+        open.push(self.hurt_endpoint()?);
 
         // Some outlast the checker's patience, so that waiting for a fault to end is no way to pass.
         let hold = [500..3000, 500..3000, 3000..12_000, 3000..12_000, 18_000..20_000, 35_000..36_000];
@@ -130,10 +134,22 @@ impl Nemesis<'_> {
         self.recover(&kinds)
     }
 
+    /// Every bout also hits one S3 endpoint, in turn: an endpoint keeps nothing, and so counts for nothing.
+    fn hurt_endpoint(&mut self) -> Result<(Injury, Time, String)> {
+        self.bouts += 1;
+        let (kind, endpoints) =
+            ([Kind::Freeze, Kind::Kill, Kind::Restart][self.bouts % 3], self.grid.all(Role::Endpoint));
+        let (injury, start) = (Injury { kind, victims: vec![endpoints[self.bouts % endpoints.len()]] }, now());
+        injury.inflict(self.grid, &mut self.dice)?;
+        let what = format!("endpoint-{} {}", kind.name(), names(self.grid, &injury.victims));
+        Ok((injury, start, what))
+    }
+
     fn choose_victims(&mut self, kind: Kind, count: usize, spared: &mut Vec<usize>) -> Result<Vec<usize>> {
         let (nodes, coordinators) = (self.grid.all(Role::Node), self.grid.all(Role::Coordinator));
         Ok(match kind {
             Kind::Clock => nodes.sample(&mut self.dice, 8).copied().chain(coordinators).collect(),
+            Kind::Skew => nodes.sample(&mut self.dice, 4).copied().collect(),
             Kind::Coordinator => {
                 let active = self.status().and_then(|status| status.coordinator);
                 let is_active = |&index: &usize| Some(&self.grid.processes[index].name) == active.as_ref();

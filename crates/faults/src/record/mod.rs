@@ -1,5 +1,7 @@
 //! The record: what clients asked and what they were told, one JSON object a line. It holds facts and no judgements.
 
+mod s3;
+
 use std::{
     fmt,
     fs::File,
@@ -10,10 +12,12 @@ use std::{
 };
 
 use anyhow::Context;
-use gridvault_api::{Condition, Health, Order, Result, Retire, Root, Status, Version};
+use gridvault_api::{Condition, Error, Health, Order, Result, Retire, Root, Status, Version};
 use gridvault_block::{Address, Receipt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+pub use s3::{Content, ObjectCall, OnlyIf, Outcome, VersionCall};
 
 /// Microseconds since 1970.
 pub type Time = u64;
@@ -118,6 +122,20 @@ pub enum Locks {
     Old(Version),
 }
 
+/// What stands between a version and its deletion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Guard {
+    Held,
+    /// It was held, and the hold has been lifted or is bypassed.
+    Lifted,
+    /// The lock was first asked for at `since`. When it ends may depend on when the request landed.
+    Locked {
+        since: Time,
+        earliest_end: Time,
+        latest_end: Time,
+    },
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SeenStatus {
     pub health: Health,
@@ -126,6 +144,8 @@ pub struct SeenStatus {
     pub blocks: u64,
     pub lost_blocks: u64,
     pub audit_failed: bool,
+    pub nodes_up: usize,
+    pub nodes: usize,
     pub supernodes: usize,
     /// Those with two slots on one node.
     pub crowded: Vec<String>,
@@ -142,6 +162,8 @@ impl From<&Status> for SeenStatus {
             blocks: status.blocks,
             lost_blocks: status.lost_blocks,
             audit_failed: status.collection.audit_failed,
+            nodes_up: status.nodes.iter().filter(|node| node.up).count(),
+            nodes: status.nodes.len(),
             supernodes: status.supernodes.len(),
             crowded: crowded.map(|supernode| supernode.prefix.clone()).collect(),
         }
@@ -216,6 +238,26 @@ pub enum Event {
         what: String,
         answer: Result<()>,
     },
+    /// A try at deleting a guarded version, and whether a lookup then missed it.
+    Removal {
+        key: String,
+        guard: Guard,
+        is_refused: bool,
+        is_gone: bool,
+    },
+    Object {
+        key: String,
+        call: ObjectCall,
+    },
+    Version {
+        key: String,
+        call: VersionCall,
+    },
+    /// An S3 request with no answer, or with one that the state of its key is no reason for.
+    S3Failure {
+        what: String,
+        error: Error,
+    },
     /// A stream read through the client library: the hash of what was stored, and of what came back.
     Restore {
         root: SeenRoot,
@@ -241,6 +283,10 @@ pub enum Event {
     },
     /// The final read begins: of one listing, and of every tree in it.
     FinalRead,
+    /// All blocks under the roots whose history is not recorded, such as those that S3 endpoints wrote.
+    ReadAside {
+        answer: Result<Vec<Id>>,
+    },
     End,
 }
 
@@ -277,6 +323,27 @@ impl Recorder {
 
     pub fn ensure_complete(&self) -> anyhow::Result<()> {
         self.file.lock().as_ref().map(drop).map_err(|error| anyhow::anyhow!("cannot write the record: {error}"))
+    }
+}
+
+/// A call that is recorded even if its caller walks away, since it may still take effect.
+pub struct Pending {
+    pub recorder: Arc<Recorder>,
+    pub start: Time,
+    pub client: String,
+    /// What is recorded if it is never finished.
+    pub event: Event,
+}
+
+impl Pending {
+    pub fn finish(mut self, event: Event) {
+        self.event = event;
+    }
+}
+
+impl Drop for Pending {
+    fn drop(&mut self) {
+        self.recorder.add(self.start, &self.client, "", self.event.clone());
     }
 }
 

@@ -1,5 +1,8 @@
 //! The checker is shown small records in which one thing is wrong, and others that only look wrong.
 
+mod guards;
+mod s3;
+
 use gridvault_api::{Condition, Error, Result, Retire, Version};
 use gridvault_faults::{
     check::{Rule, judge},
@@ -275,6 +278,28 @@ fn garbage_that_outlives_collection_is_rejected() {
         record.add(status(0)).0.last_mut().unwrap().client = "first".into();
         assert_eq!(record.add(status(blocks)).final_read(&[1], &[TOP, LEAF]).broken(), broken);
     }
+}
+
+#[test]
+fn the_trees_that_lie_aside_must_be_whole_and_are_counted_once() {
+    let broken = |blocks, answer| {
+        let status = |blocks| Event::Status { answer: Ok(SeenStatus { blocks, ..SeenStatus::default() }) };
+        let mut record = Record::new();
+        record.add(status(0)).0.last_mut().unwrap().client = "first".into();
+        record.add(status(blocks)).final_read(&[1], &[TOP, LEAF]).add(Event::ReadAside { answer }).broken()
+    };
+    assert_eq!(broken(3, Ok(vec![LEAF, Id(3)])), []);
+    assert_eq!(broken(4, Ok(vec![LEAF, Id(3)])), [Rule::Collected]);
+    assert_eq!(broken(2, Err(not_found())), [Rule::Whole]);
+}
+
+#[test]
+fn only_an_outage_excuses_a_status_with_lost_blocks() {
+    let status = SeenStatus { lost_blocks: 283, nodes_up: 13, nodes: 16, ..SeenStatus::default() };
+    let mut record = Record::new();
+    record.add(Event::Status { answer: Ok(status) }).final_read(&[1], &[TOP, LEAF]);
+    assert_eq!(record.broken_under("1 20 kill three"), [Rule::Alarms]);
+    assert_eq!(record.broken_under("1 20 blackout [outage]"), []);
 }
 
 #[test]
