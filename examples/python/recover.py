@@ -1,0 +1,275 @@
+"""Gets a backup out of a grid's disks with none of Gridvault's code. docs/format.md explains each step.
+
+    python examples/python/recover.py ls DISK...                 # address, bytes, time and key of each root
+    python examples/python/recover.py get ADDRESS DISK... > file
+
+Give it the folders of all the disks that are left, with their nodes stopped. It changes nothing on them. It is the proof
+that the document is complete, and is neither fast nor sparing of memory. It may list versions that have been retired.
+"""
+
+import collections
+import functools
+import io
+import pathlib
+import re
+import struct
+import sys
+
+import blake3
+import xxhash
+import zstandard
+
+FORMAT_MD = pathlib.Path(__file__).parents[2] / "docs" / "format.md"
+SLOTS, COLUMNS = 12, 9
+
+
+def varint(source):
+    number = shift = 0
+    while (byte := source.read(1)[0]) >= 128:
+        number, shift = number | (byte - 128) << shift, shift + 7
+    return number | byte << shift
+
+
+# Each layout is a function that reads a value from a stream.
+LAYOUTS = {
+    "n": varint,
+    "signed": lambda source: (number := varint(source)) >> 1 ^ -(number & 1),
+    "byte": lambda source: source.read(1)[0],
+    "bool": lambda source: [False, True][source.read(1)[0]],
+    "le32": lambda source: struct.unpack("<I", source.read(4))[0],
+    "le64": lambda source: struct.unpack("<Q", source.read(8))[0],
+    "bytes": lambda source: source.read(varint(source)),
+    "text": lambda source: source.read(varint(source)).decode(),
+}
+
+
+def learn_layouts():
+    text = FORMAT_MD.read_text().split("```text")[1].split("```")[0]
+    words = collections.deque(re.findall(r"\w+|[][{}()?;|]", re.sub("#.*", "", text)))
+
+    def took(word):
+        return bool(words) and words[0] == word and words.popleft()
+
+    def layout():
+        if took("{"):
+            fields = []
+            while not took("}"):
+                fields.append((words.popleft(), layout()))
+            read = lambda source: {name: field(source) for name, field in fields}
+        elif took("("):
+            choices = []
+            while not took(")"):
+                choices.append((words.popleft(), (lambda _: None) if words[0] in "|)" else layout()))
+                took("|")
+            read = lambda source: ((choice := choices[varint(source)])[0], choice[1](source))
+        elif took("["):
+            item, count = layout(), took(";") and int(words.popleft())
+            took("]")
+            whole = bytes if item is LAYOUTS["byte"] else list
+            read = lambda source: whole(item(source) for _ in range(count or varint(source)))
+        else:
+            name = words.popleft()
+            read = LAYOUTS.get(name) or (lambda source: LAYOUTS[name](source))
+        return (lambda source: read(source) if LAYOUTS["bool"](source) else None) if took("?") else read
+
+    while words:
+        name = words.popleft()
+        LAYOUTS[name] = layout()
+
+
+def decode(name, body):
+    value = LAYOUTS[name](source := io.BytesIO(body))
+    if source.read():
+        sys.exit(f"a {name} is longer than {FORMAT_MD} says")
+    return value
+
+
+def frames(data, offset=0):
+    """Their bodies, up to the first that is torn or has rotted."""
+    while offset + 16 <= len(data):
+        length, checksum = struct.unpack_from("<QQ", data, offset)
+        body = bytes(data[offset + 16 : offset + 16 + length])
+        if len(body) < length or xxhash.xxh3_64_intdigest(body, length) != checksum:
+            return
+        yield body
+        offset += 16 + length
+
+
+def container_name(container, slot):
+    return f"container-{container['term']}-{container['number']}.{slot}"
+
+
+def path_of(name):
+    match name:
+        case "Chain", {"prefix": prefix, "file": (kind, it)}:
+            file = container_name(it["id"], it["slot"]) if kind == "Container" else kind.lower()
+            return f"chains/p{bin(prefix)[3:]}/{file}" + (f"-{it}" if kind == "Run" else "")
+        case kind, number:
+            return {"Journal": f"journal/{number}", "Draft": f"drafts/{number}"}.get(kind, kind.lower())
+
+
+class Disk:
+    """A folder, as it would be once its journal had been applied."""
+
+    def __init__(self, folder):
+        self.folder, self.edits = pathlib.Path(folder), collections.defaultdict(list)
+        for segment in sorted(self.folder.glob("journal/*"), key=lambda path: int(path.name)):
+            for body in frames(segment.read_bytes()):
+                for _, edit in decode("Group", body)["edits"]:
+                    self.edits[path_of(edit["name"])].append(edit)
+        self.paths = {str(path.relative_to(self.folder)) for path in self.folder.glob("chains/*/*")} | set(self.edits)
+
+    @functools.lru_cache(maxsize=256)
+    def read(self, path):
+        data = bytearray((self.folder / path).read_bytes() if (self.folder / path).exists() else b"")
+        for edit in self.edits.get(path, []):
+            start = edit.get("offset", edit.get("length"))
+            data.extend(bytes(max(0, start - len(data))))
+            data[start : start + len(edit["bytes"]) if "bytes" in edit else None] = edit.get("bytes", b"")
+        return data
+
+    def decode(self, path, first, others=None):
+        return [decode(others if at and others else first, body) for at, body in enumerate(frames(self.read(path)))]
+
+
+def rows(run, pages):
+    for page in pages:
+        source = io.BytesIO(next(frames(run, page["start"]), b""))
+        while address := source.read(32):
+            yield address, source.read(varint(source))
+
+
+def location_in(entry):
+    word, digest = struct.unpack_from("<QQ", entry)
+    source = io.BytesIO(entry[20:])
+    container = {"term": varint(source), "number": varint(source)}
+    narrow = word >> 6 & 2**18 - 1, word >> 24 & 2**17 - 1, word >> 41
+    data_bytes, packed_bytes, offset = [varint(source) for _ in range(3)] if word & 8 else narrow
+    codec = "Zstd" if word & 2 else "Raw", None
+    payload = {"codec": codec, "data_bytes": data_bytes, "packed_bytes": packed_bytes, "digest": digest}
+    return {"container": container, "offset": offset, "payload": payload}
+
+
+def column_bytes(payload):
+    return -(-payload["packed_bytes"] // COLUMNS)
+
+
+def times(a, b):
+    """In GF(2^8)."""
+    return 0 if b == 0 else (a if b & 1 else 0) ^ times(a << 1 ^ (0x11D if a & 128 else 0), b >> 1)
+
+
+TIMES = [bytes(times(a, b) for b in range(256)) for a in range(256)]
+
+
+def solve(columns):
+    """Columns 0 to 8 from any nine, by Gaussian elimination. Each row is its coefficients, followed by its column."""
+    weight = lambda slot, j: int(slot == j) if slot < COLUMNS else TIMES[slot ^ j].index(1)
+    matrix = [bytes(weight(slot, j) for j in range(COLUMNS)) + column for slot, column in columns.items()]
+    for j in range(COLUMNS):
+        pivot = matrix.pop(next(at for at in range(j, COLUMNS) if matrix[at][j]))
+        pivot = pivot.translate(TIMES[TIMES[pivot[j]].index(1)])
+        less = lambda row: (int.from_bytes(row) ^ int.from_bytes(pivot.translate(TIMES[row[j]]))).to_bytes(len(row))
+        matrix = [less(row) if row[j] else row for row in matrix]
+        matrix.insert(j, pivot)
+    return b"".join(row[COLUMNS:] for row in matrix)
+
+
+class Grid:
+    def __init__(self, folders):
+        self.roots, self.children, self.locations = set(), {}, collections.defaultdict(list)
+        self.containers = collections.defaultdict(list)
+        for disk in map(Disk, folders):
+            if any(identity["format"] != 2 for identity in disk.decode("identity", "Identity")):
+                sys.exit(f"{disk.folder} is of another format")
+            # Of no use here, but for showing that their layouts are right.
+            disk.decode("map", "Map", "MapDelta"), disk.decode("generation", "Generation")
+            for path in disk.paths:
+                chain, _, file = path.rpartition("/")
+                if file == "promise":
+                    disk.decode(path, "Promise")
+                elif file == "log":
+                    self.gather_log(disk, chain, *disk.decode(path, "Base", "Manifest"))
+                else:
+                    self.containers[file].append((disk, path))
+
+    def gather_log(self, disk, chain, base=None, *manifests):
+        for run in base["runs"] if base else []:
+            self.gather_run(disk.read(f"{chain}/run-{run['id']}"), run["directory_offset"])
+        for record in (record for manifest in manifests for record in manifest["records"]):
+            match record:
+                case "Root", {"request": {"key": key, "retain": {"receipt": top}}, "stamp": {"time_ms": time_ms}}:
+                    self.roots.add((key, time_ms, top["address"], top["subtree"]["bytes"], top["domain"]))
+                case "Block" | "Healed", {"address": address, "location": location} as block:
+                    self.note(address, location)
+                    if "shape" in block:
+                        self.children[address] = block["shape"]["children"] or []
+                case "Rewrite", {"into": into, "copies": copies}:
+                    offset = 0
+                    for copy in copies:
+                        self.note(copy["address"], {**copy["location"], "container": into, "offset": offset})
+                        offset += column_bytes(copy["location"]["payload"]) + 4
+
+    def gather_run(self, run, directory_offset):
+        if not (body := next(frames(run, directory_offset), None)):
+            return
+        directory = decode("Directory", body)
+        for address, entry in rows(run, directory["entries"]):
+            if entry:
+                self.note(address, location_in(entry))
+        for address, children in rows(run, directory["children"]):
+            self.children[address] = [children[at : at + 32] for at in range(0, len(children), 32)]
+        if body := next(frames(run[:directory_offset], directory["state_offset"]), None):
+            for root in (it["root"] for key in decode("State", body)["roots"]["keys"] for it in key["live"]):
+                self.roots.add((root["key"], root["time_ms"], root["address"], root["bytes"], root["domain"]))
+
+    def note(self, address, location):
+        if location not in self.locations[address]:
+            self.locations[address].append(location)
+
+    def data_at(self, location):
+        payload, columns = location["payload"], {}
+        width = column_bytes(payload)
+        for slot in range(SLOTS):
+            # Other supernodes have containers of the same name, whose checksums will not hold.
+            for disk, path in self.containers[container_name(location["container"], slot)]:
+                fragment = bytes(disk.read(path)[location["offset"] : location["offset"] + width + 4])
+                checksum = xxhash.xxh3_64_intdigest(fragment[:width], (payload["digest"] + slot) % 2**64) % 2**32
+                if fragment[width:] == struct.pack("<I", checksum) and len(columns) < COLUMNS:
+                    columns[slot] = fragment[:width]
+        if len(columns) == COLUMNS:
+            packed = solve(columns)[: payload["packed_bytes"]]
+            if xxhash.xxh3_64_intdigest(packed) == payload["digest"]:
+                return zstandard.decompress(packed, payload["data_bytes"]) if payload["codec"][0] == "Zstd" else packed
+
+    def leaves(self, address, domain):
+        children = self.children.get(address, [])
+        key = b"gridvault block, v1\0" + struct.pack("<IQ", domain, len(children))
+        is_right = lambda data: data is not None and blake3.blake3(data + b"".join(children), key=key).digest() == address
+        data = next(filter(is_right, map(self.data_at, self.locations[address])), None)
+        if data is None:
+            sys.exit(f"too little is left of block {address.hex()}")
+        if not children:
+            yield data
+        for child in children:
+            yield from self.leaves(child, domain)
+
+
+def main():
+    learn_layouts()
+    match sys.argv[1:]:
+        case "ls", *folders:
+            for key, time_ms, address, size, _ in sorted(Grid(folders).roots):
+                print(address.hex(), size, time_ms, key)
+        case "get", top, *folders:
+            grid = Grid(folders)
+            domains = [domain for _, _, address, _, domain in grid.roots if address.hex() == top]
+            if not domains:
+                sys.exit("no root has that address")
+            sys.stdout.buffer.writelines(grid.leaves(bytes.fromhex(top), domains[0]))
+        case _:
+            sys.exit(__doc__)
+
+
+if __name__ == "__main__":
+    main()
