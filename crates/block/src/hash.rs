@@ -12,9 +12,9 @@ use blake3::{
     platform::{Platform, words_from_le_bytes_32},
 };
 
-const MOST_LANES: usize = 16;
+const MAX_LANES: usize = 16;
 /// Beyond this the narrow passes hardly count.
-const MOST_CHUNKS: usize = 128;
+const MAX_CHUNKS: usize = 128;
 
 // The flags of BLAKE3's specification.
 const CHUNK_START: u8 = 1;
@@ -23,14 +23,14 @@ const PARENT: u8 = 4;
 const KEYED_HASH: u8 = 16;
 
 /// One level of the hash's tree, with room for what idle lanes write.
-type Level = [[u8; OUT_LEN]; MOST_CHUNKS + MOST_LANES];
+type Level = [[u8; OUT_LEN]; MAX_CHUNKS + MAX_LANES];
 
 pub(crate) fn keyed_hash(key: &[u8; 32], data: &[u8]) -> [u8; 32] {
     keyed_hash_on(Platform::detect(), key, data)
 }
 
 fn keyed_hash_on(platform: Platform, key: &[u8; 32], data: &[u8]) -> [u8; 32] {
-    if !(2 * CHUNK_LEN..=MOST_CHUNKS * CHUNK_LEN).contains(&data.len()) {
+    if !(2 * CHUNK_LEN..=MAX_CHUNKS * CHUNK_LEN).contains(&data.len()) {
         return blake3::keyed_hash(key, data).into();
     }
     let (mut level, mut above) = (&mut [[0; OUT_LEN]; _], &mut [[0; OUT_LEN]; _]);
@@ -58,7 +58,7 @@ fn hash_each<const BYTES: usize>(platform: Platform, key: &[u8; 32], nodes: &[[u
     // The last pass is made as wide as the narrowest vector that takes it whole.
     let ragged = nodes.len() % platform.simd_degree();
     let padded = nodes.len() - ragged + if ragged == 0 { 0 } else { ragged.next_power_of_two() };
-    let mut inputs = [&nodes[0]; MOST_CHUNKS];
+    let mut inputs = [&nodes[0]; MAX_CHUNKS];
     inputs.iter_mut().zip(nodes).for_each(|(input, node)| *input = node);
     let (counter, flags, start, end) = match BYTES {
         CHUNK_LEN => (IncrementCounter::Yes, KEYED_HASH, CHUNK_START, CHUNK_END),
@@ -83,10 +83,10 @@ mod tests {
     /// Only the number of whole chunks steers our code, and whether a part of one follows.
     #[test]
     fn it_is_blake3_at_every_length_and_width() {
-        let mut data = vec![0; (MOST_CHUNKS + 3) * CHUNK_LEN];
+        let mut data = vec![0; (MAX_CHUNKS + 3) * CHUNK_LEN];
         Hasher::new().finalize_xof().fill(&mut data);
         let key = std::array::from_fn(|index| index as u8);
-        for chunks in 0..MOST_CHUNKS + 2 {
+        for chunks in 0..MAX_CHUNKS + 2 {
             for more in [0, 1, 63, 64, 65, 700, 1023] {
                 let data = &data[..chunks * CHUNK_LEN + more];
                 let expected = blake3::keyed_hash(&key, data);

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 /// Plenty to fail over to. Thousands of clients in one process need not each remember a thousand nodes.
-const MOST_LEARNT: usize = 32;
+const MAX_LEARNT: usize = 32;
 const TRIED_AT_ONCE: usize = 8;
 const HEAD_START: Duration = Duration::from_millis(50);
 /// The transport gives a dead one up far sooner. On a saturated network, a handshake with a live one takes seconds.
@@ -159,7 +159,7 @@ impl Gateways {
         shuffle(&*self.host, &mut endpoints);
         // If all clients were given the same few gateways, most must move for the load to be even.
         let moves = self.host.random() as usize % (endpoints.len() + state.queue.len()).max(1) < endpoints.len();
-        endpoints.truncate(MOST_LEARNT);
+        endpoints.truncate(MAX_LEARNT);
         if moves && let Some(chosen) = endpoints.pop() {
             state.queue.push_front(chosen);
             state.next_turn();

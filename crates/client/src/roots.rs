@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::{
     Client, Error, Result,
-    session::{MOST_RECOVERIES, POSTPONE_EVERY, Session},
+    session::{MAX_RECOVERIES, POSTPONE_EVERY, Session},
 };
 
 /// What one root request does. See [`RootRequest`].
@@ -31,7 +31,7 @@ impl Client {
             Some(retention) => self.gateways.saw_epoch(retention.receipt.epoch),
             None => drop(session.hello().await?),
         }
-        for _ in 0..MOST_RECOVERIES {
+        for _ in 0..MAX_RECOVERIES {
             match write(&session, key, || change.clone()).await {
                 Err(error) if error.is_expired() => session.hello().await?,
                 outcome => return outcome,
@@ -98,7 +98,7 @@ impl Client {
         let session = Session::new(self);
         let change = || Change { retire: Some(retire), ..Change::default() };
         let (mut failure, mut in_doubt) = (Error::EXPIRED, false);
-        for _ in 0..=MOST_RECOVERIES {
+        for _ in 0..=MAX_RECOVERIES {
             match session.hello().and_then(|_| write(&session, key, change)).await {
                 Ok(_) => return Ok(()),
                 Err(Error::Refused(api::Error::Expired)) => {}

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{Client, Error, Result, progress::Counter};
 
 /// How often receipts may expire under one block, or one root request, before it is given up.
-pub(crate) const MOST_RECOVERIES: usize = 3;
+pub(crate) const MAX_RECOVERIES: usize = 3;
 pub(crate) const POSTPONE_EVERY: Duration = Duration::from_secs(1);
 /// How often a call that is waiting looks at the clock.
 const TICK: Duration = Duration::from_millis(500);
@@ -168,10 +168,10 @@ struct Setbacks {
 struct Causes(VecDeque<api::Error>);
 
 impl Causes {
-    const MOST: usize = 16;
+    const MAX: usize = 16;
 
     fn add(&mut self, failure: &api::Error) {
-        if self.0.len() == Self::MOST {
+        if self.0.len() == Self::MAX {
             self.0.pop_front();
         }
         self.0.push_back(failure.clone());

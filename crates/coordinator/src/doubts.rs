@@ -29,7 +29,7 @@ const ACCUSERS: usize = 2;
 /// Long enough for a lone client to move to another gateway, and be kept waiting there too.
 const ACCUSATION_STANDS: Duration = Duration::from_secs(4);
 const PINGED_WITHIN: Duration = Duration::from_millis(600);
-const MOST_ASKED_ABOUT: usize = 64;
+const MAX_ASKED_ABOUT: usize = 64;
 
 #[derive(Clone, Default)]
 pub struct Doubts {
@@ -68,8 +68,8 @@ impl Doubts {
     pub fn to_ask_about(&self) -> Vec<NodeId> {
         let mut doubted: Vec<_> = self.overdue.iter().map(|(node, doubt)| (doubt.alive, doubt.probed, *node)).collect();
         doubted.sort_unstable_by_key(|(alive, probed, _)| alive.unwrap_or(*probed).max(*probed));
-        let doubted = doubted.into_iter().take(MOST_ASKED_ABOUT).map(|(.., node)| node);
-        doubted.chain(self.accused.keys().copied().take(MOST_ASKED_ABOUT)).collect()
+        let doubted = doubted.into_iter().take(MAX_ASKED_ABOUT).map(|(.., node)| node);
+        doubted.chain(self.accused.keys().copied().take(MAX_ASKED_ABOUT)).collect()
     }
 
     /// What is said is dated by when it was `asked` for, so a witness that is itself late cannot keep a node alive.
@@ -110,7 +110,7 @@ impl Doubts {
         let stands = |Accusation { since, accusers, defenders }: &Accusation| {
             since.elapsed() >= OVERDUE * slack.into() && accusers.len() >= ACCUSERS.max(defenders.len() + 1)
         };
-        self.accused.iter().take(MOST_ASKED_ABOUT).filter(|(_, it)| stands(it)).map(|(node, _)| *node).collect()
+        self.accused.iter().take(MAX_ASKED_ABOUT).filter(|(_, it)| stands(it)).map(|(node, _)| *node).collect()
     }
 
     /// How long its probe may go unanswered.

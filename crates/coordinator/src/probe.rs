@@ -74,7 +74,7 @@ async fn heartbeat(shared: Arc<Shared>, node: NodeId, is_up: bool) -> Result<Nod
     let coordinator = is_up.then(|| shared.coordinator.config.name.clone());
     let (slack, sent) = (shared.watch.lock().slack.factor(), Instant::now());
     let probe = Probe { coordinator, map: None, slack, doubted: shared.watch.lock().doubts.to_ask_about() };
-    let report = call(&shared, &shared.map(), node, probe, SILENCE * slack::MOST.into()).await?;
+    let report = call(&shared, &shared.map(), node, probe, SILENCE * slack::MAX.into()).await?;
     let mut watch = shared.watch.lock();
     watch.doubts.hear(node, sent, &report);
     if is_up && !watch.has_stumbled_since(sent) {
@@ -104,7 +104,7 @@ async fn silence(shared: &Shared, node: NodeId, is_up: bool) -> Fault {
 pub async fn ask_after(shared: &Shared, mut nodes: Vec<NodeId>) -> BTreeMap<NodeId, NodeReport> {
     let (map, asked, mut reports) = (shared.map(), Instant::now(), BTreeMap::new());
     nodes.retain(|node| map.nodes.contains_key(node));
-    while asked.elapsed() < SILENCE * slack::MOST.into() {
+    while asked.elapsed() < SILENCE * slack::MAX.into() {
         nodes.retain(|&node| {
             let watch = shared.watch.lock();
             reports.extend(watch.report_since(node, asked).map(|report| (node, report.clone())));

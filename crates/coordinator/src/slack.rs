@@ -11,7 +11,7 @@ use tokio::time::Instant;
 /// An answer that took so many times this long asks for so much slack.
 const LATE: Duration = Duration::from_millis(125);
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
-pub const MOST: u8 = 8;
+pub const MAX: u8 = 8;
 
 #[derive(Clone, Default)]
 pub struct Slack {
@@ -22,7 +22,7 @@ pub struct Slack {
 
 impl Slack {
     pub fn answered(&mut self, node: NodeId, after: Duration) {
-        let asked_for = after.div_duration_f64(LATE).min(MOST.into()) as u8;
+        let asked_for = after.div_duration_f64(LATE).min(MAX.into()) as u8;
         if asked_for > 1 && self.late.get(&node).is_none_or(|(before, _)| *before <= asked_for) {
             self.late.insert(node, (asked_for, Instant::now()));
         }
@@ -36,7 +36,7 @@ impl Slack {
         self.beyond_one = asked_for.iter().nth_back((SLOTS - QUORUM).max(nodes / 20)).map_or(0, |slack| slack - 1);
     }
 
-    /// From 1 to [`MOST`].
+    /// From 1 to [`MAX`].
     pub fn factor(&self) -> u8 {
         1 + self.beyond_one
     }

@@ -12,7 +12,7 @@ use std::{
 use crate::{Entry, Error, File, Result};
 
 /// Bounds the work of finding an entry's directory.
-pub(crate) const MOST_DEPTH: u16 = 2048;
+pub(crate) const MAX_DEPTH: u16 = 2048;
 
 pub struct Catalog {
     pub(crate) entries: Vec<Entry>,
@@ -136,7 +136,7 @@ impl Decoder<'_> {
             if depth > 0 || !name.is_empty() || !entry.is_directory() {
                 return Err("it does not begin with the top directory");
             }
-        } else if !(1..=self.open.len().min(MOST_DEPTH.into())).contains(&depth) {
+        } else if !(1..=self.open.len().min(MAX_DEPTH.into())).contains(&depth) {
             return Err("an entry lies in no directory");
         } else if name == b"." || name == b".." || name.contains(&b'/') || name.contains(&0) {
             return Err("a name is not that of a file");
@@ -231,7 +231,7 @@ mod tests {
             vec![link(), entry(1, "a", Kind::Directory)],
             vec![entry(1, "a", file(99, 2, &[]))],
             vec![entry(1, "a", file(0, 9, &[(5, 2)]))],
-            (1..=MOST_DEPTH + 1).map(|depth| entry(depth, "a", Kind::Directory)).collect(),
+            (1..=MAX_DEPTH + 1).map(|depth| entry(depth, "a", Kind::Directory)).collect(),
         ] {
             assert!(matches!(under_the_top(&entries).decode(), Err(Error::Malformed(_))), "{entries:?}");
         }

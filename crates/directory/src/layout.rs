@@ -13,7 +13,7 @@ const FOOTER_BYTES: u64 = 16;
 /// The end of the stream, which is read first. It holds the whole catalog of some thousand files.
 const TAIL_BYTES: u64 = 64 << 10;
 /// A few blocks can stand for a stream of any length, and a catalog is held in memory. This is some 100 million files.
-const MOST_CATALOG_BYTES: u64 = 8 << 30;
+const MAX_CATALOG_BYTES: u64 = 8 << 30;
 
 pub fn is_directory(root: &Root) -> bool {
     root.metadata == MARK
@@ -36,7 +36,7 @@ impl Encoded {
         let (tail, footer) = tail.split_last_chunk().ok_or(Error::Malformed("it has no footer"))?;
         let footer = u128::from_le_bytes(*footer);
         let (entries_start, places_start, end) = (footer as u64, (footer >> 64) as u64, root.bytes - FOOTER_BYTES);
-        if !(entries_start..=end).contains(&places_start) || end - entries_start > MOST_CATALOG_BYTES {
+        if !(entries_start..=end).contains(&places_start) || end - entries_start > MAX_CATALOG_BYTES {
             return Err(Error::Malformed("its footer is impossible"));
         }
         let mut entries = read(client, root, entries_start.min(tail_start)..tail_start).await?;

@@ -13,7 +13,7 @@ use rustix::{
 use crate::{Attribute, Entry, File, Kind, Stamp, Time};
 
 /// Linux allows no more for a value, or for all names together.
-const MOST_ATTRIBUTE_BYTES: usize = 64 << 10;
+const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 const SET_ID: u16 = 0o6000;
 
 /// An entry without its name and attributes, a file's holes or a link's target.
@@ -67,7 +67,7 @@ impl Handle<'_> {
         if let Ok(0) | Err(Errno::NOTSUP | Errno::NOENT) = list(&mut [0]) {
             return Ok(Box::default());
         }
-        let (mut buffer, mut attributes) = (vec![0; MOST_ATTRIBUTE_BYTES], Vec::new());
+        let (mut buffer, mut attributes) = (vec![0; MAX_ATTRIBUTE_BYTES], Vec::new());
         let length = list(&mut buffer)?;
         let names = buffer[..length].to_vec();
         for name in names.split(|&byte| byte == 0).filter(|name| !name.is_empty()) {

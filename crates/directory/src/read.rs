@@ -28,7 +28,7 @@ use crate::{
 pub(crate) const PACKED_BELOW_BYTES: u64 = 64 << 10;
 /// What a thread reads before it hands over.
 const BATCH_BYTES: u64 = 2 << 20;
-const MOST_FILES_IN_BATCH: usize = 1024;
+const MAX_FILES_IN_BATCH: usize = 1024;
 
 /// A file to read. Its entry is brought up to date.
 pub(crate) struct Unread<'a> {
@@ -80,7 +80,7 @@ fn batches<'a, 'b>(mut files: &'a mut [Unread<'b>]) -> Vec<&'a mut [Unread<'b>]>
     let mut batches = Vec::new();
     while !files.is_empty() {
         let mut bytes = 0u64;
-        let fitting = files.iter().take(MOST_FILES_IN_BATCH).take_while(|file| {
+        let fitting = files.iter().take(MAX_FILES_IN_BATCH).take_while(|file| {
             bytes = bytes.saturating_add(file.bytes());
             bytes <= BATCH_BYTES
         });

@@ -12,7 +12,7 @@ use crate::{Encoded, Entry, File, Result, read::PACKED_BELOW_BYTES};
 /// The files in leaves that are partly dead are read and packed anew once one byte in so many is dead,
 const DEAD_ONE_IN: u64 = 5;
 /// unless it is too little to matter.
-const LEAST_DEAD_BYTES: u64 = 4 << 20;
+const MIN_DEAD_BYTES: u64 = 4 << 20;
 
 /// What a new stream begins with.
 #[derive(Default)]
@@ -30,7 +30,7 @@ pub(crate) async fn reuse(client: &Client, previous: &Root, old: &Encoded, entri
 
     let live_bytes: u64 = live.iter().map(length).sum();
     let dead_bytes = parts.iter().map(|part| length(&part.range())).sum::<u64>() - live_bytes;
-    if dead_bytes > LEAST_DEAD_BYTES.max(live_bytes / DEAD_ONE_IN) {
+    if dead_bytes > MIN_DEAD_BYTES.max(live_bytes / DEAD_ONE_IN) {
         let is_wasteful = |leaf: &Range<u64>| {
             let alive: u64 = overlaps(&live, leaf).sum();
             length(leaf) - alive > alive / (2 * DEAD_ONE_IN)

@@ -13,7 +13,7 @@ use rustix::fs::{self, AtFlags, Dir, OFlags};
 
 use crate::{
     BackupOptions, Catalog, Entry, Kind, Problem,
-    catalog::MOST_DEPTH,
+    catalog::MAX_DEPTH,
     cursor::{Cursor, open},
     metadata::{Handle, describe},
 };
@@ -87,8 +87,8 @@ impl Scan<'_> {
                 name => names.push(name.into()),
             }
         }
-        if depth > MOST_DEPTH && !names.is_empty() {
-            return Err(io::Error::other(format!("it lies more than {MOST_DEPTH} directories deep")));
+        if depth > MAX_DEPTH && !names.is_empty() {
+            return Err(io::Error::other(format!("it lies more than {MAX_DEPTH} directories deep")));
         }
         names.sort_unstable();
         // A name that is replaced during the listing may come twice.

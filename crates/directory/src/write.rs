@@ -28,7 +28,7 @@ use crate::{
 
 /// What a thread is given at a time.
 const BATCH_BYTES: u64 = 2 << 20;
-const MOST_FILES_IN_BATCH: usize = 512;
+const MAX_FILES_IN_BATCH: usize = 512;
 /// To read over this much that is not wanted is quicker than to start a new download.
 const LONGEST_GAP_BYTES: u64 = 1 << 20;
 
@@ -74,7 +74,7 @@ fn deal<'a>(client: &Client, root: &Root, mut run: &'a [Wanted], writers: &SyncS
     let (mut download, mut place, mut rest) = (client.get(root, span(run)), span(run).start, Bytes::new());
     while !run.is_empty() {
         let fitting =
-            run.iter().take(MOST_FILES_IN_BATCH).take_while(|(_, file)| file.range().end - place <= BATCH_BYTES);
+            run.iter().take(MAX_FILES_IN_BATCH).take_while(|(_, file)| file.range().end - place <= BATCH_BYTES);
         let files;
         (files, run) = run.split_at(fitting.count().max(1));
         let (feeder, pieces) = sync_channel(2);

@@ -17,19 +17,19 @@ use tonic::Status;
 
 use crate::{MAX_REQUEST_BYTES, errors::to_status};
 
-pub const MOST_CONNECTIONS: usize = 16_384;
+pub const MAX_CONNECTIONS: usize = 16_384;
 const ROOM_BYTES: usize = 192 << 20;
 const SHARE_BYTES: usize = 32 << 20;
 /// The least that a request is charged, which makes the bound on bytes one on count as well.
-const LEAST_BYTES: usize = 32 << 10;
+const MIN_BYTES: usize = 32 << 10;
 /// Writes up to this size have a room of their own, or a small backup would queue behind hundreds of full writes.
 const SMALL_WRITE_BYTES: usize = 512 << 10;
 const LISTING_BYTES: usize = 1 << 20;
 /// Each may have a stream's window of bytes buffered. Those beyond are told to try again.
-const MOST_WAITING: usize = 512;
+const MAX_WAITING: usize = 512;
 /// For replies that turn out larger than what their requests were charged, until they have been sent.
 const OVERDRAFT_BYTES: usize = 512 << 20;
-const MOST_CALLS: usize = 65_536;
+const MAX_CALLS: usize = 65_536;
 /// One token's part of each of those. An administrator's has all, since it could do worse than keep others waiting.
 const PARTS: usize = 4;
 
@@ -45,7 +45,7 @@ pub enum Kind {
 impl Kind {
     /// What a request with a body of this length is charged.
     fn charge(self, declared: usize) -> usize {
-        LEAST_BYTES.max(match self {
+        MIN_BYTES.max(match self {
             // The reply's size is not known yet. An address takes 34 bytes, and its block 64 KiB on average.
             Self::Read => MAX_READ_BYTES.min(declared / 34 * (64 << 10)).max(declared),
             Self::List => LISTING_BYTES.max(declared),
@@ -97,7 +97,7 @@ pub struct Admitted {
 
 impl Admission {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { room: rooms(ROOM_BYTES), waiting: rooms(MOST_WAITING), allowances: Mutex::default() })
+        Arc::new(Self { room: rooms(ROOM_BYTES), waiting: rooms(MAX_WAITING), allowances: Mutex::default() })
     }
 
     pub fn allowance(self: &Arc<Self>, grant: &Grant) -> Arc<Allowance> {
@@ -111,10 +111,10 @@ impl Admission {
         let allowance = Arc::new(Allowance {
             whole: self.clone(),
             room: rooms(ROOM_BYTES / parts),
-            waiting: rooms(MOST_WAITING / parts),
+            waiting: rooms(MAX_WAITING / parts),
             overdraft: part(OVERDRAFT_BYTES),
-            connections: part(MOST_CONNECTIONS),
-            calls: part(MOST_CALLS),
+            connections: part(MAX_CONNECTIONS),
+            calls: part(MAX_CALLS),
         });
         allowances.insert((grant.serial, parts), Arc::downgrade(&allowance));
         allowance
@@ -182,6 +182,6 @@ mod tests {
         let admission = Admission::new();
         let _warden = admission.allowance(&Grant::founder());
         let own = admission.allowance(&Grant { role: Role::Append, ..Grant::founder() });
-        assert_eq!(own.connections.available_permits(), MOST_CONNECTIONS / PARTS);
+        assert_eq!(own.connections.available_permits(), MAX_CONNECTIONS / PARTS);
     }
 }

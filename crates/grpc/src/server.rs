@@ -29,13 +29,13 @@ use tower::ServiceExt;
 
 use crate::{
     FRAME_BYTES, MAX_REQUEST_BYTES,
-    admission::{Admission, Allowance, Kind, MOST_CONNECTIONS, Share, declared_bytes},
+    admission::{Admission, Allowance, Kind, MAX_CONNECTIONS, Share, declared_bytes},
     errors::to_status,
     proto::{blocks_server::BlocksServer, operator_server::OperatorServer},
     services::Services,
 };
 
-const MOST_STREAMS: u32 = 256;
+const MAX_STREAMS: u32 = 256;
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 /// After which a request that is still trickling in gives up its room.
 const LONGEST_CALL: Duration = Duration::from_secs(300);
@@ -48,7 +48,7 @@ pub async fn serve(listener: TcpListener, gate: Arc<dyn Gate>, tls: Acceptor) ->
         tokio::select! {
             biased;
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
+            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                 Ok((socket, client)) => {
                     let caller = Arc::new(Caller::new(gate.clone(), admission.clone()));
                     let (guest, tls) = (lobby.enter(client.ip()), tls.clone());
@@ -87,12 +87,12 @@ async fn converse(socket: TcpStream, tls: Acceptor, caller: Arc<Caller>) -> io::
     http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .max_frame_size(FRAME_BYTES)
-        .max_concurrent_streams(MOST_STREAMS)
+        .max_concurrent_streams(MAX_STREAMS)
         // A client may abandon all its calls at once without being taken for an attacker.
-        .max_pending_accept_reset_streams(MOST_STREAMS as usize)
+        .max_pending_accept_reset_streams(MAX_STREAMS as usize)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         // With less, requests that wait for admission could use up the window that the admitted ones need.
-        .initial_connection_window_size(2 * MOST_STREAMS * STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(2 * MAX_STREAMS * STREAM_WINDOW_BYTES)
         .keep_alive_interval(Duration::from_secs(10))
         .keep_alive_timeout(Duration::from_secs(20))
         .serve_connection(TokioIo::new(stream), service)

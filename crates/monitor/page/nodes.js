@@ -4,11 +4,11 @@ import {
   NEARLY_FULL, bar, byId, count, fact, fullness, html, legend, number, percent, show, size, spotlight, tip,
 } from './parts.js';
 
-const MOST_TILES = 48;
-const MOST_ROWS = 8;
-const MOST_ROWS_FOUND = 100;
+const MAX_TILES = 48;
+const MAX_ROWS = 8;
+const MAX_ROWS_FOUND = 100;
 // A larger rack gets the whole width of the page.
-const MOST_DOTS_IN_A_COLUMN = 100;
+const MAX_DOTS_IN_A_COLUMN = 100;
 
 // The first that is true of a node is its state. They are in the order of their urgency.
 const STATES = [
@@ -44,8 +44,8 @@ export function showNodes({ nodes: all, supernodes, coordinator }) {
   const up = all.filter(node => node.up).length;
   show('nodes-note', `${number(up)} of ${number(all.length)} up. Coordinator: ${coordinator ?? 'none'}.`);
   if (!nodes.length) show('nodes', html('p', { class: 'faint' }, 'No node matches.'));
-  else if (all.length <= MOST_TILES) show('nodes', tiles(nodes, pointable));
-  else show('nodes', racks(nodes, pointable), table(nodes, pointable, sought ? MOST_ROWS_FOUND : MOST_ROWS));
+  else if (all.length <= MAX_TILES) show('nodes', tiles(nodes, pointable));
+  else show('nodes', racks(nodes, pointable), table(nodes, pointable, sought ? MAX_ROWS_FOUND : MAX_ROWS));
 }
 
 function tiles(nodes, pointable) {
@@ -60,7 +60,7 @@ function racks(nodes, pointable) {
   const members = new Map();
   for (const node of nodes) members.set(node.rack, [...members.get(node.rack) ?? [], node]);
   const dot = node => html('i', { class: tone(node), style: `--full: ${fullness(node)}`, ...pointable(node) });
-  const rack = name => html('div', { class: members.get(name).length > MOST_DOTS_IN_A_COLUMN && 'wide' },
+  const rack = name => html('div', { class: members.get(name).length > MAX_DOTS_IN_A_COLUMN && 'wide' },
     html('p', { class: 'faint' }, name), html('div', { class: 'dots' }, members.get(name).map(dot)));
   return [
     html('div', { class: 'racks' }, [...members.keys()].sort(inOrder).map(rack)),

@@ -14,7 +14,7 @@ use tokio::{
 
 use crate::{Subject, routes::Routes};
 
-const MOST_HEAD_BYTES: usize = 16 << 10;
+const MAX_HEAD_BYTES: usize = 16 << 10;
 /// With which every TLS connection begins, and no HTTP request.
 const TLS_HANDSHAKE: u8 = 0x16;
 
@@ -51,6 +51,6 @@ async fn converse(socket: TcpStream, tls: Acceptor, routes: &Routes) -> io::Resu
         Ok::<_, Infallible>(routes.answer(&request.into_parts().0, is_exposed).await)
     });
     let mut http = http1::Builder::new();
-    http.keep_alive(false).half_close(true).max_buf_size(MOST_HEAD_BYTES);
+    http.keep_alive(false).half_close(true).max_buf_size(MAX_HEAD_BYTES);
     http.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
 }

@@ -22,7 +22,7 @@ use tokio::time::Instant;
 const BEATS: [(usize, u64); 2] = [(12, 20), (2, 10)];
 /// For a crowd on a large grid that is short of time. It is the slow grid that makes the batches thin there.
 const STRAINED_BEAT_MS: u64 = 40;
-const MOST_STREAMS: usize = BEATS[0].0;
+const MAX_STREAMS: usize = BEATS[0].0;
 /// A stream counts for this long after a write.
 const LATELY: Duration = Duration::from_millis(200);
 
@@ -38,7 +38,7 @@ impl Beat {
     pub fn note_write(&self, origin: Origin) {
         let mut streams = self.streams.lock();
         streams.retain(|(other, _)| !other.is_near(origin));
-        if streams.len() == MOST_STREAMS {
+        if streams.len() == MAX_STREAMS {
             streams.pop_front();
         }
         streams.push_back((origin, Instant::now()));

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 /// A block is remembered for one to two of these.
 const PERIOD: Duration = Duration::from_secs(1);
-const MOST_IN_PERIOD: usize = 1 << 16;
+const MAX_IN_PERIOD: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Expected(Mutex<Periods>);
@@ -28,7 +28,7 @@ impl Expected {
     pub fn note(&self, domain: Domain, address: &Address) -> bool {
         let (Periods { young, old, born }, now) = (&mut *self.0.lock(), Instant::now());
         let age = now - *born.get_or_insert(now);
-        if age >= PERIOD || young.len() >= MOST_IN_PERIOD {
+        if age >= PERIOD || young.len() >= MAX_IN_PERIOD {
             (*old, *born) = (std::mem::take(young), Some(now));
             if age >= 2 * PERIOD {
                 old.clear();

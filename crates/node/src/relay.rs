@@ -30,7 +30,7 @@ use tokio::{
 use crate::context::Context;
 
 const PATIENCE: Duration = Duration::from_secs(30);
-const MOST_BUNDLE_BYTES: usize = 1 << 20;
+const MAX_BUNDLE_BYTES: usize = 1 << 20;
 /// Bundles to one neighbour are this many round trips apart. That is next to nothing on a grid with time to spare, and
 /// on one that is short of it, it saves most of the packets.
 const GAP_IN_ROUND_TRIPS: u32 = 24;
@@ -154,7 +154,7 @@ impl Relay {
         let mut bytes = 0;
         let fits = |(parcel, _): &&(Parcel, _)| {
             bytes += parcel.request.len();
-            bytes <= MOST_BUNDLE_BYTES
+            bytes <= MAX_BUNDLE_BYTES
         };
         let count = waiting.iter().take_while(fits).count().max(1);
         Some((waiting.drain(..count).collect(), waiting.is_empty()))

@@ -15,7 +15,7 @@ use io_uring::{IoUring, opcode, types::Fd};
 use memmap2::MmapMut;
 use nix::libc;
 
-pub(crate) const MOST_READS: usize = 32;
+pub(crate) const MAX_READS: usize = 32;
 
 thread_local! {
     static RING: RefCell<Option<IoUring>> = const { RefCell::new(None) };
@@ -28,7 +28,7 @@ pub(crate) struct Read<'a> {
     pub into: Range<usize>,
 }
 
-/// Makes up to [`MOST_READS`] with one system call, for a sixth of the CPU that they would take one by one.
+/// Makes up to [`MAX_READS`] with one system call, for a sixth of the CPU that they would take one by one.
 /// Returns the memory, and how many bytes each read got, which for one that failed is none.
 pub(crate) fn read_all(memory: MmapMut, reads: &[Read]) -> io::Result<(MmapMut, Vec<usize>)> {
     let mut ring = RING.take().map_or_else(new_ring, Ok)?;
@@ -58,7 +58,7 @@ pub(crate) fn read_all(memory: MmapMut, reads: &[Read]) -> io::Result<(MmapMut, 
 
 /// A ring that belongs to one thread wakes it once for all its reads, and not for each. That came with Linux 6.1.
 fn new_ring() -> io::Result<IoUring> {
-    let entries = MOST_READS as u32;
+    let entries = MAX_READS as u32;
     IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(entries).or_else(|_| IoUring::new(entries))
 }
 

@@ -9,7 +9,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-const MOST_OPEN: usize = 512;
+const MAX_OPEN: usize = 512;
 
 pub(crate) struct OpenFile {
     pub file: File,
@@ -77,7 +77,7 @@ impl OpenFiles {
     pub fn make_room(&self, sync: impl Fn(&OpenFile)) {
         loop {
             let mut table = self.0.lock();
-            if table.files.len() < MOST_OPEN {
+            if table.files.len() < MAX_OPEN {
                 return;
             }
             let unused = table.files.iter().filter(|(_, (file, _))| Arc::strong_count(file) == 1);

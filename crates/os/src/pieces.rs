@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 const BUFFER_BYTES: usize = 2 << 20;
 /// Most small streams end within this, and so take no buffer.
 const FIRST_PIECE_BYTES: usize = 512 << 10;
-const MOST_SPARE: usize = 64;
+const MAX_SPARE: usize = 64;
 
 /// The last to come back is the first to go out, since it may still be in a cache.
 static SPARE: Mutex<Vec<MmapMut>> = Mutex::new(Vec::new());
@@ -89,7 +89,7 @@ impl AsRef<[u8]> for Buffer {
 impl Drop for Buffer {
     fn drop(&mut self) {
         let mut spare = SPARE.lock();
-        if spare.len() < MOST_SPARE {
+        if spare.len() < MAX_SPARE {
             spare.extend(self.0.take());
         }
     }

@@ -12,7 +12,7 @@ use nix::{
 };
 
 /// The kernel ignores what goes beyond one request to the device, which is seldom less than this.
-const MOST_ADVISED_BYTES: u64 = 1 << 20;
+const MAX_ADVISED_BYTES: u64 = 1 << 20;
 /// Stretches this close together are one request to the disk.
 const MAX_GAP_BYTES: u64 = 256 << 10;
 /// A restore reads whole extents of this size, which takes a hard disk a sixth longer than one fragment.
@@ -53,8 +53,8 @@ pub(crate) fn prefetch(file: &File, stretches: &[Stretch], reach: Reach) -> usiz
 
 /// It does not wait, so the device sees all the requests at once and can order them.
 fn advise(file: &File, request: Range<u64>) {
-    for start in request.clone().step_by(MOST_ADVISED_BYTES as usize) {
-        let length = MOST_ADVISED_BYTES.min(request.end - start);
+    for start in request.clone().step_by(MAX_ADVISED_BYTES as usize) {
+        let length = MAX_ADVISED_BYTES.min(request.end - start);
         // Only advice: the read that follows meets any failure.
         let _ = posix_fadvise(file, start as i64, length as i64, PosixFadviseAdvice::POSIX_FADV_WILLNEED);
     }

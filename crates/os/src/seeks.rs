@@ -3,12 +3,12 @@
 
 use std::time::{Duration, Instant};
 
-use crate::kernel::MOST_READS;
+use crate::kernel::MAX_READS;
 
 /// A hard disk takes five times as long over a read, and an SSD a fortieth.
 const ALLOWANCE: Duration = Duration::from_millis(2);
 /// What quick reads can save up, so that a hiccup is not taken for seeking.
-const MOST_CREDIT: Duration = Duration::from_millis(300);
+const MAX_CREDIT: Duration = Duration::from_millis(300);
 const FIRST_CREDIT: Duration = Duration::from_millis(40);
 /// A disk that has yet to earn credit is tried with so many reads at once, which a hard disk does in a sixth of a second.
 const TRIAL_READS: usize = 16;
@@ -33,14 +33,14 @@ impl Seeks {
     pub fn reads_at_once(&self) -> usize {
         match self.credit {
             _ if Instant::now() < self.next_trial => 0,
-            credit if credit < MOST_CREDIT / 3 => TRIAL_READS,
-            _ => MOST_READS,
+            credit if credit < MAX_CREDIT / 3 => TRIAL_READS,
+            _ => MAX_READS,
         }
     }
 
     pub fn note(&mut self, reads: usize, took: Duration) {
         match (self.credit + ALLOWANCE * reads as u32).checked_sub(took) {
-            Some(credit) if credit >= MOST_CREDIT => (self.credit, self.rest) = (MOST_CREDIT, SHORTEST_REST),
+            Some(credit) if credit >= MAX_CREDIT => (self.credit, self.rest) = (MAX_CREDIT, SHORTEST_REST),
             Some(credit) => self.credit = credit,
             None => self.give_up(),
         }
@@ -66,6 +66,6 @@ mod tests {
         for millis in [5, 5, 5, 5, 5, 5, 5, 250, 5] {
             ssd.note(ssd.reads_at_once(), Duration::from_millis(millis));
         }
-        assert_eq!(ssd.reads_at_once(), MOST_READS);
+        assert_eq!(ssd.reads_at_once(), MAX_READS);
     }
 }

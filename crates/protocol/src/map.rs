@@ -306,11 +306,11 @@ pub struct Settings {
 
 impl Settings {
     /// Far more than balance needs. A slip of the finger must not make millions of supernodes, which never merge.
-    pub const MOST_SLOTS_PER_NODE: u32 = 256;
+    pub const MAX_SLOTS_PER_NODE: u32 = 256;
 
     /// The fewest supernodes that give so many nodes their slots.
     pub fn supernodes_for(&self, nodes: usize) -> usize {
-        (nodes * self.slots_per_node.min(Self::MOST_SLOTS_PER_NODE) as usize).div_ceil(SLOTS)
+        (nodes * self.slots_per_node.min(Self::MAX_SLOTS_PER_NODE) as usize).div_ceil(SLOTS)
     }
 }
 

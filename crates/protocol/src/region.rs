@@ -7,7 +7,7 @@ use crate::{
     prefix::Prefix,
 };
 
-const MOST_PREFIXES: usize = 256;
+const MAX_PREFIXES: usize = 256;
 
 /// Prefixes in their order, none of them under another.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ impl Region {
         let longest = prefixes.iter().map(|prefix| prefix.length()).max().unwrap_or(0);
         for length in (0..=longest).rev() {
             prefixes = merged(prefixes.into_iter().map(|prefix| prefix.shortened(length.min(prefix.length()))));
-            if prefixes.len() <= MOST_PREFIXES {
+            if prefixes.len() <= MAX_PREFIXES {
                 break;
             }
         }
@@ -94,7 +94,7 @@ mod tests {
             };
             let prefixes: Vec<_> = (0..count).map(|number| Prefix::of(&address(number))).collect();
             let region = Region::around(prefixes.iter().copied());
-            assert!(region.0.len() <= MOST_PREFIXES);
+            assert!(region.0.len() <= MAX_PREFIXES);
             assert!(prefixes.iter().all(|prefix| region.prefixes().filter(|own| own.covers(*prefix)).count() == 1));
         }
     }

@@ -14,9 +14,9 @@ use crate::{
 };
 
 /// A peer reads them all for each that it writes, so they should fit in its cache together.
-const MOST_SOURCES: usize = 16;
+const MAX_SOURCES: usize = 16;
 /// A group is worth the work if its containers will be this many times narrower, which bounds how often a block moves.
-const LEAST_GAIN: u64 = 3;
+const MIN_GAIN: u64 = 3;
 
 fn width(container: &Container) -> u64 {
     container.last_origin.0.saturating_sub(container.first_origin.0).into()
@@ -33,7 +33,7 @@ pub fn groups(mut containers: Vec<(ContainerId, Container)>) -> Vec<Vec<Containe
     containers.sort_by_key(|(id, container)| (by_span(container), *id));
     let (mut groups, mut rest) = (Vec::new(), &containers[..]);
     while !rest.is_empty() {
-        let count = longest_group(&rest[..rest.len().min(MOST_SOURCES)]);
+        let count = longest_group(&rest[..rest.len().min(MAX_SOURCES)]);
         groups.extend(count.map(|count| rest[..count].iter().map(|(id, _)| *id).collect()));
         rest = &rest[count.unwrap_or(1)..];
     }
@@ -46,7 +46,7 @@ fn longest_group(containers: &[(ContainerId, Container)]) -> Option<usize> {
     for ((_, container), count) in containers.iter().zip(1..) {
         widths += width(container);
         (first, last) = (first.min(container.first_origin.0), last.max(container.last_origin.0));
-        if widths >= LEAST_GAIN * u64::from(last - first) {
+        if widths >= MIN_GAIN * u64::from(last - first) {
             longest = Some(count);
         }
     }

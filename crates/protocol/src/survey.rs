@@ -20,7 +20,7 @@ use crate::{
 /// and verified. If any of that has rotted, all of the slot must be. Otherwise scrubbing sees to the rest.
 const SAMPLE_BYTES: u64 = 128 << 20;
 /// Verifying a fragment costs at least as much as reading this many bytes, so the sample of tiny ones is smaller.
-const LEAST_FRAGMENT_COST: u64 = 512;
+const MIN_FRAGMENT_COST: u64 = 512;
 
 /// What one disk has of one slot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -132,7 +132,7 @@ pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS
             continue;
         }
         let sampled = newer_bytes < SAMPLE_BYTES;
-        newer_bytes += u64::from(container.length).max(u64::from(container.blocks) * LEAST_FRAGMENT_COST);
+        newer_bytes += u64::from(container.length).max(u64::from(container.blocks) * MIN_FRAGMENT_COST);
         let mut finding =
             Finding { id, container, sound_blocks, owners: [Standing::Lacks; SLOTS], spread: [None; SLOTS] };
         for (slot, holdings) in holdings.iter().enumerate() {

@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// S3's limit for one request.
-pub const MOST_BYTES: u64 = 5 << 30;
+pub const MAX_BYTES: u64 = 5 << 30;
 const PIECE_BYTES: usize = 1 << 20;
 const FIRST_PIECE_BYTES: usize = 128 << 10;
 /// A client holds memory while it sends, so each piece must arrive within this.
@@ -63,7 +63,7 @@ impl Body {
         // With a trailer, botocore sends no Content-Length.
         let length = length.or_else(|| headers.get("x-amz-decoded-content-length")?.to_str().ok()?.parse().ok());
         let bytes = length.and_then(|it| u64::try_from(it).ok()).ok_or_else(|| s3_error!(MissingContentLength))?;
-        if bytes > MOST_BYTES {
+        if bytes > MAX_BYTES {
             return Err(s3_error!(EntityTooLarge, "over 5 GiB must be sent in parts"));
         }
         let md5 = headers.get("content-md5").map(|text| {

@@ -17,7 +17,7 @@ use s3s::{
 };
 
 use crate::{
-    Connect, MOST_XML_BYTES,
+    Connect, MAX_XML_BYTES,
     errors::InS3Terms,
     http::{Seat, check_signed_headers},
     memory::Memory,
@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// Tokens whose connections are kept while they are idle.
-const MOST_IDLE: usize = 256;
+const MAX_IDLE: usize = 256;
 /// A client keeps to one gateway, so a busy token has several.
 const LANES: usize = 4;
 /// What a request for a page of a listing holds, or one with a small document.
@@ -114,7 +114,7 @@ impl Callers {
             return Ok(lane.clone());
         }
         let is_idle = |lanes: &Vec<Arc<Caller>>| lanes.iter().all(|lane| Arc::strong_count(lane) == 1);
-        if callers.len() >= MOST_IDLE && callers.values().filter(|lanes| is_idle(lanes)).count() >= MOST_IDLE {
+        if callers.len() >= MAX_IDLE && callers.values().filter(|lanes| is_idle(lanes)).count() >= MAX_IDLE {
             callers.retain(|_, lanes| !is_idle(lanes) || rand::random());
         }
         let grant = Token::stated_grant(access_key).map_err(|_| s3_error!(InvalidAccessKeyId))?;
@@ -137,7 +137,7 @@ impl S3Access for Callers {
         let is_streamed = matches!(operation, "GetObject" | "HeadObject" | "PutObject" | "UploadPart");
         let length = request.headers().get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
         let unknown = if request.headers().contains_key("transfer-encoding") { u64::MAX } else { 0 };
-        let document_bytes = length.unwrap_or(unknown).min(MOST_XML_BYTES as u64);
+        let document_bytes = length.unwrap_or(unknown).min(MAX_XML_BYTES as u64);
 
         if !is_streamed && document_bytes > 0 {
             // Or a token that has been revoked could still hold memory, by sending its document slowly.

@@ -6,7 +6,7 @@ use hyper::StatusCode;
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
 /// How often a change is tried again after another has come between the reading and the writing.
-pub const MOST_ATTEMPTS: usize = 16;
+pub const MAX_ATTEMPTS: usize = 16;
 
 pub fn from_grid(error: Error) -> S3Error {
     let why = error.to_string();

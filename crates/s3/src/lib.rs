@@ -41,7 +41,7 @@ use crate::{
 /// The one that clients assume if they are told none. Requests may be signed for any.
 pub const REGION: &str = "us-east-1";
 /// Enough to name ten thousand parts with their checksums, or a thousand of the longest keys.
-const MOST_XML_BYTES: usize = 4 << 20;
+const MAX_XML_BYTES: usize = 4 << 20;
 
 /// Makes a client that bears a token. It must not connect before it is used.
 pub type Connect = Box<dyn Fn(Token) -> Client + Send + Sync>;
@@ -63,7 +63,7 @@ impl Endpoint {
     pub async fn serve(self, listener: TcpListener) -> Infallible {
         let sweeper = (self.connect)(self.token_key.sign(&Grant::authority()));
         let mut config = S3Config::default();
-        config.xml_max_body_size = MOST_XML_BYTES;
+        config.xml_max_body_size = MAX_XML_BYTES;
         let mut service = S3ServiceBuilder::new(operations::Operations);
         service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
         service.set_auth(Secrets(self.token_key.clone()));

@@ -17,7 +17,7 @@ const NARROW_BYTES: u64 = 4 << 20;
 /// What a transfer holds outside its window: the leaves that have no parent yet, and pieces on their way.
 const SLACK_BYTES: u64 = 8 << 20;
 /// Enough for a few transfers.
-const LEAST_BYTES: u64 = 64 << 20;
+const MIN_BYTES: u64 = 64 << 20;
 /// A request that needs no more than this never waits behind those that do.
 const SMALL_BYTES: u64 = 4 << 20;
 
@@ -38,7 +38,7 @@ pub struct Room {
 
 impl Memory {
     pub fn new(bytes: u64) -> Self {
-        let permits = (bytes.clamp(LEAST_BYTES, 1 << 46) / PERMIT_BYTES) as usize;
+        let permits = (bytes.clamp(MIN_BYTES, 1 << 46) / PERMIT_BYTES) as usize;
         Self::for_a_token(permits, Arc::new(Semaphore::new(permits)))
     }
 
@@ -79,7 +79,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn large_requests_leave_room_for_small_ones_and_for_other_tokens() {
-        let (greedy, transfer) = (Memory::new(LEAST_BYTES), NARROW_BYTES + SLACK_BYTES);
+        let (greedy, transfer) = (Memory::new(MIN_BYTES), NARROW_BYTES + SLACK_BYTES);
         let all_that_it_can = greedy.room(u64::MAX).await.unwrap();
         assert_eq!(greedy.room(transfer).await.err().unwrap().code().as_str(), "SlowDown");
         assert!(greedy.room(SMALL_BYTES).await.is_ok() && greedy.for_another_token().room(transfer).await.is_ok());

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::errors::unlisted;
 
-const MOST_DAYS: u64 = 36_525;
+const MAX_DAYS: u64 = 36_525;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Mode {
@@ -70,12 +70,12 @@ impl DefaultLock {
         let [days, years] = [days, years].map(|count| count.map(|count| count.try_into().unwrap_or(0)));
         let lock = Self { mode: Mode::named(mode.as_str())?, days, years };
         match lock.days() {
-            1..=MOST_DAYS => Ok(lock),
+            1..=MAX_DAYS => Ok(lock),
             _ => Err(unlisted("InvalidRetentionPeriod", StatusCode::BAD_REQUEST, "from a day to a hundred years")),
         }
     }
 
     pub fn days(self) -> u64 {
-        self.days.map_or(0, u64::from) + (self.years.map_or(0, u64::from) * MOST_DAYS).div_ceil(100)
+        self.days.map_or(0, u64::from) + (self.years.map_or(0, u64::from) * MAX_DAYS).div_ceil(100)
     }
 }

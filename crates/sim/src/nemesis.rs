@@ -26,7 +26,7 @@ use crate::{
     world::{Ailment, Blow, Dice, Leg, Snapshot, Step, Weather},
 };
 
-const MOST_NODES: usize = 22;
+const MAX_NODES: usize = 22;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -226,7 +226,7 @@ impl Nemesis {
                 self.ail(&nodes, Ailment::Crowded(dice.scale(1..=4 << 20) - 1)).await;
             }
             Fault::AddNodes => {
-                for _ in 0..dice.within(1..=4).min(MOST_NODES.saturating_sub(grid.nodes().len())) {
+                for _ in 0..dice.within(1..=4).min(MAX_NODES.saturating_sub(grid.nodes().len())) {
                     grid.add_node();
                 }
             }

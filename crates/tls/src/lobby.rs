@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-const MOST_GUESTS: usize = 1024;
+const MAX_GUESTS: usize = 1024;
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
@@ -33,7 +33,7 @@ pub struct Guest {
 impl Lobby {
     pub fn enter(&self, address: IpAddr) -> Guest {
         let (mut guests, shown_out) = (self.0.lock(), CancellationToken::new());
-        if guests.present >= MOST_GUESTS {
+        if guests.present >= MAX_GUESTS {
             let oldest = guests.by_address.iter().max_by_key(|(_, own)| own.len());
             let oldest = oldest.and_then(|(address, own)| Some((*address, *own.keys().next()?)));
             oldest.and_then(|place| guests.remove(place)).inspect(|guest| guest.cancel());
@@ -84,9 +84,9 @@ mod tests {
     async fn a_flood_from_one_address_pushes_out_only_its_own() {
         let lobby = Lobby::default();
         let honest = lobby.enter([10, 0, 0, 1].into());
-        let flood: Vec<_> = (0..3 * MOST_GUESTS).map(|_| lobby.enter([10, 0, 0, 2].into())).collect();
+        let flood: Vec<_> = (0..3 * MAX_GUESTS).map(|_| lobby.enter([10, 0, 0, 2].into())).collect();
         let waiting = flood.iter().filter(|guest| !guest.shown_out.is_cancelled()).count();
-        assert!(!honest.shown_out.is_cancelled() && waiting == MOST_GUESTS - 1);
+        assert!(!honest.shown_out.is_cancelled() && waiting == MAX_GUESTS - 1);
         drop((honest, flood));
         assert_eq!(lobby.0.lock().present, 0);
     }

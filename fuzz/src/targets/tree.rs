@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// A few blocks can honestly describe exabytes, so only the start of a range is read.
-const MOST_PIECES: usize = 64;
+const MAX_PIECES: usize = 64;
 
 #[derive(Arbitrary, Debug)]
 enum Part {
@@ -82,7 +82,7 @@ pub fn run(input: &[u8]) {
     simulate(async |world| {
         let (client, start) = (client(world, Arc::new(canned)), start % bytes.max(1));
         let (mut download, mut read) = (client.get(&root, start..u64::MAX), 0);
-        for _ in 0..MOST_PIECES {
+        for _ in 0..MAX_PIECES {
             match tokio::time::timeout(Duration::from_secs(60), download.next()).await.expect("a download hangs") {
                 Ok(Some(piece)) => read += piece.len() as u64,
                 Ok(None) => assert_eq!(read, bytes - start, "a download ended short"),

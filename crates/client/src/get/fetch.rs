@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use crate::{Error, Result, gateways::Turn, session::Session};
 
 /// A wrong block is the fault of one gateway or of the way there, unless several agree.
-const MOST_WRONG_REPLIES: usize = 3;
+const MAX_WRONG_REPLIES: usize = 3;
 
 /// A block, and its size if that is known.
 ///
@@ -87,7 +87,7 @@ impl Checking {
             // A job is dropped only when the process is ending.
             let Ok(outcome) = self.outcome.await else { return std::future::pending().await };
             match outcome {
-                Err(error) if wrong_replies + 1 < MOST_WRONG_REPLIES => {
+                Err(error) if wrong_replies + 1 < MAX_WRONG_REPLIES => {
                     tracing::warn!(%error, "asking another gateway");
                     session.client.gateways.failed(self.turn);
                     wrong_replies += 1;

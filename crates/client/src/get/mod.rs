@@ -23,7 +23,7 @@ use crate::{
 
 /// Batches that are on their way, or being unpacked. Each has this share of the window, and is packed.
 const BATCHES: usize = 3;
-const MOST_LEAVES_IN_BATCH: usize = 2048;
+const MAX_LEAVES_IN_BATCH: usize = 2048;
 /// The jobs of unpacking that a batch is cut into, and how many of them run ahead of the reader.
 const JOBS: usize = 8;
 /// One gateway passes on a GB a second for each of its threads, so a long restore takes turns at several. It is long if
@@ -180,7 +180,7 @@ impl Restore {
             } else {
                 bytes += next.child.subtree.bytes;
                 batch.push(next);
-                if bytes >= self.batch_bytes() || batch.len() == MOST_LEAVES_IN_BATCH || stack.is_empty() {
+                if bytes >= self.batch_bytes() || batch.len() == MAX_LEAVES_IN_BATCH || stack.is_empty() {
                     let Ok(room) = batches.reserve().await else { break };
                     let (session, leaves) = (sessions[0].clone(), std::mem::take(&mut batch));
                     sessions.rotate_left(1);

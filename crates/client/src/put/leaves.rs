@@ -24,7 +24,7 @@ use super::source::{Fetch, Piece, Portion, Source};
 use crate::{Client, Error, Options, Result, chunking::Cutter, tree::Child};
 
 /// Enough cores to hash as fast as one can read.
-const MOST_JOBS: usize = 3;
+const MAX_JOBS: usize = 3;
 
 /// A leaf and its data, or else a subtree that is already stored.
 pub(crate) struct Leaf {
@@ -62,14 +62,14 @@ pub(super) fn leaves<'a>(
         let abandoned = |_| Err(Error::Input(io::Error::other("the process is ending")));
         Some((async move { finished.await.unwrap_or_else(abandoned) }, (line, number + 1, None, source)))
     });
-    jobs.buffered((client.options.window_bytes / 3 / client.options.job_bytes()).clamp(1, MOST_JOBS))
+    jobs.buffered((client.options.window_bytes / 3 / client.options.job_bytes()).clamp(1, MAX_JOBS))
 }
 
 impl Options {
     /// How much to give one core at a time. Waking a thread costs as much as hashing some hundred KiB.
     pub(super) fn job_bytes(&self) -> usize {
         let leaf_bytes = self.chunking.mean_leaf_bytes();
-        (self.window_bytes / 3 / MOST_JOBS).clamp(16 * leaf_bytes, 64 * leaf_bytes)
+        (self.window_bytes / 3 / MAX_JOBS).clamp(16 * leaf_bytes, 64 * leaf_bytes)
     }
 
     /// A good size for the pieces of a source.

@@ -20,11 +20,11 @@ use super::{
 };
 use crate::{
     Error, Progress, Result,
-    session::{MOST_RECOVERIES, Session, one_each},
+    session::{MAX_RECOVERIES, Session, one_each},
 };
 
 /// Compressed blocks, and the messages that they are copied into, take memory beside the source's buffers.
-const MOST_PACKED_BYTES: usize = 18 << 20;
+const MAX_PACKED_BYTES: usize = 18 << 20;
 
 /// A block whose parent is not stored yet.
 pub(super) struct Pending {
@@ -70,7 +70,7 @@ impl<'a> Upload<'a> {
             session,
             ledger: Arc::default(),
             outbox,
-            packing_room: Semaphore::new(MOST_PACKED_BYTES / PERMIT_BYTES),
+            packing_room: Semaphore::new(MAX_PACKED_BYTES / PERMIT_BYTES),
             progress,
             is_small,
             is_all_new: AtomicBool::new(false),
@@ -109,7 +109,7 @@ impl<'a> Upload<'a> {
 
     async fn store_pointer(&self, parent: Parent) -> Result<()> {
         let packed = Packed::new(&parent.data);
-        for _ in 0..=MOST_RECOVERIES {
+        for _ in 0..=MAX_RECOVERIES {
             let children = self.receipts(&parent.children).await?;
             let block =
                 NewBlock { address: parent.need.address, children, packed: packed.clone(), origin: parent.origin };

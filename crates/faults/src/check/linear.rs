@@ -12,7 +12,7 @@ use gridvault_api::{Condition, Retire, Version};
 use crate::record::{NEVER, Time};
 
 /// Past this many dead ends the history is reported, rather than passed unexamined.
-const MOST_STATES: usize = 2_000_000;
+const MAX_STATES: usize = 2_000_000;
 
 #[derive(Clone, Debug)]
 pub enum Action {
@@ -142,7 +142,7 @@ pub fn search(mut steps: Vec<Step>) -> Result<(), Stuck> {
         if !seen.insert((state.next, state.open.clone())) {
             continue;
         }
-        let gave_up = seen.len() > steps.len() + MOST_STATES;
+        let gave_up = seen.len() > steps.len() + MAX_STATES;
         if furthest.as_ref().is_none_or(|stuck| stuck.step.end < urgent.end) {
             furthest = Some(Stuck { step: urgent.clone(), live: state.live.clone(), gave_up });
         }

@@ -9,7 +9,7 @@ use std::collections::HashSet;
 use crate::record::{Id, NEVER, Time};
 
 /// Past this many states the history is reported, rather than passed unexamined.
-const MOST_STATES: usize = 1_000_000;
+const MAX_STATES: usize = 1_000_000;
 
 /// An ETag, or nothing if there is no object.
 pub type Value = Option<Id>;
@@ -49,7 +49,7 @@ pub struct Step {
 pub fn search(steps: &[Step]) -> Result<(), (Step, bool)> {
     let (mut stack, mut seen) = (vec![((0..steps.len()).collect::<Vec<_>>(), None)], HashSet::new());
     let mut furthest: Option<Step> = None;
-    while let Some((left, value)) = stack.pop().filter(|_| seen.len() < MOST_STATES) {
+    while let Some((left, value)) = stack.pop().filter(|_| seen.len() < MAX_STATES) {
         let urgent = left.iter().map(|&index| steps[index]).min_by_key(|step| step.end);
         let Some(urgent) = urgent.filter(|step| step.end != NEVER) else { return Ok(()) };
         furthest = furthest.filter(|step| step.end > urgent.end).or(Some(urgent));
@@ -70,7 +70,7 @@ pub fn search(steps: &[Step]) -> Result<(), (Step, bool)> {
             }
         }
     }
-    furthest.map_or(Ok(()), |step| Err((step, seen.len() >= MOST_STATES)))
+    furthest.map_or(Ok(()), |step| Err((step, seen.len() >= MAX_STATES)))
 }
 
 #[cfg(test)]

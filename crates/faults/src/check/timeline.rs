@@ -11,7 +11,7 @@ const WIDTH: f64 = 1200.0;
 const PANEL: f64 = 110.0;
 const GAP: f64 = 34.0;
 const LANE: f64 = 15.0;
-const MOST_BUCKETS: Time = 600;
+const MAX_BUCKETS: Time = 600;
 const COLOURS: [&str; 3] = ["#1f6fb2", "#d9822b", "#3a9653"];
 
 /// The calls of one kind that ended in one stretch of time.
@@ -33,7 +33,7 @@ struct Canvas {
 pub fn draw(entries: &[Entry], faults: &[Fault], violations: &[Violation]) -> String {
     let start = entries.iter().map(|entry| entry.start).min().unwrap_or(0);
     let span = entries.iter().map(|entry| entry.end.saturating_sub(start)).max().unwrap_or(0).max(SECOND);
-    let step = span.div_ceil(MOST_BUCKETS).next_multiple_of(SECOND);
+    let step = span.div_ceil(MAX_BUCKETS).next_multiple_of(SECOND);
     let mut kinds = [(); 3].map(|()| vec![Bucket::default(); (span / step + 1) as usize]);
     for entry in entries {
         let (kind, bytes) = match entry.event {

@@ -22,8 +22,8 @@ use crate::{
     record::{SECOND, Time, now},
 };
 
-const MOST_DOWN: usize = 3;
-const MOST_ADDED: usize = 4;
+const MAX_DOWN: usize = 3;
+const MAX_ADDED: usize = 4;
 
 pub struct Nemesis<'a> {
     pub grid: &'a mut Grid,
@@ -91,7 +91,7 @@ impl Nemesis<'_> {
             copy_disk(self.grid, node)?;
         }
         let mut to_come = kinds.iter().filter(|kind| kind.downs_nodes()).count();
-        let mut may_fall = MOST_DOWN;
+        let mut may_fall = MAX_DOWN;
         let is_headless = kinds.iter().any(|kind| kind.stops_failover());
         let excuse = if is_headless && to_come > 0 { NO_WRITES } else { "" };
 
@@ -158,7 +158,7 @@ impl Nemesis<'_> {
             Kind::Headless => coordinators,
             Kind::Quorum => self.grid.all(Role::Etcd).sample(&mut self.dice, 2).copied().collect(),
             Kind::Blackout => (0..self.grid.processes.len()).filter(|&index| self.is_present(index)).collect(),
-            Kind::Add if nodes.len() < self.grid.first_nodes + MOST_ADDED => vec![self.grid.add(Role::Node)?],
+            Kind::Add if nodes.len() < self.grid.first_nodes + MAX_ADDED => vec![self.grid.add(Role::Node)?],
             Kind::Add => Vec::new(),
             Kind::Drain => {
                 // Writes need 12 nodes, with three more down.

@@ -12,7 +12,7 @@ use super::{
 use crate::connect::GridArgs;
 
 /// A full disk has something to say of every file.
-const MOST_PROBLEMS_SHOWN: usize = 1000;
+const MAX_PROBLEMS_SHOWN: usize = 1000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -98,10 +98,10 @@ fn exclusions(args: &Args) -> anyhow::Result<Exclusions> {
 /// Returns how many of them are losses.
 pub fn report(problems: &[Problem]) -> usize {
     let (losses, warnings): (Vec<_>, Vec<_>) = problems.iter().partition(|problem| problem.is_loss);
-    for problem in losses.iter().chain(&warnings).take(MOST_PROBLEMS_SHOWN) {
+    for problem in losses.iter().chain(&warnings).take(MAX_PROBLEMS_SHOWN) {
         note(format_args!("{}: {problem}", if problem.is_loss { "error" } else { "warning" }));
     }
-    if let Some(more @ 1..) = problems.len().checked_sub(MOST_PROBLEMS_SHOWN) {
+    if let Some(more @ 1..) = problems.len().checked_sub(MAX_PROBLEMS_SHOWN) {
         note(format_args!("and {more} more"));
     }
     losses.len()

@@ -19,7 +19,7 @@ use nix::{
 
 const PIECES_AHEAD: usize = 1;
 /// Half of the pipe, so that the writer has the other half to fill meanwhile.
-const MOST_LENT_BYTES: usize = 512 << 10;
+const MAX_LENT_BYTES: usize = 512 << 10;
 const PAUSE: Duration = Duration::from_micros(100);
 
 /// The pipe must have been widened.
@@ -45,14 +45,14 @@ impl Lent {
     fn new(pipe: File) -> io::Result<Self> {
         let own = io::pipe()?;
         // A narrow one only takes less at a time.
-        let _ = fcntl(&own.0, FcntlArg::F_SETPIPE_SZ(2 * MOST_LENT_BYTES as i32));
+        let _ = fcntl(&own.0, FcntlArg::F_SETPIPE_SZ(2 * MAX_LENT_BYTES as i32));
         Ok(Self { pipe, own, null: File::options().write(true).open("/dev/null")? })
     }
 }
 
 impl Read for Lent {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        let bytes = tee(&self.pipe, &self.own.1, into.len().min(MOST_LENT_BYTES), SpliceFFlags::empty())?;
+        let bytes = tee(&self.pipe, &self.own.1, into.len().min(MAX_LENT_BYTES), SpliceFFlags::empty())?;
         self.own.0.read_exact(&mut into[..bytes])?;
         let mut left = bytes;
         while left > 0 {
@@ -64,7 +64,7 @@ impl Read for Lent {
             }
         }
         // `tar` and `pg_dump` write a few KiB at a time, and would have to wake us for each.
-        if (1..into.len().min(MOST_LENT_BYTES / 2)).contains(&bytes) {
+        if (1..into.len().min(MAX_LENT_BYTES / 2)).contains(&bytes) {
             thread::sleep(PAUSE);
         }
         Ok(bytes)

@@ -9,7 +9,7 @@ use super::console::{self, count, print, size, table};
 use crate::units::parse_duration;
 
 /// In a larger grid, only those that need attention are shown.
-const MOST_ROWS: usize = 32;
+const MAX_ROWS: usize = 32;
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// However short the wait, the grid gets this long to answer.
@@ -82,7 +82,7 @@ fn render(status: &Status, all: bool) -> String {
     let mut parts = vec![table(&summary(status), &[])];
 
     let is_notable = |node: &&NodeStatus| !node.up || node.draining || node.failed_disks > 0;
-    let nodes = status.nodes.iter().filter(|node| all || status.nodes.len() <= MOST_ROWS || is_notable(node));
+    let nodes = status.nodes.iter().filter(|node| all || status.nodes.len() <= MAX_ROWS || is_notable(node));
     let header = ["NODE", "STATE", "USED", "CAPACITY", "SLOTS", "DISKS", "HOST", "RACK"];
     parts.extend(listing(&header, nodes.map(node_row).collect(), &[2, 3, 4, 5], all));
 
@@ -141,7 +141,7 @@ fn percent(part: u64, whole: u64) -> u128 {
 }
 
 fn listing(header: &[&str], mut rows: Vec<Vec<String>>, numeric: &[usize], all: bool) -> Option<String> {
-    let hidden = if all { 0 } else { rows.len().saturating_sub(MOST_ROWS) };
+    let hidden = if all { 0 } else { rows.len().saturating_sub(MAX_ROWS) };
     rows.truncate(rows.len() - hidden);
     rows.insert(0, header.iter().map(|&name| name.to_owned()).collect());
     let more = if hidden > 0 { format!("\n... and {hidden} more; --all shows them") } else { String::new() };

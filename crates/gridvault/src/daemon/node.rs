@@ -24,7 +24,7 @@ use crate::units::Size;
 const PEER_LISTEN: &str = "127.0.0.1:7411";
 pub const GATEWAY_LISTEN: &str = "127.0.0.1:7412";
 /// Tasks only pass messages around. Hashing, coding and disks have threads of their own.
-const MOST_THREADS: usize = 8;
+const MAX_THREADS: usize = 8;
 /// At 96 nodes a second leg halves the rate of a night, and at 240 it gains about what it costs.
 const RELAY_FROM_NODES: usize = 400;
 
@@ -90,7 +90,7 @@ impl Run {
         ensure!(!options.disks.is_empty(), "a node needs somewhere to keep its data; pass --disk FOLDER");
         let security = options.security.load()?;
         let disks = open_disks(&options.disks)?;
-        super::run(options.threads.unwrap_or(gridvault_os::cores().min(MOST_THREADS)), serve(options, security, disks))
+        super::run(options.threads.unwrap_or(gridvault_os::cores().min(MAX_THREADS)), serve(options, security, disks))
     }
 }
 

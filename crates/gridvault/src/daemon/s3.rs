@@ -25,7 +25,7 @@ const MEMORY_BYTES: u64 = 1 << 30;
 const ABANDON_AFTER: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 /// Less than the minute after which most S3 clients give up, so that they are told why.
 const GRID_PATIENCE: Duration = Duration::from_secs(50);
-const MOST_THREADS: usize = 16;
+const MAX_THREADS: usize = 16;
 /// S3 clients insist on signing, even for a grid that asks for no tokens.
 const NO_SECRET: TokenKey = TokenKey([0; 32]);
 
@@ -76,7 +76,7 @@ impl Command {
         match self {
             Self::Run { file, options } => {
                 let options = options::load(file.as_deref(), *options)?;
-                super::run(gridvault_os::cores().min(MOST_THREADS), serve(options))
+                super::run(gridvault_os::cores().min(MAX_THREADS), serve(options))
             }
             Self::Env => {
                 print!("{}", environment(grid.config()?.token));

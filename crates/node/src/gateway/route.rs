@@ -23,7 +23,7 @@ const HEADWAY_COUNTS_FOR: Duration = Duration::from_secs(15);
 /// Most requests are answered long before this, and so cost no subscription to the map.
 const WATCH_AFTER: Duration = Duration::from_millis(100);
 /// A call for no more supernodes than this is seldom relayed. It is few packets, and someone may be in a hurry for it.
-const MOST_DIRECT: usize = 8;
+const MAX_DIRECT: usize = 8;
 
 pub struct Retries<'a> {
     context: &'a Context,
@@ -94,7 +94,7 @@ impl Gateway {
             if groups.is_empty() {
                 return Ok(answers.into_iter().flatten().collect());
             }
-            let may_relay = groups.len() > MOST_DIRECT || self.relay.is_strained();
+            let may_relay = groups.len() > MAX_DIRECT || self.relay.is_strained();
             let mut asks = Vec::new();
             for (supernode, indexes) in &groups {
                 let share = indexes.iter().map(|&index| items[index].clone()).collect();

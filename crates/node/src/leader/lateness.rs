@@ -11,7 +11,7 @@ use tokio::time::Instant;
 /// A peer is late if it takes this much longer than three times what the ninth took. A hard disk among SSDs is not.
 const GRACE: Duration = Duration::from_millis(50);
 /// The most that one batch adds.
-const MOST_AT_ONCE: Duration = Duration::from_millis(400);
+const MAX_AT_ONCE: Duration = Duration::from_millis(400);
 /// A second of lateness is forgiven in so many seconds. A peer may thus waste a fifth of the chain's time.
 const FORGIVING: u32 = 5;
 const STRAGGLING: Duration = Duration::from_millis(800);
@@ -32,7 +32,7 @@ impl Lateness {
         let Some(&ninth) = sorted.get(QUORUM - 1) else { return };
         for (forgiven_at, &time) in self.forgiven_at.iter_mut().zip(times) {
             if time > 3 * ninth + GRACE {
-                let later = (*forgiven_at).max(now) + FORGIVING * (time - ninth).min(MOST_AT_ONCE);
+                let later = (*forgiven_at).max(now) + FORGIVING * (time - ninth).min(MAX_AT_ONCE);
                 // One that had no stand-in must not be blamed long after it has recovered.
                 *forgiven_at = later.min(now + 2 * FORGIVING * STRAGGLING);
             }

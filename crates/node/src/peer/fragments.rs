@@ -20,7 +20,7 @@ use crate::{
 /// Each can keep a hard disk busy for a second. More would not be faster, and would take the threads that writes need.
 const RESTORES_AT_ONCE: usize = 4;
 /// Few enough that they cannot fill their lane, which catching up shares.
-const MOST_RESTORES_WAITING: usize = 64;
+const MAX_RESTORES_WAITING: usize = 64;
 const QUEUE_PATIENCE: Duration = Duration::from_secs(20);
 
 /// The queue of the large reads that restores make. All other reads pass it by.
@@ -31,7 +31,7 @@ pub(super) struct Restores {
 
 impl Default for Restores {
     fn default() -> Self {
-        Self { places: Semaphore::new(MOST_RESTORES_WAITING), turns: Semaphore::new(RESTORES_AT_ONCE) }
+        Self { places: Semaphore::new(MAX_RESTORES_WAITING), turns: Semaphore::new(RESTORES_AT_ONCE) }
     }
 }
 

@@ -22,9 +22,9 @@ use super::{
 };
 
 /// Every lane of a thousand nodes, twice over.
-const MOST_CONNECTIONS: usize = 16_384;
+const MAX_CONNECTIONS: usize = 16_384;
 /// No more requests are read from a caller who has left this much unread.
-const MOST_UNSENT_BYTES: usize = 16 << 20;
+const MAX_UNSENT_BYTES: usize = 16 << 20;
 
 pub async fn accept(listener: TcpListener, tls: Acceptor, lanes: Arc<Lanes>) {
     let lobby = Lobby::default();
@@ -33,7 +33,7 @@ pub async fn accept(listener: TcpListener, tls: Acceptor, lanes: Arc<Lanes>) {
         tokio::select! {
             biased;
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
+            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                 Ok((socket, caller)) => {
                     let (lanes, tls, guest) = (lanes.clone(), tls.clone(), lobby.enter(caller.ip()));
                     connections.spawn(async move {
@@ -78,7 +78,7 @@ async fn receive(
     replies: &Arc<SendQueue>,
 ) -> io::Result<Infallible> {
     loop {
-        replies.drained_to(MOST_UNSENT_BYTES).await;
+        replies.drained_to(MAX_UNSENT_BYTES).await;
         let Frame { call, body } = Frame::read(&mut from).await?;
         if call == Frame::NUDGE.call {
             continue;

@@ -15,7 +15,7 @@ use crate::{
     walk::{Entry, Walk},
 };
 
-const MOST_LISTED: usize = 10_000;
+const MAX_LISTED: usize = 10_000;
 
 /// As in `us-east-1`, it is no error if the bucket is there already.
 pub async fn create(caller: &Caller, input: CreateBucketInput) -> S3Result<CreateBucketOutput> {
@@ -45,7 +45,7 @@ pub async fn delete(caller: &Caller, bucket: &str) -> S3Result<()> {
 }
 
 pub async fn list(caller: &Caller, input: ListBucketsInput) -> S3Result<ListBucketsOutput> {
-    let most = input.max_buckets.map_or(MOST_LISTED, |most| (most.max(1) as usize).min(MOST_LISTED));
+    let most = input.max_buckets.map_or(MAX_LISTED, |most| (most.max(1) as usize).min(MAX_LISTED));
     let (prefix, after) = (input.prefix.as_deref().unwrap_or_default(), input.continuation_token.unwrap_or_default());
     let mut found = BTreeMap::new();
     let mut add = |name: &str, created: Timestamp| {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     caller::Caller,
-    errors::{InS3Terms, MOST_ATTEMPTS, conflict},
+    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     names,
     record::Record,
     retention::DefaultLock,
@@ -62,7 +62,7 @@ async fn first_key(caller: &Caller, bucket: &str) -> S3Result<Option<Root>> {
 /// Changes a bucket's settings, or gives it its first, in one step.
 async fn edit(caller: &Caller, bucket: &str, edit: impl Fn(Option<Settings>) -> S3Result<Settings>) -> S3Result<()> {
     let key = names::bucket(bucket)?;
-    for _ in 0..MOST_ATTEMPTS {
+    for _ in 0..MAX_ATTEMPTS {
         let (old, version) = find(caller, bucket).await?.unzip();
         let (new, version) = (edit(old.clone())?, version.flatten());
         if version.is_some() && old.as_ref() == Some(&new) {

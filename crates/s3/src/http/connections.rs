@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use s3s::{S3Result, s3_error};
 use tokio::sync::SetOnce;
 
-const MOST: usize = 16_384;
-const MOST_FOR_A_TOKEN: usize = MOST / 8;
+const MAX: usize = 16_384;
+const MAX_FOR_A_TOKEN: usize = MAX / 8;
 
 #[derive(Default)]
 pub struct Connections(Mutex<Counts>);
@@ -41,7 +41,7 @@ impl Seat {
             return Ok(());
         }
         let counts = &mut *self.connections.0.lock();
-        if counts.all == MOST || counts.of_token.get(&token) == Some(&MOST_FOR_A_TOKEN) {
+        if counts.all == MAX || counts.of_token.get(&token) == Some(&MAX_FOR_A_TOKEN) {
             return Err(s3_error!(SlowDown, "too many connections are open"));
         }
         if self.token.set(token).is_ok() {
@@ -72,7 +72,7 @@ mod tests {
         let connections = Arc::<Connections>::default();
         let seat_for = |serial| Some(connections.seat()).filter(|seat| seat.take(Serial(serial)).is_ok());
         let mut seats: Vec<_> = std::iter::from_fn(|| seat_for(1)).collect();
-        assert!(seats.len() == MOST_FOR_A_TOKEN && seat_for(2).is_some());
+        assert!(seats.len() == MAX_FOR_A_TOKEN && seat_for(2).is_some());
         seats.pop();
         assert!(seat_for(1).is_some());
     }

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 /// `s3s` gathers each chunk of an `aws-chunked` body whole, however long its sender says that it is.
-const MOST_CHUNK_BYTES: usize = 8 << 20;
+const MAX_CHUNK_BYTES: usize = 8 << 20;
 /// For what is read ahead, and for the framing.
 const SPARE_BYTES: usize = 256 << 10;
 /// About what it takes to keep a frame, apart from its data.
@@ -58,7 +58,7 @@ impl Shared {
     pub fn new(headers: &HeaderMap, body: Incoming) -> Self {
         let (is_held_back, has_ended) = (headers.contains_key(EXPECT), body.is_end_stream());
         let length = headers.get("x-amz-decoded-content-length").and_then(|it| it.to_str().ok()?.parse().ok());
-        let most_backlog_bytes = length.unwrap_or(usize::MAX).min(MOST_CHUNK_BYTES) / 8 * 9 + SPARE_BYTES;
+        let most_backlog_bytes = length.unwrap_or(usize::MAX).min(MAX_CHUNK_BYTES) / 8 * 9 + SPARE_BYTES;
         Self(Arc::new(Mutex::new(State {
             body,
             backlog: Backlog::default(),

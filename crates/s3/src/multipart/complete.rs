@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::{
     Upload, discard,
-    parts::{MOST_PARTS, Part},
+    parts::{MAX_PARTS, Part},
 };
 use crate::{
     bucket,
@@ -32,7 +32,7 @@ use crate::{
     record::Record,
 };
 
-const LEAST_PART_BYTES: u64 = 5 << 20;
+const MIN_PART_BYTES: u64 = 5 << 20;
 /// After this the reply is begun, and kept alive with white space. An error then comes under the status 200.
 const SILENCE: Duration = Duration::from_secs(20);
 
@@ -115,8 +115,8 @@ fn etag_of(chosen: &[CompletedPart]) -> Digest {
 }
 
 async fn choose(caller: &Caller, name: &UploadName, chosen: &[CompletedPart]) -> S3Result<Vec<(Part, Root)>> {
-    if chosen.is_empty() || chosen.len() > MOST_PARTS.into() {
-        return Err(s3_error!(MalformedXML, "an upload has from 1 to {MOST_PARTS} parts"));
+    if chosen.is_empty() || chosen.len() > MAX_PARTS.into() {
+        return Err(s3_error!(MalformedXML, "an upload has from 1 to {MAX_PARTS} parts"));
     }
     if !chosen.is_sorted_by(|a, b| a.part_number < b.part_number) {
         return Err(s3_error!(InvalidPartOrder));
@@ -135,7 +135,7 @@ async fn choose(caller: &Caller, name: &UploadName, chosen: &[CompletedPart]) ->
         let number = wanted.part_number.unwrap_or_default();
         parts.push(found.ok_or_else(|| s3_error!(InvalidPart, "part {number} is missing, or is another"))?);
     }
-    match parts.iter().rev().skip(1).all(|(_, root)| root.bytes >= LEAST_PART_BYTES) {
+    match parts.iter().rev().skip(1).all(|(_, root)| root.bytes >= MIN_PART_BYTES) {
         true => Ok(parts),
         false => Err(s3_error!(EntityTooSmall, "each part but the last must have at least 5 MiB")),
     }

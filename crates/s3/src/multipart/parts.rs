@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Upload;
 use crate::{
-    body::{Body, MOST_BYTES, digests_of},
+    body::{Body, MAX_BYTES, digests_of},
     caller::Caller,
     checksum::{Checksum, with_checksum},
     errors::InS3Terms,
@@ -24,7 +24,7 @@ use crate::{
     record::{Record, modified},
 };
 
-pub const MOST_PARTS: u16 = 10_000;
+pub const MAX_PARTS: u16 = 10_000;
 
 #[derive(Serialize, Deserialize)]
 pub struct Part {
@@ -49,8 +49,8 @@ impl Part {
 
 fn key_of(name: &UploadName, number: i32) -> S3Result<Key> {
     match number.try_into() {
-        Ok(number @ 1..=MOST_PARTS) => name.part(number),
-        _ => Err(s3_error!(InvalidArgument, "parts are numbered from 1 to {MOST_PARTS}")),
+        Ok(number @ 1..=MAX_PARTS) => name.part(number),
+        _ => Err(s3_error!(InvalidArgument, "parts are numbered from 1 to {MAX_PARTS}")),
     }
 }
 
@@ -84,7 +84,7 @@ pub async fn copy(caller: &Caller, input: UploadPartCopyInput) -> S3Result<Uploa
     let key = key_of(&name, input.part_number)?;
     let ((upload, _), source) = futures::try_join!(Upload::find(caller, &name), source_of!(caller, input))?;
     let range = input.copy_source_range.map_or(Ok(0..source.root.bytes), |it| within(&it, source.root.bytes))?;
-    if range.end - range.start > MOST_BYTES {
+    if range.end - range.start > MAX_BYTES {
         return Err(s3_error!(EntityTooLarge, "a part has at most 5 GiB"));
     }
 

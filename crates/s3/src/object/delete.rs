@@ -14,12 +14,12 @@ use super::{
 use crate::{
     bucket::{self, Settings, Versioning},
     caller::Caller,
-    errors::{InS3Terms, MOST_ATTEMPTS, conflict},
+    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     names,
     retention::Holds,
 };
 
-const MOST_IN_A_BATCH: usize = 1000;
+const MAX_IN_A_BATCH: usize = 1000;
 const AT_ONCE: usize = 64;
 
 struct Deletion {
@@ -47,8 +47,8 @@ pub async fn one(caller: &Caller, input: DeleteObjectInput) -> S3Result<DeleteOb
 
 pub async fn batch(caller: &Caller, input: DeleteObjectsInput) -> S3Result<DeleteObjectsOutput> {
     let DeleteObjectsInput { bucket, delete: Delete { objects, quiet }, bypass_governance_retention, .. } = input;
-    if objects.len() > MOST_IN_A_BATCH {
-        return Err(s3_error!(MalformedXML, "a batch has at most {MOST_IN_A_BATCH} objects"));
+    if objects.len() > MAX_IN_A_BATCH {
+        return Err(s3_error!(MalformedXML, "a batch has at most {MAX_IN_A_BATCH} objects"));
     }
     if objects.iter().any(|object| object.size.is_some() || object.last_modified_time.is_some()) {
         return Err(s3_error!(NotImplemented, "a deletion can depend only on the ETag"));
@@ -98,7 +98,7 @@ impl Deletion {
 
     /// Returns what was there.
     async fn retire(&self, caller: &Caller, key: &gridvault_api::Key) -> S3Result<Option<Object>> {
-        for _ in 0..MOST_ATTEMPTS {
+        for _ in 0..MAX_ATTEMPTS {
             let found = Object::look_up(caller, key, self.version_id.as_deref()).await?;
             self.expectation.check(found.as_ref())?;
             let Some(mut object) = found else { return Ok(None) };

@@ -29,9 +29,9 @@ const KEPT_HEADERS: [&str; 7] = [
     "expires",
     "x-amz-website-redirect-location",
 ];
-const MOST_TAGS: usize = 10;
+const MAX_TAGS: usize = 10;
 /// Parts are nearly always of one size. Where they are of more than this many, the sizes are not kept.
-const MOST_RUNS: usize = 128;
+const MAX_RUNS: usize = 128;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Description {
@@ -116,7 +116,7 @@ impl Description {
 
     pub fn set_parts(&mut self, sizes: &[u64]) {
         self.parts = sizes.chunk_by(PartialEq::eq).map(|run| (run.len() as u16, run[0])).collect();
-        if self.parts.len() > MOST_RUNS {
+        if self.parts.len() > MAX_RUNS {
             self.parts.clear();
         }
     }
@@ -142,7 +142,7 @@ pub fn checked_tags(mut tags: Vec<(String, String)>) -> S3Result<Vec<(String, St
     tags.sort();
     let fits =
         |(key, value): &(String, String)| (1..=128).contains(&key.chars().count()) && value.chars().count() <= 256;
-    match tags.len() <= MOST_TAGS && tags.iter().all(fits) && tags.windows(2).all(|pair| pair[0].0 != pair[1].0) {
+    match tags.len() <= MAX_TAGS && tags.iter().all(fits) && tags.windows(2).all(|pair| pair[0].0 != pair[1].0) {
         true => Ok(tags),
         false => Err(s3_error!(InvalidTag, "up to 10 tags, with different keys of up to 128 and values of up to 256")),
     }

@@ -23,7 +23,7 @@ use self::description::Description;
 use crate::{
     bucket,
     caller::Caller,
-    errors::{InS3Terms, MOST_ATTEMPTS, conflict},
+    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     names,
     record::Record,
 };
@@ -109,7 +109,7 @@ impl Object {
 
     /// Changes its description in one step, and has the grid hold it for as long as the new one says.
     pub async fn amend(mut self, caller: &Caller, edit: impl Fn(&Self) -> S3Result<Description>) -> S3Result<Self> {
-        for _ in 0..MOST_ATTEMPTS {
+        for _ in 0..MAX_ATTEMPTS {
             let (description, Root { key, version, metadata, .. }) = (edit(&self)?, &self.root);
             if description == self.description {
                 return Ok(self);

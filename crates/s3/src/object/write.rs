@@ -17,7 +17,7 @@ use crate::{
     body::Body,
     bucket::{self, Settings, Versioning},
     caller::Caller,
-    errors::{InS3Terms, MOST_ATTEMPTS, conflict},
+    errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     names,
     record::Record,
 };
@@ -85,7 +85,7 @@ impl Draft {
         let is_conditional = !matches!(self.expectation, Expectation::Anything);
         // What cannot be retired stays behind as an older version, and the write goes ahead.
         let mut replaces = versioning != Versioning::Enabled && caller.grant.role >= Role::Write;
-        for attempt in 0..MOST_ATTEMPTS {
+        for attempt in 0..MAX_ATTEMPTS {
             // Most keys are new, and a wrong guess is only a conflict.
             let newest = match attempt > 0 || matches!(self.expectation, Expectation::Matching(_)) {
                 true => Object::look_up(caller, &self.key, None).await?,
@@ -104,7 +104,7 @@ impl Draft {
                 version => version.map(Retire::Through),
             };
             // A plain write to a key that many fight over stops insisting on being the only version.
-            let insists = is_conditional || replaces && attempt < MOST_ATTEMPTS / 2;
+            let insists = is_conditional || replaces && attempt < MAX_ATTEMPTS / 2;
             change.only_if = insists.then(|| Condition::still(version));
             match caller.client.change(&self.key, change.clone()).await {
                 Err(Error::Refused(api::Error::Conflict)) => {}

@@ -21,7 +21,7 @@ use crate::leader::Leader;
 /// Listing a container's blocks takes a pass over the index, so one pass lists them for many chores: for this part of
 /// all blocks, which costs 3 bytes for each that is stored, or else for a number that costs little.
 const BLOCKS_PER_LISTED: usize = 32;
-const LEAST_LISTED: usize = 1 << 17;
+const MIN_LISTED: usize = 1 << 17;
 /// And for at most this many chores, or more in a supernode that has so many containers for each.
 const CHORES_PER_SHIFT: usize = 64;
 const CONTAINERS_PER_CHORE: usize = 32;
@@ -95,7 +95,7 @@ fn count_compulsory(chores: &[Chore]) -> usize {
 
 /// How many of the first chores one pass over the index should serve.
 fn count_worth_listing(state: &State, chores: &[Chore], at_once: usize) -> usize {
-    let mut room = (state.index.len() / BLOCKS_PER_LISTED * at_once / CHORES_AT_ONCE).max(LEAST_LISTED);
+    let mut room = (state.index.len() / BLOCKS_PER_LISTED * at_once / CHORES_AT_ONCE).max(MIN_LISTED);
     let fits = |chore: &&Chore| {
         let containers = containers_of(chore).iter().filter_map(|id| state.index.containers().get(id));
         let left = room.saturating_sub(containers.map(|container| container.blocks as usize).sum());
