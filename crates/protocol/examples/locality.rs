@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, VecDeque};
 use gridvault_block::{Address, Codec, Origin};
 use gridvault_protocol::{
     QUORUM,
-    chores::container_length,
     coding::Payload,
     manifest::{ContainerId, Location, rewritten},
     map::Settings,
@@ -132,7 +131,7 @@ impl Supernode {
 }
 
 fn length() -> u32 {
-    container_length(&Settings::default())
+    Settings::default().container_length()
 }
 
 fn blocks_in_a_container() -> usize {

@@ -305,6 +305,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// The length of one peer's file at which a container is closed.
+    pub fn container_length(&self) -> u32 {
+        (self.container_bytes / crate::QUORUM as u64).clamp(1, 64 << 20) as u32
+    }
+
     /// Far more than balance needs. A slip of the finger must not make millions of supernodes, which never merge.
     pub const MAX_SLOTS_PER_NODE: u32 = 256;
 

@@ -10,7 +10,7 @@ use gridvault_protocol::{
     checkpoint::Checkpoint,
     locate::Whereabouts,
     manifest::{ContainerId, Location},
-    map::{Holder, Position, Term},
+    map::{Holder, Position, Supernode, Term},
     prefix::Prefix,
 };
 pub use gridvault_protocol::{
@@ -49,6 +49,20 @@ pub struct Seat {
     pub prefix: Prefix,
     pub term: Term,
     pub slot: u8,
+}
+
+impl Seat {
+    /// Of every holder of every slot, each slot's owner first.
+    pub fn all_of(supernode: &Supernode) -> impl Iterator<Item = Self> {
+        let Supernode { prefix, term, .. } = *supernode;
+        let slots = supernode.slots.iter().zip(0..);
+        slots.flat_map(move |(holders, slot)| holders.holders().map(move |holder| Self { holder, prefix, term, slot }))
+    }
+
+    /// Rather than a former's.
+    pub fn is_owners(&self, supernode: &Supernode) -> bool {
+        supernode.slots.get(usize::from(self.slot)).is_some_and(|slot| slot.owner == self.holder)
+    }
 }
 
 /// Has an owner make its log end exactly where the term starts, and take the term's batches from then on.

@@ -13,14 +13,14 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     leader::{Locate, Located},
-    peer::{Find, Ping, Reach},
+    peer::{Find, Ping, Reach, Seat},
 };
 
 use super::{
     Gateway,
     route::{Retries, by_supernode, supernode_of},
 };
-use crate::gather::{Purpose, Shortfall, gather, gather_many, seats};
+use crate::gather::{Purpose, Shortfall, gather, gather_many};
 
 /// Blocks are located this many at a time, which bounds a reply whatever their children.
 const WINDOW: usize = 512;
@@ -120,7 +120,7 @@ impl Gateway {
 
     /// R7: with no leader, from the disks of its peers. One that is behind may not know a block, so others are tried.
     async fn find(&self, supernode: &Supernode, addresses: &[Address]) -> Option<Vec<Whereabouts>> {
-        let mut holders: Vec<_> = seats(supernode).map(|seat| seat.holder).collect();
+        let mut holders: Vec<_> = Seat::all_of(supernode).map(|seat| seat.holder).collect();
         let first = self.context.host.random() as usize % holders.len();
         holders.rotate_left(first);
         holders.sort_by_cached_key(|holder| self.context.shunned.contains(holder.node));

@@ -11,7 +11,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::peer::{FragmentSpan, Seat};
 
-use super::{Shortfall, is_owner, seats};
+use super::Shortfall;
 
 pub struct Gathering<'a> {
     pub supernode: &'a Supernode,
@@ -43,7 +43,7 @@ enum Asked {
 
 impl<'a> Gathering<'a> {
     pub fn new(supernode: &'a Supernode, locations: &[Location], is_avoided: impl Fn(NodeId) -> bool) -> Self {
-        let mut sources: Vec<_> = seats(supernode).collect();
+        let mut sources: Vec<_> = Seat::all_of(supernode).collect();
         // The first nine slots need no decoding, but in a slot that has changed hands it takes a guess whom to ask.
         sources.sort_by_cached_key(|seat| {
             let slot = &supernode.slots[usize::from(seat.slot)];
@@ -82,7 +82,7 @@ impl<'a> Gathering<'a> {
     }
 
     pub fn is_former(&self, source: usize) -> bool {
-        !is_owner(self.supernode, &self.sources[source])
+        !self.sources[source].is_owners(self.supernode)
     }
 
     pub fn span(&self, source: usize, block: usize) -> FragmentSpan {
@@ -97,7 +97,7 @@ impl<'a> Gathering<'a> {
                 block.found += usize::from(block.fragments[usize::from(seat.slot)].replace(good).is_none());
                 return;
             }
-            Some(_) if is_owner(self.supernode, &seat) => {
+            Some(_) if seat.is_owners(self.supernode) => {
                 self.rotten.insert((block.location.container, seat.slot));
             }
             _ => {}

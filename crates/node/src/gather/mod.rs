@@ -71,17 +71,6 @@ impl Shortfall {
     }
 }
 
-/// Every holder of every slot, each slot's owner first.
-pub fn seats(supernode: &Supernode) -> impl Iterator<Item = Seat> {
-    let Supernode { prefix, term, .. } = *supernode;
-    let slots = supernode.slots.iter().zip(0..);
-    slots.flat_map(move |(holders, slot)| holders.holders().map(move |holder| Seat { holder, prefix, term, slot }))
-}
-
-pub fn is_owner(supernode: &Supernode, seat: &Seat) -> bool {
-    supernode.slots.get(usize::from(seat.slot)).is_some_and(|slot| slot.owner == seat.holder)
-}
-
 /// One holder's fragments of `locations`, unchecked, unless it is so slow that decoding them would be better.
 pub async fn copy_or_shun(
     context: &Context,

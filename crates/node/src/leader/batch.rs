@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use gridvault_block::{Address, Epoch, Origin};
 use gridvault_protocol::{
     SLOTS,
-    chores::container_length,
     coding::Coded,
     manifest::{ContainerId, Location, MAX_CONTAINER_BLOCKS, Record, Shape},
     state::State,
@@ -131,7 +130,7 @@ impl Leader {
 
     /// Where a batch's first block goes. All its blocks go into one container.
     fn place(&self, state: &State) -> (ContainerId, u32) {
-        let limit = self.context.map().map_or(0, |map| container_length(&map.settings));
+        let limit = self.context.map().map_or(0, |map| map.settings.container_length());
         match state.index.open() {
             Some((id, open)) if open.length < limit && open.blocks < MAX_CONTAINER_BLOCKS => (id, open.length),
             _ => (self.pins.new_container(self.supernode.term), 0),

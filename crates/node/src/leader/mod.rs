@@ -2,6 +2,9 @@
 //!
 //! It orders the chain, one batch at a time, and answers only from state that 12 disks have acknowledged (R2, R4). It
 //! never replaces a peer or ends its own term: it reports what it sees, and is dropped when the map moves on.
+//!
+//! Requests come in by `blocks`, `roots`, `access` and `round`. Whatever changes the state is proposed to the
+//! `sequencer`, which makes a `batch` of it and has `peers` store that. Beside all this runs the `reconciler`.
 
 mod access;
 mod batch;

@@ -24,10 +24,7 @@ use super::{
     replica::Replica,
     supernode_of,
 };
-use crate::{
-    gather::seats,
-    store::{ChainFile, Edit, FileName, Volume},
-};
+use crate::store::{ChainFile, Edit, FileName, Volume};
 
 /// A large file is synced as it grows. One sync at its end would hold up the journal's for seconds.
 const SYNC_EVERY_BYTES: u64 = 16 << 20;
@@ -86,7 +83,8 @@ impl Peer {
         let ask = async |Seat { holder, prefix, .. }| {
             (holder, self.context.ask(holder.node, &AskBases { holder, prefix }, PATIENCE).await)
         };
-        let mut answers: FuturesUnordered<_> = seats(supernode_of(&*self.context.map()?, &seat)?).map(ask).collect();
+        let mut answers: FuturesUnordered<_> =
+            Seat::all_of(supernode_of(&*self.context.map()?, &seat)?).map(ask).collect();
         let mut fault = Fault::NotNow("no peer in reach has the checkpoint".into());
         while let Some((holder, bases)) = answers.next().await {
             for (chain, base) in bases.unwrap_or_default() {

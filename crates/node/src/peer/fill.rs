@@ -29,7 +29,7 @@ use super::{
 };
 use crate::{
     context::within,
-    gather::{self, Purpose, gather, is_owner, seats},
+    gather::{self, Purpose, gather},
     store::{ChainFile, FileName, Volume},
 };
 
@@ -152,7 +152,8 @@ impl Peer {
         }
 
         let mut unreadable = Vec::new();
-        let mut formers: Vec<_> = seats(&supernode).filter(|other| other.slot == seat.slot && *other != seat).collect();
+        let mut formers: Vec<_> =
+            Seat::all_of(&supernode).filter(|other| other.slot == seat.slot && *other != seat).collect();
         while !image.missing.is_empty() {
             let step = image.step();
             let step = self.copy_from_formers(&mut image, step, &mut formers, urgency).await;
@@ -217,7 +218,7 @@ impl Peer {
         for (block, &index) in blocks.iter().zip(missing) {
             let Err(shortfall) = block else { continue };
             image.silent.extend(shortfall.silent.iter().map(|seat| seat.holder));
-            let in_doubt = shortfall.might_be_met(|seat| is_owner(&supernode, seat));
+            let in_doubt = shortfall.might_be_met(|seat| seat.is_owners(&supernode));
             // A damaged block must not hold the sound ones up: a dead owner's stand-in may be waiting for them.
             if in_doubt && !image.wanted[index].damaged {
                 return Err(Fault::NotNow("too few of the other owners answered".into()));

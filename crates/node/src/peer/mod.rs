@@ -1,6 +1,10 @@
 //! One disk as a peer of its supernodes: it keeps their logs and fragments, and does as their leaders say.
 //!
 //! A peer applies no manifest and holds no index. It knows positions, files and checksums.
+//!
+//! Of each chain it keeps a `replica`: a promise and a `log`. `terms` changes those as batches come, `catch_up` and
+//! `checkpoints` copy and trim them, `find` and `states` read them, and `rot` drops them. Apart from those lie its
+//! `containers`, which `fragments` reads and `fill` mends. `sweep` deletes both kinds.
 
 mod catch_up;
 mod checkpoints;

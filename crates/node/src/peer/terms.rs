@@ -24,7 +24,6 @@ use super::{
 };
 use crate::{
     context::within,
-    gather::seats,
     store::{ChainFile, Edit, FileName, Slab},
 };
 
@@ -87,7 +86,7 @@ impl Peer {
             return Err(Fault::Misdirected);
         }
 
-        let holders = seats(supernode).map(|seat| seat.holder);
+        let holders = Seat::all_of(supernode).map(|seat| seat.holder);
         let sources: Vec<_> = holders.filter_map(|holder| Some((holder, map.endpoint(holder.node)?.into()))).collect();
         self.catch_up(replica, seat.holder, supernode.start, &sources).await?;
 

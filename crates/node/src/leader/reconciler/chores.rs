@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join_all};
 use gridvault_block::Address;
 use gridvault_protocol::{
     SLOTS,
-    chores::{Chore, Urgency, container_length},
+    chores::{Chore, Urgency},
     manifest::{ContainerId, Location, Record, rewritten},
     regroup::lay_out,
     state::{Damage, State},
@@ -51,7 +51,7 @@ impl Leader {
                 self.rewrite(state, blocks).await?;
             }
             Chore::Regroup(sources) => {
-                for part in lay_out(blocks, sources.len(), container_length(&self.context.map()?.settings)) {
+                for part in lay_out(blocks, sources.len(), self.context.map()?.settings.container_length()) {
                     self.rewrite(state, part).await?;
                 }
                 gridvault_protocol::mark("regrouped containers");

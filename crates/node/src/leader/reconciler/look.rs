@@ -15,10 +15,7 @@ use gridvault_wire::{
 };
 
 use super::LOOK_AGAIN_AFTER;
-use crate::{
-    gather::{is_owner, seats},
-    leader::Leader,
-};
+use crate::leader::Leader;
 
 const INVENTORY_PATIENCE: Duration = Duration::from_secs(2);
 /// Before any block is called lost, formers that are late but alive are asked again, and given this long.
@@ -55,7 +52,7 @@ impl Leader {
         if heard == SLOTS && !findings.iter().any(Finding::is_out_of_reach) {
             self.reconciler.out_of_reach.send_replace(Some(BTreeSet::new()));
         }
-        let mut formers: Vec<_> = seats(supernode).filter(|seat| !is_owner(supernode, seat)).collect();
+        let mut formers: Vec<_> = Seat::all_of(supernode).filter(|seat| !seat.is_owners(supernode)).collect();
         for patience in [INVENTORY_PATIENCE, LOSS_PATIENCE] {
             let answers = self.inventories(formers.iter().copied(), patience).await;
             if !answers.is_empty() {

@@ -7,13 +7,12 @@ use gridvault_protocol::{SLOTS, manifest::ContainerId, map::Supernode, state::St
 use gridvault_wire::{
     Fault,
     leader::{AskRelease, Release},
-    peer::Sweep,
+    peer::{Seat, Sweep},
 };
 
 use super::SHORT_REST;
 use crate::{
     context::within,
-    gather::{is_owner, seats},
     leader::{Chain, Leader, OPENING_PATIENCE},
 };
 
@@ -65,14 +64,14 @@ impl Leader {
         let (pinned, now) = (self.pins.pinned(), self.chain());
         let state = now.as_ref().map_or(state, |chain| &chain.state);
         let (mut nudges, mut unswept) = (Vec::new(), false);
-        for seat in seats(supernode) {
+        for seat in Seat::all_of(supernode) {
             let slot = &holdings[usize::from(seat.slot)];
             let former = slot.formers.iter().find(|(holder, _)| *holder == seat.holder).map(|(_, inventory)| inventory);
-            let inventory = if is_owner(supernode, &seat) { slot.answering() } else { former };
+            let inventory = if seat.is_owners(supernode) { slot.answering() } else { former };
             let Some(inventory) = inventory else { continue };
             let needed = |id: &ContainerId| pinned.contains(id) || state.index.containers().contains_key(id);
             let spare: Vec<_> = inventory.containers.iter().filter(|(id, _)| !needed(id)).collect();
-            unswept |= is_owner(supernode, &seat) && spare.iter().any(|(_, held)| !held.shared);
+            unswept |= seat.is_owners(supernode) && spare.iter().any(|(_, held)| !held.shared);
             if !spare.is_empty() {
                 nudges.push(async move { self.context.ask(seat.holder.node, &Sweep(seat), SHORT_REST).await });
             }

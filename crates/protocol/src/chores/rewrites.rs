@@ -1,0 +1,119 @@
+//! Which containers are worth rewriting: after a split, to free their garbage, or to bring streams together.
+
+use std::collections::BTreeSet;
+
+use super::{Chore, Situation};
+use crate::{
+    manifest::{ContainerId, MAX_CONTAINER_BLOCKS},
+    regroup,
+    state::Container,
+    survey::{Finding, Standing},
+};
+
+/// An inherited container is deleted only when all its heirs have rewritten it. So that a nearly full grid can split,
+/// no heir gets more than this many containers ahead of the others.
+const MAX_CONTAINERS_AHEAD: usize = 16;
+/// A grid that is never quiet regroups all the same, once this many groups are waiting: nearly two of the design's nights.
+const MAX_GROUPS_WAITING: usize = 16;
+
+impl Situation<'_> {
+    /// Inherited containers, oldest first; then the emptiest; then small ones, merged.
+    pub(super) fn rewrites(&self) -> Vec<Chore> {
+        let full = self.any_full();
+        let behind = self.findings.iter().any(|finding| finding.owners.contains(&Standing::Lacks));
+        // The share of a container that must be garbage for its rewriting to be worth the work.
+        let (worth_percent, worth_merging) = match (self.thorough, full, behind) {
+            (true, ..) => (1, 2),
+            (_, true, _) => (5, usize::MAX),
+            // At a half, each byte freed costs one copied; at a quarter, three, which can wait for the day.
+            (_, _, false) if self.busy => (50, 8),
+            (_, _, false) => (25, 8),
+            (_, _, true) => (u64::MAX, usize::MAX),
+        };
+        let garbage_percent =
+            |container: &Container| u64::from(container.garbage_bytes()) * 100 / u64::from(container.length.max(1));
+
+        let own = self.in_reach().rev().filter(|finding| !self.is_inherited(finding.id));
+        let (mut wasteful, tidy): (Vec<_>, Vec<_>) =
+            own.partition(|finding| garbage_percent(&finding.container) >= worth_percent);
+        wasteful.sort_by_key(|finding| std::cmp::Reverse(garbage_percent(&finding.container)));
+        if !full {
+            // Neighbours are packed together, which keeps what regrouping has gained.
+            wasteful.sort_by_key(|finding| regroup::by_span(&finding.container));
+        }
+        let is_small = |finding: &&Finding| {
+            let Container { length, blocks, .. } = finding.container;
+            length < self.settings.container_length() / 4
+                && blocks < MAX_CONTAINER_BLOCKS / 4
+                && !self.is_open(finding.id)
+        };
+        let mut small: Vec<_> = tidy.into_iter().filter(is_small).collect();
+        small.sort_by_key(|finding| regroup::by_span(&finding.container));
+
+        let open = self.state.index.open().filter(|(_, open)| garbage_percent(open) >= worth_percent);
+        let mut chores: Vec<_> = open.map(|_| Chore::Close).into_iter().collect();
+        chores.extend(self.pack(self.inherited()));
+        chores.extend(self.pack(wasteful.into_iter().filter(|finding| !self.is_open(finding.id))));
+        if small.len() >= worth_merging {
+            chores
+                .extend(self.pack(small).filter(|chore| matches!(chore, Chore::Rewrite(sources) if sources.len() > 1)));
+        }
+        chores
+    }
+
+    /// It is due when every owner has room and all that it should, and the clients have left.
+    pub(super) fn regrouping(&self) -> Option<Chore> {
+        let settled = |finding: &Finding| !finding.owners.contains(&Standing::Lacks) && !self.is_inherited(finding.id);
+        if self.any_full() || !self.findings.iter().all(settled) {
+            return None;
+        }
+        // A damaged block would stay behind, and its container would be chosen again and again.
+        let damaged: BTreeSet<_> = self.state.index.damaged().map(|(_, _, entry)| entry.location.container).collect();
+        let movable = self.in_reach().filter(|finding| !self.is_open(finding.id) && !damaged.contains(&finding.id));
+        let groups = regroup::groups(movable.map(|finding| (finding.id, finding.container)).collect());
+        let due = self.quiet_for >= self.settings.regroup_after || groups.len() >= MAX_GROUPS_WAITING;
+        groups.into_iter().next().filter(|_| due).map(Chore::Regroup)
+    }
+
+    /// Those that this heir may rewrite now.
+    fn inherited(&self) -> impl Iterator<Item = &Finding> {
+        let held = self.owners().flat_map(|owner| &owner.containers);
+        let done = held.filter(|(id, held)| held.shared && !self.state.index.containers().contains_key(*id));
+        let awaiting_others: BTreeSet<_> = done.map(|(id, _)| *id).collect();
+        // Whatever is older than the newest of those may be what the others are waiting for.
+        let mut allowance = MAX_CONTAINERS_AHEAD.saturating_sub(awaiting_others.len());
+        self.in_reach().rev().take_while(move |finding| {
+            let ahead = awaiting_others.last().is_none_or(|newest| finding.id > *newest);
+            let allowed = !ahead || allowance > 0;
+            allowance -= usize::from(ahead && allowed);
+            self.is_inherited(finding.id) && allowed
+        })
+    }
+
+    /// Groups sources, in order, into rewrites of about one container each.
+    fn pack<'f>(&self, sources: impl IntoIterator<Item = &'f Finding>) -> impl Iterator<Item = Chore> {
+        let mut groups: Vec<Vec<ContainerId>> = Vec::new();
+        let (mut bytes, mut blocks) = (0, 0);
+        for Finding { id, container, .. } in sources {
+            (bytes, blocks) = (bytes + container.live_bytes, blocks + container.blocks);
+            match groups.last_mut() {
+                Some(group) if bytes <= self.settings.container_length() && blocks <= MAX_CONTAINER_BLOCKS => {
+                    group.push(*id)
+                }
+                _ => {
+                    groups.push(vec![*id]);
+                    (bytes, blocks) = (container.live_bytes, container.blocks);
+                }
+            }
+        }
+        groups.into_iter().map(Chore::Rewrite)
+    }
+
+    fn is_inherited(&self, id: ContainerId) -> bool {
+        id.term < self.state.born
+    }
+
+    fn any_full(&self) -> bool {
+        self.owners().any(|owner| owner.full)
+    }
+}
