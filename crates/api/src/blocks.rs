@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use async_trait::async_trait;
 use gridvault_block::{Address, BadBlock, Block, Domain, Epoch, Origin, Packed, Receipt, Verified};
 use serde::{Deserialize, Serialize};
@@ -10,6 +12,8 @@ pub const MAX_ADDRESSES: usize = 4096;
 pub const MAX_WRITE_BYTES: usize = 4 << 20;
 /// A reply to a read ends with the block that takes it past this many bytes.
 pub const MAX_READ_BYTES: usize = 8 << 20;
+/// How long to wait for a write or a read while its gateway is alive. A slow link or a saturated grid may need it all.
+pub const TRANSFER_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Blocks and roots. Every call may be repeated safely, and answers come in the order of the questions.
 ///

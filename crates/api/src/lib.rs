@@ -15,7 +15,8 @@ mod token;
 pub use access::{Gate, Grant, OpenGate, Role, Serial};
 pub use admin::{AdminApi, Order, Preview, Ticket};
 pub use blocks::{
-    Answer, BlockApi, MAX_ADDRESSES, MAX_READ_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, StoredBlock, Welcome,
+    Answer, BlockApi, MAX_ADDRESSES, MAX_READ_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, StoredBlock, TRANSFER_PATIENCE,
+    Welcome,
 };
 pub use deed::{Act, Deed, DeedId, MAX_DEEDS};
 pub use error::{Error, Result};

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
-use gridvault_api::{self as api, Gateway};
+use gridvault_api::{self as api, Gateway, TRANSFER_PATIENCE};
 use gridvault_block::{Domain, Epoch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -45,14 +45,30 @@ impl Session {
     }
 
     /// Repeats `attempt` until it succeeds, fails for good, or the timeout passes without progress.
-    pub async fn call<T, F>(&self, mut attempt: impl FnMut(Arc<dyn Gateway>) -> F) -> Result<T>
+    pub async fn call<T, F>(&self, attempt: impl FnMut(Arc<dyn Gateway>) -> F) -> Result<T>
+    where
+        F: Future<Output = api::Result<T>>,
+    {
+        self.repeat(FIRST_ATTEMPT_LIMIT, attempt).await
+    }
+
+    /// The same for a call that carries blocks. To begin it again would only add to whatever has made it slow.
+    pub async fn transfer<T, F>(&self, attempt: impl FnMut(Arc<dyn Gateway>) -> F) -> Result<T>
+    where
+        F: Future<Output = api::Result<T>>,
+    {
+        // Whoever has set a short timeout must still get to try another gateway.
+        self.repeat((self.client.options.timeout / 4).clamp(FIRST_ATTEMPT_LIMIT, TRANSFER_PATIENCE), attempt).await
+    }
+
+    /// The first attempt is given up after `limit`.
+    async fn repeat<T, F>(&self, mut limit: Duration, mut attempt: impl FnMut(Arc<dyn Gateway>) -> F) -> Result<T>
     where
         F: Future<Output = api::Result<T>>,
     {
         let gateways = &self.client.gateways;
         let started = Instant::now();
         let mut patience = Patience::new(self.client.options.timeout, self.successes.get());
-        let mut limit = FIRST_ATTEMPT_LIMIT;
         let mut causes = Causes::default();
         let mut setbacks = Setbacks::default();
         loop {

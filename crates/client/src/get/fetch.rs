@@ -100,7 +100,7 @@ impl Checking {
 }
 
 async fn read_some(session: &Session, addresses: &[Address]) -> Result<Vec<StoredBlock>> {
-    let reading = session.call(|gateway| async move {
+    let reading = session.transfer(|gateway| async move {
         let blocks = gateway.read(addresses.to_vec()).await?;
         if blocks.is_empty() {
             Err(api::Error::Unavailable("the gateway returned no block".into()))

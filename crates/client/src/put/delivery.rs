@@ -89,7 +89,7 @@ impl Upload<'_> {
     async fn write(&self, mut parcels: Vec<Parcel>) -> Result<()> {
         let pace = if self.is_small { Pace::Prompt } else { Pace::Bulk };
         while !parcels.is_empty() {
-            let writing = self.session.call(|gateway| {
+            let writing = self.session.transfer(|gateway| {
                 // A write may be retried for longer than a receipt lasts.
                 parcels.iter_mut().for_each(|parcel| self.ledger.freshen(&mut parcel.block.children));
                 let blocks: Vec<_> = parcels.iter().map(|parcel| parcel.block.clone()).collect();

@@ -64,6 +64,34 @@ async fn a_backup_moves_on_from_gateways_that_die_or_hang() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn blocks_cross_a_slow_link_once() {
+    let (grid, data, slowly) = (Grid::default(), noise("slow", 200_000), Duration::from_secs(50));
+    let quick = put(&Grid::default().client(), &data).await.unwrap();
+    let client = grid.client();
+    grid.state().write_time = slowly;
+    let slow = put(&client, &data).await.unwrap();
+    assert!(slow.sent_bytes < quick.sent_bytes * 11 / 10, "{} against {}", slow.sent_bytes, quick.sent_bytes);
+
+    grid.state().read_time = slowly;
+    let (root, began) = (put(&client, b"one block").await.unwrap().root, Instant::now());
+    assert!(client.get_bytes(&root).await.unwrap() == b"one block");
+    assert!(began.elapsed() < slowly + A_WHILE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_with_a_short_timeout_still_leaves_a_gateway_that_is_stuck() {
+    let (grid, data) = (Grid::default(), noise("stuck", 2000));
+    let mut stuck = None;
+    grid.fail(move |_, gateway, call| match call {
+        "write" if *stuck.get_or_insert_with(|| gateway.to_owned()) == gateway => Fault::Hang,
+        _ => Fault::None,
+    });
+    let client = grid.client();
+    let client = client.with_options(Options { timeout: Duration::from_secs(30), ..client.options() });
+    assert_stored_once(&grid, put(&client, &data).await, &data).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_backup_does_not_wait_for_ever_on_a_receipt_for_another_block() {
     let (grid, data) = (Grid::default(), noise("misnamed", 2000));
     grid.fail(|state, _, _| {

@@ -44,6 +44,7 @@ pub struct State {
     pub misnames: bool,
     /// Before a write takes effect.
     pub write_time: Duration,
+    pub read_time: Duration,
     pub announced: BTreeSet<Address>,
     versions: u64,
     answered: BTreeMap<RequestId, Option<Root>>,
@@ -214,6 +215,8 @@ impl BlockApi for Door {
         let read = |state: &State, address| {
             state.blocks.get(address).map(|(block, _)| block.clone()).ok_or(Error::NotFound("no such block".into()))
         };
+        let read_time = self.grid.state().read_time;
+        tokio::time::sleep(read_time).await;
         // Short, as a real reply may be.
         self.serve("read", |state| addresses.iter().take(5).map(|address| read(state, address)).collect()).await
     }

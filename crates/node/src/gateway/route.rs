@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::{FutureExt, future::join_all};
-use gridvault_api::{Error, Result};
+use gridvault_api::{Error, Result, TRANSFER_PATIENCE};
 use gridvault_block::Address;
 use gridvault_protocol::map::{Leader, Map, Supernode};
 use gridvault_wire::{Fault, Request};
@@ -18,8 +18,6 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_FOR: Duration = Duration::from_millis(1700);
 /// After this its caller may be long gone, and what was sent again would only be garbage.
 const FOLLOW_FOR: Duration = Duration::from_secs(5);
-/// So long does a client wait for its first attempt.
-const HEADWAY_COUNTS_FOR: Duration = Duration::from_secs(15);
 /// Most requests are answered long before this, and so cost no subscription to the map.
 const WATCH_AFTER: Duration = Duration::from_millis(100);
 /// A call for no more supernodes than this is seldom relayed. It is few packets, and someone may be in a hurry for it.
@@ -114,7 +112,7 @@ impl Gateway {
             if failed().count() * 2 < groups.len()
                 && !failed().any(is_out_of_reach)
                 && self.context.coordinator().is_some()
-                && began.elapsed() < HEADWAY_COUNTS_FOR
+                && began.elapsed() < TRANSFER_PATIENCE
             {
                 retries.began = Instant::now();
             }
