@@ -123,10 +123,16 @@ impl Root {
 
     /// In RFC 3339.
     pub fn lock_ends(&self) -> String {
-        const END_OF_9999: u64 = 253_402_300_799;
-        let seconds = self.locked_until_ms.div_ceil(1000).min(END_OF_9999);
-        humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string()
+        rfc3339(self.locked_until_ms.saturating_add(999))
     }
+}
+
+/// The end of the year 9999. RFC 3339 goes no further, though a wrong clock or a long lock may.
+pub const LAST_TIME_MS: u64 = 253_402_300_799_000;
+
+/// In whole seconds, rounded down.
+pub fn rfc3339(time_ms: u64) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms.min(LAST_TIME_MS))).to_string()
 }
 
 /// Drawn at random by the client, once for each root request.

@@ -22,6 +22,7 @@ pub struct GridArgs {
 }
 
 impl GridArgs {
+    /// Call it once: the file may be a pipe, which keeps a token off the disk.
     pub fn config(&self) -> anyhow::Result<ClientConfig> {
         let (path, advice) = match &self.config {
             Some(path) => (path.clone(), ""),
@@ -34,14 +35,10 @@ impl GridArgs {
     }
 
     pub fn client(&self) -> anyhow::Result<Client> {
-        self.counted_client(Arc::default())
+        self.client_with(&self.config()?, Arc::default())
     }
 
     /// A client whose bytes on the wire are added to `traffic`.
-    pub fn counted_client(&self, traffic: Arc<Traffic>) -> anyhow::Result<Client> {
-        self.client_with(&self.config()?, traffic)
-    }
-
     pub fn client_with(&self, config: &ClientConfig, traffic: Arc<Traffic>) -> anyhow::Result<Client> {
         let options = Options { timeout: self.timeout, discover: config.discover, ..Options::default() };
         let pass = config.pass().context("cannot use the client's configuration")?;

@@ -3,13 +3,10 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use gridvault_api::{MAX_METADATA_BYTES, Root};
+use gridvault_api::{LAST_TIME_MS, MAX_METADATA_BYTES, Root};
 use s3s::{S3Error, S3Result, dto::Timestamp, s3_error};
 use serde::{Serialize, de::DeserializeOwned};
 use time::OffsetDateTime;
-
-/// The end of the year 9999, past which a date cannot be written.
-const LATEST_MS: u64 = 253_402_300_799_000;
 
 /// Four bytes that name its kind and version, then its fields in postcard's encoding.
 pub trait Record: Serialize + DeserializeOwned {
@@ -34,7 +31,7 @@ pub fn now_ms() -> u64 {
 }
 
 pub fn timestamp(ms: u64) -> Timestamp {
-    (SystemTime::UNIX_EPOCH + Duration::from_millis(ms.min(LATEST_MS))).into()
+    (SystemTime::UNIX_EPOCH + Duration::from_millis(ms.min(LAST_TIME_MS))).into()
 }
 
 /// In whole seconds, as HTTP has it, so that a listing and a header agree.

@@ -7,7 +7,7 @@ use gridvault_grpc::Traffic;
 
 use super::{
     console::{self, count, named, note, size},
-    put::{Terms, summary},
+    put::{Terms, show, summary},
 };
 use crate::connect::GridArgs;
 
@@ -40,25 +40,21 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let traffic = Arc::<Traffic>::default();
-    let (client, put) = args.terms.prepare(grid, &args.key, &traffic)?;
+    let (config, traffic) = (grid.config()?, Arc::<Traffic>::default());
+    let (client, put) = (grid.client_with(&config, traffic.clone())?, args.terms.options(&config, &args.key)?);
     let progress = put.progress.clone();
     let options = BackupOptions {
         put,
         exclusions: exclusions(&args)?,
         one_file_system: args.one_file_system,
         read_all: args.read_all,
-        token: grid.config()?.grant().map(|grant| grant.serial),
+        token: config.grant().map(|grant| grant.serial),
     };
 
     let started = Instant::now();
-    let update = |bar: &indicatif::ProgressBar| {
-        bar.set_position(progress.done_bytes());
-        bar.set_message(format!("({} new)", size(progress.new_bytes())));
-    };
     let backing_up = gridvault_directory::back_up(&client, &args.key, &args.dir, options);
     let BackedUp { stored, files, read_files, read_bytes, problems } =
-        console::showing(console::bar(None), update, backing_up)
+        console::showing(console::bar(None), |bar| show(bar, &progress), backing_up)
             .await
             .with_context(|| format!("cannot store {} as {}", args.dir.display(), console::shown(&args.key)))?;
 

@@ -3,7 +3,7 @@
 use std::{
     fmt::Display,
     io::{self, Write},
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use anyhow::Context;
@@ -51,16 +51,6 @@ pub fn pace(bytes: u64, time: Duration) -> String {
 /// Such as `1 node` and `2 nodes`.
 pub fn count(number: usize, thing: &str) -> String {
     format!("{number} {thing}{}", if number == 1 { "" } else { "s" })
-}
-
-pub fn time(root: &Root) -> String {
-    moment(root.time_ms)
-}
-
-pub fn moment(time_ms: u64) -> String {
-    // The end of the year 9999. RFC 3339 goes no further, though a wrong clock may.
-    const LAST_MS: u64 = 253_402_300_799_000;
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms.min(LAST_MS))).to_string()
 }
 
 /// Anyone may have chosen a key, so it must not be able to drive the terminal or to pose as a second line.

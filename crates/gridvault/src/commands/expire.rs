@@ -1,10 +1,10 @@
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use gridvault_api::{Retire, Root};
+use gridvault_api::{Retire, Root, rfc3339};
 use gridvault_client::{Client, Policy};
 use serde_json::json;
 
-use super::console::{count, named, note, print, time};
+use super::console::{count, named, note, print};
 
 const RETIRED_AT_ONCE: usize = 32;
 
@@ -85,13 +85,11 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
 }
 
 fn verdict(root: &Root, reasons: &[&str], as_json: bool) -> String {
-    let keep = !reasons.is_empty();
+    let (keep, time) = (!reasons.is_empty(), rfc3339(root.time_ms));
     match (as_json, keep) {
-        (true, _) => {
-            json!({"key": root.key, "version": root.version, "time": time(root), "keep": keep, "reasons": reasons})
-                .to_string()
-        }
-        (false, true) => format!("keep    {}  {} ({})", time(root), named(root), reasons.join(", ")),
-        (false, false) => format!("retire  {}  {}", time(root), named(root)),
+        (true, _) => json!({"key": root.key, "version": root.version, "time": time, "keep": keep, "reasons": reasons})
+            .to_string(),
+        (false, true) => format!("keep    {time}  {} ({})", named(root), reasons.join(", ")),
+        (false, false) => format!("retire  {time}  {}", named(root)),
     }
 }

@@ -1,12 +1,7 @@
-use std::{
-    fmt::Write,
-    os::unix::ffi::OsStrExt,
-    path::PathBuf,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{fmt::Write, os::unix::ffi::OsStrExt, path::PathBuf};
 
 use anyhow::Context;
-use gridvault_api::{Key, Version};
+use gridvault_api::{Key, Version, rfc3339};
 use gridvault_client::Client;
 use gridvault_directory::{Encoded, Entry, Kind};
 use serde_json::json;
@@ -55,9 +50,7 @@ fn line(path: &str, entry: &Entry, as_json: bool) -> String {
     };
     let target = if let Kind::Symlink(target) = &entry.kind { Some(shown(target)) } else { None };
     let (Entry { mode, user, group, .. }, bytes) = (entry, entry.file().map_or(0, |file| file.bytes));
-    // RFC 3339 as this writes it goes from 1970 to 9999.
-    let seconds = entry.modified.seconds.clamp(0, 253_402_300_799) as u64;
-    let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds)).to_string();
+    let time = rfc3339((entry.modified.seconds.max(0) as u64).saturating_mul(1000));
     if as_json {
         let mode = format!("{mode:04o}");
         return json!({

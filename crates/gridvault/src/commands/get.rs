@@ -2,13 +2,16 @@ use std::{
     fs::{self, File, Permissions},
     io::{self, IoSlice, Write},
     ops::Range,
-    os::{fd::AsFd, unix::fs::PermissionsExt},
+    os::{
+        fd::AsFd,
+        unix::{ffi::OsStrExt, fs::PermissionsExt},
+    },
     path::{Path, PathBuf},
     str::FromStr,
     time::Instant,
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use gridvault_api::{Error, Key, Version};
 use gridvault_client::{Client, Download};
@@ -22,6 +25,8 @@ use tokio::{
 
 use super::console::{self, named, note, pace};
 
+/// Even if stdout is a file, others may be writing to it before and after, so it must not be replaced.
+const NAMES_OF_STDOUT: [&str; 3] = ["-", "/dev/stdout", "/dev/fd/1"];
 const FLUSH_EVERY_BYTES: u64 = 16 << 20;
 
 #[derive(clap::Args)]
@@ -50,7 +55,7 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
     let range = args.range.map_or(Ok(0..root.bytes), |range| range.within(root.bytes))?;
     let bytes = range.end - range.start;
     let download = client.get(&root, range);
-    let restored = match args.file.filter(|path| path != "-") {
+    let restored = match args.file.filter(|path| !NAMES_OF_STDOUT.iter().any(|name| path == *name)) {
         Some(path) => to_file(download, bytes, &path).await,
         None => copy(download, bytes, io::stdout().as_fd().try_clone_to_owned()?.into(), false).await.map(drop),
     };
@@ -67,8 +72,10 @@ async fn to_file(download: Download, bytes: u64, path: &Path) -> anyhow::Result<
         let file = File::options().write(true).open(path).with_context(cannot_write)?;
         return copy(download, bytes, file, false).await.map(drop);
     }
+    ensure!(!path.as_os_str().as_bytes().ends_with(b"/"), "{} names a directory, and not a file", path.display());
     // Through a link, to the file that it names.
-    let target = fs::canonicalize(path).or_else(|_| std::path::absolute(path)).with_context(cannot_write)?;
+    let target = if old.is_some() { fs::canonicalize(path) } else { std::path::absolute(path) };
+    let target = target.with_context(cannot_write)?;
     let folder = target.parent().with_context(cannot_write)?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let (file, partial) = partial_file(folder, old.map(|old| old.permissions())).with_context(cannot_write)?;
@@ -80,11 +87,12 @@ async fn to_file(download: Download, bytes: u64, path: &Path) -> anyhow::Result<
     };
     // Synced first, or a power cut could leave the name without the bytes.
     file.sync_all().with_context(cannot_write)?;
-    partial.persist(&target).with_context(cannot_write)
+    partial.persist(&target).map_err(io::Error::from).with_context(cannot_write)
 }
 
 fn partial_file(folder: &Path, permissions: Option<Permissions>) -> io::Result<(File, TempPath)> {
-    let permissions = permissions.unwrap_or(Permissions::from_mode(0o666));
+    // Without the set-id bits, or the backup's bytes would come to run as whoever restored them.
+    let permissions = Permissions::from_mode(permissions.map_or(0o666, |old| old.mode() & 0o777));
     let mut builder = tempfile::Builder::new();
     Ok(builder.prefix(".gridvault-").suffix(".partial").permissions(permissions).tempfile_in(folder)?.into_parts())
 }

@@ -1,11 +1,11 @@
 use std::pin::pin;
 
 use futures::TryStreamExt;
-use gridvault_api::RESERVED_KEYS;
+use gridvault_api::{RESERVED_KEYS, rfc3339};
 use gridvault_client::Client;
 use serde_json::json;
 
-use super::console::{print, shown, size, time};
+use super::console::{print, shown, size};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,7 +30,7 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
         }
         let locked_until = (root.locked_until_ms > 0).then(|| root.lock_ends());
         let line = if args.json {
-            let (time, address) = (time(&root), root.address.to_string());
+            let (time, address) = (rfc3339(root.time_ms), root.address.to_string());
             json!({
                 "key": root.key, "version": root.version, "bytes": root.bytes, "time": time, "address": address,
                 "locked_until": locked_until, "token": root.token, "domain": root.domain,
@@ -40,7 +40,7 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
         } else {
             format!(
                 "{}  {:>10}  {:>6}  {}{}",
-                time(&root),
+                rfc3339(root.time_ms),
                 if is_marker { "deleted".into() } else { size(root.bytes) },
                 format!("v{}", root.version),
                 shown(&root.key),

@@ -3,11 +3,11 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::bail;
-use gridvault_api::{Act, Deed, DeedId, Order, Ticket};
+use gridvault_api::{Act, Deed, DeedId, Order, Ticket, rfc3339};
 use gridvault_client::Client;
 use serde_json::json;
 
-use super::console::{count, moment, print, shown, size};
+use super::console::{count, print, shown, size};
 use crate::units::parse_duration;
 
 #[derive(clap::Args)]
@@ -34,7 +34,7 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
         after = last.id;
         for Deed { id, by, serial, act } in deeds.iter().filter(|deed| args.by.as_ref().is_none_or(|by| *by == deed.by))
         {
-            let time = moment(id.time_ms);
+            let time = rfc3339(id.time_ms);
             let line = match args.json {
                 true => json!({"time": time, "by": by, "serial": serial, "act": act}).to_string(),
                 false => format!("{time}  {by:16}  {}", told(act)),
@@ -57,11 +57,11 @@ fn told(act: &Act) -> String {
         }
         Act::Thwarted { key, version, .. } => format!("failed to retire {}: version {version} is locked", shown(key)),
         Act::Locked { key, version, until_ms, .. } => {
-            format!("locked {} version {version} until {}", shown(key), moment(*until_ms))
+            format!("locked {} version {version} until {}", shown(key), rfc3339(*until_ms))
         }
         Act::Held { key, version, until_ms: 0, .. } => format!("lifted the hold on {} version {version}", shown(key)),
         Act::Held { key, version, until_ms, .. } => {
-            format!("held {} version {version} until {}", shown(key), moment(*until_ms))
+            format!("held {} version {version} until {}", shown(key), rfc3339(*until_ms))
         }
         Act::Ordered(Order::CreateToken(token)) => format!("created the {} token {}", token.role, token.name),
         Act::Ordered(Order::RevokeToken { name, .. }) => format!("revoked the token {}", name.escape_debug()),

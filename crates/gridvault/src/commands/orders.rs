@@ -90,7 +90,7 @@ impl NodeOrder {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         match self {
             Self::Drain { name, no_wait } => {
-                let ticket = order_node(client, Order::Drain { node: name.clone() }).await?;
+                let ticket = order_by_name(client, Order::Drain { node: name.clone() }).await?;
                 if no_wait {
                     note(format_args!("Draining {name}; `gridvault status` shows when it is drained"));
                     return Ok(());
@@ -103,7 +103,7 @@ impl NodeOrder {
             }
             Self::Roll(args) => super::roll::run(client, args).await?,
             Self::Preview { add, drain } => {
-                let Ticket::Previewed(preview) = order_node(client, Order::Preview { add, drain }).await? else {
+                let Ticket::Previewed(preview) = order_by_name(client, Order::Preview { add, drain }).await? else {
                     anyhow::bail!("the grid did not answer with a preview");
                 };
                 let Planned { splits, moves, bytes } = preview.planned;
@@ -117,7 +117,7 @@ impl NodeOrder {
                 );
             }
             Self::Forget { name } => {
-                order_node(client, Order::Forget { node: name.clone() }).await?;
+                order_by_name(client, Order::Forget { node: name.clone() }).await?;
                 let is_up = client.status().await.is_ok_and(|now| now.nodes.iter().any(|it| it.name == name && it.up));
                 let what = if is_up { format!("the failed disks of {name}") } else { name };
                 note(format_args!("Gave up {what}. `gridvault status --wait 1h` returns once the data is rebuilt."));
@@ -127,8 +127,8 @@ impl NodeOrder {
     }
 }
 
-/// Exit code 3 is for keys and versions, not for nodes.
-async fn order_node(client: &Client, order: Order) -> anyhow::Result<Ticket> {
+/// Exit code 3 is for keys and versions, not for the names of nodes or tokens.
+pub(super) async fn order_by_name(client: &Client, order: Order) -> anyhow::Result<Ticket> {
     client
         .order(order)
         .await

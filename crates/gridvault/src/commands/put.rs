@@ -1,6 +1,6 @@
 use std::{
     fs::File,
-    io::{self, Seek, SeekFrom},
+    io::{self, IsTerminal, Seek, SeekFrom},
     os::{fd::AsFd, unix::fs::FileTypeExt},
     path::{Path, PathBuf},
     sync::Arc,
@@ -9,11 +9,12 @@ use std::{
 
 use anyhow::Context;
 use gridvault_api::{Key, Until};
-use gridvault_client::{Client, Error, PutOptions, Stored};
-use gridvault_grpc::Traffic;
+use gridvault_client::{Client, Error, Progress, PutOptions, Stored};
+use gridvault_grpc::{ClientConfig, Traffic};
+use indicatif::ProgressBar;
 use serde_json::json;
 
-use super::console::{self, named, note, pace, size};
+use super::console::{self, named, note, pace, shown, size};
 use crate::connect::GridArgs;
 
 const LARGE_BYTES: u64 = 16 << 20;
@@ -43,34 +44,29 @@ pub struct Terms {
 }
 
 impl Terms {
-    pub fn prepare(&self, grid: &GridArgs, key: &Key, traffic: &Arc<Traffic>) -> anyhow::Result<(Client, PutOptions)> {
-        let config = grid.config()?;
+    pub fn options(&self, config: &ClientConfig, key: &Key) -> anyhow::Result<PutOptions> {
         // The grid would refuse too, but only after the whole backup had been sent.
         if let Some(grant) = config.grant() {
             let allowed = if self.replace { grant.may_retire(key) } else { grant.may_retain(key) };
-            allowed.with_context(|| format!("cannot store {}", console::shown(key)))?;
+            allowed.with_context(|| format!("cannot store {}", shown(key)))?;
         }
-        let options =
-            PutOptions { replace: self.replace, lock: self.lock_for.map(Until::After), ..PutOptions::default() };
-        Ok((grid.client_with(&config, traffic.clone())?, options))
+        Ok(PutOptions { replace: self.replace, lock: self.lock_for.map(Until::After), ..PutOptions::default() })
     }
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let traffic = Arc::<Traffic>::default();
-    let (client, options) = args.terms.prepare(grid, &args.key, &traffic)?;
+    let (config, traffic) = (grid.config()?, Arc::<Traffic>::default());
+    let (client, options) = (grid.client_with(&config, traffic.clone())?, args.terms.options(&config, &args.key)?);
     let file = open(args.file.as_deref())?;
+    if file.is_terminal() {
+        note(format_args!("Storing what you type as {}. End with Ctrl-D, or give up with Ctrl-C.", shown(&args.key)));
+    }
     let bar = console::bar(file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len()));
-    let progress = options.progress.clone();
 
-    let started = Instant::now();
-    let update = |bar: &indicatif::ProgressBar| {
-        bar.set_position(progress.done_bytes());
-        bar.set_message(format!("({} new)", size(progress.new_bytes())));
-    };
-    let stored = console::showing(bar, update, put(&client, &args.key, file, options))
+    let (started, progress) = (Instant::now(), options.progress.clone());
+    let stored = console::showing(bar, |bar| show(bar, &progress), put(&client, &args.key, file, options))
         .await
-        .with_context(|| format!("cannot store {}", console::shown(&args.key)))?;
+        .with_context(|| format!("cannot store {}", shown(&args.key)))?;
 
     let (root, sent_bytes) = (&stored.root, traffic.sent_bytes());
     let (pace, new, sent) = (pace(stored.bytes, started.elapsed()), size(stored.new_bytes), size(sent_bytes));
@@ -102,6 +98,11 @@ fn start_if_large(mut file: &File) -> Option<u64> {
     let about = file.metadata().ok()?;
     let is_large = about.file_type().is_block_device() || (about.is_file() && about.len() >= LARGE_BYTES);
     file.stream_position().ok().filter(|_| is_large)
+}
+
+pub fn show(bar: &ProgressBar, progress: &Progress) {
+    bar.set_position(progress.done_bytes());
+    bar.set_message(format!("({} new)", size(progress.new_bytes())));
 }
 
 pub fn summary(stored: &Stored, sent_bytes: u64) -> serde_json::Value {

@@ -14,9 +14,10 @@ pub struct Args {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let (client, key) = (grid.client()?, shown(&args.key));
+    let (config, key) = (grid.config()?, shown(&args.key));
+    let client = grid.client_with(&config, Default::default())?;
     // The grid would refuse too, but only if there is such a key.
-    if let Some(grant) = grid.config()?.grant() {
+    if let Some(grant) = config.grant() {
         grant.may_retire(&args.key).with_context(|| format!("cannot remove {key}"))?;
     }
     match client.remove(&args.key, args.version.map(Version)).await.with_context(|| format!("cannot remove {key}"))? {

@@ -1,15 +1,22 @@
 //! `gridvault token`.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::{Subcommand, builder::TypedValueParser};
-use gridvault_api::{Grant, Issued, NewToken, Order, Role, Ticket};
+use gridvault_api::{Grant, Issued, NewToken, Order, Role, Ticket, rfc3339};
 use gridvault_grpc::ClientConfig;
 use gridvault_tls::{Authority, write_secret};
 use serde_json::json;
 
-use super::console::{moment, note, print};
+use super::{
+    console::{keep_stdout_private, note, print},
+    orders::order_by_name,
+};
 use crate::{
     authority,
     connect::GridArgs,
@@ -66,7 +73,7 @@ pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
         Command::Create(args) => create(grid, args).await?,
         Command::Revoke { name } => {
             let order = Order::RevokeToken { name: name.clone(), serial: None };
-            grid.client()?.order(order).await.with_context(|| format!("cannot revoke {name}"))?;
+            order_by_name(&grid.client()?, order).await.with_context(|| format!("cannot revoke {name}"))?;
             note(format_args!("Revoked {name}"));
         }
         Command::List { json } => {
@@ -97,11 +104,15 @@ async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
     let config = ClientConfig { token: Some(token), ..config }.text()?;
     let text =
         format!("# The token {name}, with the role {role}. Keep this where only its owner can read it.\n{config}");
+    hand_over(&text, out.as_deref()).with_context(|| format!("{name} was made, but is lost; revoke it, and try again"))
+}
+
+fn hand_over(config: &str, out: Option<&Path>) -> anyhow::Result<()> {
     match out {
-        Some(path) => write_secret(&path, text)?,
+        Some(path) => write_secret(path, config)?,
         None => {
-            super::console::keep_stdout_private();
-            print(text.trim_end())?;
+            keep_stdout_private();
+            ensure!(print(config.trim_end())?, "nothing is reading stdout");
         }
     }
     Ok(())
@@ -109,7 +120,7 @@ async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
 
 fn line(Issued { grant, domain, created_ms, revoked }: &Issued, as_json: bool) -> String {
     let Grant { name, serial, role, prefix, .. } = grant;
-    let created = (*created_ms > 0).then(|| moment(*created_ms));
+    let created = (*created_ms > 0).then(|| rfc3339(*created_ms));
     if as_json {
         let longest_lock_seconds = grant.longest_lock.map(|longest| longest.as_secs());
         return json!({

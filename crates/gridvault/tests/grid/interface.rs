@@ -1,6 +1,9 @@
 //! The names, fields and exit codes that scripts rely on.
 
-use std::fs;
+use std::{
+    fs::{self, File, Permissions},
+    os::unix::fs::{PermissionsExt, symlink},
+};
 
 use serde_json::Value;
 
@@ -82,6 +85,45 @@ fn files_and_ranges_come_back() {
 }
 
 #[test]
+fn a_restore_harms_nothing_that_its_file_was_or_leads_to() {
+    let grid = Grid::up("");
+    grid.command("put key").feed(&b"data"[..]).succeeds();
+    let get_into = |line, stdout: File| grid.command(line).writing_to(stdout).spawn().wait().unwrap().code();
+
+    fs::write(grid.path("program"), "").unwrap();
+    fs::set_permissions(grid.path("program"), Permissions::from_mode(0o4700)).unwrap();
+    grid.run("get key program").succeeds();
+    assert_eq!(fs::metadata(grid.path("program")).unwrap().permissions().mode() & 0o7777, 0o700);
+
+    let both = File::create(grid.path("both")).unwrap();
+    for _ in 0..2 {
+        assert_eq!(get_into("get key /dev/fd/1", both.try_clone().unwrap()), Some(0));
+    }
+    assert_eq!(fs::read(grid.path("both")).unwrap(), b"datadata");
+
+    // As `/dev/stderr` does, this may lead to a file that has no name.
+    symlink("/proc/self/fd/1", grid.path("link")).unwrap();
+    assert_eq!(get_into("get key link", tempfile::tempfile().unwrap()), Some(1));
+    assert!(grid.path("link").is_symlink());
+
+    assert!(grid.run("get key folder/").exits(1).stderr.contains("names a directory"));
+}
+
+#[test]
+fn a_configuration_may_come_through_a_pipe_and_is_not_lost_in_one() {
+    let grid = Grid::up("");
+    let config = grid.run("token create piped --role write").succeeds().stdout;
+    fs::create_dir(grid.path("folder")).unwrap();
+    for line in ["backup key folder", "ls", "rm key"] {
+        grid.command(&format!("{line} --config /dev/stdin")).feed(&config[..]).succeeds();
+    }
+
+    let (_, unread) = std::io::pipe().unwrap();
+    let status = grid.command("token create lost --role read").writing_to(unread).spawn().wait().unwrap();
+    assert_eq!(status.code(), Some(1));
+}
+
+#[test]
 fn exit_codes_say_what_to_do() {
     let grid = Grid::up("");
     grid.back_up("key", recipe(0, MIB));
@@ -90,6 +132,9 @@ fn exit_codes_say_what_to_do() {
     }
     for line in ["put", "frobnicate", "get key --range nonsense", "ls --timeout soon", "bench night --shard 2/2"] {
         grid.run(line).exits(2);
+    }
+    for line in ["token revoke missing", "node drain missing"] {
+        grid.run(line).exits(1);
     }
     assert!(grid.run("put key no-such-file").exits(1).stderr.contains("no-such-file"));
 

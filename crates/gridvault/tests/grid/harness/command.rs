@@ -38,6 +38,11 @@ impl Command {
         self
     }
 
+    pub fn writing_to(mut self, stdout: impl Into<Stdio>) -> Self {
+        self.0.stdout(stdout);
+        self
+    }
+
     pub fn spawn(mut self) -> Child {
         self.0.spawn().unwrap()
     }
