@@ -7,6 +7,8 @@ use gridvault_api::Grant;
 use gridvault_grpc::ClientConfig;
 use gridvault_tls::{Authority, Subject, write_secret};
 
+use crate::commands::console::note;
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Make a new grid's authority, and the configuration of its first administrator. Keep both off the nodes
@@ -41,15 +43,18 @@ impl Command {
             Self::Create { folder, gateways } => {
                 let path = folder.join("client.toml");
                 write_secret(&path, config(&Authority::create(&folder)?, &Grant::founder(), gateways).text()?)?;
-                eprintln!("Made the authority, and an administrator's configuration in {}.", path.display());
-                eprintln!("Next, for each machine: gridvault authority issue {} NAME", folder.display());
+                note(format_args!("Made the authority, and an administrator's configuration in {}.", path.display()));
+                note(format_args!("Next, for each machine: gridvault authority issue {} NAME", folder.display()));
             }
             Self::Issue { folder, name, mut hosts, etcd, out } => {
                 let out = out.unwrap_or_else(|| Path::new(&name).into());
                 hosts.push(name.clone());
                 let subject = if etcd { Subject::Etcd } else { Subject::Member };
                 Authority::open(&folder)?.issue(&name, &hosts, subject, &out)?;
-                eprintln!("Made {}. Move it to {name}, where only the daemon's user may read it.", out.display());
+                note(format_args!(
+                    "Made {}. Move it to {name}, where only the daemon's user may read it.",
+                    out.display()
+                ));
             }
         }
         Ok(())

@@ -205,10 +205,11 @@ impl RunArgs {
         say(format!("{name}, with seed {}\n", settings.seed));
         let (ended, phases) = mpsc::channel();
         let outcome = block_on(async {
+            let config = grid.config()?;
             let connector = Arc::new(Clients {
                 host: OsHost::current(),
-                pass: grid.config()?.pass()?,
-                config: grid.config()?,
+                pass: config.pass()?,
+                config,
                 timeout: grid.timeout,
                 traffic: Arc::default(),
             });

@@ -1,5 +1,8 @@
 //! The `gridvault` command. Each group of commands is a module; results go to stdout and all else to stderr.
 
+// They panic if the stream is closed or full. `commands::console` does not.
+#![warn(clippy::print_stdout, clippy::print_stderr)]
+
 mod allocator;
 mod authority;
 mod bench;

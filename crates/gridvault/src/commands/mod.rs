@@ -1,7 +1,7 @@
 //! The commands that are clients of a grid.
 
 mod backup;
-mod console;
+pub mod console;
 mod expire;
 mod files;
 mod get;

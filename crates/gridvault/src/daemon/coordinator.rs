@@ -16,6 +16,7 @@ use super::{
     security::{Security, SecurityOptions},
     watched::WatchedCoordinator,
 };
+use crate::commands::console::print;
 
 pub const LISTEN: &str = "127.0.0.1:7410";
 const ETCD_PREFIX: &str = "/gridvault/";
@@ -140,6 +141,6 @@ pub async fn rebuild(options: &Options, nodes: Vec<Endpoint>, force: bool) -> an
     let security = options.security.load()?;
     let (platform, _) = super::platform(&security)?;
     let map = gridvault_coordinator::rebuild(platform, options.registry.open(&security)?, nodes, force).await?;
-    println!("Rebuilt the registry: {} nodes and {} supernodes.", map.nodes.len(), map.supernodes.len());
+    print(format_args!("Rebuilt the registry: {} nodes and {} supernodes.", map.nodes.len(), map.supernodes.len()))?;
     Ok(())
 }

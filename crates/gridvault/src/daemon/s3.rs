@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{listen, node::GATEWAY_LISTEN, options, security::SecurityOptions};
 use crate::{
+    commands::console,
     connect::{self, GridArgs},
     units::{Size, Span},
 };
@@ -78,10 +79,7 @@ impl Command {
                 let options = options::load(file.as_deref(), *options)?;
                 super::run(gridvault_os::cores().min(MAX_THREADS), serve(options))
             }
-            Self::Env => {
-                print!("{}", environment(grid.config()?.token));
-                Ok(())
-            }
+            Self::Env => console::print(environment(grid.config()?.token).trim_end()).map(drop),
         }
     }
 }

@@ -19,7 +19,10 @@ use super::{
     ports::{self, Turn},
     process::{self, Process},
 };
-use crate::daemon::{coordinator, node, s3, security::SecurityOptions};
+use crate::{
+    commands::console::note,
+    daemon::{coordinator, node, s3, security::SecurityOptions},
+};
 
 const BIND_PATIENCE: Duration = Duration::from_secs(20);
 /// A node that is still reading its disks after this long is left to it.
@@ -62,9 +65,9 @@ fn assign_ports(grid: &mut Grid, chosen: &[usize], turn: &Turn) -> anyhow::Resul
     for &at in chosen {
         let member = &mut grid.members_mut()[at];
         if !member.ports.iter().all(|&port| ports::is_free(port)) {
-            eprintln!("{} moves to other ports, since its own have been taken.", member.name);
+            note(format_args!("{} moves to other ports, since its own have been taken.", member.name));
             if others_run && matches!(member.role, Role::Coordinator | Role::Etcd) {
-                eprintln!("The processes that are running will not find it before `gridvault local down` and `up`.");
+                note("The processes that are running will not find it before `gridvault local down` and `up`.");
             }
             member.ports.clear();
         }

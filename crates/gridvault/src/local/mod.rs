@@ -19,7 +19,7 @@ mod ports;
 mod process;
 mod wait;
 
-use std::{ffi::OsString, io::Write, path::PathBuf, time::Duration};
+use std::{ffi::OsString, path::PathBuf, time::Duration};
 
 use anyhow::{Context, ensure};
 use clap::Subcommand;
@@ -27,7 +27,11 @@ use gridvault_protocol::SLOTS;
 use serde::Serialize;
 
 use self::grid::{Grid, GridOptions, Member, Role};
-use crate::{block_on, daemon, folders};
+use crate::{
+    block_on,
+    commands::console::{note, print},
+    daemon, folders,
+};
 
 const USUAL_NODES: u16 = 16;
 
@@ -123,17 +127,21 @@ fn up(mut grid: Grid, nodes: Option<u16>, options: &GridOptions) -> anyhow::Resu
     let failures = launch::start(&mut grid, &stopped)?;
     grid.unlock();
     for failure in &failures {
-        eprintln!("{failure}");
+        note(failure);
     }
     let running = |role| grid.with_role(role).filter(|member| member.pid().is_some()).count();
     ensure!(running(Role::Coordinator) > 0 && running(Role::Node) >= SLOTS, "too few processes are running");
     block_on(wait::until_writable(&grid))?;
-    println!("The grid is up, with {} nodes, in {}.", running(Role::Node), grid.dir().display());
+    print(format_args!("The grid is up, with {} nodes, in {}.", running(Role::Node), grid.dir().display()))?;
     if folders::default_local().ok().as_deref() != Some(grid.dir()) {
-        println!("To use it: export GRIDVAULT_CONFIG={}", grid.client_config().display());
+        print(format_args!("To use it: export GRIDVAULT_CONFIG={}", grid.client_config().display()))?;
     }
     if let Some(node) = grid.with_role(Role::Node).find(|node| node.pid().is_some()) {
-        println!("To watch it: http://{}/, with the token in {}", node.monitor(), grid.client_config().display());
+        print(format_args!(
+            "To watch it: http://{}/, with the token in {}",
+            node.monitor(),
+            grid.client_config().display()
+        ))?;
     }
     Ok(())
 }
@@ -144,7 +152,7 @@ fn start(mut grid: Grid, names: &[String]) -> anyhow::Result<()> {
     let processes: Vec<_> = members.iter().filter_map(|member| member.process.as_ref()).collect();
     process::wait_until_gone(&processes, Duration::from_secs(1));
     for member in members.iter().filter(|member| member.pid().is_some()) {
-        eprintln!("{} is running already", member.name);
+        note(format_args!("{} is running already", member.name));
     }
     // A script that starts all that `ls --json` lists has never heard of the S3 endpoint.
     let is_wanted = |member: &Member| names.contains(&member.name) || member.role == Role::S3;
@@ -170,7 +178,7 @@ fn add(mut grid: Grid, count: usize) -> anyhow::Result<()> {
     start_all(&mut grid, &added)?;
     grid.unlock();
     block_on(wait::until_joined(&grid, &added))?;
-    println!("Added {}.", added.join(", "));
+    print(format_args!("Added {}.", added.join(", ")))?;
     Ok(())
 }
 
@@ -186,13 +194,13 @@ fn rebuild(mut grid: Grid, force: bool) -> anyhow::Result<()> {
 
 fn down(dir: PathBuf) -> anyhow::Result<()> {
     if !Grid::exists(&dir) {
-        eprintln!("There is no grid in {}.", dir.display());
+        note(format_args!("There is no grid in {}.", dir.display()));
         return Ok(());
     }
     let grid = Grid::lock(dir)?;
     // Coordinators go first, or they would set about replacing the nodes.
     [Role::S3, Role::Coordinator, Role::Node, Role::Etcd].into_iter().try_for_each(|role| stop(&grid, role))?;
-    println!("The grid is down. Its data is kept in {}.", grid.dir().display());
+    print(format_args!("The grid is down. Its data is kept in {}.", grid.dir().display()))?;
     Ok(())
 }
 
@@ -222,14 +230,13 @@ fn list(grid: &Grid, json: bool, all: bool) -> anyhow::Result<()> {
         log: grid.log(member),
         endpoints: member.ports.iter().copied().map(ports::endpoint).collect(),
     });
-    let mut out = std::io::stdout().lock();
     if json {
-        return Ok(writeln!(out, "{}", serde_json::to_string_pretty(&rows.collect::<Vec<_>>())?)?);
+        return print(serde_json::to_string_pretty(&rows.collect::<Vec<_>>())?).map(drop);
     }
-    writeln!(out, "{:15}{:13}{:9}{:49}DIR", "NAME", "ROLE", "PID", "LISTENS ON")?;
+    print(format_args!("{:15}{:13}{:9}{:49}DIR", "NAME", "ROLE", "PID", "LISTENS ON"))?;
     for Row { name, role, pid, dir, endpoints, .. } in rows {
         let pid = pid.map_or("stopped".into(), |pid| pid.to_string());
-        writeln!(out, "{name:15}{:13}{pid:9}{:49}{}", role.name(), endpoints.join(" "), dir.display())?;
+        print(format_args!("{name:15}{:13}{pid:9}{:49}{}", role.name(), endpoints.join(" "), dir.display()))?;
     }
     Ok(())
 }

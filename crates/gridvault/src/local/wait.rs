@@ -11,6 +11,7 @@ use super::{
     grid::{GATEWAY_PORT, Grid, Member, Role},
     launch::obituary,
 };
+use crate::commands::console::note;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 /// How long a grid that takes writes waits for the last of its nodes, which may be frozen or forgotten.
@@ -26,7 +27,7 @@ pub async fn until_writable(grid: &Grid) -> anyhow::Result<()> {
         let missing = grid.names(|node| node.role == Role::Node && node.pid().is_some() && !is_up(status, &node.name));
         let given_up = writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_PATIENCE;
         if given_up && !missing.is_empty() {
-            eprintln!("These are running, but are not up: {}.", missing.join(", "));
+            note(format_args!("These are running, but are not up: {}.", missing.join(", ")));
         }
         missing.is_empty() || given_up
     });

@@ -138,6 +138,11 @@ fn exit_codes_say_what_to_do() {
     }
     assert!(grid.run("put key no-such-file").exits(1).stderr.contains("no-such-file"));
 
+    for line in ["ls", "get key", "s3 env", "local up --dir grid"] {
+        let full = File::options().write(true).open("/dev/full").unwrap();
+        assert_eq!(grid.command(line).writing_to(full).spawn().wait().unwrap().code(), Some(1), "{line}");
+    }
+
     // With 11 nodes, nothing can be acknowledged.
     let nodes = grid.names("node");
     grid.kill(&nodes[..5]);
