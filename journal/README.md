@@ -55,6 +55,7 @@ An entry tells of the code as it was then. [docs/](../docs) tells of it as it is
 - [What grew with the grid](2027-01-04-what-grew-with-the-grid.md)
 - [A saturated grid](2027-01-04-a-saturated-grid.md)
 - [Counting packets, and a square of relays](2027-01-04-counting-packets.md)
+- [Slow is not stuck: when a client sends its blocks again](2027-01-04-slow-is-not-stuck.md)
 - [Silent or late: ask the other nodes](2027-01-04-silent-or-late.md)
 - [Why a growing grid stalled](2027-01-04-stalls-while-growing.md)
 
