@@ -6,7 +6,7 @@ and not flatter us.
 
 **Night 30 without nights 0 to 29.** Each 128 MiB segment is a list of pieces of endless, seeded material. A night
 splices the list, and only the list is replayed. Making night 30 of a 4 GiB stream ran at 14.8 to 16.5 GB/s on one
-core, in three runs. We had planned to make one stream on several threads, expecting about 4 GB/s, and dropped that.
+core, in three runs (all figures are as of 21591a9). We had planned to make one stream on several threads, expecting about 4 GB/s, and dropped that.
 
 **Compressibility.** Noise mixed with zeros, or noise with a small alphabet, would halve under zstd too, but leave it
 either no literals or no matches to work on. We did not build those. The material is phrases with random fields between

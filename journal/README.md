@@ -1,7 +1,8 @@
 # The journal
 
 One file for each decision: the problem, the options with their numbers and commits, the choice, and the wrong guesses.
-An entry tells of the code as it was then. [docs/](../docs) tells of it as it is.
+An entry tells of the code as it was then, in the words of the time; a figure that names no commit is as of the one that
+added it. [docs/](../docs) tells of the code as it is.
 
 ## The job
 
@@ -78,3 +79,4 @@ An entry tells of the code as it was then. [docs/](../docs) tells of it as it is
 - [Fuzzing all that is read from a port or a disk](2027-01-04-fuzzing.md)
 - [The fault test](2027-01-04-the-fault-test.md)
 - [The hour, judged](2027-01-04-the-judged-hour.md)
+- [One vocabulary, and documents that are checked](2027-01-04-one-vocabulary.md)
