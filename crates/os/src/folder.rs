@@ -259,6 +259,10 @@ impl Files for Folder {
         let closing = (self.open.take(from), self.open.take(to));
         self.make_folders(&target)?;
         fs::rename(&source, &target)?;
+        // The kernel keeps both names if they were links to one file.
+        if source != target && source.exists() {
+            fs::remove_file(&source)?;
+        }
         drop((names, closing));
         self.sync_name(&target)?;
         if source.parent() != target.parent() {

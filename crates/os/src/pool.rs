@@ -1,4 +1,10 @@
-use std::{collections::VecDeque, sync::Arc, thread, time::Duration};
+use std::{
+    collections::VecDeque,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
 
 use gridvault_platform::Job;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -58,7 +64,8 @@ impl Shared {
         let mut state = self.state.lock();
         loop {
             while let Some(job) = state.jobs.pop_front() {
-                MutexGuard::unlocked(&mut state, job);
+                // The S3 endpoint outlives a panic, and a thread that ended here would still be counted.
+                MutexGuard::unlocked(&mut state, || drop(catch_unwind(AssertUnwindSafe(job))));
             }
             state.idle += 1;
             let lingered = self.job_ready.wait_for(&mut state, LINGER).timed_out();
@@ -88,5 +95,13 @@ mod tests {
             assert!(pool.0.state.lock().threads <= 3);
         }
         assert_eq!(finished.iter().take(9).filter(|leader| *leader).count(), 3);
+    }
+
+    #[test]
+    fn a_job_that_panics_does_not_take_its_thread_with_it() {
+        let (pool, (done, finished)) = (Pool::new("test", 1), mpsc::channel());
+        pool.submit(Box::new(|| panic!("on purpose")));
+        pool.submit(Box::new(move || done.send(()).unwrap()));
+        finished.recv_timeout(Duration::from_secs(60)).unwrap();
     }
 }

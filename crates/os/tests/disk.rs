@@ -44,6 +44,18 @@ fn a_name_follows_renames_and_removals_though_its_file_is_open() {
 }
 
 #[test]
+fn a_rename_onto_another_name_of_the_same_file_leaves_only_that() {
+    let (_folder, files) = empty();
+    files.write("parent/run", 0, b"run").unwrap();
+    for draft in ["draft-1", "draft-2"] {
+        files.link("parent/run", draft).unwrap();
+        files.rename(draft, "child/run").unwrap();
+    }
+    files.rename("child/run", "child/run").unwrap();
+    assert_eq!(files.list().unwrap(), [("child/run".into(), 3), ("parent/run".into(), 3)]);
+}
+
+#[test]
 fn no_name_leads_out_of_the_folder() {
     let (_folder, files) = empty();
     for name in ["", "/etc/x", "../x", "a/../../x", "a//b"] {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
 use gridvault_os::TcpNetwork;
 use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, Network, Service};
+use gridvault_tls::{Acceptor, Authority, Connector};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -105,7 +106,8 @@ async fn a_full_lane_takes_no_more_and_blocks_no_other() {
 
 #[tokio::test]
 async fn calls_fail_when_a_peer_dies_and_work_when_it_is_back() {
-    let (peer, network) = (Peer::start().await, TcpNetwork::new());
+    // An address that nobody else uses, so that its port stays free while it is dead.
+    let (peer, network) = (Peer::at("127.0.23.80:0").await, TcpNetwork::new());
     let kill = peer.holds(1).map(|()| peer.server.abort());
     assert!(tokio::join!(network.call(&peer.endpoint, Lane::Ask, "H".into()), kill).0.is_err());
     assert!(network.call(&peer.endpoint, Lane::Ask, "ping".into()).await.is_err());
@@ -183,6 +185,21 @@ async fn a_waiting_call_finds_out_that_its_connection_is_dead() {
         socket.read_exact(&mut [0; GREETING.len() + 12 + "hello".len() + 1]).await.unwrap();
     };
     assert!(tokio::join!(forget, network.call(&endpoint, Lane::Ask, "hello".into())).1.is_err());
+}
+
+#[tokio::test]
+async fn a_call_does_not_wait_for_ever_on_a_handshake_that_its_peer_has_forgotten() {
+    let (listener, folder) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), tempfile::tempdir().unwrap());
+    let endpoint = listener.local_addr().unwrap().to_string();
+    let trust = gridvault_tls::client_config(Authority::create(folder.path()).unwrap().certificate(), &[]).unwrap();
+    let network = TcpNetwork::with_tls(Connector(Some(trust)), Acceptor::default());
+    let call = tokio::spawn(async move { network.call(&endpoint, Lane::Ask, "hello".into()).await });
+    // Like a machine that has lost power since it took the first message. No nudge can be sent before its answer.
+    let (mut socket, _) = listener.accept().await.unwrap();
+    socket.read_u8().await.unwrap();
+    tokio::time::pause();
+    let reply = tokio::time::timeout(Duration::from_secs(30), call).await.expect("the link gives up");
+    assert!(reply.unwrap().is_err());
 }
 
 #[tokio::test]

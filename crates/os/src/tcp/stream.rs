@@ -13,6 +13,9 @@ use tokio::{
 
 /// Time for the kernel to send its SYN twice.
 const CONNECT_PATIENCE: Duration = Duration::from_millis(1500);
+/// As long as the other end's lobby waits. Until the handshake ends no nudge can be sent, so nothing else would tell
+/// that the other end has forgotten the connection.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 /// The kernel drops a connection that has made no headway for this long. Left alone it would back off for minutes,
 /// and the connection would stay silent long after a partition had healed.
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
@@ -25,7 +28,7 @@ pub async fn connect(
     tls: &Connector,
 ) -> io::Result<(impl AsyncRead + Unpin + use<>, impl AsyncWrite + Unpin + use<>)> {
     let socket = timeout(CONNECT_PATIENCE, TcpStream::connect(to)).await??;
-    Ok(halves(tls.connect(tuned(socket)?).await?))
+    Ok(halves(timeout(HANDSHAKE_PATIENCE, tls.connect(tuned(socket)?)).await??))
 }
 
 /// With TLS, it returns only once the caller has proved to be a member of the grid.
