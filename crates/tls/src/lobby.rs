@@ -1,9 +1,9 @@
 //! Where connections wait until they have shown who they are.
 //!
 //! Strangers who connect and then dawdle must not use up a port's connections. So the lobby never stops taking more:
-//! when it is full, the address that has most guests in it loses its oldest.
+//! when it is full, the address that has most guests in it loses its oldest. Among equals, the oldest of all goes.
 
-use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, net::IpAddr, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -34,11 +34,10 @@ impl Lobby {
     pub fn enter(&self, address: IpAddr) -> Guest {
         let (mut guests, shown_out) = (self.0.lock(), CancellationToken::new());
         if guests.present >= MAX_GUESTS {
-            let oldest = guests.by_address.iter().max_by_key(|(_, own)| own.len());
-            let oldest = oldest.and_then(|(address, own)| Some((*address, *own.keys().next()?)));
-            oldest.and_then(|place| guests.remove(place)).inspect(|guest| guest.cancel());
+            guests.show_one_out();
         }
-        (guests.present, guests.entered) = (guests.present + 1, guests.entered + 1);
+        guests.present += 1;
+        guests.entered += 1;
         let number = guests.entered;
         guests.by_address.entry(address).or_default().insert(number, shown_out.clone());
         Guest { lobby: self.clone(), place: (address, number), deadline: Instant::now() + PATIENCE, shown_out }
@@ -46,6 +45,11 @@ impl Lobby {
 }
 
 impl Guests {
+    fn show_one_out(&mut self) -> Option<()> {
+        let (address, own) = self.by_address.iter().max_by_key(|(_, own)| (own.len(), Reverse(own.keys().next())))?;
+        self.remove((*address, *own.keys().next()?)).map(|guest| guest.cancel())
+    }
+
     fn remove(&mut self, (address, number): (IpAddr, u64)) -> Option<CancellationToken> {
         let own = self.by_address.get_mut(&address)?;
         let guest = own.remove(&number)?;
@@ -89,5 +93,15 @@ mod tests {
         assert!(!honest.shown_out.is_cancelled() && waiting == MAX_GUESTS - 1);
         drop((honest, flood));
         assert_eq!(lobby.0.lock().present, 0);
+    }
+
+    #[tokio::test]
+    async fn a_flood_from_many_addresses_pushes_out_the_oldest() {
+        let lobby = Lobby::default();
+        let stranger = |number: usize| lobby.enter(std::net::Ipv4Addr::from_bits(number as u32).into());
+        let flood: Vec<_> = (0..MAX_GUESTS).map(stranger).collect();
+        let honest = lobby.enter([10, 0, 0, 1].into());
+        let _more: Vec<_> = (MAX_GUESTS..MAX_GUESTS + 100).map(stranger).collect();
+        assert!(flood[0].shown_out.is_cancelled() && !honest.shown_out.is_cancelled());
     }
 }
