@@ -28,7 +28,9 @@ impl LogArgs {
         match self.log_format {
             Format::Json => logs.json().flatten_event(true).init(),
             // systemd's journal adds the time itself.
-            Format::Text if std::env::var_os("JOURNAL_STREAM").is_some() => logs.without_time().init(),
+            Format::Text if std::env::var("JOURNAL_STREAM").is_ok_and(|it| is_stderr(&it)) => {
+                logs.without_time().init()
+            }
             Format::Text => logs.init(),
         }
     }
@@ -37,4 +39,9 @@ impl LogArgs {
     pub fn is_structured(&self) -> bool {
         self.log_format == Format::Json
     }
+}
+
+/// systemd names the journal's stream by device and inode. The variable alone proves nothing, since children inherit it.
+fn is_stderr(stream: &str) -> bool {
+    nix::sys::stat::fstat(stderr()).is_ok_and(|own| stream == format!("{}:{}", own.st_dev, own.st_ino))
 }

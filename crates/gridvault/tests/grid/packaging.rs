@@ -26,6 +26,20 @@ fn the_alerts_fire_when_they_should() {
 }
 
 #[test]
+fn a_log_has_times_unless_it_goes_straight_to_systemd() {
+    let folder = TempDir::new().unwrap();
+    let first_word = |stream: &str| {
+        let fails_with_a_warning = r#""$PROGRAM" node run --insecure --disk /dev/null 2>log || true"#;
+        sh(
+            folder.path(),
+            &format!("touch log; JOURNAL_STREAM={stream} {fails_with_a_warning}; awk '{{ print $1; exit }}' log"),
+        )
+    };
+    assert_eq!(first_word("$(stat -c %d:%i log)"), "WARN\n");
+    assert!(first_word("1:2").ends_with("Z\n"), "it was inherited from a service that started this one");
+}
+
+#[test]
 fn the_package_has_a_program_with_its_units_manual_and_completions() {
     let folder = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let sh = |script| sh(folder.path(), script);
