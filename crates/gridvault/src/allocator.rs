@@ -17,6 +17,8 @@ pub fn tune_for_streaming() {
 }
 
 /// For a `get`, which fills some 50 MiB once. To fault that in a page at a time is a sixth of the work of a short one.
+///
+/// Call it after [`tune_for_streaming`], which sends large buffers and all threads to the heap that this prepares.
 pub fn use_huge_pages() {
     glibc::begin_with_huge_pages(64 << 20);
 }
@@ -48,27 +50,31 @@ mod glibc {
     };
 
     pub fn keep_freed_memory(bytes: i32, arenas: usize) {
-        let arenas = arenas.clamp(1, 64) as i32;
-        for (parameter, value) in [(M_ARENA_MAX, arenas), (M_MMAP_THRESHOLD, 16 << 20), (M_TRIM_THRESHOLD, bytes)] {
-            // SAFETY: it takes no pointers, and no other thread is allocating.
-            unsafe { mallopt(parameter, value) };
-        }
+        set(M_ARENA_MAX, arenas.clamp(1, 64) as i32);
+        set(M_MMAP_THRESHOLD, 16 << 20);
+        set(M_TRIM_THRESHOLD, bytes);
     }
 
     pub fn begin_with_huge_pages(bytes: i32) {
-        // SAFETY: no other thread is allocating, and the advice changes no byte of the heap.
-        unsafe {
-            mallopt(M_TOP_PAD, bytes);
-            let start = sbrk(0);
-            // More than the heap has, so that it grows by its padding.
-            drop(std::hint::black_box(Vec::<u8>::with_capacity(1 << 20)));
-            madvise(start, sbrk(0).addr().saturating_sub(start.addr()), MADV_HUGEPAGE);
-        }
+        // SAFETY: with 0 it only reads where the heap ends, and no other thread is moving that.
+        let end_of_heap = || unsafe { sbrk(0) };
+        let start = end_of_heap();
+        set(M_TOP_PAD, bytes);
+        // More than the heap has, so that it grows by its padding.
+        drop(std::hint::black_box(Vec::<u8>::with_capacity(1 << 20)));
+        let growth = end_of_heap().addr().saturating_sub(start.addr());
+        // SAFETY: this advice changes no byte and no mapping, whatever the range. If it fails, small pages are used.
+        unsafe { madvise(start, growth, MADV_HUGEPAGE) };
     }
 
     pub fn give_back() {
         // SAFETY: it takes no pointers, and locks each arena.
         unsafe { malloc_trim(0) };
+    }
+
+    fn set(parameter: i32, value: i32) {
+        // SAFETY: it takes no pointers, and no other thread is allocating.
+        unsafe { mallopt(parameter, value) };
     }
 }
 

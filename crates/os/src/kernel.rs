@@ -37,7 +37,9 @@ pub(crate) fn read_all(memory: MmapMut, reads: &[Read]) -> io::Result<(MmapMut, 
     for (read, number) in reads.iter().zip(0..) {
         let into = &mut memory[read.into.clone()];
         let entry = opcode::Read::new(Fd(read.file.as_raw_fd()), into.as_mut_ptr(), into.len() as u32);
-        // SAFETY: the memory is neither touched nor unmapped before the read has ended.
+        // SAFETY: the range was checked just above. Nothing is submitted before the last push, and from then on the
+        // memory is neither touched nor unmapped until every read has ended. A ring that fails is not used again, so
+        // no later call can start or reap a read of this one.
         unsafe { ring.submission().push(&entry.offset(read.offset).build().user_data(number)) }
             .map_err(io::Error::other)?;
     }
@@ -71,6 +73,6 @@ pub(crate) fn open_past_the_cache(file: &File) -> io::Result<File> {
 pub(crate) fn is_cached(file: &File, offset: u64) -> bool {
     const CACHESTAT: libc::c_long = 451;
     let (range, mut pages) = ([offset, 1], [0u64; 5]);
-    // SAFETY: these are the layouts of `cachestat_range` and `cachestat`.
+    // SAFETY: these are the layouts of `cachestat_range` and `cachestat`, and the kernel keeps neither pointer.
     unsafe { libc::syscall(CACHESTAT, file.as_raw_fd(), range.as_ptr(), pages.as_mut_ptr(), 0) == 0 && pages[0] > 0 }
 }
