@@ -2,10 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use nix::{
-    sys::resource::{Resource, getrlimit, setrlimit},
-    time::{ClockId, clock_gettime},
-};
+use nix::time::{ClockId, clock_gettime};
 
 pub fn cpu() -> Duration {
     read(ClockId::CLOCK_PROCESS_CPUTIME_ID)
@@ -26,15 +23,4 @@ fn read(clock: ClockId) -> Duration {
 /// Where the kernel does not allow it, a phase's peak includes those of the phases before.
 pub fn reset_peak_memory() {
     let _ = fs::write("/proc/self/clear_refs", "5");
-}
-
-pub fn peak_memory_bytes() -> u64 {
-    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
-    line.and_then(|line| line.split_whitespace().next()?.parse::<u64>().ok()).unwrap_or(0) << 10
-}
-
-/// Each client has a connection of its own, and the usual soft limit allows for a thousand.
-pub fn allow_many_connections() {
-    let _ = getrlimit(Resource::RLIMIT_NOFILE).and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
 }

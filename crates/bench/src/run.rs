@@ -109,7 +109,8 @@ impl Run {
         connector: Arc<dyn Connector>,
         on_phase: impl FnMut(Phase) + Send + 'static,
     ) -> Self {
-        process::allow_many_connections();
+        // A run with few clients does not need it.
+        let _ = gridvault_os::allow_many_open_files();
         let observer = connector.observer();
         let meeting = Meeting::new(observer.clone(), settings.shard, settings.seed);
         Self { settings, observer, meeting, connector, on_phase: Box::new(on_phase), failures: 0 }
@@ -180,7 +181,7 @@ async fn run_jobs<T: Send + 'static>(
         cpu: process::cpu().saturating_sub(cpu_before),
         sent_bytes: sent - sent_before,
         received_bytes: received - received_before,
-        peak_memory_bytes: process::peak_memory_bytes(),
+        peak_memory_bytes: gridvault_os::peak_memory_bytes().unwrap_or(0),
         ..Tally::default()
     };
     tallies.into_iter().for_each(|tally| sum.add_beside(tally));

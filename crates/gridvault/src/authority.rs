@@ -7,7 +7,7 @@ use gridvault_api::Grant;
 use gridvault_grpc::ClientConfig;
 use gridvault_tls::{Authority, Subject, write_secret};
 
-use crate::commands::console::note;
+use crate::{commands::console::note, daemon::node::GATEWAY_LISTEN};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -16,7 +16,7 @@ pub enum Command {
         /// Where to keep it
         folder: PathBuf,
         /// Where a node will listen for clients, to go into FOLDER/client.toml; may be repeated
-        #[arg(long = "gateway", value_name = "HOST:PORT", value_delimiter = ',', default_value = "127.0.0.1:7412")]
+        #[arg(long = "gateway", value_name = "HOST:PORT", value_delimiter = ',', default_value = GATEWAY_LISTEN)]
         gateways: Vec<String>,
     },
     /// Make the credentials of one machine, for its node, its coordinator, or its member of etcd

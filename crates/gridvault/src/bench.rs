@@ -1,7 +1,6 @@
 //! `gridvault bench`: the flags and the output of the workloads. See `docs/benchmarks.md`.
 
 use std::{
-    hash::{BuildHasher, RandomState},
     io::{self, Write},
     sync::{Arc, mpsc},
     time::Duration,
@@ -167,7 +166,7 @@ impl RunArgs {
         };
         Settings {
             // 48 bits, which every reader of JSON keeps exactly.
-            seed: self.seed.unwrap_or_else(|| RandomState::new().hash_one(0) >> 16),
+            seed: self.seed.unwrap_or_else(|| rand::random::<u64>() >> 16),
             shard: self.shard,
             clients: self.clients.unwrap_or(clients),
             bytes: self.size.unwrap_or(bytes),

@@ -114,11 +114,22 @@ fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result
 }
 
 fn block_on_with(mut runtime: Builder, command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    // Or it would wait for ever for the work that was lost. The code is Rust's own.
+    end_on_panic(|| std::process::exit(101));
     let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(command);
     // A thread may still be blocked on stdin, and is not worth waiting for.
     runtime.shutdown_background();
     outcome
+}
+
+/// Left alone, a panic ends only its own task or thread.
+fn end_on_panic(end: fn() -> !) {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        end();
+    }));
 }
 
 fn main() -> ExitCode {

@@ -1,9 +1,9 @@
-use std::{sync::Arc, time::SystemTime};
+use std::{io, sync::Arc, time::SystemTime};
 
 use futures::future::BoxFuture;
 use gridvault_platform::{Host, Job, ProcessUsage};
 use nix::sys::{
-    resource::{UsageWho, getrusage},
+    resource::{Resource, UsageWho, getrlimit, getrusage, setrlimit},
     time::TimeValLike,
 };
 use tokio::runtime::Handle;
@@ -49,13 +49,20 @@ impl Host for OsHost {
         let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) else { return ProcessUsage::default() };
         ProcessUsage {
             cpu_ms: (usage.user_time() + usage.system_time()).num_milliseconds() as u64,
-            peak_memory_bytes: peak_memory_kib().unwrap_or(usage.max_rss() as u64) << 10,
+            peak_memory_bytes: peak_memory_bytes().unwrap_or((usage.max_rss() as u64) << 10),
         }
     }
 }
 
 /// Preferred to `getrusage`, whose peak may be that of the program which started this one.
-fn peak_memory_kib() -> Option<u64> {
+pub fn peak_memory_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.trim().strip_suffix(" kB")?.parse().ok()
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.trim().strip_suffix(" kB")?;
+    Some(kib.parse::<u64>().ok()? << 10)
+}
+
+/// The usual soft limit of 1024 is too low for the sockets of a hundred nodes, or of a thousand clients.
+pub fn allow_many_open_files() -> io::Result<()> {
+    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    Ok(setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?)
 }

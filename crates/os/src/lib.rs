@@ -16,7 +16,7 @@ mod shelf;
 mod tcp;
 
 pub use disk::OsDisk;
-pub use host::{OsHost, cores};
+pub use host::{OsHost, allow_many_open_files, cores, peak_memory_bytes};
 pub use pieces::{piece_at, pieces};
 pub use registry::{EtcdRegistry, FileRegistry};
 pub use tcp::TcpNetwork;

@@ -13,7 +13,6 @@ use anyhow::Context;
 use gridvault_monitor::Subject;
 use gridvault_os::{OsHost, TcpNetwork};
 use gridvault_platform::{Endpoint, Platform};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::{
     net::{TcpListener, TcpSocket},
     signal::unix::{SignalKind, signal},
@@ -26,12 +25,10 @@ use crate::allocator;
 /// There is no orderly shutdown. Nothing is acknowledged before it is durable, so every start is a recovery, and the
 /// path that a crash needs is the one that is used every day.
 fn run(threads: usize, daemon: impl Future<Output = anyhow::Result<()>> + Send + 'static) -> anyhow::Result<()> {
-    abort_on_panic();
+    // The grid routes around a dead process. One that has lost a task and still answers probes is far worse.
+    crate::end_on_panic(std::process::abort);
     allocator::tune_for_serving(threads);
-    // Each lane to each peer is a socket, so the usual soft limit of 1024 is too low for a hundred nodes.
-    let raised =
-        getrlimit(Resource::RLIMIT_NOFILE).and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
-    if let Err(error) = raised {
+    if let Err(error) = gridvault_os::allow_many_open_files() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads.max(1)).enable_all().build()?;
@@ -48,15 +45,6 @@ fn run(threads: usize, daemon: impl Future<Output = anyhow::Result<()>> + Send +
     // Left running until the process exits: winding it down would wait for stalled disks, and fail tasks one by one.
     std::mem::forget(runtime);
     outcome
-}
-
-/// The grid routes around a dead process. One that has lost a task and still answers probes is far worse.
-fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort();
-    }));
 }
 
 fn platform(security: &security::Security) -> anyhow::Result<(Platform, Arc<TcpNetwork>)> {

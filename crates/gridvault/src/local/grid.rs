@@ -2,7 +2,6 @@
 
 use std::{
     fs::{self, DirBuilder, File},
-    io::Write,
     num::NonZero,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
@@ -30,6 +29,8 @@ const RECORD: &str = "grid.json";
 pub const PEER_PORT: usize = 0;
 /// Among a node's ports: the one for clients.
 pub const GATEWAY_PORT: usize = 1;
+/// The S3 endpoint has only this one.
+pub const S3_PORT: usize = 0;
 
 #[derive(Args, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -161,7 +162,7 @@ impl Grid {
         for folder in ["config", "data", "logs", "run"] {
             DirBuilder::new().recursive(true).mode(0o700).create(self.dir.join(folder))?;
         }
-        replace(&self.dir.join(RECORD), &serde_json::to_string_pretty(&self.record)?)?;
+        write_secret(&self.dir.join(RECORD), serde_json::to_string_pretty(&self.record)?)?;
         let gateways: Vec<_> = self.with_role(Role::Node).map(|node| node.endpoint(GATEWAY_PORT)).collect();
         let mut config = self.config_for(&Grant::founder(), gateways)?;
         // The operator may have revoked the first token, and put another in its place.
@@ -170,7 +171,7 @@ impl Grid {
         {
             config.token = before.token.or(config.token);
         }
-        if let Some(endpoint) = self.with_role(Role::S3).next().map(|member| member.endpoint(0)) {
+        if let Some(endpoint) = self.with_role(Role::S3).next().map(|member| member.endpoint(S3_PORT)) {
             let credentials = s3::environment(config.token.clone());
             write_secret(&self.dir.join("s3.env"), format!("AWS_ENDPOINT_URL=http://{endpoint}\n{credentials}"))?;
         }
@@ -242,9 +243,13 @@ impl Grid {
         &mut self.record.members
     }
 
-    pub fn member(&self, name: &str) -> anyhow::Result<&Member> {
+    fn member(&self, name: &str) -> anyhow::Result<&Member> {
         let member = self.members().iter().find(|member| member.name == name);
         member.with_context(|| format!("there is no process named {name}; `gridvault local ls` lists them"))
+    }
+
+    pub fn named(&self, names: &[String]) -> anyhow::Result<Vec<&Member>> {
+        names.iter().map(|name| self.member(name)).collect()
     }
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Member> {
@@ -292,16 +297,4 @@ impl Grid {
 fn lock(dir: &Path) -> anyhow::Result<File> {
     let locked = File::open(dir).and_then(|folder| folder.lock().map(|()| folder));
     locked.with_context(|| format!("cannot lock {}", dir.display()))
-}
-
-/// Whoever reads the file sees the old text or the new.
-fn replace(path: &Path, text: &str) -> anyhow::Result<()> {
-    let draft = path.with_extension("new");
-    let write = || {
-        let mut file = File::create(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_data()?;
-        fs::rename(&draft, path)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

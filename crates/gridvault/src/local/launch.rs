@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use super::{
     etcd,
-    grid::{GATEWAY_PORT, Grid, Member, PEER_PORT, Role},
+    grid::{GATEWAY_PORT, Grid, Member, PEER_PORT, Role, S3_PORT},
     ports::{self, Turn},
     process::{self, Process},
 };
@@ -117,7 +117,7 @@ fn node_options(grid: &Grid, member: &Member) -> node::Options {
         security: security(grid, member),
         host: options.hosts.or(options.racks).map(|_| format!("host-{}", host + 1)),
         rack: options.racks.map(|racks| format!("rack-{}", host % racks + 1)),
-        // Twice its share of the cores, since the nodes are seldom equally busy.
+        // Half of its share of the cores, since hashing, coding and disks have threads of their own.
         threads: Some((gridvault_os::cores() / 2 / grid.with_role(Role::Node).count()).clamp(1, 8)),
         ..node::Options::default()
     }
@@ -137,7 +137,7 @@ pub fn coordinator_options(grid: &Grid, member: &Member) -> coordinator::Options
 
 fn s3_options(grid: &Grid, member: &Member) -> s3::Options {
     s3::Options {
-        listen: Some(member.endpoint(0)),
+        listen: Some(member.endpoint(S3_PORT)),
         gateways: grid.with_role(Role::Node).map(|node| node.endpoint(GATEWAY_PORT)).collect(),
         security: security(grid, member),
         // Each tool has a way of its own to trust an authority, and a signature does not give its secret away.

@@ -26,7 +26,10 @@ use clap::Subcommand;
 use gridvault_protocol::SLOTS;
 use serde::Serialize;
 
-use self::grid::{Grid, GridOptions, Member, Role};
+use self::{
+    grid::{Grid, GridOptions, Member, Role},
+    process::Process,
+};
 use crate::{
     block_on,
     commands::console::{note, print},
@@ -147,10 +150,9 @@ fn up(mut grid: Grid, nodes: Option<u16>, options: &GridOptions) -> anyhow::Resu
 }
 
 fn start(mut grid: Grid, names: &[String]) -> anyhow::Result<()> {
-    let members = names.iter().map(|name| grid.member(name)).collect::<anyhow::Result<Vec<_>>>()?;
+    let members = grid.named(names)?;
     // The caller may have sent a signal only a moment ago.
-    let processes: Vec<_> = members.iter().filter_map(|member| member.process.as_ref()).collect();
-    process::wait_until_gone(&processes, Duration::from_secs(1));
+    process::wait_until_gone(&processes_of(members.iter().copied()), Duration::from_secs(1));
     for member in members.iter().filter(|member| member.pid().is_some()) {
         note(format_args!("{} is running already", member.name));
     }
@@ -161,8 +163,7 @@ fn start(mut grid: Grid, names: &[String]) -> anyhow::Result<()> {
 }
 
 fn restart(grid: Grid, names: &[String]) -> anyhow::Result<()> {
-    let members = names.iter().map(|name| grid.member(name)).collect::<anyhow::Result<Vec<_>>>()?;
-    process::stop(&members.iter().filter_map(|member| member.process.as_ref()).collect::<Vec<_>>())?;
+    process::stop(&processes_of(grid.named(names)?))?;
     start(grid, names)
 }
 
@@ -185,8 +186,8 @@ fn add(mut grid: Grid, count: usize) -> anyhow::Result<()> {
 fn rebuild(mut grid: Grid, force: bool) -> anyhow::Result<()> {
     let coordinators = grid.names(|member| member.role == Role::Coordinator);
     stop(&grid, Role::Coordinator)?;
-    let options =
-        launch::coordinator_options(&grid, grid.member(coordinators.first().context("there is no coordinator")?)?);
+    let first = grid.with_role(Role::Coordinator).next().context("there is no coordinator")?;
+    let options = launch::coordinator_options(&grid, first);
     let nodes = grid.with_role(Role::Node).map(|node| node.endpoint(grid::PEER_PORT)).collect();
     let outcome = block_on(daemon::coordinator::rebuild(&options, nodes, force));
     outcome.and(start_all(&mut grid, &coordinators))
@@ -205,7 +206,11 @@ fn down(dir: PathBuf) -> anyhow::Result<()> {
 }
 
 fn stop(grid: &Grid, role: Role) -> anyhow::Result<()> {
-    process::stop(&grid.with_role(role).filter_map(|member| member.process.as_ref()).collect::<Vec<_>>())
+    process::stop(&processes_of(grid.with_role(role)))
+}
+
+fn processes_of<'a>(members: impl IntoIterator<Item = &'a Member>) -> Vec<&'a Process> {
+    members.into_iter().filter_map(|member| member.process.as_ref()).collect()
 }
 
 #[derive(Serialize)]

@@ -116,9 +116,10 @@ pub fn detach(program: &OsStr, arguments: &[OsString]) -> io::Error {
 
 pub fn stop(processes: &[&Process]) -> anyhow::Result<()> {
     // One that is frozen acts on SIGTERM only once it has been continued.
-    processes
-        .iter()
-        .for_each(|process| [Signal::SIGTERM, Signal::SIGCONT].into_iter().for_each(|signal| process.signal(signal)));
+    for process in processes {
+        process.signal(Signal::SIGTERM);
+        process.signal(Signal::SIGCONT);
+    }
     wait_until_gone(processes, Duration::from_secs(2));
     processes.iter().for_each(|process| process.signal(Signal::SIGKILL));
     ensure!(wait_until_gone(processes, Duration::from_secs(60)), "some processes will not end; is a disk stuck?");
