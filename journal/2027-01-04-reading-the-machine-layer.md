@@ -8,7 +8,7 @@ shown by a test that failed. None had been seen on a running grid.
 
 ## Found
 
-- **A handshake could wait for a minute and a half.** A waiting call [nudges](2027-01-04-counting-packets.md) its
+- **A handshake could wait for a minute and a half.** A waiting call nudges its
   connection, so that the kernel finds out if it is dead. But nudges queue behind the TLS handshake. If a frozen node's
   kernel had taken the first message and its machine then lost power, the caller had nothing in flight and waited for the
   keep-alive probe at 90 s. Until then every call on that lane joined the dead link, though the node was back. The
