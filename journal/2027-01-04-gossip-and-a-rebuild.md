@@ -43,3 +43,35 @@ block rebuilds for good; nodes are trusted, so we left that.
 A third review showed that two rebuilds at once, or one that stops half way with an old registry, could leave nodes waiting while every later
 rebuild said that none was needed. We meant to leave that, since it loses nothing, and then seed 69 ran into it. So a rebuild now goes on whenever
 some node has reserved a generation above the registry's. That may replace a map that is in use, which is no worse than losing the registry.
+
+## A last review
+
+**One more way to lose backups.** After a rebuild into the wrong registry, we had told operators to restart the nodes. The grid then goes on in its
+old generation, while the stray map outranks all that it does. If the coordinators were later moved to that registry, a rebuild said that none was
+needed, the nodes took the stray map, and every term since was out of reach. Now a registry is current only if its map is of the generation that
+the nodes have. Going on is always safe: it is what happens when the registry is lost. The story is
+`r8_a_rebuilt_map_that_the_grid_has_gone_on_without_is_not_taken_for_the_newest`.
+
+**The reservation is in the node's report.** So a rebuild that is not needed writes nothing, and one that is picks its generation in one round. It
+still gives up if any node answers that the generation was taken. The argument is as before: all but three record it, and each tells only one
+rebuild that it was the first.
+
+The coordinator sees the reports too. If more than three nodes have reserved a generation above its map's, pledges may have been given, so it says
+what to do and is not ready. It goes on governing, since a reservation is no proof of a pledge.
+
+**Smaller things.** A node keeps its highest pledge: a late last look of an earlier rebuild could lower it. A node that claims a generation more
+than 2^20 above the map's counts as silent, where it used to block every rebuild. Forgotten nodes get no last look, since no later term names them.
+
+**Not chosen,** and not built:
+
+- A durable pledge would protect even an operator who starts a coordinator on a stray registry without rebuilding. It needs a second write to
+  every disk, within the second that a last look has. The guide warns instead.
+- Refusing to rebuild while nodes are being probed would catch some wrong registries. But the guide has the coordinators stopped, and nodes
+  remember a probe for up to eight seconds.
+
+## A last batch that cannot be read
+
+A disk drops a last batch that has rotted, or else a term could never end if that was the only copy. A read that *fails* had the same effect, and
+no cure. Dropping the batch then would be wrong: the error may pass, and may strike all twelve disks at once, as running out of file handles does.
+So a disk that is fenced a second time for one term first reads its last batch, and gives no answer if it cannot. R5 allows any disk not to answer,
+and a first attempt costs what it did. The story is `r5_a_term_ends_though_the_only_copy_of_its_last_batch_cannot_be_read`.

@@ -41,6 +41,8 @@ const REREAD_EVERY: Duration = Duration::from_secs(2);
 const MAX_EVENTS: usize = 1024;
 /// Longer than it takes to find a node down, since the order may come right after it was stopped.
 const FORGET_WAITS: Duration = Duration::from_millis(1500);
+const REBUILD_UNFINISHED: &str = "a rebuild has stopped half way, or went into another registry, and nodes may refuse \
+    this one's maps; run `gridvault coordinator rebuild` with this registry";
 
 pub enum Event {
     /// An attempt to end a term is over, with the end if it succeeded.
@@ -197,6 +199,8 @@ impl Active {
             self.shared
                 .coordinator
                 .warn_of_registry(format!("a node has a newer map than the registry; {REBUILD_ADVICE}"));
+        } else if self.shared.watch.lock().awaits_rebuild(&self.stored.map) {
+            self.shared.coordinator.warn_of_registry(REBUILD_UNFINISHED.into());
         }
         Ok(self.shared.watch.lock().newest_version <= self.stored.map.version)
     }

@@ -45,7 +45,7 @@ impl Store {
     }
 
     /// Gives a registry that has no map a revision to swap against: unlike absence, that cannot come about twice.
-    pub async fn reserve(&self) -> Result<Option<Revision>, StoreError> {
+    pub async fn blank(&self) -> Result<Option<Revision>, StoreError> {
         match patiently(self.registry.get(MAP_KEY)).await? {
             Some((_, bytes)) if !bytes.is_empty() => Ok(None),
             blank => {

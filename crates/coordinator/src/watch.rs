@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use gridvault_block::Epoch;
 use gridvault_protocol::{
+    QUORUM, SLOTS,
     map::{Holder, Map, Mount, NodeId, Slot, Standing, Supernode},
     report::NodeReport,
     steering::Outlook,
@@ -178,6 +179,12 @@ impl Watch {
     pub fn knows_all(&self, map: &Map) -> bool {
         let mut members = map.nodes.iter().filter(|(_, member)| member.standing != Standing::Forgotten);
         members.all(|(node, _)| self.reports.contains_key(node) || self.is_down(*node))
+    }
+
+    /// Whether nodes may have pledged to take no more maps like this one. A rebuild asks that of them only once nearly
+    /// all have reserved its generation.
+    pub fn awaits_rebuild(&self, map: &Map) -> bool {
+        self.reports.values().filter(|report| report.reserved_generation > map.generation()).count() > SLOTS - QUORUM
     }
 
     /// Only if it was made after `then`.

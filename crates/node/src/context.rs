@@ -43,8 +43,8 @@ pub struct Context {
     pub turnstile: Turnstile,
     pub meter: Meter,
     map: watch::Sender<Option<Arc<Map>>>,
-    /// The version that a rebuild of the registry last saw here, and the one that it is making.
-    shown_to_rebuild: Mutex<Option<(u64, u64)>>,
+    /// Pledged to a rebuild of the registry: no map below this version is taken. Locked while one is offered.
+    least_version: Mutex<u64>,
     probed: Mutex<Option<Probed>>,
 }
 
@@ -72,7 +72,7 @@ impl Context {
             turnstile: Turnstile::default(),
             meter: Meter::default(),
             map,
-            shown_to_rebuild: Mutex::default(),
+            least_version: Mutex::default(),
         }
     }
 
@@ -92,9 +92,8 @@ impl Context {
     /// R8: a map is taken only if it is newer than the last, and of the same grid. Nor may one that comes late, from a
     /// coordinator or from another node, bring back a term that a rebuild has left out.
     pub fn offer_map(&self, offered: Arc<Map>) {
-        let shown = self.shown_to_rebuild.lock();
-        let kept = shown.filter(|(shown, _)| self.map().is_ok_and(|map| map.version == *shown));
-        if kept.is_some_and(|(_, rebuilt)| offered.version < rebuilt) {
+        let least_version = self.least_version.lock();
+        if offered.version < *least_version {
             return;
         }
         self.map.send_if_modified(|map| {
@@ -106,9 +105,12 @@ impl Context {
         });
     }
 
-    pub fn show_map_to_rebuild(&self, rebuilt: u64) -> Result<u64, Fault> {
-        let mut shown = self.shown_to_rebuild.lock();
-        Ok(shown.insert((self.map()?.version, rebuilt)).0)
+    /// Returns the version of the map, which stays until `rebuilt` or a later one comes.
+    pub fn pledge(&self, rebuilt: u64) -> Result<u64, Fault> {
+        let mut least_version = self.least_version.lock();
+        let version = self.map()?.version;
+        *least_version = rebuilt.max(*least_version);
+        Ok(version)
     }
 
     /// Takes those that are news, if they fit, and returns the version of the map.

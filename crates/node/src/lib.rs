@@ -255,6 +255,7 @@ impl Node {
         NodeReport {
             card: self.config.card.clone(),
             map: self.context.map().ok().map(|map| (map.grid, map.version)),
+            reserved_generation: peers.iter().map(|peer| peer.store.reserved_generation()).max().unwrap_or(0),
             disks: peers.iter().map(|peer| peer.store.report()).collect(),
             leading: self.roster.reports(),
             oldest_receipt: self.postponements.oldest(),

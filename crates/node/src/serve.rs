@@ -48,7 +48,7 @@ impl Service for Node {
             ReadClock => |_request| Ok(self.context.host.wall_clock_ms()),
             KnowsRevoked => |request| self.until_revoked(request).await,
             Deltas => |request| Ok(self.context.apply_deltas(&request.0)),
-            LastLook => |request| self.context.show_map_to_rebuild(request.rebuilt),
+            LastLook => |request| self.context.pledge(request.rebuilt),
             Reserve => |request| self.reserve_generation(request.0).await,
             SavedMap => |request| Ok(self.context.map().ok().filter(|map| map.version > request.after)),
 

@@ -11,6 +11,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{SLOTS, access::Access, prefix::Prefix};
 
+/// A rebuilt map's version is a new multiple of this, and its new terms begin there too: the lost registry may have
+/// handed out later numbers to nodes that were not heard, and a term must never have two authors.
+pub const GENERATION: u64 = 1_000_000_000;
+
 /// Drawn at random when a grid is formed, so that two grids cannot be mixed up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GridId(pub u64);
@@ -105,6 +109,11 @@ pub(crate) fn covers_once(supernodes: &OrdMap<Prefix, Supernode>) -> bool {
 }
 
 impl Map {
+    /// Rises with every rebuild of the registry (R8).
+    pub fn generation(&self) -> u64 {
+        self.version / GENERATION
+    }
+
     pub fn supernode_of(&self, address: &Address) -> Option<&Supernode> {
         let (_, supernode) = self.supernodes.get_prev(&Prefix::of(address))?;
         supernode.prefix.contains(address).then_some(supernode)

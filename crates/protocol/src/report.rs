@@ -16,6 +16,8 @@ pub struct NodeReport {
     pub card: Card,
     /// The grid and the version of the newest map that it has, if any.
     pub map: Option<(GridId, u64)>,
+    /// The highest that a rebuild of the registry has reserved on any of its disks (R8).
+    pub reserved_generation: u64,
     /// Those that it could open.
     pub disks: Vec<DiskReport>,
     pub leading: Vec<ChainReport>,

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use gridvault_api::{self as api, Gateway, Health, Order, Root, Status};
 use gridvault_block::{Address, Epoch, Receipt};
-use gridvault_coordinator::rebuild;
+use gridvault_coordinator::{MAP_KEY, RebuildError, encode_map, rebuild};
 use gridvault_node::inspect::Inspector;
 use gridvault_protocol::map::{Map, Supernode};
 use gridvault_wire::{
@@ -24,7 +24,7 @@ use crate::{
     rig::Rig,
     run::collect_exactly,
     user::{HEALING_TIME, User, key},
-    world::{Ailment, Blow, Leg, Snapshot},
+    world::{Ailment, Blow, Leg, SimRegistry, Snapshot},
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -289,6 +289,31 @@ impl SimGrid {
                 sleep(Duration::from_millis(100)).await;
             }
             Ok(())
+        });
+    }
+
+    /// One attempt, into the registry as it is.
+    pub fn begin_rebuild(&self) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
+        self.begin_rebuild_into(self.grid().registry.clone())
+    }
+
+    /// The same, into an empty registry that no coordinator uses.
+    pub fn begin_rebuild_elsewhere(&self) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
+        self.begin_rebuild_into(self.act(|grid| SimRegistry::new(&grid.world, |_, _| {})))
+    }
+
+    fn begin_rebuild_into(&self, registry: Arc<SimRegistry>) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
+        self.begin("operator", |User { grid, process, .. }| async move {
+            rebuild(process.platform(), registry.connect(&process), grid.nodes(), false).await
+        })
+    }
+
+    /// Replaces the registry by one that has this map.
+    pub fn restore_registry(&self, map: &Map) {
+        let bytes = encode_map(map).expect("a map can be encoded").into();
+        self.with(async |User { grid, process, .. }| {
+            grid.lose_registry();
+            grid.registry.connect(process).swap(MAP_KEY, None, bytes).await.map_err(|error| error.to_string())
         });
     }
 

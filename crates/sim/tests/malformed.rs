@@ -6,7 +6,7 @@ use bytes::Bytes;
 use gridvault_api::{NewBlock, Pace, RequestId, Retention, RootRequest};
 use gridvault_block::{Address, Domain, Origin, Packed, Receipt};
 use gridvault_node::{Node, NodeConfig, inspect::Inspector};
-use gridvault_platform::Files;
+use gridvault_platform::{Files, Network};
 use gridvault_protocol::{
     checkpoint::Checkpoint,
     frame,
@@ -20,10 +20,12 @@ use gridvault_sim::{
 };
 use gridvault_wire::{
     Fault, ask,
+    control::Reserve,
     peer::{Append, Fill, Fragments, Seat, Urgency},
 };
 
 const LOG: &str = "chains/p/log";
+const PATIENCE: Duration = Duration::from_secs(60);
 
 fn empty_disk() -> Arc<dyn Files> {
     SimDisk::new(&World::new(0), "disk".into(), u64::MAX).platter()
@@ -67,22 +69,42 @@ async fn a_log_ends_where_its_positions_stop_rising() {
     assert_eq!(Inspector::open(files).unwrap().last(Prefix::ALL).number, 2);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_peer_refuses_places_that_no_container_has() {
+/// Starts a node called "node", in no grid, on a disk with what `prepare` has put there.
+async fn lone_node(prepare: impl FnOnce(&dyn Files)) -> (Arc<dyn Network>, Arc<dyn Files>) {
     let world = World::new(0);
     let process = Process::new(&world, "node");
     let disk = SimDisk::new(&world, "disk".into(), 1 << 30).mount(&process);
+    prepare(&*disk.files());
     let [name, peer_endpoint, gateway_endpoint, host, rack] = ["node"; 5].map(String::from);
     let card = Card { name, peer_endpoint, gateway_endpoint, host, rack };
     let config = NodeConfig { card, coordinators: Vec::new(), disk_capacity_bytes: None, relay_from_nodes: 80 };
     world.wires.listen(&process, Node::start(config, process.platform(), vec![disk.clone()]).await.unwrap());
+    (process.platform().network, disk.files())
+}
 
-    let holder = Holder { node: NodeId(0), disk: Inspector::open(disk.files()).unwrap().id().unwrap() };
-    let (network, container, patience) = (process.platform().network, ContainerId::default(), Duration::from_secs(60));
+#[tokio::test(start_paused = true)]
+async fn a_reserved_generation_is_read_from_either_copy_and_else_written_anew() {
+    let whole = frame::encode_twice(&5u64);
+    let (rotten, length) = ([&[0xff], &whole[1..]].concat(), whole.len() as u64);
+    for (bytes, length, before) in [(&rotten, length, 5), (&rotten, length - 1, 0), (&whole, 400 << 20, 0)] {
+        let prepare = |files: &dyn Files| {
+            files.write("generation", 0, bytes).and_then(|()| files.set_length("generation", length)).unwrap();
+        };
+        let (network, files) = lone_node(prepare).await;
+        assert_eq!(ask(&*network, "node", &Reserve(7), PATIENCE).await, Ok(before));
+        assert_eq!(files.read("generation", 0, 1000).unwrap(), frame::encode_twice(&7u64));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_refuses_places_that_no_container_has() {
+    let (network, files) = lone_node(|_| {}).await;
+    let holder = Holder { node: NodeId(0), disk: Inspector::open(files).unwrap().id().unwrap() };
+    let container = ContainerId::default();
     for (slot, offset) in [(0, u32::MAX), (12, 0)] {
         let seat = Seat { holder, prefix: Prefix::ALL, term: Term(1), slot };
         let fill = Fill { seat, container, length: offset, wanted: Vec::new(), urgency: Urgency::Normal };
-        assert!(matches!(ask(&*network, "node", &fill, patience).await, Err(Fault::Malformed(_))));
+        assert!(matches!(ask(&*network, "node", &fill, PATIENCE).await, Err(Fault::Malformed(_))));
         let manifest = frame::encode(&Link { position: Position::default(), previous: Position::default() }).into();
         let append = Append {
             seat,
@@ -90,7 +112,7 @@ async fn a_peer_refuses_places_that_no_container_has() {
             fragments: Some(Fragments { container, offset, bytes: Bytes::new() }),
             pace: Pace::Prompt,
         };
-        assert!(matches!(ask(&*network, "node", &append, patience).await, Err(Fault::Malformed(_))));
+        assert!(matches!(ask(&*network, "node", &append, PATIENCE).await, Err(Fault::Malformed(_))));
     }
 }
 

@@ -76,22 +76,22 @@ pub struct SavedMap {
 
 /// R8: the version of a node's map, just before a lost registry is rebuilt.
 ///
-/// A node that was not heard may have a newer map, whose terms the rebuilt one lacks. So for as long as this node keeps
-/// its map, it takes only the rebuilt one, or a later. A restart may forget that: a new mount joins no older term.
+/// A node that was not heard may have a newer map, whose terms the rebuilt one lacks. So this node pledges to take only
+/// the rebuilt map, or a later. A restart may forget that: a new mount joins no older term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LastLook {
     /// The version that it is making.
     pub rebuilt: u64,
 }
 
-/// R8: from a rebuild, of a generation. The reply means that it is durable, and is the highest that was reserved before.
+/// R8: a rebuild claims a generation. The reply is the highest that was reserved before, and comes once this is durable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reserve(pub u64);
 
 /// R5: has a disk durably refuse all further batches of a term. The reply is where its log ends.
 ///
 /// That may be short of the term's start, or in a void tail of an earlier term. Fails with `Fenced` if the disk has
-/// already joined a later term.
+/// already joined a later term, and with `Disk` if it is asked again and cannot read its last batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fence {
     pub holder: Holder,

@@ -14,7 +14,7 @@ use gridvault_protocol::{
 use gridvault_sim::world::{Process, SimDisk};
 use gridvault_wire::{
     Request,
-    control::Fence,
+    control::{Fence, Probe, Reserve},
     peer::{Find, ReadLog, Seat, TakeInventory},
 };
 
@@ -40,8 +40,8 @@ pub fn run(input: &[u8]) {
             files.write(name, 0, bytes).and_then(|()| files.sync(name)).unwrap();
         }
         let inspector = Inspector::recover(disk.platter()).or_else(|_| Inspector::open(files)).unwrap();
-        let questions: Vec<_> =
-            inspector.chains().into_iter().take(4).flat_map(|chain| questions(&inspector, chain)).collect();
+        let of_chains = inspector.chains().into_iter().take(4).flat_map(|chain| questions(&inspector, chain));
+        let questions: Vec<_> = of_chains.chain([request(&Reserve(2)), request(&Probe::default())]).collect();
         Census::take(&[inspector]);
         if let Some(machine) = Machine::start(world, "n3", disk, 1, Arc::new(|_| {})).await {
             super::node::ask(&machine, &questions.iter().map(Vec::as_slice).collect::<Vec<_>>()).await;
@@ -78,5 +78,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let seed =
         |image: &Image, skipped: &str| join(image.iter().filter(|(name, _)| !name.starts_with(skipped)).flat_map(file));
+    assert!(RECORDING.images.iter().flatten().any(|(name, _)| name == "generation"), "no seed has a reservation");
     RECORDING.images.iter().flat_map(|image| [seed(image, "drafts"), seed(image, "journal")]).collect()
 }

@@ -137,6 +137,24 @@ async fn a_registry_that_is_lost_or_old_is_not_used_until_it_is_rebuilt() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_coordinator_is_not_ready_while_nodes_wait_for_a_rebuild_that_went_into_another_registry() {
+    let stage = Stage::formed(16, &["a"]).await;
+    let rebuild_into = |registry| rebuild(stage.platform("operator"), Arc::new(registry), vec!["n9".into()], false);
+    // An attempt that reached so few has had no pledge from any.
+    (0..3).for_each(|number| stage.direct(&format!("n{number}"), |node| node.reserved_generation = 1));
+    sleep(5 * SECOND).await;
+    assert!(stage.is_ready("a"));
+
+    rebuild_into(Stage::default()).await.unwrap();
+    sleep(5 * SECOND).await;
+    assert!(!stage.is_ready("a"));
+
+    rebuild_into(stage.clone()).await.unwrap();
+    sleep(10 * SECOND).await;
+    assert!(stage.is_ready("a"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_audit_that_disagrees_stops_killing_before_the_next_epoch_and_until_one_agrees() {
     let stage = Stage::formed(12, &["a"]).await;
     stage.0.lock().audit_disagrees = true;

@@ -40,6 +40,7 @@ pub struct Script {
 #[derive(Default)]
 pub struct Actor {
     pub map: Option<Arc<Map>>,
+    pub reserved_generation: u64,
     pub mount: u64,
     pub dead: bool,
     /// Every leader reports it as a laggard.
@@ -57,6 +58,10 @@ pub struct Actor {
 pub struct Stage(pub Arc<Mutex<Script>>);
 
 impl Stage {
+    pub fn is_ready(&self, coordinator: &str) -> bool {
+        self.0.lock().coordinators[coordinator].0.is_ready()
+    }
+
     pub async fn formed(nodes: u64, coordinators: &[&str]) -> Self {
         let stage = Self::default();
         stage.0.lock().nodes =
@@ -168,6 +173,7 @@ impl Script {
                 rack: text(""),
             },
             map: node.map.as_ref().map(|map| (map.grid, map.version)),
+            reserved_generation: node.reserved_generation,
             disks: vec![DiskReport { id, mount, capacity_bytes: 1 << 40, used_bytes: 0, full: false, failed: false }],
             leading: leading.collect(),
             oldest_receipt: node.oldest_receipt,
@@ -184,6 +190,11 @@ impl Script {
         let map =
             self.nodes[name].map.as_deref().cloned().and_then(|map| map.with_deltas(deltas.iter().map(Arc::as_ref)));
         self.probed(name, Probe { map: map.map(Arc::new), ..Probe::default() }).map.map_or(0, |(_, version)| version)
+    }
+
+    fn reserved(&mut self, name: &str, Reserve(generation): Reserve) -> u64 {
+        let reserved = &mut self.nodes.get_mut(name).unwrap().reserved_generation;
+        std::mem::replace(reserved, generation.max(*reserved))
     }
 
     fn probed(&mut self, name: &str, Probe { coordinator, map, .. }: Probe) -> NodeReport {
@@ -227,7 +238,7 @@ impl Network for Process {
             Probe::KIND => request.serve(|probe: Probe| ready(Ok(script.lock().probed(to, probe)))).await,
             Deltas::KIND => request.serve(|deltas: Deltas| ready(Ok(script.lock().with_deltas(to, deltas)))).await,
             SavedMap::KIND => request.serve(|_: SavedMap| ready(Ok(script.lock().nodes[to].map.clone()))).await,
-            Reserve::KIND => request.serve(|_: Reserve| ready(Ok(0))).await,
+            Reserve::KIND => request.serve(|reserve: Reserve| ready(Ok(script.lock().reserved(to, reserve)))).await,
             LastLook::KIND => {
                 let version = || script.lock().nodes[to].map.as_ref().map_or(0, |map| map.version);
                 request.serve(|_: LastLook| ready(Ok(version()))).await

@@ -92,12 +92,7 @@ impl Peer {
     pub(super) async fn drop_rotten_end(&self, replica: &Replica, end: Position) -> Result<(), Fault> {
         let (log, chain) = (replica.log(), replica.chain);
         let Some(before) = log.latest().nth(1).filter(|_| log.last() == end) else { return Ok(()) };
-        let Some(span) = log.span(before, end, u64::MAX) else { return Ok(()) };
-        let read = move |volume: &Volume| {
-            let bytes = volume.read(log_file(chain), span.start, (span.end - span.start) as usize);
-            Ok(bytes.is_ok_and(|bytes| frame::take_body(&mut &bytes[..]).is_err()))
-        };
-        if self.store.run(read).await?
+        if self.has_rotten_end(replica).await == Ok(true)
             && let Some(log) = log.through(before)
         {
             gridvault_protocol::mark("a rotten last batch");
@@ -107,6 +102,18 @@ impl Peer {
             (notes.log, notes.sealed) = (log, None);
         }
         Ok(())
+    }
+
+    /// Whether the log's last batch reads back wrong. Fails if it cannot be read at all.
+    pub(super) async fn has_rotten_end(&self, replica: &Replica) -> Result<bool, Fault> {
+        let (log, file) = (replica.log(), log_file(replica.chain));
+        let span = log.latest().nth(1).and_then(|before| log.span(before, log.last(), u64::MAX));
+        let Some(span) = span else { return Ok(false) };
+        let read = move |volume: &Volume| {
+            let bytes = volume.read(file, span.start, (span.end - span.start) as usize)?;
+            Ok(frame::take_body(&mut &bytes[..]).is_err())
+        };
+        self.store.run(read).await
     }
 }
 

@@ -166,6 +166,11 @@ impl Peer {
         if replica.promise() > promise && closing.is_none() {
             return Err(Fault::Fenced);
         }
+        if replica.promise() == promise {
+            // The last attempt may have failed because only this disk has the last batch, and cannot read it. That may
+            // pass, so the batch is kept, but the term must be able to end without it.
+            self.has_rotten_end(&replica).await?;
+        }
         if replica.promise() < promise {
             self.store.commit(replica.edits_to_promise(promise)).await?;
             replica.notes.lock().promise = promise;

@@ -20,9 +20,12 @@ use gridvault_protocol::{
     report::DiskReport,
 };
 use gridvault_wire::Fault;
-use tokio::sync::{Mutex, RwLock, mpsc, oneshot};
+use tokio::sync::{RwLock, mpsc, oneshot};
 
-use self::journal::{Journal, Request};
+use self::{
+    generation::Reservation,
+    journal::{Journal, Request},
+};
 pub use self::{
     edit::{Edit, Slab},
     identity::read_identity,
@@ -44,8 +47,7 @@ pub struct Store {
     journal: mpsc::Sender<Request>,
     /// Each job holds this for reading, so that the disk can be mounted again when none is left.
     jobs: Arc<RwLock<()>>,
-    /// Held while a generation is reserved.
-    reserving: Mutex<()>,
+    reservation: Reservation,
 }
 
 impl Store {
@@ -66,24 +68,14 @@ impl Store {
                 recovered?;
             }
             let id = identity::keep_or_renew(&volume, known, fresh)?;
-            io::Result::Ok((volume, id))
+            io::Result::Ok((Reservation::load(&volume), volume, id))
         };
-        let (volume, id) = disk.run(recover).await?;
+        let (reservation, volume, id) = disk.run(recover).await?;
 
         let (journal, requests) = mpsc::channel(MAX_WAITING_COMMITS);
         let capacity_bytes = capacity_bytes.unwrap_or(volume.space().total_bytes);
         let (mount, volume, jobs) = (Mount(host.random()), Arc::new(volume), Arc::default());
-        let store = Arc::new(Self {
-            id,
-            mount,
-            volume,
-            disk,
-            host,
-            capacity_bytes,
-            journal,
-            jobs,
-            reserving: Mutex::default(),
-        });
+        let store = Arc::new(Self { id, mount, volume, disk, host, capacity_bytes, journal, jobs, reservation });
         tasks.spawn(Journal::new(store.clone()).run(requests));
         Ok(store)
     }

@@ -15,7 +15,8 @@ use crate::{
 pub struct Fenced {
     /// Where its log ends.
     pub last: Position,
-    /// It has been mounted ever since the term was made, so it cannot have been rolled back.
+    /// It has been mounted ever since the term was made, so it has not been rolled back. It may still have dropped what
+    /// had rotted, and is then one of the few disks that the quorum outnumbers.
     pub same_mount: bool,
 }
 

@@ -23,4 +23,4 @@ pub use loss::Losses;
 pub use membership::{Refusal, admit, drain, forget, form, refresh};
 pub use outlook::Outlook;
 pub use preview::preview;
-pub use succession::{Cause, GENERATION, Wish, end_term, release_formers, successor};
+pub use succession::{Cause, Wish, end_term, release_formers, successor};

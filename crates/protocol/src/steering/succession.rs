@@ -6,14 +6,10 @@ use super::{
 };
 use crate::{
     QUORUM, SLOTS,
-    map::{Holder, Map, Position, Slot, Supernode, Term},
+    map::{GENERATION, Holder, Map, Position, Slot, Supernode, Term},
     prefix::Prefix,
     report::DiskReport,
 };
-
-/// A rebuilt map's version is the next multiple of this, and its new terms begin there too: the lost registry may
-/// have handed out later numbers to nodes that were not heard, and a term must never have two authors.
-pub const GENERATION: u64 = 1_000_000_000;
 
 /// A full disk is relieved only by one that stays below this. In a grid that fills evenly, none does.
 const ROOMY: f64 = 0.75;

@@ -1,7 +1,7 @@
 use gridvault_api::Health;
 
 use super::*;
-use crate::map::Term;
+use crate::map::{GENERATION, Term};
 
 fn owners(map: &Map) -> Vec<Holder> {
     map.supernodes.values().flat_map(|supernode| &supernode.slots).map(|slot| slot.owner).collect()
