@@ -22,16 +22,16 @@ use gridvault_protocol::{
 use gridvault_wire::Fault;
 use tokio::sync::{RwLock, mpsc, oneshot};
 
-use self::{
-    generation::Reservation,
-    journal::{Journal, Request},
-};
 pub use self::{
     edit::{Edit, Slab},
     identity::read_identity,
     journal::replay,
     name::{ChainFile, FileName},
     volume::{Counters, Volume},
+};
+use self::{
+    generation::Reservation,
+    journal::{Journal, Request},
 };
 use crate::tasks::Tasks;
 
