@@ -18,7 +18,7 @@ use the old names.
 | outbox | The blocks that a backup is about to write | The frames that wait for a connection | `SendQueue` |
 | holder | A disk with fragments | Whom a certificate is for | `Subject` |
 
-The first two were the worst, since users meet both meanings: one table in `docs/security.md` had them in adjacent rows.
+The first two were the worst, since users meet both meanings: one table in `docs/security.md` had both.
 Bounds were half `MOST_` and half `MAX_`, and are now all the latter.
 
 Some doubles stay, since each sense is the usual one in its place and no sentence needs both. A leader *releases* a
