@@ -11,6 +11,7 @@ machine, since the calls of a window share it and all end late. So we put a prox
 | `put` at 1 MB/s | 58, 59 (and on another grid 83, 83) | 50, 51 |
 | `get` at 1 MB/s | 98, 98 | 50, 50 |
 | `put` at 0.5 MB/s | 131, 262 | 50, 101 |
+| `get` at 0.5 MB/s | 134, 269 | 50, 100 |
 
 ## What we did
 

@@ -27,7 +27,6 @@ use gridvault_api::Gateway;
 use gridvault_platform::Host;
 
 pub use chunking::Chunking;
-pub use cover::Part;
 pub use error::{Error, Result};
 pub use expiry::Policy;
 use gateways::Gateways;
@@ -35,7 +34,7 @@ pub use get::Download;
 pub use progress::Progress;
 pub use put::{Piece, PutOptions, Stored};
 pub use roots::Change;
-pub use tree::Child;
+pub use tree::{Child, Part};
 
 /// A way into one grid. Clones share a connection, and keep to one gateway until it fails.
 #[derive(Clone)]

@@ -14,11 +14,10 @@ use gridvault_block::{Domain, Receipt};
 use crate::{
     Chunking, Client, Error, Part, Result,
     chunking::Cutter,
-    get::fetch::{not_as_described, read},
+    get::fetch::{read, wanted},
     put::{Leaf, store_leaves},
     roots::ask_for,
     session::Session,
-    tree::children_of,
 };
 
 /// How far past a seam the cutters are given to meet, in mean leaves, at each try. After the last a cut is forced.
@@ -101,7 +100,7 @@ impl Stretch {
         let most_leaves = 4 * LONGEST_STRETCH as usize;
         let (mut unread, mut leaves) = (session.client.cover(root, std::slice::from_ref(&range)).await?, Vec::new());
         loop {
-            leaves.extend(unread.extract_if(.., |part| part.child.subtree.height == 0));
+            leaves.extend(unread.extract_if(.., |part| part.is_leaf()));
             if leaves.len() + unread.len() > most_leaves {
                 return Err(Error::NotAStream);
             }
@@ -109,14 +108,8 @@ impl Stretch {
             if pointers.is_empty() {
                 break;
             }
-            let wanted: Vec<_> = pointers.iter().map(|pointer| (pointer.child.address, None)).collect();
-            for (Part { mut offset, child }, block) in
-                pointers.into_iter().zip(read(session, root.domain, &wanted).await?)
-            {
-                for child in children_of(child, &block)? {
-                    unread.push(Part { offset, child });
-                    offset += child.subtree.bytes;
-                }
+            for (pointer, block) in pointers.iter().zip(read(session, root.domain, &wanted(&pointers)).await?) {
+                unread.extend(pointer.children(&block)?);
             }
         }
         leaves.sort_by_key(|leaf| leaf.offset);
@@ -138,17 +131,10 @@ impl Stretch {
     }
 
     async fn read(&self, session: &Session, domain: Domain, range: Range<u64>) -> Result<Bytes> {
-        let within = |leaf: &&Part| leaf.offset.max(range.start) < leaf.range().end.min(range.end);
-        let leaves: Vec<_> = self.leaves.iter().filter(within).collect();
-        let wanted: Vec<_> = leaves.iter().map(|leaf| (leaf.child.address, Some(leaf.child.subtree.bytes))).collect();
+        let leaves: Vec<Part> = self.leaves.iter().filter(|leaf| leaf.overlaps(&range)).copied().collect();
         let mut bytes = BytesMut::new();
-        for (leaf, block) in leaves.into_iter().zip(read(session, domain, &wanted).await?) {
-            let length = leaf.child.subtree.bytes;
-            if !block.children.is_empty() || block.data.len() as u64 != length {
-                return Err(not_as_described(leaf.child.address));
-            }
-            let [start, end] = [range.start, range.end].map(|at| at.saturating_sub(leaf.offset).min(length) as usize);
-            bytes.extend_from_slice(&block.data[start..end]);
+        for (leaf, block) in leaves.iter().zip(read(session, domain, &wanted(&leaves)).await?) {
+            bytes.extend_from_slice(&leaf.data_within(&block, &range)?);
         }
         Ok(bytes.freeze())
     }

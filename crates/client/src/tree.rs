@@ -1,6 +1,9 @@
 //! Pointer blocks: what their data says, and how a stream's tree grows out of its leaves.
 
+use std::ops::Range;
+
 use bytes::Bytes;
+use gridvault_api::Root;
 use gridvault_block::{Address, Block, Domain, MAX_DATA_BYTES, MAX_HEIGHT, Subtree};
 
 use crate::{Chunking, Error, Result};
@@ -17,7 +20,58 @@ pub struct Child {
     pub subtree: Subtree,
 }
 
-pub(crate) fn pointer_block(children: &[Child]) -> Block {
+/// A subtree, and where its bytes begin in its stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Part {
+    pub offset: u64,
+    pub child: Child,
+}
+
+impl Part {
+    /// A root does not say how high its tree is.
+    pub(crate) fn top(root: &Root) -> Self {
+        let subtree = Subtree { height: MAX_HEIGHT, bytes: root.bytes };
+        Self { offset: 0, child: Child { address: root.address, subtree } }
+    }
+
+    pub fn range(&self) -> Range<u64> {
+        self.offset..self.offset + self.child.subtree.bytes
+    }
+
+    pub(crate) fn is_leaf(&self) -> bool {
+        self.child.subtree.height == 0
+    }
+
+    pub(crate) fn overlaps(&self, range: &Range<u64>) -> bool {
+        self.offset.max(range.start) < self.range().end.min(range.end)
+    }
+
+    /// Of a pointer block, given the block itself.
+    pub(crate) fn children(&self, block: &Block) -> Result<Vec<Self>> {
+        let mut end = self.offset;
+        let place = |child: Child| {
+            end += child.subtree.bytes;
+            Self { offset: end - child.subtree.bytes, child }
+        };
+        Ok(children_of(self.child, block)?.into_iter().map(place).collect())
+    }
+
+    /// Of a leaf, given the block itself: those of its bytes that lie in `range` of the stream.
+    pub(crate) fn data_within(&self, block: &Block, range: &Range<u64>) -> Result<Bytes> {
+        let length = self.child.subtree.bytes;
+        if !block.children.is_empty() || block.data.len() as u64 != length {
+            return Err(not_as_described(self.child.address));
+        }
+        let [start, end] = [range.start, range.end].map(|place| place.saturating_sub(self.offset).min(length) as usize);
+        Ok(block.data.slice(start..end))
+    }
+}
+
+pub(crate) fn not_as_described(address: Address) -> Error {
+    Error::Broken(format!("block {address} is not the leaf that its parent describes"))
+}
+
+fn pointer_block(children: &[Child]) -> Block {
     let mut data = MAGIC.to_vec();
     for child in children {
         data.push(child.subtree.height);
@@ -34,7 +88,7 @@ pub(crate) fn is_of_a_stream(block: &Block) -> bool {
 ///
 /// Anyone may have written it. Heights must fall and no child may be empty, so a walk always ends, and does a bounded
 /// amount of work for each byte that it returns.
-pub(crate) fn children_of(parent: Child, block: &Block) -> Result<Vec<Child>> {
+fn children_of(parent: Child, block: &Block) -> Result<Vec<Child>> {
     let broken = |what| Error::Broken(format!("pointer block {} {what}", parent.address));
     let (entries, []) = block.data.strip_prefix(MAGIC).ok_or_else(|| broken("is not one"))?.as_chunks::<ENTRY_BYTES>()
     else {

@@ -1,7 +1,5 @@
 //! How a directory lies in its stream: contents, entries, places, and a footer that says where those begin.
 
-use std::ops::Range;
-
 use gridvault_api::Root;
 use gridvault_client::{Client, Piece};
 
@@ -32,24 +30,16 @@ impl Encoded {
             return Err(Error::NotADirectory);
         }
         let tail_start = root.bytes.saturating_sub(TAIL_BYTES);
-        let tail = read(client, root, tail_start..root.bytes).await?;
+        let tail = client.get(root, tail_start..root.bytes).read_to_end().await?;
         let (tail, footer) = tail.split_last_chunk().ok_or(Error::Malformed("it has no footer"))?;
         let footer = u128::from_le_bytes(*footer);
         let (entries_start, places_start, end) = (footer as u64, (footer >> 64) as u64, root.bytes - FOOTER_BYTES);
         if !(entries_start..=end).contains(&places_start) || end - entries_start > MAX_CATALOG_BYTES {
             return Err(Error::Malformed("its footer is impossible"));
         }
-        let mut entries = read(client, root, entries_start.min(tail_start)..tail_start).await?;
+        let mut entries = client.get(root, entries_start.min(tail_start)..tail_start).read_to_end().await?;
         entries.extend(&tail[entries_start.saturating_sub(tail_start) as usize..]);
         let places = entries.split_off((places_start - entries_start) as usize);
         Ok(Self { entries, places, contents_bytes: entries_start })
     }
-}
-
-async fn read(client: &Client, root: &Root, range: Range<u64>) -> Result<Vec<u8>> {
-    let (mut download, mut all) = (client.get(root, range), Vec::new());
-    while let Some(bytes) = download.next().await? {
-        all.extend_from_slice(&bytes);
-    }
-    Ok(all)
 }

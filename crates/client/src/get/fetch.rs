@@ -7,7 +7,12 @@ use gridvault_api::{self as api, StoredBlock};
 use gridvault_block::{Address, Block, Codec, Domain};
 use tokio::sync::oneshot;
 
-use crate::{Error, Result, gateways::Turn, session::Session};
+use crate::{
+    Error, Result,
+    gateways::Turn,
+    session::Session,
+    tree::{Part, not_as_described},
+};
 
 /// A wrong block is the fault of one gateway or of the way there, unless several agree.
 const MAX_WRONG_REPLIES: usize = 3;
@@ -17,6 +22,11 @@ const MAX_WRONG_REPLIES: usize = 3;
 /// One of another size is refused before it is unpacked, or a tree could fill the reader's memory by calling large
 /// blocks small.
 pub(crate) type Wanted = (Address, Option<u64>);
+
+/// A parent gives the size of a leaf, but not that of a pointer block.
+pub(crate) fn wanted<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Vec<Wanted> {
+    parts.into_iter().map(|part| (part.child.address, part.is_leaf().then_some(part.child.subtree.bytes))).collect()
+}
 
 /// What a gateway has sent. Nothing comes out of it unchecked.
 pub(crate) struct Fetched {
@@ -132,10 +142,6 @@ fn check(domain: Domain, stored: Vec<(Wanted, Option<StoredBlock>)>) -> Result<V
 
 fn has_size(block: &StoredBlock, bytes: Option<u64>) -> bool {
     bytes.is_none_or(|bytes| bytes == u64::from(block.packed.data_bytes))
-}
-
-pub(crate) fn not_as_described(address: Address) -> Error {
-    Error::Broken(format!("block {address} is not the leaf that its parent describes"))
 }
 
 #[cfg(test)]

@@ -11,14 +11,14 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use gridvault_api::{self as api, Root};
-use gridvault_block::{Block, Domain, MAX_HEIGHT, Subtree};
+use gridvault_block::Domain;
 use tokio::sync::{mpsc, oneshot};
 
-use self::fetch::{Fetched, Wanted, fetch, not_as_described, read};
+use self::fetch::{Fetched, fetch, read, wanted};
 use crate::{
     Client, Error, Result,
     session::Session,
-    tree::{Child, children_of, is_of_a_stream},
+    tree::{Part, is_of_a_stream},
 };
 
 /// Batches that are on their way, or being unpacked. Each has this share of the window, and is packed.
@@ -50,8 +50,7 @@ impl Client {
         let range = range.start.min(root.bytes)..range.end.min(root.bytes);
         let left_bytes = range.end.saturating_sub(range.start);
         let (jobs, receiver) = mpsc::channel(JOBS);
-        let top = Child { address: root.address, subtree: Subtree { height: MAX_HEIGHT, bytes: root.bytes } };
-        let domain = root.domain;
+        let (top, domain) = (Part::top(root), root.domain);
         let restore = Restore { session: Arc::new(Session::new(self)), range };
         self.host.spawn(async move {
             tokio::select! {
@@ -67,11 +66,7 @@ impl Client {
 
     /// The whole stream, in memory.
     pub async fn get_bytes(&self, root: &Root) -> Result<Vec<u8>> {
-        let (mut download, mut all) = (self.get(root, 0..root.bytes), Vec::new());
-        while let Some(bytes) = download.next().await? {
-            all.extend_from_slice(&bytes);
-        }
-        Ok(all)
+        self.get(root, 0..root.bytes).read_to_end().await
     }
 }
 
@@ -88,6 +83,15 @@ impl Download {
         let pieces: Vec<_> = std::mem::take(&mut self.ready).collect();
         self.left_bytes = self.left_bytes.saturating_sub(pieces.iter().map(|piece| piece.len() as u64).sum());
         Ok(Some(pieces).filter(|pieces| !pieces.is_empty()))
+    }
+
+    /// All that is left, in memory.
+    pub async fn read_to_end(mut self) -> Result<Vec<u8>> {
+        let mut all = Vec::new();
+        while let Some(bytes) = self.next().await? {
+            all.extend_from_slice(&bytes);
+        }
+        Ok(all)
     }
 
     /// Until something is ready, or nothing is left.
@@ -115,34 +119,33 @@ struct Restore {
 }
 
 /// Leaves in order, what a gateway has sent for them, and the session in which it did.
-type Batch = (Vec<Placed>, Fetched, Arc<Session>);
+type Batch = (Vec<Part>, Fetched, Arc<Session>);
 
-/// A block, and where its bytes begin in the stream.
-struct Placed {
-    child: Child,
-    offset: u64,
-    /// If it is a pointer block that has been read ahead.
-    children: Option<Vec<Child>>,
+/// A block that the walk has yet to come to.
+struct Ahead {
+    part: Part,
+    /// If it is a pointer block that has been read.
+    children: Option<Vec<Part>>,
 }
 
 impl Restore {
-    async fn run(&self, domain: Domain, top: Child, jobs: &mpsc::Sender<Coming<Vec<Bytes>>>) -> Result<()> {
+    async fn run(&self, domain: Domain, top: Part, jobs: &mpsc::Sender<Coming<Vec<Bytes>>>) -> Result<()> {
         if self.range.is_empty() {
             return Ok(());
         }
         // For the gateways that it names.
         self.session.domain().await?;
-        let block = read(&self.session, domain, &[(top.address, None)]).await?.swap_remove(0);
+        let block = read(&self.session, domain, &wanted([&top])).await?.swap_remove(0);
         if !is_of_a_stream(&block) {
             return Err(Error::NotAStream);
         }
         if block.children.is_empty() {
-            let only = trim(&Placed { child: top, offset: 0, children: None }, &block, &self.range)?;
+            let only = top.data_within(&block, &self.range)?;
             drop(jobs.send(async { Ok(vec![only]) }.boxed()).await);
             return Ok(());
         }
 
-        let top = Placed { child: top, offset: 0, children: Some(children_of(top, &block)?) };
+        let top = Ahead { part: top, children: Some(top.children(&block)?) };
         let (batches, fetched) = mpsc::channel(BATCHES - 1);
         let walking = async move {
             if let Err(error) = self.walk(domain, top, &batches).await {
@@ -166,20 +169,21 @@ impl Restore {
         [self.session.clone()].into_iter().chain(others.map(Arc::new)).collect()
     }
 
-    async fn walk(&self, domain: Domain, top: Placed, batches: &mpsc::Sender<Coming<Batch>>) -> Result<()> {
+    async fn walk(&self, domain: Domain, top: Ahead, batches: &mpsc::Sender<Coming<Batch>>) -> Result<()> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         let mut sessions = self.sessions();
         // What is still to be visited, the next on top.
         let mut stack = vec![top];
         while let Some(next) = stack.pop() {
             if let Some(children) = next.children {
-                self.descend(next.offset, children, &mut stack);
-            } else if next.child.subtree.height > 0 {
+                let within = children.into_iter().filter(|child| child.overlaps(&self.range));
+                stack.extend(within.rev().map(|part| Ahead { part, children: None }));
+            } else if !next.part.is_leaf() {
                 stack.push(next);
                 self.read_pointers(domain, &mut stack).await?;
             } else {
-                bytes += next.child.subtree.bytes;
-                batch.push(next);
+                bytes += next.part.child.subtree.bytes;
+                batch.push(next.part);
                 if bytes >= self.batch_bytes() || batch.len() == MAX_LEAVES_IN_BATCH || stack.is_empty() {
                     let Ok(room) = batches.reserve().await else { break };
                     let (session, leaves) = (sessions[0].clone(), std::mem::take(&mut batch));
@@ -195,25 +199,13 @@ impl Restore {
         Ok(())
     }
 
-    fn descend(&self, mut offset: u64, children: Vec<Child>, stack: &mut Vec<Placed>) {
-        let first = stack.len();
-        for child in children {
-            let end = offset + child.subtree.bytes;
-            if offset < self.range.end && end > self.range.start {
-                stack.push(Placed { child, offset, children: None });
-            }
-            offset = end;
-        }
-        stack[first..].reverse();
-    }
-
     /// Reads the pointer block on top of the stack, and those that come right after it.
-    async fn read_pointers(&self, domain: Domain, stack: &mut [Placed]) -> Result<()> {
-        let unread = stack.iter_mut().rev().take_while(|next| next.child.subtree.height > 0 && next.children.is_none());
+    async fn read_pointers(&self, domain: Domain, stack: &mut [Ahead]) -> Result<()> {
+        let unread = stack.iter_mut().rev().take_while(|next| !next.part.is_leaf() && next.children.is_none());
         let pointers: Vec<_> = unread.take(POINTERS_AHEAD).collect();
-        let wanted: Vec<_> = pointers.iter().map(|pointer| (pointer.child.address, None)).collect();
+        let wanted = wanted(pointers.iter().map(|pointer| &pointer.part));
         for (pointer, block) in pointers.into_iter().zip(read(&self.session, domain, &wanted).await?) {
-            pointer.children = Some(children_of(pointer.child, &block)?);
+            pointer.children = Some(pointer.part.children(&block)?);
         }
         Ok(())
     }
@@ -238,7 +230,7 @@ impl Restore {
                 let checking = fetched.check(&session, domain, &wanted);
                 room.send(Box::pin(async move {
                     let blocks = checking.or_read_again(&session, domain, &wanted).await?;
-                    job.iter().zip(&blocks).map(|(leaf, block)| trim(leaf, block, &range)).collect()
+                    job.iter().zip(&blocks).map(|(leaf, block)| leaf.data_within(block, &range)).collect()
                 }));
             }
         }
@@ -257,18 +249,4 @@ impl Restore {
         });
         async { finished.await.map_err(|_| cut_short())? }.boxed()
     }
-}
-
-fn wanted(leaves: &[Placed]) -> Vec<Wanted> {
-    leaves.iter().map(|leaf| (leaf.child.address, Some(leaf.child.subtree.bytes))).collect()
-}
-
-/// The part of a leaf that lies in `range`.
-fn trim(leaf: &Placed, block: &Block, range: &Range<u64>) -> Result<Bytes> {
-    let length = leaf.child.subtree.bytes;
-    if !block.children.is_empty() || block.data.len() as u64 != length {
-        return Err(not_as_described(leaf.child.address));
-    }
-    let [start, end] = [range.start, range.end].map(|place| place.saturating_sub(leaf.offset).min(length) as usize);
-    Ok(block.data.slice(start..end))
 }
