@@ -78,6 +78,7 @@ added it. [docs/](../docs) tells of the code as it is.
 - [Breaking the rules on purpose](2027-01-04-breaking-the-rules.md)
 - [Fuzzing all that is read from a port or a disk](2027-01-04-fuzzing.md)
 - [What the simulator cannot see, read line by line](2027-01-04-reading-the-machine-layer.md)
+- [Mistakes about a sound disk](2027-01-04-mistakes-about-a-sound-disk.md)
 - [The fault test](2027-01-04-the-fault-test.md)
 - [The hour, judged](2027-01-04-the-judged-hour.md)
 - [One vocabulary, and documents that are checked](2027-01-04-one-vocabulary.md)

@@ -167,6 +167,13 @@ impl Grid {
         self.machines.lock().entry(name.to_owned()).and_modify(|machine| machine.scrapped = true);
     }
 
+    /// Scraps one node, and restarts another with that one's disks beside its own.
+    pub fn salvage(self: &Arc<Self>, from: &str, into: &str) {
+        self.scrap(from);
+        self.strike(into, Blow::Kill);
+        self.install(into, [self.disks(into), self.disks(from)].concat());
+    }
+
     /// Resumes or restarts a machine's process, if it needs that.
     pub fn revive(self: &Arc<Self>, name: &str) {
         let process = self.process(name);

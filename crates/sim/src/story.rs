@@ -321,6 +321,11 @@ impl SimGrid {
         self.act(|grid| nodes.iter().for_each(|node| grid.scrap(node)));
     }
 
+    /// Scraps one node, and restarts another with that one's disks beside its own.
+    pub fn salvage(&self, from: &str, into: &str) {
+        self.act(|grid| grid.salvage(from, into));
+    }
+
     pub fn revive(&self, machines: &[String]) {
         self.act(|grid| machines.iter().for_each(|name| grid.revive(name)));
     }

@@ -69,6 +69,8 @@ struct Image {
     /// Indexes into `wanted`.
     missing: Vec<usize>,
     changed: bool,
+    /// The disk has a file, and failed to read it.
+    unread: bool,
     in_doubt: bool,
     /// Formers that a decoding has waited for in vain. Waiting at every step would outlast the leader's patience.
     silent: BTreeSet<Holder>,
@@ -79,7 +81,8 @@ impl Image {
     fn from_disk(volume: &Volume, Fill { seat, container, length, wanted, .. }: Fill) -> Self {
         // Bytes that nobody asked for stay too: a block may have been healed into them since the leader looked.
         let file = container_file(volume, seat.prefix, container, seat.slot);
-        let mut bytes = file.and_then(|file| volume.read_all(file).ok()).unwrap_or_default();
+        let read = file.map_or(Ok(Vec::new()), |file| volume.read_all(file));
+        let (unread, mut bytes) = (read.is_err(), read.unwrap_or_default());
         let changed = bytes.len() < length as usize;
         bytes.resize(bytes.len().max(length as usize), 0);
 
@@ -90,7 +93,8 @@ impl Image {
             fragment.is_some_and(|fragment| from.payload.verifies(slot, fragment))
         };
         let missing = (0..wanted.len()).filter(|&index| !present(&wanted[index])).collect();
-        let mut image = Self { slot, wanted, bytes, missing, changed, in_doubt: false, silent: BTreeSet::new() };
+        let mut image =
+            Self { slot, wanted, bytes, missing, changed, unread, in_doubt: false, silent: BTreeSet::new() };
 
         if image.wanted.iter().any(|wanted| wanted.from.container != container) {
             let missing = std::mem::take(&mut image.missing);
@@ -161,6 +165,10 @@ impl Peer {
         }
 
         if unreadable.iter().all(|&index| image.wanted[index].damaged) {
+            // R11: damaged blocks keep what fragments they have, and the next read may well succeed.
+            if image.unread && !unreadable.is_empty() {
+                return Err(Fault::NotNow("a file that cannot be read may have fragments of damaged blocks".into()));
+            }
             if image.changed {
                 self.install(&seat, container, image.bytes).await?;
             }

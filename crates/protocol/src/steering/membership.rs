@@ -8,7 +8,8 @@ use super::{Layout, Outlook, layout::order, preview::settle_at_once};
 use crate::{
     QUORUM, SLOTS,
     map::{
-        Collection, GridId, Holder, Map, Member, NodeId, Position, Scrub, Settings, Slot, Standing, Supernode, Term,
+        Collection, DiskId, GridId, Holder, Map, Member, NodeId, Position, Scrub, Settings, Slot, Standing, Supernode,
+        Term,
     },
     prefix::Prefix,
     report::NodeReport,
@@ -125,6 +126,9 @@ pub fn refresh<'a>(map: &mut Map, reports: impl IntoIterator<Item = (&'a NodeId,
         };
         let mut member = known.clone();
         describe(&mut member, report);
+        // A disk asks for releases as its node's. With two nodes, it would delete for one what it holds for the other.
+        let is_taken = |disk: &DiskId| map.nodes.values().any(|other| other.disks.contains_key(disk));
+        member.disks.retain(|disk, _| known.disks.contains_key(disk) || !is_taken(disk));
         missing.extend(member.disks.keys().map(|&disk| Holder { node, disk }).filter(|holder| !has(report, *holder)));
         if member != *known {
             map.nodes.insert(node, member);
