@@ -9,28 +9,29 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::{Error, Order, Ticket};
+use gridvault_api::Order;
 use gridvault_block::Epoch;
 use gridvault_protocol::{
     map::{Map, NodeId, Position, Settings, Supernode},
-    steering::{self, Layout, Losses, Outlook},
+    steering::{self, Losses, Outlook},
 };
 use gridvault_wire::control::Submit;
 use tokio::{
-    sync::{Notify, mpsc, oneshot},
+    sync::{Notify, mpsc},
     time::{Instant, sleep},
 };
 
 use crate::{
     Coordinator, REBUILD_ADVICE,
     balancer::Balancer,
-    delivery, probe,
+    delivery,
+    orders::{self, Answer, Orders, Reply},
+    probe,
     round::{self, Outcome},
     schedule::Schedule,
     shared::{Shared, TICK},
-    store::{StoreError, Stored},
+    store::Stored,
     terms::{self, Terms},
-    watch::Watch,
 };
 
 /// A step looks at every slot, and in a calm grid it can find only that some time has come, or some size is reached.
@@ -39,8 +40,6 @@ const CALM_TICK: Duration = Duration::from_secs(1);
 const REST_PER_NODE: Duration = Duration::from_micros(150);
 const REREAD_EVERY: Duration = Duration::from_secs(2);
 const MAX_EVENTS: usize = 1024;
-/// Longer than it takes to find a node down, since the order may come right after it was stopped.
-const FORGET_WAITS: Duration = Duration::from_millis(1500);
 const REBUILD_UNFINISHED: &str = "a rebuild has stopped half way, or went into another registry, and nodes may refuse \
     this one's maps; run `gridvault coordinator rebuild` with this registry";
 
@@ -51,9 +50,6 @@ pub enum Event {
     Ordered(Submit, Reply),
 }
 
-type Answer = Result<Ticket, Error>;
-type Reply = oneshot::Sender<Answer>;
-
 pub struct Active {
     shared: Arc<Shared>,
     events: mpsc::Sender<Event>,
@@ -63,7 +59,7 @@ pub struct Active {
     probed: BTreeSet<NodeId>,
     /// Every node has been probed once.
     informed: bool,
-    orders: Vec<(Instant, Submit, Reply)>,
+    orders: Orders,
     terms: Terms,
     balancer: Balancer,
     schedule: Schedule,
@@ -81,22 +77,15 @@ impl Active {
         let shared = Arc::new(Shared::new(coordinator, stored.map.clone()));
         let _end_tasks = shared.over.clone().drop_guard();
         *shared.coordinator.active.lock() = Arc::downgrade(&shared);
-        let (pulsing, began) = (shared.clone(), Instant::now());
-        shared.spawn(async move {
-            loop {
-                pulsing.watch.lock().pulse();
-                pulsing.trend.lock().observe(began.elapsed().as_millis() as u64, &pulsing.watch.lock().reports);
-                sleep(TICK).await;
-            }
-        });
+        shared.spawn(pulse(shared.clone(), Instant::now()));
         let mut active = Self {
             shared: shared.clone(),
             events,
             read_at: Some(Instant::now()),
             probed: BTreeSet::new(),
             informed: false,
-            orders: Vec::new(),
-            terms: Terms::new(),
+            orders: Orders::default(),
+            terms: Terms::default(),
             balancer: Balancer::new(),
             schedule: Schedule::new(&stored.map),
             losses: Losses::new(&stored.map),
@@ -128,7 +117,7 @@ impl Active {
     }
 
     async fn next_tick(&self) {
-        let is_calm = || self.shared.watch.lock().is_calm() && self.shared.coordinator.registrations.lock().is_empty();
+        let is_calm = || self.shared.watch.lock().is_calm() && self.shared.coordinator.registrations.is_empty();
         let began = Instant::now();
         sleep(TICK).await;
         while self.orders.is_empty() && began.elapsed() < CALM_TICK && is_calm() {
@@ -140,19 +129,12 @@ impl Active {
         match event {
             Event::Ended(supernode, end) => self.terms.attempted(&supernode, end),
             Event::Concluded(epoch, outcome) => self.schedule.concluded(epoch, outcome),
-            // In a large grid this takes seconds, which failover cannot wait.
-            Event::Ordered(Submit { order: Order::Preview { add, drain }, .. }, reply) if self.informed => {
-                let (map, reports) = (self.shared.map(), self.shared.watch.lock().reports.clone());
-                self.shared.coordinator.platform.host.compute_boxed(Box::new(move || {
-                    _ = reply
-                        .send(steering::preview(&map, &reports, add, &drain).map(Ticket::Previewed).map_err(invalid));
-                }));
+            Event::Ordered(Submit { order: Order::Preview { add, drain }, .. }, reply) => {
+                if self.informed {
+                    orders::preview(&self.shared, add, drain, reply);
+                }
             }
-            Event::Ordered(Submit { order: Order::Preview { .. }, .. }, _) => {}
-            Event::Ordered(order, reply) if self.orders.len() < MAX_EVENTS => {
-                self.orders.push((Instant::now(), order, reply));
-            }
-            Event::Ordered(..) => {}
+            Event::Ordered(order, reply) => self.orders.push(order, reply),
         }
     }
 
@@ -164,7 +146,7 @@ impl Active {
             }
         }
         if !self.is_current().await? {
-            self.orders.clear();
+            self.orders = Orders::default();
             return Ok(());
         }
         self.informed |= shared.watch.lock().knows_all(&self.stored.map);
@@ -172,19 +154,19 @@ impl Active {
             return Ok(());
         }
 
-        let (mut draft, tickets) = self.draft();
+        let (mut draft, answers) = self.draft();
         if draft != *self.stored.map {
             (draft.version, draft.stamp) = (draft.version.saturating_add(1), shared.coordinator.platform.host.random());
             match shared.coordinator.store.swap(Some(self.stored.revision), draft).await {
                 Ok(Some(stored)) => self.adopt(stored),
                 outcome => {
-                    outcome.err().inspect(|error| self.complain(error));
+                    outcome.err().into_iter().for_each(|error| self.complain(error));
                     self.read_at = None;
                     return Ok(());
                 }
             }
         }
-        tickets.into_iter().for_each(|(reply, ticket)| _ = reply.send(ticket));
+        answers.into_iter().for_each(|(reply, answer)| _ = reply.send(answer));
         self.begin_work().await
     }
 
@@ -196,11 +178,9 @@ impl Active {
             return Ok(false);
         }
         if shown > self.stored.map.version {
-            self.shared
-                .coordinator
-                .warn_of_registry(format!("a node has a newer map than the registry; {REBUILD_ADVICE}"));
+            self.complain(format!("a node has a newer map than the registry; {REBUILD_ADVICE}"));
         } else if self.shared.watch.lock().awaits_rebuild(&self.stored.map) {
-            self.shared.coordinator.warn_of_registry(REBUILD_UNFINISHED.into());
+            self.complain(REBUILD_UNFINISHED);
         }
         Ok(self.shared.watch.lock().newest_version <= self.stored.map.version)
     }
@@ -217,7 +197,7 @@ impl Active {
                 self.adopt(stored);
             }
             Ok(_) => return Err(RegistryLost),
-            Err(error) => self.complain(&error),
+            Err(error) => self.complain(error),
         }
         Ok(self.read_at.is_some())
     }
@@ -233,8 +213,8 @@ impl Active {
         (self.stored, self.read_at) = (stored, Some(Instant::now()));
     }
 
-    fn complain(&self, error: &StoreError) {
-        self.shared.coordinator.warn_of_registry(error.to_string());
+    fn complain(&self, of_registry: impl ToString) {
+        self.shared.coordinator.warn_of_registry(of_registry.to_string());
     }
 
     /// The map as it should be now, and the answers to give once it is.
@@ -247,28 +227,13 @@ impl Active {
         map.settings = Settings { budget_bytes_per_second, ..coordinator.config.settings.clone() };
 
         steering::refresh(&mut map, &watch.reports);
-        for report in coordinator.take_registrations() {
+        for report in coordinator.registrations.take() {
             if let Err(refusal) = steering::admit(&mut map, &report, |node| !watch.is_down(node)) {
                 coordinator.warn(refusal.to_string());
             }
         }
 
-        let mut tickets = Vec::new();
-        for (at, order, reply) in std::mem::take(&mut self.orders) {
-            match obey(&mut map, &watch, now_ms, &order.order) {
-                Err(steering::Refusal::StillUp(_)) if at.elapsed() < FORGET_WAITS => {
-                    self.orders.push((at, order, reply))
-                }
-                ticket => {
-                    order
-                        .deed
-                        .filter(|_| ticket.is_ok())
-                        .into_iter()
-                        .for_each(|deed| Arc::make_mut(&mut map.access).note(*deed));
-                    tickets.push((reply, ticket.map_err(invalid)));
-                }
-            }
-        }
+        let answers = self.orders.draft(&mut map, &watch, now_ms);
 
         let outlook = watch.outlook(&map);
         self.schedule.draft(&mut map, &outlook, watch.oldest_receipt(), now_ms);
@@ -277,7 +242,7 @@ impl Active {
         self.terms.draft(&mut map, &outlook, &watch);
         map.loss_suspected = self.losses.review(&map, &outlook);
         coordinator.blind.store(is_blind(&map, &outlook), Ordering::Relaxed);
-        (map, tickets)
+        (map, answers)
     }
 
     async fn begin_work(&mut self) -> Result<(), RegistryLost> {
@@ -289,15 +254,14 @@ impl Active {
             self.spawn_for_event(async move { Event::Concluded(epoch, round::run(&driver, epoch, audit).await) });
         }
 
-        let layout = Layout::new(&map, &outlook);
         let wishes = self.balancer.wishes(&shared, &map, &outlook);
-        let due = self.terms.due(&map, &outlook, &layout, &watch, wishes);
+        let due = self.terms.due(&map, &outlook, &watch, wishes);
         // A fence stops writes until the registry takes the next term, so first see that it is there.
         if due.is_empty() || !self.reread().await? || self.stored.map.version != map.version {
             return Ok(());
         }
         for ending in due {
-            let Some((supernode, cause)) = self.terms.begin(ending, &mut shared.watch.lock()) else {
+            let Some((supernode, cause)) = self.terms.begin(ending, &mut shared.watch.lock().probation) else {
                 shared.wake.notify_one();
                 continue;
             };
@@ -311,44 +275,21 @@ impl Active {
     }
 }
 
+async fn pulse(shared: Arc<Shared>, began: Instant) {
+    loop {
+        shared.watch.lock().pulse();
+        shared.trend.lock().observe(began.elapsed().as_millis() as u64, &shared.watch.lock().reports);
+        sleep(TICK).await;
+    }
+}
+
 async fn tend(shared: Arc<Shared>, node: NodeId) {
     let outdated = Notify::new();
     futures::future::join(probe::probe(&shared, node, &outdated), delivery::keep_current(&shared, node, &outdated))
         .await;
 }
 
-fn obey(map: &mut Map, watch: &Watch, now_ms: u64, order: &Order) -> Result<Ticket, steering::Refusal> {
-    tracing::debug!(?order, "an order has come");
-    Ok(match order {
-        Order::Collect { audit } => Schedule::order_collection(map, *audit),
-        Order::Scrub => Schedule::order_scrub(map, now_ms),
-        Order::Drain { node } => {
-            steering::drain(map, node)?;
-            Ticket::Drained { node: node.clone() }
-        }
-        Order::Forget { node } => {
-            steering::forget(map, &watch.outlook(map), node)?;
-            Ticket::Done
-        }
-        Order::RevokeToken { serial, .. } => {
-            Arc::make_mut(&mut map.access).revoked.extend(*serial);
-            Ticket::Done
-        }
-        // These never come this far.
-        Order::Preview { .. } | Order::CreateToken(_) | Order::ListTokens | Order::ReadLog { .. } => Ticket::Done,
-        Order::SetBudget { bytes_per_second } => {
-            map.settings.budget_bytes_per_second = *bytes_per_second;
-            Ticket::Done
-        }
-    })
-}
-
-fn invalid(refusal: steering::Refusal) -> Error {
-    Error::Invalid(refusal.to_string())
-}
-
 /// Whether most slots' owners are out of sight. Nodes that are long dead own none.
 fn is_blind(map: &Map, outlook: &Outlook) -> bool {
-    let slots = || map.supernodes.values().flat_map(|supernode| &supernode.slots);
-    slots().filter(|slot| outlook.is_up(slot.owner.node)).count() * 2 < slots().count()
+    map.slots().filter(|slot| outlook.is_up(slot.owner.node)).count() * 2 < map.slots().count()
 }

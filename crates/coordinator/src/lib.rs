@@ -10,8 +10,11 @@ mod delivery;
 mod doubts;
 mod history;
 mod lease;
+mod orders;
+mod probation;
 mod probe;
 mod rebuild;
+mod registrations;
 mod round;
 mod schedule;
 mod shared;
@@ -34,7 +37,6 @@ use gridvault_platform::{Platform, Registry, Service};
 use gridvault_protocol::{
     SLOTS,
     map::{GridId, Map, Settings},
-    report::NodeReport,
     steering,
     trend::{Sample, Span},
 };
@@ -53,13 +55,12 @@ use tokio::{
 use crate::{
     active::{Active, Event},
     lease::Lease,
+    registrations::Registrations,
     shared::Shared,
     store::{Store, Stored},
 };
 
-/// A node that has not registered again within this is taken to have gone away.
-const REGISTRATION_LASTS: Duration = Duration::from_secs(3);
-const MAX_REGISTRATIONS: usize = 4096;
+const FOUNDER_PATIENCE: Duration = Duration::from_secs(3);
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// Longer than one call to the registry may take.
 const FAILURE_LASTS: Duration = Duration::from_secs(4);
@@ -79,11 +80,10 @@ pub struct Coordinator {
     config: CoordinatorConfig,
     platform: Platform,
     store: Store,
-    /// By name. Kept while standing by too, to be ready.
-    registrations: Mutex<BTreeMap<String, (Instant, NodeReport)>>,
-    /// Closed unless this coordinator is active.
+    /// Kept while standing by too, to be ready.
+    registrations: Registrations,
+    /// These two lead nowhere unless this coordinator is active.
     events: Mutex<mpsc::WeakSender<Event>>,
-    /// Likewise.
     active: Mutex<Weak<Shared>>,
     /// It cannot see most nodes, and another coordinator might.
     blind: AtomicBool,
@@ -99,7 +99,7 @@ impl Coordinator {
             config,
             platform,
             store: Store::new(registry),
-            registrations: Mutex::default(),
+            registrations: Registrations::default(),
             events: Mutex::new(mpsc::channel(1).0.downgrade()),
             active: Mutex::default(),
             blind: AtomicBool::new(false),
@@ -156,26 +156,24 @@ impl Coordinator {
         }
     }
 
-    async fn load_or_form(&self) -> Result<Option<Stored>, store::StoreError> {
+    async fn load_or_form(&self) -> Result<Option<Stored>, StoreError> {
         if let Some(stored) = self.store.read(None).await? {
             return Ok(Some(stored));
         }
-        let registrations = self.registrations.lock().clone();
-        // However long ago that was: a second grid must never be formed over the first.
-        if let Some((_, old)) = registrations.values().find(|(_, report)| report.map.is_some()) {
-            self.warn_of_registry(format!(
-                "the registry is empty, but {} belongs to a grid; {REBUILD_ADVICE}",
-                old.card.name
-            ));
-            return Ok(None);
-        }
-        let nodes = recent(registrations);
+        // A second grid must never be formed over the first.
+        let nodes = match self.registrations.founders() {
+            Ok(nodes) => nodes,
+            Err(node) => {
+                self.warn_of_registry(format!("the registry is empty, but {node} belongs to a grid; {REBUILD_ADVICE}"));
+                return Ok(None);
+            }
+        };
         if nodes.len() < self.config.form_at.max(SLOTS) {
             return Ok(None);
         }
         // They may have been given a map since they registered, by a registry that has lost it already.
         let (network, probe) = (&*self.platform.network, Probe::default());
-        let probes = nodes.iter().map(|node| ask(network, &node.card.peer_endpoint, &probe, REGISTRATION_LASTS));
+        let probes = nodes.iter().map(|node| ask(network, &node.card.peer_endpoint, &probe, FOUNDER_PATIENCE));
         if !join_all(probes).await.iter().all(|report| report.as_ref().is_ok_and(|report| report.map.is_none())) {
             return Ok(None);
         }
@@ -187,20 +185,6 @@ impl Coordinator {
         };
         tracing::info!(nodes = map.nodes.len(), supernodes = map.supernodes.len(), "forming a new grid");
         self.store.swap(None, map).await
-    }
-
-    fn register(&self, report: NodeReport) {
-        let mut registrations = self.registrations.lock();
-        if registrations.len() >= MAX_REGISTRATIONS {
-            registrations.retain(|_, (at, _)| at.elapsed() < REGISTRATION_LASTS);
-        }
-        if registrations.len() < MAX_REGISTRATIONS {
-            registrations.insert(report.card.name.clone(), (Instant::now(), report));
-        }
-    }
-
-    fn take_registrations(&self) -> Vec<NodeReport> {
-        recent(std::mem::take(&mut self.registrations.lock()))
     }
 
     async fn submit(&self, order: Submit) -> Result<Ticket, Fault> {
@@ -228,10 +212,6 @@ impl Coordinator {
     }
 }
 
-fn recent(registrations: BTreeMap<String, (Instant, NodeReport)>) -> Vec<NodeReport> {
-    registrations.into_values().filter(|(at, _)| at.elapsed() < REGISTRATION_LASTS).map(|(_, report)| report).collect()
-}
-
 #[async_trait::async_trait]
 impl Service for Coordinator {
     async fn handle(self: Arc<Self>, request: Bytes) -> Bytes {
@@ -243,7 +223,7 @@ impl Service for Coordinator {
         match request.kind {
             Register::KIND => {
                 let register = |Register(report)| {
-                    self.register(report);
+                    self.registrations.note(report);
                     std::future::ready(Ok(()))
                 };
                 request.serve(register).await

@@ -50,7 +50,7 @@ pub async fn probe(shared: &Arc<Shared>, node: NodeId, outdated: &Notify) {
                     outdated.notify_one();
                 }
             }
-            Err(_) if shared.watch.lock().stumbled_since(sent) => continue,
+            Err(_) if shared.watch.lock().pulse().has_stumbled_since(sent) => continue,
             // One broken connection is not yet a dead node. A refused one after it is.
             Err(_) if was_up && sent.elapsed() < PROBE_EVERY => {}
             Err(fault) => {

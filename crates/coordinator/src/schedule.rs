@@ -35,12 +35,19 @@ struct Round {
     started: bool,
     outcome: Option<Outcome>,
     /// Since when nothing but open backups has kept the next epoch back.
-    held_since: Option<Instant>,
+    postponed_since: Option<Instant>,
 }
 
 impl Round {
     fn new(epoch: Epoch) -> Self {
-        Self { epoch, seen: Instant::now(), entered: BTreeSet::new(), started: false, outcome: None, held_since: None }
+        Self {
+            epoch,
+            seen: Instant::now(),
+            entered: BTreeSet::new(),
+            started: false,
+            outcome: None,
+            postponed_since: None,
+        }
     }
 }
 
@@ -74,9 +81,11 @@ impl Schedule {
         if round.started {
             return None;
         }
-        round.entered.extend(map.supernodes.values().filter_map(|supernode| {
-            (outlook.chain(supernode)?.contents?.epoch == round.epoch).then_some(supernode.prefix)
-        }));
+        round.entered.extend(
+            map.supernodes.values().filter_map(|supernode| {
+                (outlook.contents(supernode)?.epoch == round.epoch).then_some(supernode.prefix)
+            }),
+        );
         round.started = map.supernodes.keys().all(|prefix| prefix.lineage().any(|own| round.entered.contains(&own)));
         let ordered = collection.audited < collection.audit_due && collection.audit_due <= round.epoch;
         let scheduled = round.epoch.0 >= collection.audited.0.saturating_add(AUDIT_EVERY);
@@ -97,7 +106,7 @@ impl Schedule {
 
     fn draft_epoch(&mut self, map: &mut Map, outlook: &Outlook, oldest_receipt: Option<Epoch>, now_ms: u64) {
         // A rebuilt map may have missed the opening of an epoch.
-        let entered = map.supernodes.values().filter_map(|supernode| Some(outlook.chain(supernode)?.contents?.epoch));
+        let entered = map.supernodes.values().filter_map(|supernode| Some(outlook.contents(supernode)?.epoch));
         map.collection.epoch = entered.fold(map.collection.epoch, Epoch::max);
 
         // Leaders of later terms need not carry out the order again.
@@ -115,11 +124,9 @@ impl Schedule {
         if !due && collection.epoch >= collection.ordered {
             return;
         }
-        let postponed = oldest_receipt.is_some_and(|oldest| oldest < round.epoch);
-        if !postponed
-            || round.held_since.get_or_insert_with(Instant::now).elapsed()
-                >= map.settings.postpone_at_most.max(SHORTEST_POSTPONEMENT)
-        {
+        let is_awaited = oldest_receipt.is_some_and(|oldest| oldest < round.epoch);
+        let patience = map.settings.postpone_at_most.max(SHORTEST_POSTPONEMENT);
+        if !is_awaited || round.postponed_since.get_or_insert_with(Instant::now).elapsed() >= patience {
             (collection.epoch, collection.opened_ms) = (round.epoch.next(), now_ms);
         }
     }

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use gridvault_protocol::{QUORUM, SLOTS, map::NodeId};
 use tokio::time::Instant;
 
-/// An answer that took so many times this long asks for so much slack.
+/// An answer that took three times this long asks for a slack of three.
 const LATE: Duration = Duration::from_millis(125);
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 pub const MAX: u8 = 8;
@@ -17,6 +17,7 @@ pub const MAX: u8 = 8;
 pub struct Slack {
     /// The latest of each node's late answers, unless one before was worse.
     late: BTreeMap<NodeId, (u8, Instant)>,
+    /// The factor less one, so that the default is no stretch.
     beyond_one: u8,
 }
 

@@ -1,32 +1,26 @@
-//! What the active coordinator has heard of the nodes, and how far it trusts their disks.
+//! What the active coordinator has heard of the nodes.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use gridvault_block::Epoch;
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    map::{Holder, Map, Mount, NodeId, Slot, Standing, Supernode},
+    map::{Holder, Map, NodeId, Slot, Standing, Supernode},
     report::NodeReport,
     steering::Outlook,
 };
 use tokio::time::Instant;
 
-use crate::{doubts::Doubts, slack::Slack};
+use crate::{doubts::Doubts, probation::Probation, slack::Slack};
 
 /// A node that has been quiet this long is not yet down, but nothing new is staked on it.
 const DOUBTED_AFTER: Duration = Duration::from_millis(700);
 /// A longer gap between two pulses means that this process was paused.
 const STUMBLE: Duration = Duration::from_millis(400);
-/// After a restart. Each offence under the same mount doubles it.
-const PROBATION: Duration = Duration::from_secs(1);
-const MAX_DOUBLINGS: u32 = 6;
-const STRAGGLING_OFFENCES: u32 = 5;
-/// Offences are forgiven after this long without another.
-const FORGIVEN_AFTER: Duration = Duration::from_secs(120);
 /// Long enough for a client to move from a dead gateway to another.
 const POSTPONEMENT_OUTLIVES_GATEWAY: Duration = Duration::from_secs(6);
 
-/// Longer than that, and than most of the patience with which terms are ended.
+/// Longer than a postponement outlives its gateway, and than most of the patience with which terms are ended.
 const CALM_AFTER: Duration = Duration::from_secs(8);
 const IDLE_AFTER: Duration = Duration::from_secs(20);
 
@@ -36,11 +30,11 @@ pub struct Watch {
     pub reports: BTreeMap<NodeId, NodeReport>,
     pub slack: Slack,
     pub doubts: Doubts,
+    pub probation: Probation,
     /// When the last probe that each has answered was sent, and when the answer came.
     heard: BTreeMap<NodeId, (Instant, Instant)>,
     down_since: BTreeMap<NodeId, Instant>,
-    records: BTreeMap<Holder, Record>,
-    /// The holds of gateways that have died or restarted, and when they did.
+    /// The oldest receipts that were told to gateways which have died or restarted, and when they did.
     orphaned_postponements: BTreeMap<NodeId, (Epoch, Instant)>,
     /// The highest version of this grid's map that any node has shown.
     pub newest_version: u64,
@@ -52,22 +46,15 @@ pub struct Watch {
     stumbled: Option<Instant>,
 }
 
-#[derive(Clone)]
-struct Record {
-    mount: Mount,
-    offences: u32,
-    probation_ends: Instant,
-}
-
 impl Watch {
     pub fn new() -> Self {
         Self {
             reports: BTreeMap::new(),
             slack: Slack::default(),
             doubts: Doubts::default(),
+            probation: Probation::default(),
             heard: BTreeMap::new(),
             down_since: BTreeMap::new(),
-            records: BTreeMap::new(),
             orphaned_postponements: BTreeMap::new(),
             newest_version: 0,
             news: Instant::now(),
@@ -84,17 +71,8 @@ impl Watch {
             tracing::info!(node = report.card.name, "a node is up");
         }
         for disk in &report.disks {
-            let holder = Holder { node, disk: disk.id };
-            match self.records.get(&holder) {
-                Some(record) if record.mount != disk.mount => {
-                    self.orphan_hold(node);
-                    self.records
-                        .insert(holder, Record { mount: disk.mount, offences: 0, probation_ends: now + PROBATION });
-                }
-                // It was frozen or cut off, which is likelier to happen again than a restart is.
-                Some(_) if returned => self.offend(holder),
-                Some(_) => {}
-                None => _ = self.records.insert(holder, Record { mount: disk.mount, offences: 0, probation_ends: now }),
+            if self.probation.see(Holder { node, disk: disk.id }, disk.mount, returned) {
+                self.orphan_postponement(node);
             }
         }
         self.newest_version = self.newest_version.max(report.map.map_or(0, |(_, version)| version));
@@ -113,48 +91,25 @@ impl Watch {
             return false;
         }
         if !self.heard.contains_key(&node) {
-            // It may have been holding anything for the coordinator before.
+            // The coordinator before may have been postponing any epoch for it.
             self.orphaned_postponements.insert(node, (Epoch::default(), Instant::now()));
         }
-        self.orphan_hold(node);
+        self.orphan_postponement(node);
         self.news = Instant::now();
         self.reports.remove(&node);
         self.down_since.insert(node, Instant::now());
         true
     }
 
-    fn orphan_hold(&mut self, node: NodeId) {
+    fn orphan_postponement(&mut self, node: NodeId) {
         if let Some(epoch) = self.reports.get(&node).and_then(|report| report.oldest_receipt) {
             self.orphaned_postponements.insert(node, (epoch, Instant::now()));
         }
     }
 
-    pub fn offend(&mut self, holder: Holder) {
-        let Some(record) = self.records.get_mut(&holder) else { return };
-        let now = Instant::now();
-        if now > record.probation_ends + FORGIVEN_AFTER {
-            record.offences = 0;
-        }
-        // One stall is reported by all of a disk's supernodes, and is one offence.
-        if now >= record.probation_ends {
-            record.offences = (record.offences + 1).min(MAX_DOUBLINGS);
-        }
-        record.probation_ends = now + PROBATION * (1 << record.offences);
-    }
-
-    /// A slow disk stays slow for longer than a frozen one stays frozen, and each trial of it holds up every backup.
-    pub fn straggled(&mut self, holder: Holder) {
-        self.offend(holder);
-        let Some(record) = self.records.get_mut(&holder) else { return };
-        record.offences = record.offences.max(STRAGGLING_OFFENCES);
-        record.probation_ends = Instant::now() + PROBATION * (1 << record.offences);
-    }
-
     pub fn outlook(&self, map: &Map) -> Outlook {
         let mut outlook = Outlook::new(map, &self.reports);
-        let now = Instant::now();
-        let doubtful = self.records.iter().filter(|(_, record)| now < record.probation_ends);
-        outlook.on_probation = doubtful.map(|(holder, _)| *holder).collect();
+        outlook.on_probation = self.probation.disks();
         outlook.cut_off = self.doubts.cut_off(self.slack.factor());
         outlook
     }
@@ -213,22 +168,17 @@ impl Watch {
     }
 
     /// To be called several times within [`STUMBLE`].
-    pub fn pulse(&mut self) {
+    pub fn pulse(&mut self) -> &Self {
         self.slack.review(self.reports.len());
         self.doubts.review();
         if self.pulse.elapsed() > STUMBLE {
             self.stumbled = Some(Instant::now());
         }
         self.pulse = Instant::now();
+        self
     }
 
     /// Whether this process has been paused since `then`, so that a silence may have been its own.
-    pub fn stumbled_since(&mut self, then: Instant) -> bool {
-        self.pulse();
-        self.has_stumbled_since(then)
-    }
-
-    /// The same, without a pulse.
     pub fn has_stumbled_since(&self, then: Instant) -> bool {
         self.pulse.elapsed() > STUMBLE || self.stumbled.is_some_and(|at| at > then)
     }

@@ -119,6 +119,11 @@ impl Map {
         supernode.prefix.contains(address).then_some(supernode)
     }
 
+    /// Those of every supernode.
+    pub fn slots(&self) -> impl Iterator<Item = &Slot> {
+        self.supernodes.values().flat_map(|supernode| &supernode.slots)
+    }
+
     /// The supernodes that share addresses with `prefix`: itself, or what it has split into.
     pub fn heirs(&self, prefix: Prefix) -> impl Iterator<Item = &Supernode> {
         self.supernodes.range(prefix..).map(|(_, heir)| heir).take_while(move |heir| prefix.covers(heir.prefix))

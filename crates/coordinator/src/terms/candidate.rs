@@ -1,12 +1,12 @@
 //! R5, up to the compare-and-swap: fence a term's disks, choose its end, and make that durable.
 
-use std::time::Duration;
+use std::{ops::ControlFlow, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use gridvault_protocol::{
     SLOTS,
-    map::{Holder, Position, Slot, Supernode},
-    steering::{Ending, Fenced},
+    map::{Holder, Map, Position, Slot, Supernode},
+    steering::{Ending, Fenced, Outlook},
 };
 use gridvault_wire::{
     Fault, Request, ask,
@@ -26,68 +26,101 @@ const GRACE: Duration = Duration::from_millis(100);
 ///
 /// A term that is being handed over comes first: the answer is then where the supernode's predecessor ends.
 pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Option<Position> {
-    let (closing, predecessor) = (supernode.start, supernode.predecessor.as_ref().map(|before| before.supernode()));
-    let supernode = predecessor.as_ref().unwrap_or(supernode);
-    let map = shared.map();
-    let (ending, prefix, term) = (Ending::of(&map, supernode), supernode.prefix, supernode.term);
-    let outlook = shared.watch.lock().outlook_on(&map, supernode);
-    let owner = |index: usize| supernode.slots[index].owner;
+    let predecessor = supernode.predecessor.as_ref().map(|before| before.supernode());
+    let (ended, map) = (predecessor.as_ref().unwrap_or(supernode), shared.map());
+    let outlook = shared.watch.lock().outlook_on(&map, ended);
+    let (ending, calls) = (Ending::of(&map, ended), FuturesUnordered::new());
+    let mut attempt = Attempt { shared, map: &map, supernode: ended, outlook, ending, calls, fenced: Vec::new() };
 
-    let patience = FENCE_PATIENCE * shared.watch.lock().slack.factor().into();
-    let mut unheard: Vec<usize> = (0..SLOTS).filter(|index| outlook.disk(owner(*index)).is_some()).collect();
-    let mut calls: FuturesUnordered<BoxFuture<Answer>> = FuturesUnordered::new();
-    for &index in &unheard {
-        let fence = call(shared, owner(index), Fence { holder: owner(index), prefix, term }, patience);
-        calls.push(fence.map(move |last| Answer::Fenced(index, last)).boxed());
+    // If the next term has written a batch, all its peers had joined it, and hold the closing one.
+    let has_closed = |last: Position| predecessor.is_some() && last.term > ended.term;
+    if attempt.fence(slow, has_closed).await.is_break() {
+        return Some(supernode.start);
     }
-
-    let (mut fenced, mut answers, mut grace_ends) = (Vec::new(), Vec::new(), None);
-    while answers.len() < ending.quorum || unheard.iter().any(|index| !slow.contains(&(*index as u8))) {
-        let answer = if answers.len() < ending.quorum {
-            calls.next().await
-        } else {
-            timeout_at(*grace_ends.get_or_insert(Instant::now() + GRACE), calls.next()).await.ok().flatten()
-        };
-        let Some(Answer::Fenced(index, last)) = answer else { break };
-        unheard.retain(|other| *other != index);
-        if predecessor.is_some() && last.is_some_and(|last| last.term > term) {
-            // The next term has written a batch, so all its peers had joined it, and hold the closing one.
-            return Some(closing);
-        }
-        if let Some(last) = last {
-            fenced.push(owner(index));
-            answers.push(Fenced { last, same_mount: outlook.serves(&supernode.slots[index]) });
-        }
-    }
+    let answers: Vec<_> = attempt.fenced.iter().map(|(_, answer)| *answer).collect();
     let end = ending.end(&answers)?;
+    attempt.adopt(end).await.then_some(end)
+}
 
-    let mut holders: Vec<Holder> = supernode.slots.iter().flat_map(Slot::holders).collect();
-    holders.retain(|holder| !map.is_forgotten(*holder));
-    holders.sort_by_key(|holder| {
-        let has_it = fenced.iter().zip(&answers).any(|(other, answer)| other == holder && answer.last >= end);
-        (!has_it, !fenced.contains(holder), !outlook.is_up(holder.node))
-    });
-    let sources: Vec<_> =
-        holders.into_iter().filter_map(|holder| Some((holder, map.endpoint(holder.node)?.to_string()))).collect();
-    let adopt = |holder| {
-        let adopt = Adopt { holder, prefix, term, end, sources: sources.clone() };
-        call(shared, holder, adopt, ADOPT_PATIENCE).map(|done| Answer::Adopted(done.is_some())).boxed()
-    };
-    calls.extend(fenced.into_iter().map(adopt));
-    let mut adopted = 0;
-    while !ending.is_durable(adopted, calls.len()) {
-        match calls.next().await? {
-            // Too late to have a say in the end, but it can still help to keep it.
-            Answer::Fenced(index, last) => calls.extend(last.map(|_| adopt(owner(index)))),
-            Answer::Adopted(done) => adopted += usize::from(done),
-        }
-    }
-    Some(end)
+struct Attempt<'a> {
+    shared: &'a Shared,
+    map: &'a Map,
+    supernode: &'a Supernode,
+    outlook: Outlook,
+    ending: Ending,
+    /// Fences that are slow stay here while the others adopt the end.
+    calls: FuturesUnordered<BoxFuture<'a, Answer>>,
+    fenced: Vec<(Holder, Fenced)>,
 }
 
 enum Answer {
+    /// By slot.
     Fenced(usize, Option<Position>),
     Adopted(bool),
+}
+
+impl Attempt<'_> {
+    /// Gathers answers for as long as they are worth waiting for, or breaks off at one that `settles_it`.
+    async fn fence(&mut self, slow: &[u8], settles_it: impl Fn(Position) -> bool) -> ControlFlow<()> {
+        let &Supernode { prefix, term, ref slots, .. } = self.supernode;
+        let patience = FENCE_PATIENCE * self.shared.watch.lock().slack.factor().into();
+        let mut awaited: Vec<usize> = (0..SLOTS).filter(|at| self.outlook.disk(slots[*at].owner).is_some()).collect();
+        for &index in &awaited {
+            let holder = slots[index].owner;
+            let fence = call(self.shared, holder, Fence { holder, prefix, term }, patience);
+            self.calls.push(fence.map(move |last| Answer::Fenced(index, last)).boxed());
+        }
+        awaited.retain(|index| !slow.contains(&(*index as u8)));
+
+        let mut grace_ends = None;
+        while self.fenced.len() < self.ending.quorum || !awaited.is_empty() {
+            let answer = if self.fenced.len() < self.ending.quorum {
+                self.calls.next().await
+            } else {
+                timeout_at(*grace_ends.get_or_insert(Instant::now() + GRACE), self.calls.next()).await.ok().flatten()
+            };
+            let Some(Answer::Fenced(index, last)) = answer else { break };
+            awaited.retain(|other| *other != index);
+            let Some(last) = last else { continue };
+            if settles_it(last) {
+                return ControlFlow::Break(());
+            }
+            self.fenced.push((slots[index].owner, Fenced { last, same_mount: self.outlook.serves(&slots[index]) }));
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// Returns whether enough disks then hold the log as far as `end`.
+    async fn adopt(mut self, end: Position) -> bool {
+        let (shared, &Supernode { prefix, term, ref slots, .. }) = (self.shared, self.supernode);
+        let sources = self.sources(end);
+        let adopt = |holder| {
+            let adopt = Adopt { holder, prefix, term, end, sources: sources.clone() };
+            call(shared, holder, adopt, ADOPT_PATIENCE).map(|done| Answer::Adopted(done.is_some())).boxed()
+        };
+        self.calls.extend(self.fenced.iter().map(|(holder, _)| adopt(*holder)));
+        let mut adopted = 0;
+        while !self.ending.is_durable(adopted, self.calls.len()) {
+            match self.calls.next().await {
+                // Too late to have a say in the end, but it can still help to keep it.
+                Some(Answer::Fenced(index, last)) => self.calls.extend(last.map(|_| adopt(slots[index].owner))),
+                Some(Answer::Adopted(done)) => adopted += usize::from(done),
+                None => return false,
+            }
+        }
+        true
+    }
+
+    /// Where the log may be copied from, the likeliest first.
+    fn sources(&self, end: Position) -> Vec<(Holder, String)> {
+        let mut holders: Vec<Holder> = self.supernode.slots.iter().flat_map(Slot::holders).collect();
+        holders.retain(|holder| !self.map.is_forgotten(*holder));
+        holders.sort_by_key(|holder| {
+            let last = self.fenced.iter().find(|(other, _)| other == holder).map(|(_, answer)| answer.last);
+            (last < Some(end), last.is_none(), !self.outlook.is_up(holder.node))
+        });
+        holders.into_iter().filter_map(|holder| Some((holder, self.map.endpoint(holder.node)?.to_string()))).collect()
+    }
 }
 
 async fn call<R: Request>(shared: &Shared, holder: Holder, request: R, patience: Duration) -> Option<R::Reply> {

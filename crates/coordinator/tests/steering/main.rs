@@ -8,18 +8,14 @@ use std::{sync::Arc, time::Duration};
 use gridvault_api::{Order, Ticket};
 use gridvault_block::Epoch;
 use gridvault_coordinator::{RebuildError, rebuild};
-use gridvault_protocol::map::{Map, Slot};
+use gridvault_protocol::map::Map;
 use stage::Stage;
 use tokio::time::sleep;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn slots(map: &Map) -> impl Iterator<Item = &Slot> {
-    map.supernodes.values().flat_map(|supernode| &supernode.slots)
-}
-
 fn owned_by(map: &Map, name: &str) -> usize {
-    slots(map).filter(|slot| map.nodes[&slot.owner.node].card.name == name).count()
+    map.slots().filter(|slot| map.nodes[&slot.owner.node].card.name == name).count()
 }
 
 #[tokio::test(start_paused = true)]
@@ -29,7 +25,7 @@ async fn a_killed_node_is_replaced_at_once_and_has_its_slots_back_soon_after_a_r
         stage.direct("n3", |node| node.dead = true);
         assert!(stage.until(|map| owned_by(map, "n3") == 0).await < SECOND / 2);
         stage.direct("n3", |node| (node.dead, node.mount) = (false, node.mount + 1));
-        let back = |map: &Map| owned_by(map, "n3") == 12 && slots(map).all(|slot| slot.formers.is_empty());
+        let back = |map: &Map| owned_by(map, "n3") == 12 && map.slots().all(|slot| slot.formers.is_empty());
         assert!(stage.until(back).await < 2 * SECOND);
     }
 }
@@ -39,7 +35,7 @@ async fn a_silent_node_is_replaced_within_two_seconds_and_rebuilt_only_much_late
     let stage = Stage::formed(16, &["a"]).await;
     stage.cut("*", "n3");
     assert!(stage.until(|map| owned_by(map, "n3") == 0).await < 3 * SECOND / 2);
-    assert!(stage.until(|map| slots(map).all(|slot| slot.home.is_none())).await > 595 * SECOND);
+    assert!(stage.until(|map| map.slots().all(|slot| slot.home.is_none())).await > 595 * SECOND);
 }
 
 #[tokio::test(start_paused = true)]
@@ -77,9 +73,9 @@ async fn after_a_blackout_the_last_nodes_to_start_keep_their_slots() {
         sleep(SECOND / 4).await;
         stage.direct(&format!("n{number}"), |node| node.dead = false);
     }
-    stage.until(|map| slots(map).all(|slot| slot.mount.is_some_and(|mount| mount.0 == 1))).await;
+    stage.until(|map| map.slots().all(|slot| slot.mount.is_some_and(|mount| mount.0 == 1))).await;
     assert!(stage.map().unwrap().supernodes.values().all(|supernode| supernode.term.0 == 2));
-    assert!(slots(&stage.map().unwrap()).all(|slot| slot.formers.is_empty()));
+    assert!(stage.map().unwrap().slots().all(|slot| slot.formers.is_empty()));
 }
 
 #[tokio::test(start_paused = true)]

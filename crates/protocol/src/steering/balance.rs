@@ -16,9 +16,8 @@ use super::{
 };
 use crate::{
     SLOTS,
-    map::{Holder, Map, NodeId, Slot, Supernode},
+    map::{Holder, Map, Slot, Supernode},
     prefix::Prefix,
-    report::Condition,
 };
 
 /// Between these multiples of the mean load, a disk is left alone.
@@ -71,7 +70,10 @@ pub fn plan(map: &Map, outlook: &Outlook) -> Plan {
     }
     map.supernodes.values().filter(intact).for_each(|supernode| planner.drain_and_spread(supernode));
     planner.level();
-    planner.split(map);
+    planner.split_the_large(map);
+    planner.split_for_more_slots(map);
+    planner.split_the_coarse(map);
+    planner.plan.splits.retain(|prefix| prefix.children().is_some());
     if planner.plan.moves.is_empty() {
         planner.spread_leaders();
     }
@@ -95,19 +97,18 @@ impl Plan {
             }
         }
         let mut arriving = BTreeMap::<Holder, usize>::new();
-        for slot in map.supernodes.values().flat_map(|supernode| &supernode.slots) {
+        for slot in map.slots() {
             *arriving.entry(slot.owner).or_default() += usize::from(!slot.formers.is_empty());
         }
         let mut moves = BTreeMap::<Prefix, Vec<(u8, Holder)>>::new();
         for step in self.moves.iter().filter(|step| !wishes.contains_key(&step.prefix) && trusted(step.to)) {
             let Some(supernode) = whole(&step.prefix) else { continue };
             // A slot that moved with inherited containers would take its sibling's fragments along.
-            let filtered =
-                outlook.chain(supernode).and_then(|chain| chain.contents).is_some_and(|c| c.inherited_bytes == 0);
+            let is_rewritten = outlook.contents(supernode).is_some_and(|contents| contents.inherited_bytes == 0);
             let moving = behind(supernode) + moves.get(&step.prefix).map_or(0, Vec::len);
             let slot = &supernode.slots[usize::from(step.slot)];
             let arriving = arriving.entry(step.to).or_default();
-            if filtered && slot.formers.is_empty() && moving < MOVING_PER_SUPERNODE && *arriving < MOVING_PER_DISK {
+            if is_rewritten && slot.formers.is_empty() && moving < MOVING_PER_SUPERNODE && *arriving < MOVING_PER_DISK {
                 *arriving += 1;
                 moves.entry(step.prefix).or_default().push((step.slot, step.to));
             }
@@ -119,9 +120,9 @@ impl Plan {
 
 /// Whether every block has its 12 fragments and nothing is amiss, so that a voluntary change risks nothing.
 fn is_whole(supernode: &Supernode, outlook: &Outlook) -> bool {
-    let open = outlook.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open);
     let survey = outlook.survey(supernode);
-    open && supernode.slots.iter().all(|slot| outlook.serves(slot) && slot.home.is_none())
+    outlook.is_open(supernode)
+        && supernode.slots.iter().all(|slot| outlook.serves(slot) && slot.home.is_none())
         && survey.is_some_and(|survey| survey.lost_blocks == 0 && !survey.mending && outlook.fragments(survey) == SLOTS)
 }
 
@@ -194,8 +195,7 @@ impl Planner<'_> {
     /// Moves slots from the heaviest disk to the lightest that can have one, until that helps no more.
     fn level(&mut self) {
         let place = |layout: &Layout, holder: Holder| (order(layout.disks[&holder].load_with(0.0)), holder);
-        let live =
-            self.layout.disks.iter().filter(|(holder, disk)| disk.counts && self.outlook.disk(**holder).is_some());
+        let live = self.layout.counted().filter(|(holder, _)| self.outlook.disk(**holder).is_some());
         let mut by_load: BTreeSet<_> = live.map(|(holder, _)| place(&self.layout, *holder)).collect();
         let mean = self.layout.mean_load();
         // A disk that can give nothing away is heavier than all that are left, so it would get nothing either.
@@ -244,9 +244,9 @@ impl Planner<'_> {
         })
     }
 
-    fn split(&mut self, map: &Map) {
+    fn split_the_large(&mut self, map: &Map) {
         for supernode in map.supernodes.values() {
-            let contents = self.outlook.chain(supernode).and_then(|chain| chain.contents).unwrap_or_default();
+            let contents = self.outlook.contents(supernode).unwrap_or_default();
             // One block cannot be divided, however low the threshold is set.
             if contents.blocks > 1
                 && contents.packed_bytes as f64 > threshold(supernode.prefix, map.settings.split_at_bytes)
@@ -254,32 +254,34 @@ impl Planner<'_> {
                 self.plan.splits.insert(supernode.prefix);
             }
         }
+    }
 
-        let counted = || self.layout.disks.iter().filter(|(_, disk)| disk.counts);
-        let enough_for = |places: usize| map.settings.supernodes_for(places);
-        let nodes = counted().map(|(holder, _)| holder.node).collect::<BTreeSet<_>>().len();
+    /// Until every node can have its slots, the widest first.
+    fn split_for_more_slots(&mut self, map: &Map) {
         let mut widest: Vec<_> = map.supernodes.keys().copied().collect();
         widest.sort_by_key(|prefix| prefix.length());
         let shortest = widest.first().map(|prefix| prefix.length());
-        let lacking = enough_for(nodes).saturating_sub(widest.len());
+        let lacking = map.settings.supernodes_for(self.layout.counted_nodes().len()).saturating_sub(widest.len());
         self.plan.splits.extend(widest.into_iter().take(lacking).filter(|prefix| Some(prefix.length()) == shortest));
+    }
 
-        let all_up = counted().all(|(holder, _)| self.outlook.disk(*holder).is_some());
-        if self.plan.splits.is_empty() && all_up && map.supernodes.len() < 2 * enough_for(counted().count()) {
+    /// As a last resort, for disks that no move can relieve because their slots are too wide.
+    fn split_the_coarse(&mut self, map: &Map) {
+        let all_up = self.layout.counted().all(|(holder, _)| self.outlook.disk(*holder).is_some());
+        let too_many = 2 * map.settings.supernodes_for(self.layout.counted().count());
+        if self.plan.splits.is_empty() && all_up && map.supernodes.len() < too_many {
             let mean = self.layout.mean_load();
-            for (holder, disk) in counted().filter(|(_, disk)| disk.load_with(0.0) > TOO_HEAVY * mean) {
+            for (holder, disk) in self.layout.counted().filter(|(_, disk)| disk.load_with(0.0) > TOO_HEAVY * mean) {
                 let seats = self.seats.get(holder).into_iter().flatten();
                 let widest = seats.map(|(prefix, _)| *prefix).min_by_key(|prefix| prefix.length());
                 // If it is over by more than a whole slot, something other than coarseness keeps it so.
                 self.plan.splits.extend(widest.filter(|prefix| disk.load_with(-prefix.share()) < HEAVY * mean));
             }
         }
-        self.plan.splits.retain(|prefix| prefix.children().is_some());
     }
 
     fn spread_leaders(&mut self) {
-        let counted = self.layout.disks.iter().filter(|(_, disk)| disk.counts);
-        let nodes: BTreeSet<NodeId> = counted.map(|(holder, _)| holder.node).collect();
+        let nodes = self.layout.counted_nodes();
         let too_much = LEADS_TOO_MUCH / nodes.len() as f64;
         for supernode in self.supernodes.values() {
             let (from, share) = (supernode.leading_slot().owner.node, supernode.prefix.share());

@@ -12,7 +12,6 @@ use super::{Cause, Layout, Outlook, end_term};
 use crate::{
     map::{Map, Position, Predecessor, Supernode, Term},
     prefix::Prefix,
-    report::Condition,
 };
 
 /// More batches than a term writes in thirty years.
@@ -25,11 +24,10 @@ pub fn closing_position(term: Term, start: Position) -> Position {
 
 /// Whether the term can be expected to close by itself.
 pub fn may_hand_over(outlook: &Outlook, supernode: &Supernode) -> bool {
-    let works = outlook
-        .chain(supernode)
-        .is_some_and(|chain| chain.condition == Condition::Open && chain.laggards.is_empty() && !chain.isolated);
+    let is_untroubled = outlook.chain(supernode).is_some_and(|chain| chain.laggards.is_empty() && !chain.isolated);
+    let works = outlook.is_open(supernode) && is_untroubled;
     let room = closing_position(supernode.term, supernode.start).number < u64::MAX / 2;
-    works && room && supernode.predecessor.is_none() && supernode.slots.iter().all(|slot| outlook.serves(slot))
+    works && room && supernode.predecessor.is_none() && outlook.all_serve(&supernode.slots)
 }
 
 /// Replaces a term that has not ended by its successor.
@@ -43,8 +41,7 @@ pub fn hand_over(map: &mut Map, outlook: &Outlook, layout: &mut Layout, ending: 
 
 /// A term that is open has its start on all 12 disks, and no more need of its predecessor.
 pub fn finish_handovers(map: &mut Map, outlook: &Outlook) {
-    let is_open = |it: &&Supernode| outlook.chain(it).is_some_and(|chain| chain.condition == Condition::Open);
-    let finished = map.supernodes.values().filter(|it| it.predecessor.is_some()).filter(is_open);
+    let finished = map.supernodes.values().filter(|it| it.predecessor.is_some() && outlook.is_open(it));
     change(map, finished.map(|it| it.prefix).collect(), |supernode| supernode.predecessor = None);
 }
 

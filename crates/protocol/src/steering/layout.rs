@@ -21,8 +21,8 @@ pub struct Layout {
     pub(super) disks: BTreeMap<Holder, Disk>,
     /// The share that each node leads.
     pub(super) leading: BTreeMap<NodeId, f64>,
-    /// Each node's host and rack, as places in `quotas`.
-    domains: BTreeMap<NodeId, [usize; 2]>,
+    /// Each node's host and rack, as indexes into `quotas`.
+    places: BTreeMap<NodeId, [usize; 2]>,
     /// How many slots of one supernode each host and each rack should have at most.
     quotas: Vec<usize>,
 }
@@ -54,7 +54,7 @@ impl Disk {
 impl Layout {
     pub fn new(map: &Map, outlook: &Outlook) -> Self {
         let mut layout =
-            Self { disks: BTreeMap::new(), leading: BTreeMap::new(), domains: BTreeMap::new(), quotas: Vec::new() };
+            Self { disks: BTreeMap::new(), leading: BTreeMap::new(), places: BTreeMap::new(), quotas: Vec::new() };
         for (&node, member) in &map.nodes {
             for (&disk, &capacity) in &member.disks {
                 let holder = Holder { node, disk };
@@ -103,7 +103,7 @@ impl Layout {
     /// A strictly even spread would put a new rack's first node into every supernode, so quotas follow capacity.
     fn set_quotas(&mut self, map: &Map) {
         let mut capacities = BTreeMap::<NodeId, f64>::new();
-        for (holder, disk) in self.disks.iter().filter(|(_, disk)| disk.counts) {
+        for (holder, disk) in self.counted() {
             *capacities.entry(holder.node).or_default() += disk.capacity;
         }
         let total = capacities.values().sum::<f64>().max(1.0);
@@ -120,7 +120,7 @@ impl Layout {
             let survivable = groups.values().map(|nodes| bearable(nodes)).sum::<f64>() >= SLOTS as f64;
             for nodes in groups.values() {
                 for &node in nodes {
-                    self.domains.entry(node).or_default()[level] = self.quotas.len();
+                    self.places.entry(node).or_default()[level] = self.quotas.len();
                 }
                 let quota = (fair(nodes) / SPREAD_SLACK).ceil() as usize;
                 self.quotas.push(quota.clamp(1, if survivable { spare } else { SLOTS }));
@@ -128,9 +128,18 @@ impl Layout {
         }
     }
 
+    /// The disks that take part in the balance.
+    pub(super) fn counted(&self) -> impl Iterator<Item = (&Holder, &Disk)> {
+        self.disks.iter().filter(|(_, disk)| disk.counts)
+    }
+
+    pub(super) fn counted_nodes(&self) -> BTreeSet<NodeId> {
+        self.counted().map(|(holder, _)| holder.node).collect()
+    }
+
     /// The load that every disk would have in a perfect balance.
     pub(super) fn mean_load(&self) -> f64 {
-        SLOTS as f64 / self.disks.values().filter(|disk| disk.counts).map(|disk| disk.capacity).sum::<f64>().max(1.0)
+        SLOTS as f64 / self.counted().map(|(_, disk)| disk.capacity).sum::<f64>().max(1.0)
     }
 
     pub(super) fn leads(&self, node: NodeId) -> f64 {
@@ -148,12 +157,12 @@ impl Layout {
 
     pub(super) fn vacancy_beside(&self, nodes: impl Iterator<Item = NodeId>) -> Vacancy {
         let barred: BTreeSet<_> = nodes.collect();
-        Vacancy { neighbours: barred.iter().filter_map(|node| self.domains.get(node).copied()).collect(), barred }
+        Vacancy { neighbours: barred.iter().filter_map(|node| self.places.get(node).copied()).collect(), barred }
     }
 
     /// By how many slots the node's host, and its rack, would be over quota if it filled the vacancy.
     pub(super) fn crowding(&self, vacancy: &Vacancy, node: NodeId) -> [usize; 2] {
-        let Some(own) = self.domains.get(&node) else { return [0; 2] };
+        let Some(own) = self.places.get(&node) else { return [0; 2] };
         [0, 1].map(|level| {
             let others = vacancy.neighbours.iter().filter(|other| other[level] == own[level]).count();
             (others + 1).saturating_sub(self.quotas[own[level]])
@@ -162,10 +171,10 @@ impl Layout {
 
     /// Whether any host or rack has more of the supernode's slots than its quota.
     pub(super) fn is_crowded(&self, supernode: &Supernode) -> bool {
-        let domains = supernode.slots.iter().filter_map(|slot| self.domains.get(&slot.owner.node));
-        let mut domains: Vec<usize> = domains.flatten().copied().collect();
-        domains.sort_unstable();
-        domains.chunk_by(usize::eq).any(|same| same.len() > self.quotas[same[0]])
+        let places = supernode.slots.iter().filter_map(|slot| self.places.get(&slot.owner.node));
+        let mut places: Vec<usize> = places.flatten().copied().collect();
+        places.sort_unstable();
+        places.chunk_by(usize::eq).any(|same| same.len() > self.quotas[same[0]])
     }
 
     pub(super) fn is_draining(&self, holder: Holder) -> bool {

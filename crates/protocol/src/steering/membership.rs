@@ -1,17 +1,11 @@
-//! How a grid is formed, and how nodes and disks join and leave it. A node is known by its name.
+//! How nodes and disks join and leave a grid. A node is known by its name.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridvault_block::{Epoch, ReceiptKey};
-
-use super::{Layout, Outlook, layout::order, preview::settle_at_once};
+use super::Outlook;
 use crate::{
-    QUORUM, SLOTS,
-    map::{
-        Collection, DiskId, GridId, Holder, Map, Member, NodeId, Position, Scrub, Settings, Slot, Standing, Supernode,
-        Term,
-    },
-    prefix::Prefix,
+    SLOTS,
+    map::{DiskId, Holder, Map, Member, NodeId, Slot, Standing},
     report::NodeReport,
 };
 
@@ -35,61 +29,6 @@ pub enum Refusal {
     TooFewLeft(String),
     #[error("at most {0} nodes can be previewed")]
     TooManyAdded(u32),
-}
-
-/// The first map of a grid, or `None` if fewer than 12 of `nodes` have a disk.
-pub fn form(
-    grid: GridId,
-    receipt_key: ReceiptKey,
-    settings: Settings,
-    now_ms: u64,
-    nodes: &[NodeReport],
-) -> Option<Map> {
-    let mut map = Map {
-        grid,
-        version: 1,
-        stamp: 0,
-        receipt_key,
-        settings,
-        nodes: Default::default(),
-        supernodes: Default::default(),
-        collection: Collection { epoch: Epoch::FIRST, opened_ms: now_ms, ..Collection::default() },
-        scrub: Scrub { started_ms: now_ms, ..Scrub::default() },
-        loss_suspected: false,
-        access: Default::default(),
-    };
-    let admitted = nodes.iter().filter_map(|report| Some((admit(&mut map, report, |_| true).ok()?, report)));
-    let reports: Vec<_> = admitted.collect();
-    let outlook = Outlook::new(&map, reports.iter().map(|(node, report)| (node, *report)));
-
-    let mut layout = Layout::new(&map, &outlook);
-    let mut surplus = BTreeMap::<Holder, i32>::new();
-    let mut prefixes = vec![Prefix::ALL];
-    while prefixes.len() < map.settings.supernodes_for(map.nodes.len()) {
-        prefixes = prefixes.into_iter().filter_map(Prefix::children).flatten().collect();
-    }
-    for prefix in prefixes {
-        let mut owners: Vec<Holder> = Vec::new();
-        while owners.len() < SLOTS {
-            let vacancy = layout.vacancy_beside(owners.iter().map(|owner| owner.node));
-            owners.push(layout.choose(&vacancy, prefix, |_, disk| disk.counts.then_some(()))?);
-        }
-        // Restores read the first nine slots, so every disk should have its share of those.
-        owners.sort_by_key(|owner| surplus.get(owner).copied().unwrap_or(0));
-        for (index, owner) in owners.iter().enumerate() {
-            *surplus.entry(*owner).or_default() += if index < QUORUM { SLOTS as i32 } else { 0 } - QUORUM as i32;
-        }
-        let leader = (0..SLOTS).min_by_key(|index| order(layout.leads(owners[*index].node)))? as u8;
-        let slot = |owner| Slot { owner, mount: outlook.mount(owner), formers: Vec::new(), home: None };
-        let slots = std::array::from_fn(|index| slot(owners[index]));
-        let supernode =
-            Supernode { predecessor: None, prefix, term: Term(1), start: Position::default(), leader, slots };
-        layout.add(&supernode, &outlook);
-        map.supernodes.insert(prefix, supernode);
-    }
-    // While there is no data, the balancer's plan costs nothing.
-    settle_at_once(&mut map, &outlook);
-    Some(map)
 }
 
 /// Takes in a node that has registered: a new one, or a known one at a new address.
@@ -135,7 +74,7 @@ pub fn refresh<'a>(map: &mut Map, reports: impl IntoIterator<Item = (&'a NodeId,
         }
     }
     if !missing.is_empty() {
-        for holder in map.supernodes.values().flat_map(|supernode| &supernode.slots).flat_map(Slot::holders) {
+        for holder in map.slots().flat_map(Slot::holders) {
             missing.remove(&holder);
         }
     }

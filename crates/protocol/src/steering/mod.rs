@@ -5,6 +5,7 @@
 
 mod balance;
 mod ending;
+mod formation;
 mod handover;
 mod layout;
 mod loss;
@@ -17,10 +18,11 @@ mod tests;
 
 pub use balance::{Move, Plan, plan};
 pub use ending::{Ending, Fenced};
+pub use formation::form;
 pub use handover::{closing_position, finish_handovers, hand_over, may_hand_over, rescue_handover};
 pub use layout::Layout;
 pub use loss::Losses;
-pub use membership::{Refusal, admit, drain, forget, form, refresh};
+pub use membership::{Refusal, admit, drain, forget, refresh};
 pub use outlook::Outlook;
 pub use preview::preview;
 pub use succession::{Cause, Wish, end_term, release_formers, successor};

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::{
     map::{Holder, Map, Mount, NodeId, Slot, Supernode},
     prefix::Prefix,
-    report::{ChainReport, DiskReport, NodeReport, Spread, Survey},
+    report::{ChainReport, Condition, Contents, DiskReport, NodeReport, Spread, Survey},
 };
 
 #[derive(Clone, Debug, Default)]
@@ -61,6 +61,10 @@ impl Outlook {
         slot.mount.is_some() && self.mount(slot.owner) == slot.mount
     }
 
+    pub fn all_serve(&self, slots: &[Slot]) -> bool {
+        slots.iter().all(|slot| self.serves(slot))
+    }
+
     /// Whether there is no point in waiting for this disk: it is forgotten, or its node is up without it.
     pub fn is_gone(&self, map: &Map, holder: Holder) -> bool {
         map.is_forgotten(holder) || (self.is_up(holder.node) && self.disk(holder).is_none())
@@ -69,6 +73,14 @@ impl Outlook {
     /// What the leader says of the present term.
     pub fn chain(&self, supernode: &Supernode) -> Option<&ChainReport> {
         self.chains.get(&supernode.prefix).filter(|chain| chain.term == supernode.term)
+    }
+
+    pub fn is_open(&self, supernode: &Supernode) -> bool {
+        self.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open)
+    }
+
+    pub fn contents(&self, supernode: &Supernode) -> Option<Contents> {
+        self.chain(supernode)?.contents
     }
 
     pub fn survey(&self, supernode: &Supernode) -> Option<&Survey> {

@@ -1,6 +1,6 @@
 //! Where the balancer would take a grid, without moving a byte.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_api::{Planned, Preview};
 
@@ -26,17 +26,7 @@ pub fn preview(
     }
     let now = Outlook::new(map, reports);
     let (mut after, mut all) = (map.clone(), reports.clone());
-    let one_host =
-        reports.values().all(|report| reports.values().take(1).all(|first| first.card.host == report.card.host));
-    for (number, model) in (0..add).zip(reports.values().cycle()) {
-        let name = format!("new node {number}");
-        let host = if one_host { model.card.host.clone() } else { name.clone() };
-        let disks = model.disks.iter().map(|disk| {
-            let id = DiskId(xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), disk.id.0));
-            DiskReport { id, used_bytes: 0, full: false, failed: false, ..*disk }
-        });
-        let (disks, card) = (disks.collect(), Card { name: name.clone(), host, ..model.card.clone() });
-        let report = NodeReport { card, disks, leading: Vec::new(), ..model.clone() };
+    for report in imagine(reports, add) {
         all.insert(admit(&mut after, &report, |_| false)?, report);
     }
     for name in drained {
@@ -48,7 +38,7 @@ pub fn preview(
     let mut planned = Planned { splits: (after.supernodes.len() - map.supernodes.len()) as u32, ..Planned::default() };
     let mut used = BTreeMap::<Holder, f64>::new();
     for parent in map.supernodes.values() {
-        let packed = now.chain(parent).and_then(|chain| chain.contents).map_or(0, |contents| contents.packed_bytes);
+        let packed = now.contents(parent).map_or(0, |contents| contents.packed_bytes);
         for heir in after.heirs(parent.prefix) {
             let bytes = packed as f64 / QUORUM as f64 * heir.prefix.share() / parent.prefix.share();
             for (old, new) in parent.slots.iter().zip(&heir.slots) {
@@ -63,9 +53,23 @@ pub fn preview(
     let disks = Layout::new(&after, &outlook).disks;
     let fullest =
         used.iter().filter_map(|(holder, bytes)| Some(bytes / disks.get(holder)?.capacity)).fold(0.0, f64::max);
-    let slots = after.supernodes.values().flat_map(|supernode| &supernode.slots);
-    let stranded = slots.filter(|slot| disks.get(&slot.owner).is_some_and(|disk| disk.draining));
+    let stranded = after.slots().filter(|slot| disks.get(&slot.owner).is_some_and(|disk| disk.draining));
     Ok(Preview { planned, fullest_percent: (100.0 * fullest).ceil() as u32, stranded_slots: stranded.count() as u32 })
+}
+
+/// So many empty nodes, each modelled on one that is up.
+fn imagine(reports: &BTreeMap<NodeId, NodeReport>, count: u32) -> impl Iterator<Item = NodeReport> {
+    let one_host = reports.values().map(|report| &report.card.host).collect::<BTreeSet<_>>().len() == 1;
+    (0..count).zip(reports.values().cycle()).map(move |(number, model)| {
+        let name = format!("new node {number}");
+        let host = if one_host { model.card.host.clone() } else { name.clone() };
+        let disks = model.disks.iter().map(|disk| {
+            let id = DiskId(xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), disk.id.0));
+            DiskReport { id, used_bytes: 0, full: false, failed: false, ..*disk }
+        });
+        let (disks, card) = (disks.collect(), Card { name: name.clone(), host, ..model.card.clone() });
+        NodeReport { card, disks, leading: Vec::new(), ..model.clone() }
+    })
 }
 
 /// Carries out the balancer's plans on the map alone, as if there were no data.

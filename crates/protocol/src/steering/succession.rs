@@ -40,7 +40,7 @@ pub fn successor(map: &Map, outlook: &Outlook, layout: &Layout, supernode: &Supe
     (0..SLOTS).for_each(|index| draft.hand_back(index));
     (0..SLOTS).for_each(|index| draft.replace_if_down(index));
     (0..SLOTS).for_each(|index| draft.replace_if_slow_or_full(index));
-    if draft.next == *supernode && supernode.slots.iter().all(|slot| outlook.serves(slot)) {
+    if draft.next == *supernode && outlook.all_serve(&supernode.slots) {
         draft.grant_wish();
     }
     for slot in &mut draft.next.slots {
@@ -134,7 +134,7 @@ impl Draft<'_> {
     /// A draining node that holds nothing is given nothing: its operator may have been told that it can go.
     fn usable(&self, holder: Holder) -> Option<&DiskReport> {
         let draining = self.layout.is_draining(holder);
-        let mut holders = self.map.supernodes.values().flat_map(|supernode| &supernode.slots).flat_map(Slot::holders);
+        let mut holders = self.map.slots().flat_map(Slot::holders);
         self.outlook.disk(holder).filter(|_| !draining || holders.any(|other| other.node == holder.node))
     }
 
@@ -227,8 +227,7 @@ impl Draft<'_> {
     /// Whether any split or move is under way.
     fn is_rebalancing(&self) -> bool {
         self.map.supernodes.values().any(|supernode| {
-            let contents = self.outlook.chain(supernode).and_then(|chain| chain.contents);
-            contents.is_some_and(|contents| contents.inherited_bytes > 0)
+            self.outlook.contents(supernode).is_some_and(|contents| contents.inherited_bytes > 0)
                 || supernode.predecessor.is_some()
                 || supernode.slots.iter().any(|slot| slot.home.is_none() && !slot.formers.is_empty())
         })

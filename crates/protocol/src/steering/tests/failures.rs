@@ -4,7 +4,7 @@ use super::*;
 use crate::map::{GENERATION, Term};
 
 fn owners(map: &Map) -> Vec<Holder> {
-    map.supernodes.values().flat_map(|supernode| &supernode.slots).map(|slot| slot.owner).collect()
+    map.slots().map(|slot| slot.owner).collect()
 }
 
 /// The owners of the first supernode's slots, but for its leader.

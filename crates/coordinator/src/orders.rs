@@ -1,0 +1,93 @@
+//! What operators order. An order is a change of the map, and is answered once that is committed.
+
+use std::{sync::Arc, time::Duration};
+
+use gridvault_api::{Error, Order, Ticket};
+use gridvault_protocol::{
+    map::Map,
+    steering::{self, Refusal},
+};
+use gridvault_wire::control::Submit;
+use tokio::{sync::oneshot, time::Instant};
+
+use crate::{schedule::Schedule, shared::Shared, watch::Watch};
+
+const MAX_WAITING: usize = 1024;
+/// Longer than it takes to find a node down, since the order may come right after it was stopped.
+const FORGET_WAITS: Duration = Duration::from_millis(1500);
+
+pub type Answer = Result<Ticket, Error>;
+/// Dropping it tells the gateway to try again.
+pub type Reply = oneshot::Sender<Answer>;
+
+/// Those that wait for the next draft.
+#[derive(Default)]
+pub struct Orders(Vec<(Instant, Submit, Reply)>);
+
+impl Orders {
+    pub fn push(&mut self, order: Submit, reply: Reply) {
+        if self.0.len() < MAX_WAITING {
+            self.0.push((Instant::now(), order, reply));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Puts them into the draft, and returns the answers to give once it is committed.
+    pub fn draft(&mut self, map: &mut Map, watch: &Watch, now_ms: u64) -> Vec<(Reply, Answer)> {
+        let mut answers = Vec::new();
+        for (at, submitted, reply) in std::mem::take(&mut self.0) {
+            match obey(map, watch, now_ms, &submitted.order) {
+                Ok(ticket) => {
+                    if let Some(deed) = submitted.deed {
+                        Arc::make_mut(&mut map.access).note(*deed);
+                    }
+                    answers.push((reply, Ok(ticket)));
+                }
+                Err(Refusal::StillUp(_)) if at.elapsed() < FORGET_WAITS => self.0.push((at, submitted, reply)),
+                Err(refusal) => answers.push((reply, Err(invalid(refusal)))),
+            }
+        }
+        answers
+    }
+}
+
+/// Answers beside the loop. In a large grid this takes seconds, which failover cannot wait.
+pub fn preview(shared: &Shared, add: u32, drain: Vec<String>, reply: Reply) {
+    let (map, reports) = (shared.map(), shared.watch.lock().reports.clone());
+    shared.coordinator.platform.host.compute_boxed(Box::new(move || {
+        _ = reply.send(steering::preview(&map, &reports, add, &drain).map(Ticket::Previewed).map_err(invalid));
+    }));
+}
+
+fn obey(map: &mut Map, watch: &Watch, now_ms: u64, order: &Order) -> Result<Ticket, Refusal> {
+    tracing::debug!(?order, "an order has come");
+    Ok(match order {
+        Order::Collect { audit } => Schedule::order_collection(map, *audit),
+        Order::Scrub => Schedule::order_scrub(map, now_ms),
+        Order::Drain { node } => {
+            steering::drain(map, node)?;
+            Ticket::Drained { node: node.clone() }
+        }
+        Order::Forget { node } => {
+            steering::forget(map, &watch.outlook(map), node)?;
+            Ticket::Done
+        }
+        Order::RevokeToken { serial, .. } => {
+            Arc::make_mut(&mut map.access).revoked.extend(*serial);
+            Ticket::Done
+        }
+        // These never come this far.
+        Order::Preview { .. } | Order::CreateToken(_) | Order::ListTokens | Order::ReadLog { .. } => Ticket::Done,
+        Order::SetBudget { bytes_per_second } => {
+            map.settings.budget_bytes_per_second = *bytes_per_second;
+            Ticket::Done
+        }
+    })
+}
+
+fn invalid(refusal: Refusal) -> Error {
+    Error::Invalid(refusal.to_string())
+}

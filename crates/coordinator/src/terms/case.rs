@@ -1,0 +1,208 @@
+//! What the coordinator knows of one term, and whether it is time to end it.
+
+use std::time::Duration;
+
+use gridvault_protocol::{
+    QUORUM, SLOTS,
+    map::{Holder, Map, Position, Slot, Supernode, Term},
+    prefix::Prefix,
+    report::Condition,
+    steering::{self, Cause, Ending, Layout, Outlook, Wish},
+};
+use tokio::time::Instant;
+
+use super::stall::Stall;
+use crate::watch::Watch;
+
+/// After an outage, the first 9 peers to return wait this long for the others before taking stand-ins.
+const GATHERING: Duration = Duration::from_secs(3);
+/// A term that ended in a complaint gives the next this long, doubled for each such term before it.
+const COMPLAINT_BACKOFF: Duration = Duration::from_millis(250);
+const RETRY_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_DOUBLINGS: u32 = 6;
+/// A term that is open without complaint at this age clears the record.
+const PROVEN_AFTER: Duration = Duration::from_secs(3);
+/// A leader that has not taken up its term, or has peers that it cannot reach or replace, is changed after this.
+const LEADER_PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Case {
+    pub term: Term,
+    pub began: Instant,
+    pub stage: Stage,
+    /// These two say why it is ending, once it is.
+    pub cause: Cause,
+    pub complaint: bool,
+    /// How many terms in a row before it ended in a complaint.
+    streak: u32,
+    failed_attempts: u32,
+    gathering_until: Option<Instant>,
+    troubled_since: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    Running,
+    Ending,
+    /// Some peers may be fenced, so it has to end even if the cause has passed.
+    RetryAt(Instant),
+    Ended(Position),
+    /// It works, and is to be given its successor without being fenced.
+    HandOver,
+    /// Its predecessor did not close by itself, and has been ended here.
+    Rescued((Prefix, Term), Position),
+}
+
+/// The grid as one look at it has found it.
+pub struct Scene<'a> {
+    pub map: &'a Map,
+    pub outlook: &'a Outlook,
+    pub layout: Layout,
+    pub watch: &'a Watch,
+    pub stall: Stall,
+}
+
+/// A term that should end now.
+pub struct Due {
+    pub supernode: Supernode,
+    pub cause: Cause,
+    /// It is broken, or somebody is blamed.
+    pub complaint: bool,
+    /// These two are to be put on probation.
+    pub offenders: Vec<Holder>,
+    pub stragglers: Vec<Holder>,
+    pub hand_over: bool,
+}
+
+impl Case {
+    pub fn new(term: Term, streak: u32) -> Self {
+        Self {
+            term,
+            began: Instant::now(),
+            streak,
+            stage: Stage::Running,
+            cause: Cause::default(),
+            complaint: false,
+            failed_attempts: 0,
+            gathering_until: None,
+            troubled_since: None,
+        }
+    }
+
+    /// Whether the supernode is between two terms, and has not been for long.
+    pub fn is_changing(&self, outlook: &Outlook, supernode: &Supernode) -> bool {
+        let is_young = self.term != supernode.term || self.began.elapsed() < PROVEN_AFTER;
+        matches!(self.stage, Stage::Ending | Stage::HandOver) || (is_young && !outlook.is_open(supernode))
+    }
+
+    /// `wish` is granted only if there is no other reason.
+    pub fn due(&mut self, scene: &Scene, supernode: &Supernode, wish: Option<Wish>) -> Option<Due> {
+        self.follow(supernode);
+        if !self.may_end(scene, supernode) {
+            return None;
+        }
+        let Scene { map, outlook, layout, stall, .. } = scene;
+        let (mut cause, broken) = self.complaints(scene, supernode);
+        let cannot_close = supernode.predecessor.as_ref().is_some_and(|before| !outlook.all_serve(&before.slots));
+        let broken = broken || cannot_close;
+        let next = steering::successor(map, outlook, layout, supernode, &cause);
+        let pairs = || supernode.slots.iter().zip(&next.slots);
+        // A dead owner with no stand-in is no reason: the term is as good as a new read-only one.
+        let changed = next.leader != supernode.leader
+            || pairs().any(|(old, new)| old.owner != new.owner || (new.mount.is_some() && new.mount != old.mount));
+        if !changed && !broken && self.stage == Stage::Running {
+            cause.wish = Some(wish?);
+        }
+        let replaced = pairs().zip(0..).filter(|((old, new), index)| {
+            let full = outlook.disk(old.owner).is_some_and(|disk| disk.full);
+            old.owner != new.owner && (full || cause.slow.contains(index))
+        });
+        let (stragglers, mut offenders): (_, Vec<_>) =
+            replaced.map(|((old, _), _)| old.owner).partition(|holder| stall.stragglers.contains(holder));
+        offenders.extend(cause.depose.then_some(supernode.leading_slot().owner));
+        let complaint = broken || cause.depose || !cause.slow.is_empty();
+        let hand_over = !complaint && self.stage == Stage::Running && steering::may_hand_over(outlook, supernode);
+        Some(Due { supernode: supernode.clone(), cause, complaint, offenders, stragglers, hand_over })
+    }
+
+    pub fn attempted(&mut self, supernode: &Supernode, end: Option<Position>) {
+        self.failed_attempts += u32::from(end.is_none());
+        self.stage = match (end, &supernode.predecessor) {
+            (None, _) => Stage::RetryAt(Instant::now() + backoff(RETRY_BACKOFF, self.failed_attempts)),
+            (Some(end), None) => Stage::Ended(end),
+            (Some(end), Some(before)) => Stage::Rescued((before.prefix, before.term), end),
+        };
+    }
+
+    /// Catches up with the map.
+    fn follow(&mut self, supernode: &Supernode) {
+        if self.term != supernode.term {
+            *self = Self::new(supernode.term, self.streak + u32::from(self.complaint));
+        }
+        // The rescue is recorded, or a rebuilt map has brought back a predecessor, which must end first.
+        if let (Stage::Rescued(..), None) | (Stage::Ended(_), Some(_)) = (self.stage, &supernode.predecessor) {
+            self.stage = Stage::Running;
+        }
+    }
+
+    fn is_gathering(&self) -> bool {
+        self.gathering_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    /// Whether enough of its disks are there, none is worth waiting for, and no attempt is under way.
+    fn may_end(&mut self, Scene { map, outlook, watch, .. }: &Scene, supernode: &Supernode) -> bool {
+        let ending = Ending::of(map, supernode);
+        let up = || supernode.slots.iter().filter(|slot| outlook.disk(slot.owner).is_some());
+        let restarted = up().filter(|slot| !outlook.serves(slot)).count() > SLOTS - QUORUM;
+        if !ending.is_possible_with(up().count()) || (restarted && self.gathering_until.is_none()) {
+            self.gathering_until = Some(Instant::now() + GATHERING);
+        }
+        let mut members = supernode.slots.iter().filter(|slot| slot.mount.is_some() && !map.is_forgotten(slot.owner));
+        let awaited = self.is_gathering() && members.any(|slot| !outlook.is_up(slot.owner.node));
+        let idle = match self.stage {
+            Stage::Running => true,
+            Stage::RetryAt(at) => Instant::now() >= at,
+            Stage::Ending | Stage::Ended(_) | Stage::HandOver | Stage::Rescued(..) => false,
+        };
+        idle && !awaited && ending.is_possible_with(up().filter(|slot| watch.is_prompt(slot.owner.node)).count())
+    }
+
+    /// What the leader has against its term, as far as it is time to listen, and whether the term is broken.
+    fn complaints(&mut self, Scene { outlook, stall, .. }: &Scene, supernode: &Supernode) -> (Cause, bool) {
+        if self.stage != Stage::Running {
+            return (self.cause.clone(), self.complaint);
+        }
+        let chain = outlook.chain(supernode);
+        let lags = |index: &u8| chain.is_some_and(|chain| chain.laggards.contains(index));
+        // Or each supernode would find that out for itself, with its next batch, and a backup would wait for each in turn.
+        let is_cut_off = |slot: &Slot| outlook.cut_off.contains(&slot.owner.node);
+        let serving = (0..).zip(&supernode.slots).filter(|(_, slot)| outlook.serves(slot));
+        let slow: Vec<u8> = serving.filter(|(index, slot)| lags(index) || is_cut_off(slot)).map(|it| it.0).collect();
+        // A leader that no gateway reaches has no batch to write, and so may never notice.
+        let isolated = chain.is_some_and(|chain| chain.isolated || is_cut_off(supernode.leading_slot()));
+        let condition = chain.map(|chain| chain.condition);
+
+        // What a leader says just after an outage is about the outage.
+        let troubled = (chain.is_none() || isolated || !slow.is_empty()) && !self.is_gathering();
+        self.troubled_since = troubled.then(|| self.troubled_since.unwrap_or_else(Instant::now));
+        if !troubled && condition == Some(Condition::Open) && self.began.elapsed() > PROVEN_AFTER {
+            self.streak = 0;
+        }
+        if self.began.elapsed() < backoff(COMPLAINT_BACKOFF, self.streak) {
+            return (Cause::default(), false);
+        }
+        let broken = condition == Some(Condition::Broken);
+        let Some(since) = self.troubled_since.filter(|since| since.elapsed() >= stall.patience) else {
+            // A straggler gets a stand-in if there is one. The term works, so it is never held against the leader.
+            let slow = (0..).zip(&supernode.slots).filter(|(_, slot)| stall.stragglers.contains(&slot.owner));
+            // If its terms keep breaking, the fault may be the leader's.
+            let depose = broken && self.streak >= 2;
+            return (Cause { slow: slow.map(|(index, _)| index).collect(), depose, wish: None }, broken);
+        };
+        let slow = if isolated { vec![supernode.leader] } else { slow };
+        (Cause { slow, depose: isolated || since.elapsed() > stall.patience + LEADER_PATIENCE, wish: None }, broken)
+    }
+}
+
+fn backoff(unit: Duration, times: u32) -> Duration {
+    unit * ((1 << times.min(MAX_DOUBLINGS)) - 1)
+}
