@@ -21,6 +21,8 @@ pub struct Walk<'a> {
     client: &'a Client,
     request: ListRequest,
     delimiter: &'a str,
+    /// What follows the last of these in a key is no part of its name, and is not searched for the delimiter.
+    name_end: Option<char>,
     /// A root that this refuses is passed over, and does not bring its folder into being either.
     shows: &'a (dyn Fn(&Root) -> bool + Sync),
     page: VecDeque<Root>,
@@ -37,12 +39,26 @@ impl<'a> Walk<'a> {
         // No key has such a beginning.
         let more = prefix.len() <= MAX_KEY_BYTES && !prefix.contains('\0');
         let request = ListRequest { prefix, limit: wanted.clamp(1, MAX_LISTED) as u32, ..ListRequest::default() };
-        Self { client, request, delimiter, shows: &|_| true, page: VecDeque::new(), more, folder: None, yielded: 0 }
+        Self {
+            client,
+            request,
+            delimiter,
+            name_end: None,
+            shows: &|_| true,
+            page: VecDeque::new(),
+            more,
+            folder: None,
+            yielded: 0,
+        }
     }
 
     pub fn all_versions(mut self) -> Self {
         self.request.all_versions = true;
         self
+    }
+
+    pub fn names_ending_at(self, end: char) -> Self {
+        Self { name_end: Some(end), ..self }
     }
 
     pub fn showing(self, shows: &'a (dyn Fn(&Root) -> bool + Sync)) -> Self {
@@ -100,7 +116,8 @@ impl<'a> Walk<'a> {
     }
 
     fn folder_of<'k>(&self, key: &'k str) -> Option<&'k str> {
-        let rest = key.strip_prefix(&self.request.prefix).filter(|_| !self.delimiter.is_empty())?;
+        let name = self.name_end.and_then(|end| key.rsplit_once(end)).map_or(key, |(name, _)| name);
+        let rest = name.strip_prefix(&self.request.prefix).filter(|_| !self.delimiter.is_empty())?;
         Some(&key[..self.request.prefix.len() + rest.find(self.delimiter)? + self.delimiter.len()])
     }
 }

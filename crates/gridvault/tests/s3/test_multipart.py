@@ -85,6 +85,8 @@ class Multipart(Case):
         listed = [(it["Key"], it["UploadId"]) for page in self.pages("list_multipart_uploads", 1) for it in page["Uploads"]]
         self.assertEqual(listed, uploads)
         self.assertEqual(self.call("list_multipart_uploads", Delimiter="/")["CommonPrefixes"], [{"Prefix": "a/"}])
+        # Every upload's id has one, and no name does.
+        self.assertEqual(len(self.call("list_multipart_uploads", Delimiter="0").get("Uploads", [])), 4)
         key, upload = uploads[0]
         self.send(key, upload, 1, b"data")
         self.call("abort_multipart_upload", key, UploadId=upload)

@@ -27,7 +27,8 @@ pub async fn uploads(caller: &Caller, input: ListMultipartUploadsInput) -> S3Res
         let name = UploadName::of_record(&record.key);
         name.is_some_and(|name| caller.may(Role::Read, name.object.as_str()).is_ok())
     };
-    let mut walk = query.walk(&caller.clerk, UPLOADS).showing(&is_shown).after(&after, Version::default());
+    let walk = query.walk(&caller.clerk, UPLOADS).names_ending_at(BEFORE_ID).showing(&is_shown);
+    let mut walk = walk.after(&after, Version::default());
     let (mut uploads, mut folders, mut last, mut next) = (Vec::new(), Vec::new(), None, None);
     while let Some(entry) = walk.next().await? {
         if uploads.len() + folders.len() == query.most {
