@@ -82,3 +82,4 @@ added it. [docs/](../docs) tells of the code as it is.
 - [The fault test](2027-01-04-the-fault-test.md)
 - [The hour, judged](2027-01-04-the-judged-hour.md)
 - [One vocabulary, and documents that are checked](2027-01-04-one-vocabulary.md)
+- [Reading the leader, the peer and the state as a newcomer](2027-01-04-reading-it-as-a-newcomer.md)

@@ -130,7 +130,7 @@ fn main() {
     assert!(loaded == state);
     let [child, _] = prefix.children().expect("it is short");
     let holder = Holder { node: NodeId(0), disk: DiskId(0) };
-    let open = Record::Open { prefix: child, peers: Box::new([holder; _]), previous_acknowledged: true };
+    let open = Record::BeginTerm { prefix: child, peers: Box::new([holder; _]), previous_acknowledged: true };
     time("counting a child's blocks on 16 threads", blocks, || {
         let index = &state.index;
         std::thread::scope(|scope| {

@@ -12,6 +12,7 @@ pub mod map;
 pub mod prefix;
 pub mod region;
 pub mod regroup;
+pub mod release;
 pub mod report;
 pub mod round;
 mod rows;

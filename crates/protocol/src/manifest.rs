@@ -88,7 +88,7 @@ pub struct Manifest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     /// The whole of a term's first batch. A longer prefix than before makes this the chain of a child of a split.
-    Open {
+    BeginTerm {
         prefix: Prefix,
         peers: Box<[Holder; SLOTS]>,
         /// The leader saw the batch before acknowledged. Otherwise that batch's blocks are damaged (R6).
@@ -107,7 +107,7 @@ pub enum Record {
         oldest_receipt: Option<Epoch>,
     },
     /// The next block starts a new container.
-    Close,
+    CloseContainer,
     Root {
         request: Box<RootRequest>,
         stamp: Stamp,

@@ -104,8 +104,11 @@ impl Round {
         let tallies = if phase == Phase::Audit { &mut self.recount } else { &mut self.tallies };
         if is_first {
             (self.epoch, sent.changes) = (state.epoch(), from_roots(state, phase));
-            // Blocks touched two epochs ago were kept by that touch alone, unless something has come to point at them.
-            let touched = state.index.touched(if phase == Phase::Down { 2 } else { 1 });
+            let touched = match phase {
+                Phase::Up | Phase::Audit => state.index.touched(|touched| touched.last),
+                // These were kept by that touch alone, unless something has come to point at them.
+                Phase::Down => state.index.touched(|touched| touched.before_last),
+            };
             tallies.pass(state, phase, touched.map(|(address, entry)| (address, Some(entry), 0)), &mut sent.parents)?;
         }
         let received = sum(received).into_iter().map(|(address, change)| (address, None, change));
@@ -181,7 +184,7 @@ impl Visited {
             frozen_counted: counted,
             frozen_condemned: condemned.is_some(),
             leaf: entry.shape.is_leaf(),
-            touched: entry.touched[1],
+            touched: entry.touched.last,
         }
     }
 

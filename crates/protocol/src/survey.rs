@@ -88,9 +88,9 @@ impl Holdings {
     }
 }
 
-/// How an owner stands with one container.
+/// What an owner has of one container.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum Possession {
     Lacks,
     /// It has a file, which must be verified before it counts.
     Unproven,
@@ -104,7 +104,7 @@ pub struct Finding {
     pub id: ContainerId,
     pub container: Container,
     pub sound_blocks: u32,
-    pub owners: [Standing; SLOTS],
+    pub owners: [Possession; SLOTS],
     pub spread: Spread,
 }
 
@@ -134,21 +134,21 @@ pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS
         let sampled = newer_bytes < SAMPLE_BYTES;
         newer_bytes += u64::from(container.length).max(u64::from(container.blocks) * MIN_FRAGMENT_COST);
         let mut finding =
-            Finding { id, container, sound_blocks, owners: [Standing::Lacks; SLOTS], spread: [None; SLOTS] };
+            Finding { id, container, sound_blocks, owners: [Possession::Lacks; SLOTS], spread: [None; SLOTS] };
         for (slot, holdings) in holdings.iter().enumerate() {
             let former = holdings.formers.iter().find(|(_, inventory)| inventory.whole(id, &container).is_some());
             let former_may_have_it = former.is_some() || holdings.formers.len() < supernode.slots[slot].formers.len();
             finding.owners[slot] = match holdings.owner.as_ref().map(|owner| owner.whole(id, &container)) {
                 // It has acknowledged all of this term's containers, whatever it last said.
-                Some(None) if holdings.silent && id.term == supernode.term => Standing::Holds(None),
-                None | Some(None) => Standing::Lacks,
+                Some(None) if holdings.silent && id.term == supernode.term => Possession::Holds(None),
+                None | Some(None) => Possession::Lacks,
                 // R11: a former is released only for a copy that has been verified.
                 Some(Some(Held { checked: None, .. })) if sampled || holdings.distrusted || former_may_have_it => {
-                    Standing::Unproven
+                    Possession::Unproven
                 }
-                Some(Some(held)) => Standing::Holds(held.checked),
+                Some(Some(held)) => Possession::Holds(held.checked),
             };
-            let owner = holdings.owner.as_ref().filter(|_| finding.owners[slot] != Standing::Lacks);
+            let owner = holdings.owner.as_ref().filter(|_| finding.owners[slot] != Possession::Lacks);
             let owner = owner.map(|inventory| (supernode.slots[slot].owner, inventory.mount));
             finding.spread[slot] = owner.or(former.map(|(holder, inventory)| (*holder, inventory.mount)));
         }
@@ -166,10 +166,10 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
 
     let caught_up = std::array::from_fn(|slot| {
         joined(slot).is_some_and(|owner| owner.log_checked.is_some())
-            && findings.iter().all(|finding| matches!(finding.owners[slot], Standing::Holds(_)))
+            && findings.iter().all(|finding| matches!(finding.owners[slot], Possession::Holds(_)))
     });
     let pending = |finding: &Finding| {
-        let lacking = finding.owners.iter().filter(|standing| **standing == Standing::Lacks).count();
+        let lacking = finding.owners.iter().filter(|owner| **owner == Possession::Lacks).count();
         lacking as u64 * u64::from(finding.container.live_bytes)
     };
     let out_of_reach = findings.iter().filter(|finding| finding.is_out_of_reach());
@@ -210,7 +210,7 @@ mod tests {
 
     /// How slot 0's owner stands with a new container that fills the sample and with an old one, and whether it has
     /// caught up. Before `change`, it has joined and has checked nothing.
-    fn survey(change: impl FnOnce(&mut Holdings, &mut Slot)) -> (Vec<Standing>, bool) {
+    fn survey(change: impl FnOnce(&mut Holdings, &mut Slot)) -> (Vec<Possession>, bool) {
         let mut chain = Chain::new();
         chain.append([leaf(0, at(container(1, 0), 0))]);
         chain.append([leaf(1, at(container(1, 1), SAMPLE_BYTES as u32 / FRAGMENT))]);
@@ -231,8 +231,8 @@ mod tests {
 
     #[test]
     fn only_the_newest_files_of_a_new_mount_are_verified_unless_rot_is_found() {
-        assert_eq!(survey(|_, _| {}).0, [Standing::Unproven, Standing::Holds(None)]);
-        assert_eq!(survey(|heard, _| heard.distrusted = true).0, [Standing::Unproven; 2]);
+        assert_eq!(survey(|_, _| {}).0, [Possession::Unproven, Possession::Holds(None)]);
+        assert_eq!(survey(|heard, _| heard.distrusted = true).0, [Possession::Unproven; 2]);
     }
 
     #[test]
@@ -242,7 +242,7 @@ mod tests {
             heard.formers.extend(heard.owner.clone().map(|same| (HOLDER, same)));
         });
         let silent = survey(|_, slot| slot.formers.push(HOLDER));
-        assert_eq!([answering.0, silent.0], [[Standing::Unproven; 2]; 2]);
+        assert_eq!([answering.0, silent.0], [[Possession::Unproven; 2]; 2]);
     }
 
     #[test]

@@ -105,7 +105,7 @@ impl Supernode {
     fn open(mut state: State, prefix: Prefix) -> Self {
         let position = Position { term: state.position.term.next(), number: state.position.number + 1 };
         let peers = Box::new([Holder { node: NodeId(0), disk: DiskId(0) }; 12]);
-        batch(&mut state, position, Record::Open { prefix, peers, previous_acknowledged: true });
+        batch(&mut state, position, Record::BeginTerm { prefix, peers, previous_acknowledged: true });
         Self { state: Rc::new(state), round: Round::default(), sent: Vec::new() }
     }
 
@@ -176,7 +176,7 @@ impl<'a> Grid<'a> {
             return self.touch(block, oldest_receipt);
         }
         let (address, children) = (self.world.addresses[block], &self.world.children[block]);
-        let open = self.state_of(block).index.open().map(|(id, container)| (id, container.length));
+        let open = self.state_of(block).index.open_container().map(|(id, container)| (id, container.length));
         let (container, offset) = open.unwrap_or_else(|| (self.new_container(self.home(&address)), 0));
         let addresses = children.iter().map(|&child| self.world.addresses[child]);
         let children = (!children.is_empty()).then(|| addresses.collect());
@@ -479,7 +479,7 @@ fn check_containers(state: &State) {
         assert!(entry.location.end() <= state.index.containers()[&entry.location.container].length);
         *blocks.entry(entry.location.container).or_default() += 1;
     }
-    blocks.extend(state.index.open().map(|(id, container)| (id, container.blocks)));
+    blocks.extend(state.index.open_container().map(|(id, container)| (id, container.blocks)));
     assert!(blocks.into_iter().eq(state.index.containers().iter().map(|(id, container)| (*id, container.blocks))));
 }
 
@@ -515,7 +515,7 @@ fn run(seed: u64, reached: &mut BTreeSet<&'static str>) -> Result<(), &'static s
                 }
                 1 => grid.supernodes[index] = Supernode::open(through_checkpoint(&state), state.prefix),
                 2 => {
-                    grid.supernodes[index].record(Record::Close);
+                    grid.supernodes[index].record(Record::CloseContainer);
                     let copies: Vec<_> = state.index.range(..).map(|(at, entry)| (at, entry.location)).collect();
                     rewrites.entry((state.prefix, state.position.term)).or_insert((grid.new_container(index), copies));
                 }

@@ -69,12 +69,12 @@ impl Oracle {
             state.roots.narrow(prefix);
             state.roots.frozen().for_each(|(top, change)| *counts.entry(top).or_default() += change);
             for (address, entry) in state.index.range(prefix.addresses()) {
-                edge.extend(entry.touched[1].then_some(address));
+                edge.extend(entry.touched.last.then_some(address));
                 let block = Block {
                     children: children.get(&address).into_iter().flat_map(|it| it.iter().copied()).collect(),
                     before: entry.tally,
                     judged: entry.judged(),
-                    touched_since: entry.touched[0],
+                    touched_since: entry.touched.now,
                 };
                 blocks.insert(address, block);
             }

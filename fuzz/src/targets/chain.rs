@@ -36,7 +36,7 @@ pub fn run(input: &[u8]) {
         let position = Position { number: state.position.number.wrapping_add(1), ..state.position };
         let manifest = Manifest { link: Link { position, previous: state.position }, records };
         // The children of a split keep their parent's runs. A chain that widened again would find dropped entries there.
-        let opened = |record: &Record| if let Record::Open { prefix, .. } = record { Some(*prefix) } else { None };
+        let opened = |record: &Record| if let Record::BeginTerm { prefix, .. } = record { Some(*prefix) } else { None };
         let prefixes: Vec<_> = [state.prefix].into_iter().chain(manifest.records.iter().filter_map(opened)).collect();
         if !prefixes.is_sorted_by(|before, after| before.covers(*after)) {
             kept = 0;

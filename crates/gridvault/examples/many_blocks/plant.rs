@@ -128,7 +128,7 @@ impl Bed {
     fn seal(mut self) -> Result<()> {
         let previous = self.state.position;
         let link = Link { position: Position { number: previous.number + 1, ..previous }, previous };
-        self.state.apply(&Manifest { link, records: vec![Record::Close] });
+        self.state.apply(&Manifest { link, records: vec![Record::CloseContainer] });
         let mut writer = Writer::new(0, self.state, Reader::default(), 0, self.delta);
         let path = self.folders[0].join("run-0");
         let mut file = fs::File::create(&path)?;

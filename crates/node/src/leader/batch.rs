@@ -51,7 +51,8 @@ impl Item {
             }
     }
 
-    /// The room that it needs on each disk. All may pass through the journal, and a record calls for headroom too.
+    /// The room that it needs on each disk. All may pass through the journal, and so counts twice. A record counts once
+    /// more, for the room that a disk keeps free for its next checkpoint.
     fn disk_bytes(&self) -> u64 {
         let Self::Block { shape, coded, .. } = self else { return 0 };
         2 * u64::from(coded.payload.fragment_bytes()) + 3 * (BLOCK_RECORD_BYTES + 32 * shape.children().len() as u64)
@@ -69,8 +70,8 @@ pub struct Batch {
 
 impl Batch {
     pub fn is_complete(&self) -> bool {
-        // A block that followed a `Close` in its batch would open the same container again.
-        self.weight >= MAX_BATCH_BYTES || matches!(self.records.last(), Some(Record::Close))
+        // A block that followed this in its batch would open the same container again.
+        self.weight >= MAX_BATCH_BYTES || matches!(self.records.last(), Some(Record::CloseContainer))
     }
 
     pub fn is_worthwhile(&self) -> bool {
@@ -131,7 +132,7 @@ impl Leader {
     /// Where a batch's first block goes. All its blocks go into one container.
     fn place(&self, state: &State) -> (ContainerId, u32) {
         let limit = self.context.map().map_or(0, |map| map.settings.container_length());
-        match state.index.open() {
+        match state.index.open_container() {
             Some((id, open)) if open.length < limit && open.blocks < MAX_CONTAINER_BLOCKS => (id, open.length),
             _ => (self.pins.new_container(self.supernode.term), 0),
         }

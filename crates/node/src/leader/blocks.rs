@@ -72,31 +72,35 @@ impl Leader {
         if let (Pace::Bulk, Some(upload)) = (pace, uploads.first()) {
             self.context.beat.note_write(upload.origin);
         }
-        let is_hit =
-            |upload: &Upload| matches!(self.offer(&state, upload.shape.domain, &upload.address), Offer::Hit(_));
-        let uploads: Vec<_> = uploads.into_iter().map(|upload| (is_hit(&upload), upload)).collect();
         // The address has not been checked yet, and the answer must not tell whether another domain has it.
         let is_stored = |Upload { address, shape, .. }: &Upload| {
             state.entry(shape.domain, address).is_some() && self.is_sound(&state, address)
         };
-        if self.peers.any_full() && !uploads.iter().all(|(_, upload)| is_stored(upload)) {
+        if self.peers.any_full() && !uploads.iter().all(is_stored) {
             return Err(Error::Full.into());
         }
 
-        let sign_as_hit = |(_, upload): &(_, Upload)| sign(&map, upload.address, (&upload.shape).into(), state.epoch());
-        let mut receipts: Vec<_> = uploads.iter().map(sign_as_hit).collect();
-        let new: Vec<_> = (0..uploads.len()).filter(|&index| !uploads[index].0).collect();
-        let data_bytes: usize = uploads.iter().map(|(_, upload)| upload.packed.data_bytes as usize).sum();
-        let items = match data_bytes <= WORTH_A_THREAD_BYTES {
-            true => verify_and_code(uploads),
-            false => self.context.host.compute(|| verify_and_code(uploads)).await,
+        let is_hit =
+            |Upload { address, shape, .. }: &Upload| matches!(self.offer(&state, shape.domain, address), Offer::Hit(_));
+        let hits = uploads.iter().map(is_hit).collect();
+        let data_bytes: usize = uploads.iter().map(|upload| upload.packed.data_bytes as usize).sum();
+        let verified = match data_bytes <= WORTH_A_THREAD_BYTES {
+            true => verify_and_code(uploads, hits),
+            false => self.context.host.compute(|| verify_and_code(uploads, hits)).await,
         };
-        let items = items.map_err(Error::from)?;
-        let mut copies = Vec::with_capacity(new.len());
-        for (index, (outcome, copy)) in new.into_iter().zip(self.propose(items, pace).await?) {
-            let Receipt { address, domain, subtree, .. } = receipts[index];
-            receipts[index] = map.receipt_key.sign(address, domain, subtree, touched_in(outcome)?);
-            copies.push((address, copy));
+        let (blocks, items) = verified.map_err(Error::from)?;
+
+        let mut applied = self.propose(items, pace).await?.into_iter();
+        let (mut receipts, mut copies) = (Vec::with_capacity(blocks.len()), Vec::new());
+        for Verified { address, shape, is_hit } in blocks {
+            let epoch = if is_hit {
+                state.epoch()
+            } else {
+                let (outcome, copy) = applied.next().ok_or(Fault::Fenced)?;
+                copies.push((address, copy));
+                touched_in(outcome)?
+            };
+            receipts.push(sign(&map, address, shape, epoch));
         }
         self.heal_with(copies, pace).await?;
         Ok(receipts)
@@ -118,6 +122,8 @@ impl Leader {
         if healed { Ok(()) } else { Err(raced()) }
     }
 
+    /// This only keeps collection off blocks that were whole when they got their receipts. It does not ask whether they
+    /// are in reach now, any more than a receipt that is still honoured does.
     pub async fn renew(self: Arc<Self>, Renew { mut receipts, .. }: Renew) -> Result<Vec<Receipt>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
         let renewed = |old: Receipt, epoch| map.receipt_key.sign(old.address, old.domain, old.subtree, epoch);
@@ -183,19 +189,27 @@ impl Leader {
     }
 }
 
-/// R2: every upload is checked against its address, even one that is a hit. Returns an item for each of the others.
-fn verify_and_code(uploads: Vec<(bool, Upload)>) -> Result<Vec<Item>, BadBlock> {
-    let mut items = Vec::new();
-    for (is_hit, Upload { address, shape, oldest_receipt, packed, origin }) in uploads {
+/// An upload that has been checked against its address.
+struct Verified {
+    address: Address,
+    shape: Outline,
+    is_hit: bool,
+}
+
+/// R2: every upload is checked, even one that is a hit. There is an item for each of the others.
+fn verify_and_code(uploads: Vec<Upload>, hits: Vec<bool>) -> Result<(Vec<Verified>, Vec<Item>), BadBlock> {
+    let (mut blocks, mut items) = (Vec::with_capacity(uploads.len()), Vec::new());
+    for (Upload { address, shape, oldest_receipt, packed, origin }, is_hit) in uploads.into_iter().zip(hits) {
         let actual = Address::of(shape.domain, shape.children(), &packed.unpack()?);
         if actual != address {
             return Err(BadBlock::WrongAddress { expected: address, actual });
         }
+        blocks.push(Verified { address, shape: (&shape).into(), is_hit });
         if !is_hit {
             items.push(Item::Block { address, shape, oldest_receipt, coded: Coded::new(&packed), origin });
         }
     }
-    Ok(items)
+    Ok((blocks, items))
 }
 
 fn sign(map: &Map, address: Address, shape: Outline, epoch: Epoch) -> Receipt {

@@ -128,7 +128,7 @@ impl Leader {
 
         let peers = Box::new(slots.each_ref().map(|slot| slot.owner));
         let link = Link { position: Position { term, number: start.number + 1 }, previous: start };
-        let first = Manifest { link, records: vec![Record::Open { prefix, peers, previous_acknowledged }] };
+        let first = Manifest { link, records: vec![Record::BeginTerm { prefix, peers, previous_acknowledged }] };
         let recount = |part| {
             let index = state.index.clone();
             self.context.host.compute(move || index.recount(part))

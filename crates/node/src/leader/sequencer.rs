@@ -151,7 +151,8 @@ impl Leader {
         let (mut batch, mut taken, mut is_bulk) = (Batch::default(), Vec::new(), true);
         let mut due = self.context.beat.next(self.context.host.wall_clock_ms());
         while let Some(proposal) = next {
-            let fits = self.find_room(&mut batch, state, &proposal.items);
+            // One that nobody waits for is skipped, and takes no room from the others.
+            let fits = proposal.reply.is_closed() || self.find_room(&mut batch, state, &proposal.items);
             if !fits && !taken.is_empty() {
                 queue.left_over = Some(proposal);
                 break;

@@ -61,7 +61,7 @@ impl Peer {
                     self.rebase(&replica, seat, Log::after(Some(checkpoint))).await?;
                 }
                 // The space is not free while the journal has a copy of what was trimmed.
-                self.store.purge(log_file(seat.prefix)).await
+                self.store.flush_journal_of(log_file(seat.prefix)).await
             }
         }
     }

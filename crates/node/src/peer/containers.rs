@@ -56,6 +56,11 @@ impl Checks {
     }
 }
 
+/// The file that a seat's supernode writes to. Other supernodes give their containers the same numbers.
+pub(super) fn own_file(seat: &Seat, container: ContainerId) -> FileName {
+    FileName::Chain(seat.prefix, ChainFile::Container(container, seat.slot))
+}
+
 /// The file that has a slot's fragments for `prefix`: its own, or else the one that it inherits.
 pub(crate) fn container_file(volume: &Volume, prefix: Prefix, container: ContainerId, slot: u8) -> Option<FileName> {
     let mut files = prefix.lineage().map(|chain| FileName::Chain(chain, ChainFile::Container(container, slot)));

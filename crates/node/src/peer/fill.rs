@@ -24,13 +24,13 @@ use tokio::sync::Semaphore;
 
 use super::{
     Peer,
-    containers::{check_place, container_file},
+    containers::{check_place, container_file, own_file},
     fragments::read_fragments,
 };
 use crate::{
     context::within,
     gather::{self, Purpose, gather},
-    store::{ChainFile, FileName, Volume},
+    store::{FileName, Volume},
 };
 
 /// For each urgency, so that what is most endangered never queues behind the rest.
@@ -41,8 +41,8 @@ const STEP_BYTES: u32 = 512 << 10;
 
 pub(super) struct Fills {
     turns: [Semaphore; 4],
-    /// Fills of one container go one after another, so that none can undo what another has mended.
-    files: Mutex<BTreeMap<ContainerId, Weak<tokio::sync::Mutex<()>>>>,
+    /// Fills of one file go one after another, so that none can undo what another has mended.
+    files: Mutex<BTreeMap<FileName, Weak<tokio::sync::Mutex<()>>>>,
 }
 
 impl Default for Fills {
@@ -52,11 +52,11 @@ impl Default for Fills {
 }
 
 impl Fills {
-    fn lock_of(&self, container: ContainerId) -> Arc<tokio::sync::Mutex<()>> {
+    fn lock_of(&self, file: FileName) -> Arc<tokio::sync::Mutex<()>> {
         let mut files = self.files.lock();
         files.retain(|_, lock| lock.strong_count() > 0);
-        let lock = files.get(&container).and_then(Weak::upgrade).unwrap_or_default();
-        files.insert(container, Arc::downgrade(&lock));
+        let lock = files.get(&file).and_then(Weak::upgrade).unwrap_or_default();
+        files.insert(file, Arc::downgrade(&lock));
         lock
     }
 }
@@ -141,7 +141,7 @@ impl Peer {
         // A rewrite reads every byte from this disk, and writes it again.
         let rewrite = request.wanted.iter().any(|wanted| wanted.from.container != container);
         self.context.budget.spend((length as usize).saturating_mul(1 + usize::from(rewrite)), urgency).await;
-        let lock = self.fills.lock_of(container);
+        let lock = self.fills.lock_of(own_file(&seat, container));
         let _lock = within(QUEUE_PATIENCE, "another repair of the container", lock.lock()).await?;
         let (supernode, pass) = (self.claim(&seat).await?, self.scrub_pass());
 
@@ -247,11 +247,31 @@ impl Peer {
             volume.write(draft, 0, &bytes).map(|()| volume.measure_space())
         };
         self.store.run(write).await?;
-        self.store.install(draft, FileName::Chain(seat.prefix, ChainFile::Container(container, seat.slot))).await?;
+        self.store.install(draft, own_file(seat, container)).await?;
         // If the term has ended meanwhile, nobody may come to count on this file, or to say that it is not needed.
         if self.claim(seat).await.is_err() {
             self.sweeper.nudge(seat.prefix);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridvault_protocol::{
+        map::{DiskId, NodeId, Term},
+        prefix::Prefix,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_fill_waits_for_another_of_the_same_file_and_not_for_a_siblings_of_the_same_number() {
+        let (fills, holder) = (Fills::default(), Holder { node: NodeId(0), disk: DiskId(0) });
+        let lock =
+            |prefix| fills.lock_of(own_file(&Seat { holder, prefix, term: Term(2), slot: 0 }, ContainerId::default()));
+        let [one, other] = Prefix::ALL.children().unwrap();
+        let _filling = lock(one).try_lock_owned().unwrap();
+        assert_eq!([one, other].map(|prefix| lock(prefix).try_lock().is_ok()), [false, true]);
     }
 }

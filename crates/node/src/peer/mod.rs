@@ -1,6 +1,6 @@
 //! One disk as a peer of its supernodes: it keeps their logs and fragments, and does as their leaders say.
 //!
-//! A peer applies no manifest and holds no index. It knows positions, files and checksums.
+//! To take a batch, a peer need not understand it: it knows positions, files and checksums, and keeps no state in memory.
 //!
 //! Of each chain it keeps a `replica`: a promise and a `log`. `terms` changes those as batches come, `catch_up` and
 //! `checkpoints` copy and trim them, `find` and `states` read them, and `rot` drops them. Apart from those lie its

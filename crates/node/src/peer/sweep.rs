@@ -119,7 +119,7 @@ impl Peer {
             if releases.iter().all(|release| release.files.get(index) == Some(&true)) {
                 let file = FileName::Chain(chain, ChainFile::Container(id, slot));
                 // This may take two flushes, and every new term on this disk waits for the lock.
-                self.store.purge(file).await?;
+                self.store.flush_journal_of(file).await?;
                 let _claims = self.claims.write().await;
                 self.check_unclaimed(map, chain)?;
                 self.store.remove(file).await?;

@@ -16,7 +16,7 @@ use gridvault_wire::{
 
 use super::{
     MAP_PATIENCE, Peer, STALL_PATIENCE,
-    containers::check_place,
+    containers::{check_place, own_file},
     has_reached,
     log::log_file,
     replica::{Promise, Replica},
@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     context::within,
-    store::{ChainFile, Edit, FileName, Slab},
+    store::{Edit, Slab},
 };
 
 const CLOSING_POLL: Duration = Duration::from_millis(3);
@@ -135,7 +135,7 @@ impl Peer {
             if offset == 0 {
                 self.checks.note(&seat, container, self.scrub_pass());
             }
-            let name = FileName::Chain(seat.prefix, ChainFile::Container(container, seat.slot));
+            let name = own_file(&seat, container);
             match bytes.len() as u64 >= map.settings.container_bytes / SLAB_SHARE {
                 true => slab = Some(Slab { name, offset: offset.into(), bytes }),
                 false => edits.push(Edit::Write { name, offset: offset.into(), bytes }),

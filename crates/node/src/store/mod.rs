@@ -108,17 +108,17 @@ impl Store {
     }
 
     pub async fn install(&self, draft: FileName, name: FileName) -> Result<(), Fault> {
-        self.purge(name).await?;
+        self.flush_journal_of(name).await?;
         self.run(move |volume| volume.install(draft, name)).await
     }
 
     pub async fn remove(&self, name: FileName) -> Result<(), Fault> {
-        self.purge(name).await?;
+        self.flush_journal_of(name).await?;
         self.run(move |volume| volume.remove(name)).await
     }
 
-    /// Purges the journal of this file. Otherwise a replay could bring back pieces of one that has been replaced.
-    pub async fn purge(&self, name: FileName) -> Result<(), Fault> {
+    /// Returns once the journal holds nothing of this file. Otherwise a replay could bring back pieces of one that has been replaced.
+    pub async fn flush_journal_of(&self, name: FileName) -> Result<(), Fault> {
         match self.ask_journal(|reply| Request::Purge(name, reply)).await? {
             Some(flush) => flush.await,
             None => Ok(()),

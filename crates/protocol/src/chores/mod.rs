@@ -13,7 +13,7 @@ use crate::{
     manifest::ContainerId,
     map::{Scrub, Settings, Supernode},
     state::State,
-    survey::{Finding, Holdings, Inventory, Standing},
+    survey::{Finding, Holdings, Inventory, Possession},
 };
 
 /// How much of a node's budget some background work may take.
@@ -128,7 +128,7 @@ impl Situation<'_> {
     }
 
     fn is_open(&self, id: ContainerId) -> bool {
-        self.state.index.open().is_some_and(|(open, _)| open == id)
+        self.state.index.open_container().is_some_and(|(open, _)| open == id)
     }
 
     fn fill(&self, container: ContainerId, slots: Vec<u8>, urgency: Urgency) -> Option<Chore> {
@@ -156,13 +156,13 @@ impl Situation<'_> {
                 _ => Urgency::Normal,
             };
             let slots = self.owners_where(|slot, owner| match finding.owners[slot] {
-                Standing::Lacks if urgency == Urgency::Critical => true,
-                Standing::Lacks if self.supernode.slots[slot].home.is_some() => false,
+                Possession::Lacks if urgency == Urgency::Critical => true,
+                Possession::Lacks if self.supernode.slots[slot].home.is_some() => false,
                 // A rewrite brings the owner its share too, and spares it a file that is about to be dropped.
-                Standing::Lacks if urgency == Urgency::Normal && rewritten.contains(&finding.id) => false,
-                Standing::Lacks => urgency == Urgency::High || !owner.full,
-                Standing::Unproven => true,
-                Standing::Holds(_) => self.suspects.contains(&(finding.id, slot as u8)),
+                Possession::Lacks if urgency == Urgency::Normal && rewritten.contains(&finding.id) => false,
+                Possession::Lacks => urgency == Urgency::High || !owner.full,
+                Possession::Unproven => true,
+                Possession::Holds(_) => self.suspects.contains(&(finding.id, slot as u8)),
             });
             self.fill(finding.id, slots, urgency)
         })
@@ -183,9 +183,9 @@ impl Situation<'_> {
         let logs = self.owners_where(|_, owner| owner.joined && owner.log_checked.is_some() && due(owner.log_checked));
         let containers = self.in_reach().rev().filter_map(|finding| {
             let slots = self.owners_where(|slot, _| match finding.owners[slot] {
-                Standing::Lacks => false,
-                Standing::Unproven => true,
-                Standing::Holds(checked) => due(checked),
+                Possession::Lacks => false,
+                Possession::Unproven => true,
+                Possession::Holds(checked) => due(checked),
             });
             self.fill(finding.id, slots, urgency)
         });

@@ -7,7 +7,7 @@ use crate::{
     manifest::{ContainerId, MAX_CONTAINER_BLOCKS},
     regroup,
     state::Container,
-    survey::{Finding, Standing},
+    survey::{Finding, Possession},
 };
 
 /// An inherited container is deleted only when all its heirs have rewritten it. So that a nearly full grid can split,
@@ -16,29 +16,31 @@ const MAX_CONTAINERS_AHEAD: usize = 16;
 /// A grid that is never quiet regroups all the same, once this many groups are waiting: nearly two of the design's nights.
 const MAX_GROUPS_WAITING: usize = 16;
 
+/// From where on compaction is worth its work.
+struct Worth {
+    garbage_percent: u64,
+    small_containers: usize,
+}
+
+impl Worth {
+    const NOTHING: Self = Self { garbage_percent: u64::MAX, small_containers: usize::MAX };
+}
+
 impl Situation<'_> {
-    /// Inherited containers, oldest first; then the emptiest; then small ones, merged.
+    /// Inherited containers, oldest first; then those with much garbage; then small ones, merged.
     pub(super) fn rewrites(&self) -> Vec<Chore> {
         let full = self.any_full();
-        let behind = self.findings.iter().any(|finding| finding.owners.contains(&Standing::Lacks));
-        // The share of a container that must be garbage for its rewriting to be worth the work.
-        let (worth_percent, worth_merging) = match (self.thorough, full, behind) {
-            (true, ..) => (1, 2),
-            (_, true, _) => (5, usize::MAX),
-            // At a half, each byte freed costs one copied; at a quarter, three, which can wait for the day.
-            (_, _, false) if self.busy => (50, 8),
-            (_, _, false) => (25, 8),
-            (_, _, true) => (u64::MAX, usize::MAX),
-        };
+        let worth = self.worth();
         let garbage_percent =
             |container: &Container| u64::from(container.garbage_bytes()) * 100 / u64::from(container.length.max(1));
 
-        let own = self.in_reach().rev().filter(|finding| !self.is_inherited(finding.id));
+        let own = self.in_reach().rev().filter(|finding| !self.state.inherits(finding.id));
         let (mut wasteful, tidy): (Vec<_>, Vec<_>) =
-            own.partition(|finding| garbage_percent(&finding.container) >= worth_percent);
+            own.partition(|finding| garbage_percent(&finding.container) >= worth.garbage_percent);
+        // A full disk needs the most room for the least copying.
         wasteful.sort_by_key(|finding| std::cmp::Reverse(garbage_percent(&finding.container)));
         if !full {
-            // Neighbours are packed together, which keeps what regrouping has gained.
+            // Otherwise that only breaks ties: neighbours are packed together, which keeps what regrouping has gained.
             wasteful.sort_by_key(|finding| regroup::by_span(&finding.container));
         }
         let is_small = |finding: &&Finding| {
@@ -50,20 +52,35 @@ impl Situation<'_> {
         let mut small: Vec<_> = tidy.into_iter().filter(is_small).collect();
         small.sort_by_key(|finding| regroup::by_span(&finding.container));
 
-        let open = self.state.index.open().filter(|(_, open)| garbage_percent(open) >= worth_percent);
+        let open = self.state.index.open_container().filter(|(_, open)| garbage_percent(open) >= worth.garbage_percent);
         let mut chores: Vec<_> = open.map(|_| Chore::Close).into_iter().collect();
         chores.extend(self.pack(self.inherited()));
         chores.extend(self.pack(wasteful.into_iter().filter(|finding| !self.is_open(finding.id))));
-        if small.len() >= worth_merging {
+        if small.len() >= worth.small_containers {
             chores
                 .extend(self.pack(small).filter(|chore| matches!(chore, Chore::Rewrite(sources) if sources.len() > 1)));
         }
         chores
     }
 
+    fn worth(&self) -> Worth {
+        let is_behind = || self.findings.iter().any(|finding| finding.owners.contains(&Possession::Lacks));
+        if self.thorough {
+            Worth { garbage_percent: 1, small_containers: 2 }
+        } else if self.any_full() {
+            Worth { garbage_percent: 5, ..Worth::NOTHING }
+        } else if is_behind() {
+            Worth::NOTHING
+        } else {
+            // At a half, each byte freed costs one copied; at a quarter, three, which can wait for the day.
+            Worth { garbage_percent: if self.busy { 50 } else { 25 }, small_containers: 8 }
+        }
+    }
+
     /// It is due when every owner has room and all that it should, and the clients have left.
     pub(super) fn regrouping(&self) -> Option<Chore> {
-        let settled = |finding: &Finding| !finding.owners.contains(&Standing::Lacks) && !self.is_inherited(finding.id);
+        let settled =
+            |finding: &Finding| !finding.owners.contains(&Possession::Lacks) && !self.state.inherits(finding.id);
         if self.any_full() || !self.findings.iter().all(settled) {
             return None;
         }
@@ -80,13 +97,14 @@ impl Situation<'_> {
         let held = self.owners().flat_map(|owner| &owner.containers);
         let done = held.filter(|(id, held)| held.shared && !self.state.index.containers().contains_key(*id));
         let awaiting_others: BTreeSet<_> = done.map(|(id, _)| *id).collect();
-        // Whatever is older than the newest of those may be what the others are waiting for.
+        // Only going past the newest of those counts as getting ahead. An older one may be just what another heir has
+        // done and is waiting for, and if this one held back there too, each would wait for the other.
         let mut allowance = MAX_CONTAINERS_AHEAD.saturating_sub(awaiting_others.len());
         self.in_reach().rev().take_while(move |finding| {
             let ahead = awaiting_others.last().is_none_or(|newest| finding.id > *newest);
             let allowed = !ahead || allowance > 0;
             allowance -= usize::from(ahead && allowed);
-            self.is_inherited(finding.id) && allowed
+            self.state.inherits(finding.id) && allowed
         })
     }
 
@@ -107,10 +125,6 @@ impl Situation<'_> {
             }
         }
         groups.into_iter().map(Chore::Rewrite)
-    }
-
-    fn is_inherited(&self, id: ContainerId) -> bool {
-        id.term < self.state.born
     }
 
     fn any_full(&self) -> bool {

@@ -15,7 +15,7 @@ fn chores(fragments: &[usize], change: impl FnOnce(&mut Situation)) -> Chores {
         let location = Location { origin: Origin(number % 2), ..at(container(1, number / 2), number % 2) };
         chain.append([leaf(number, location)]);
     }
-    chain.append([Record::Close]);
+    chain.append([Record::CloseContainer]);
     let state = chain.state;
     let holdings = std::array::from_fn(|slot| {
         let held = state.index.containers().iter().filter(|(id, _)| slot < fragments[id.number as usize]);

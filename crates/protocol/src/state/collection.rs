@@ -35,7 +35,7 @@ impl Calendar {
             return false;
         }
         // R17: the round did not see this touch, and the next will.
-        if written == kill && entry.touched[0] {
+        if written == kill && entry.touched.now {
             crate::mark("a spared block");
             return false;
         }

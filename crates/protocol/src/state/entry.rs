@@ -20,8 +20,36 @@ pub struct Entry {
     pub tally: Tally,
     /// What the verdict that is waiting makes of its tally, if it changes that.
     pub verdict: Option<Tally>,
-    /// In this epoch, in the one before, and in the one before that.
-    pub touched: [bool; 3],
+    pub touched: Touches,
+}
+
+/// The epochs in which a block was touched, as far back as collection cares.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Touches {
+    pub now: bool,
+    pub last: bool,
+    pub before_last: bool,
+}
+
+impl Touches {
+    pub(super) const NOW: Self = Self { now: true, last: false, before_last: false };
+
+    pub fn lately(self) -> bool {
+        self.now || self.last
+    }
+
+    /// As they will be seen so many epochs later.
+    pub(super) fn aged(self, epochs: u64) -> Self {
+        Self::from_bits(self.bits() << epochs.min(3))
+    }
+
+    fn bits(self) -> u8 {
+        u8::from(self.now) | u8::from(self.last) << 1 | u8::from(self.before_last) << 2
+    }
+
+    pub(super) fn from_bits(bits: u8) -> Self {
+        Self { now: bits & 1 != 0, last: bits & 2 != 0, before_last: bits & 4 != 0 }
+    }
 }
 
 /// A [`Shape`] without the children, which stay on disk: no query needs them, and they would outweigh all the rest.
@@ -70,12 +98,8 @@ impl Entry {
         self.verdict.unwrap_or(self.tally)
     }
 
-    pub fn touched_lately(&self) -> bool {
-        self.touched[0] || self.touched[1]
-    }
-
     pub(super) fn needs_mark(&self) -> bool {
-        self.touched != [false; 3] || self.verdict.is_some() || self.tally.condemned.is_some()
+        self.touched != Touches::default() || self.verdict.is_some() || self.tally.condemned.is_some()
     }
 
     pub(super) fn is_marked(bytes: &[u8]) -> bool {
@@ -115,7 +139,7 @@ impl Entry {
         }
         write_tally(self.judged(), to);
         if self.needs_mark() {
-            let touches = (0..3).map(|ago| u8::from(self.touched[ago]) << ago).sum::<u8>();
+            let touches = self.touched.bits();
             to.push(touches | self.verdict.map_or(0, |_| HAS_VERDICT | tally_kind(self.tally) << EARLIER_TALLY_SHIFT));
             varint::put(to, epoch.0);
             if self.verdict.is_some() {
@@ -132,12 +156,7 @@ impl Entry {
             if calendar.has_killed(&entry, written) {
                 return None;
             }
-            let [now, before, _] = entry.touched;
-            entry.touched = match calendar.epoch.0 - written.0 {
-                1 => [false, now, before],
-                2 => [false, false, now],
-                _ => [false; 3],
-            };
+            entry.touched = entry.touched.aged(calendar.epoch.0 - written.0);
             (entry.tally, entry.verdict) = (entry.judged(), None);
         }
         Some(entry)
@@ -169,12 +188,12 @@ impl Entry {
             shape = Outline { domain, subtree, leaf: height & 1 != 0 };
         }
         let tally = read_tally((word >> TALLY_SHIFT) as u8, bytes)?;
-        let mut entry = Self { shape, location, tally, verdict: None, touched: [false; 3] };
+        let mut entry = Self { shape, location, tally, verdict: None, touched: Touches::default() };
         if word & MARKED == 0 {
             return tally.condemned.is_none().then_some((entry, None));
         }
         let (marks, written) = (*bytes.split_off_first()?, Epoch(varint::take(bytes)?));
-        entry.touched = [1, 2, 4].map(|bit| marks & bit != 0);
+        entry.touched = Touches::from_bits(marks);
         if marks & HAS_VERDICT != 0 {
             (entry.tally, entry.verdict) = (read_tally(marks >> EARLIER_TALLY_SHIFT, bytes)?, Some(tally));
         }

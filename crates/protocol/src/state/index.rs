@@ -6,7 +6,7 @@ use gridvault_block::Address;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Calendar, Container, Entry, Outcome, Recount, Shards, filtered, sums::Sums, table::Table};
+use super::{Calendar, Container, Entry, Outcome, Recount, Shards, Touches, filtered, sums::Sums, table::Table};
 use crate::{
     manifest::{ContainerId, Location, Shape, Tally, rewritten},
     prefix::Prefix,
@@ -52,9 +52,9 @@ impl Index {
         self.entries.range(addresses)
     }
 
-    /// The blocks that were touched so many epochs ago: 0, 1 or 2.
-    pub fn touched(&self, epochs_ago: usize) -> impl Iterator<Item = (Address, Entry)> {
-        self.entries.marked().filter(move |(_, entry)| entry.touched[epochs_ago])
+    /// The blocks that were touched at some time that `when` picks.
+    pub fn touched(&self, when: fn(Touches) -> bool) -> impl Iterator<Item = (Address, Entry)> {
+        self.entries.marked().filter(move |(_, entry)| when(entry.touched))
     }
 
     pub fn len(&self) -> usize {
@@ -84,7 +84,7 @@ impl Index {
     }
 
     /// The container that the last blocks went into, unless it has been closed.
-    pub fn open(&self) -> Option<(ContainerId, Container)> {
+    pub fn open_container(&self) -> Option<(ContainerId, Container)> {
         self.open.and_then(|id| Some((id, *self.containers.get(&id)?)))
     }
 
@@ -114,6 +114,7 @@ impl Index {
         if let Some(tail) = self.tail.take().filter(|_| previous_in_doubt) {
             crate::mark("an unconfirmed batch");
             if let Some(container) = self.containers.get_mut(&tail.container) {
+                // A peer that never got the batch has a shorter file, and still holds all that is not damaged.
                 container.length = tail.offset;
             }
             self.damaged.extend(tail.blocks.into_iter().map(|address| (address, Damage::Unconfirmed)));
@@ -136,7 +137,7 @@ impl Index {
         if let Some(tail) = &mut self.tail {
             tail.blocks.push_back(address);
         }
-        let (tally, touched) = (Tally::default(), [true, false, false]);
+        let (tally, touched) = (Tally::default(), Touches::NOW);
         let entry = Entry { shape: shape.into(), location, tally, verdict: None, touched };
         self.add(&entry);
         self.entries.put(&[(address, entry)]);
@@ -145,7 +146,7 @@ impl Index {
     /// False if there is no such block.
     pub(super) fn touch(&mut self, address: Address) -> bool {
         let Some(mut entry) = self.get(&address) else { return false };
-        if !std::mem::replace(&mut entry.touched[0], true) {
+        if !std::mem::replace(&mut entry.touched.now, true) {
             self.entries.put(&[(address, entry)]);
         }
         true

@@ -26,7 +26,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub use self::{
     collection::{Calendar, Collection},
     deeds::Deeds,
-    entry::{Entry, Outline},
+    entry::{Entry, Outline, Touches},
     index::{Damage, Index},
     roots::{Burden, Roots},
     sums::{Container, Recount},
@@ -34,7 +34,7 @@ pub use self::{
     tokens::{OFFICE, Tokens},
 };
 use crate::{
-    manifest::{Location, Manifest, Record, Shape},
+    manifest::{ContainerId, Location, Manifest, Record, Shape},
     map::{Position, Term},
     prefix::Prefix,
     report::Contents,
@@ -94,18 +94,19 @@ impl State {
     pub fn apply_recounted(&mut self, manifest: &Manifest, mut recount: Option<Recount>) -> Vec<Outcome> {
         assert_eq!(manifest.link.previous, self.position, "a log is checked for gaps before it is applied");
         self.position = manifest.link.position;
-        self.index.begin_batch(matches!(manifest.records[..], [Record::Open { previous_acknowledged: false, .. }]));
+        self.index
+            .begin_batch(matches!(manifest.records[..], [Record::BeginTerm { previous_acknowledged: false, .. }]));
         manifest.records.iter().map(|record| self.apply_record(record, recount.take())).collect()
     }
 
     fn apply_record(&mut self, record: &Record, recount: Option<Recount>) -> Outcome {
         match record {
-            Record::Open { prefix, .. } => self.open(*prefix, recount),
+            Record::BeginTerm { prefix, .. } => self.begin_term(*prefix, recount),
             Record::Block { address, shape, location, oldest_receipt } => {
                 return self.store(*address, shape, *location, *oldest_receipt);
             }
             Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
-            Record::Close => self.index.close(),
+            Record::CloseContainer => self.index.close(),
             Record::Root { request, stamp } => return self.roots.apply(request, stamp, self.epoch()),
             Record::Issue { token, revoked, deed } => {
                 let issued = self.tokens.issue(token, *revoked, deed.id.time_ms);
@@ -129,7 +130,8 @@ impl State {
         Outcome::Done
     }
 
-    fn open(&mut self, prefix: Prefix, recount: Option<Recount>) {
+    /// Under a longer prefix than before, this is how the child of a split gets its half of the state.
+    fn begin_term(&mut self, prefix: Prefix, recount: Option<Recount>) {
         self.index.close();
         if prefix != self.prefix {
             (self.prefix, self.born) = (prefix, self.position.term);
@@ -161,6 +163,11 @@ impl State {
         oldest_receipt.is_none_or(|issued| self.epoch().honours(issued))
     }
 
+    /// Whether the container is from before this supernode was split off, and so is shared with others.
+    pub fn inherits(&self, container: ContainerId) -> bool {
+        container.term < self.born
+    }
+
     /// A block as `domain` sees it.
     pub fn entry(&self, domain: Domain, address: &Address) -> Option<Entry> {
         self.index.get(address).filter(|entry| domain.sees(entry.shape.domain))
@@ -176,7 +183,7 @@ impl State {
                 }
                 Offer::Hit(entry)
             }
-            Some(entry) if entry.touched_lately() => Offer::Hit(entry),
+            Some(entry) if entry.touched.lately() => Offer::Hit(entry),
             Some(entry) if entry.shape.is_leaf() => Offer::AfterTouch(entry),
             // Its children may have been killed already. Only their receipts can show otherwise.
             Some(_) => Offer::Missing,
@@ -186,11 +193,11 @@ impl State {
     pub fn contents(&self) -> Contents {
         let before_coding = |fragment_bytes: u32| u64::from(fragment_bytes) * crate::QUORUM as u64;
         let containers = self.index.containers();
-        let inherited = containers.iter().take_while(|(id, _)| id.term < self.born);
-        let own = containers.iter().skip_while(|(id, _)| id.term < self.born);
+        let inherited = containers.iter().take_while(|(id, _)| self.inherits(**id));
+        let own = containers.iter().skip_while(|(id, _)| self.inherits(**id));
         // Damaged blocks stay where they are until they are healed or collected, and no split waits for them.
         let damaged = self.index.damaged().map(|(_, _, entry)| entry.location);
-        let left_behind = damaged.filter(|location| location.container.term < self.born);
+        let left_behind = damaged.filter(|location| self.inherits(location.container));
         let left_behind: u64 = left_behind.map(|location| before_coding(location.payload.fragment_bytes())).sum();
         Contents {
             epoch: self.epoch(),

@@ -11,7 +11,7 @@ use gridvault_api::{
 };
 use gridvault_block::{Address, Epoch};
 use imbl::OrdMap;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use super::{Deeds, Outcome, filtered};
 use crate::{manifest::Stamp, prefix::Prefix};
@@ -29,9 +29,12 @@ pub struct Roots {
     /// a late copy cannot do what its sender was told had not been done.
     #[serde(deserialize_with = "super::read_map")]
     requests: OrdMap<(Key, RequestId), Answered>,
-    /// The roots that each tree has gained or lost under each key: in this epoch, and in the one before.
-    #[serde(deserialize_with = "read_changes")]
-    changes: [Changes; 2],
+    /// In this epoch.
+    #[serde(deserialize_with = "super::read_map")]
+    changes: RootChanges,
+    /// In the epoch before, and so for this one's round to count.
+    #[serde(deserialize_with = "super::read_map")]
+    frozen_changes: RootChanges,
     /// Wider than any one tree's size, since a client may point at the same data as often as it likes.
     logical_bytes: u128,
     #[serde(deserialize_with = "super::read_map")]
@@ -60,13 +63,8 @@ pub struct Burden {
     pub request_bytes: u64,
 }
 
-type Changes = OrdMap<(Key, Address), i64>;
-
-fn read_changes<'de, D: Deserializer<'de>>(from: D) -> Result<[Changes; 2], D::Error> {
-    #[derive(Deserialize)]
-    struct One(#[serde(deserialize_with = "super::read_map")] Changes);
-    <[One; 2]>::deserialize(from).map(|both| both.map(|One(changes)| changes))
-}
+/// The roots that each tree has gained or lost under each key.
+type RootChanges = OrdMap<(Key, Address), i64>;
 
 impl History {
     fn seen_by<'a>(&'a self, by: &Grant) -> impl DoubleEndedIterator<Item = &'a Root> + use<'a> {
@@ -140,12 +138,12 @@ impl Roots {
 
     /// How the roots that were frozen when this epoch began differ from those that the counts know.
     pub fn frozen_changes(&self) -> impl Iterator<Item = (Address, i64)> {
-        self.changes[1].iter().map(|((_, top), change)| (*top, *change))
+        self.frozen_changes.iter().map(|((_, top), change)| (*top, *change))
     }
 
     /// Adds up, for each tree, to the number of its roots when this epoch began.
     pub fn frozen(&self) -> impl Iterator<Item = (Address, i64)> {
-        let since = self.changes[0].iter().map(|((_, top), change)| (*top, change.saturating_neg()));
+        let since = self.changes.iter().map(|((_, top), change)| (*top, change.saturating_neg()));
         self.live().map(|root| (root.address, 1)).chain(since)
     }
 
@@ -274,16 +272,16 @@ impl Roots {
     }
 
     fn note_change(&mut self, root: &Root, change: i64) {
-        let sum = self.changes[0].entry((root.key.clone(), root.address)).or_default();
+        let sum = self.changes.entry((root.key.clone(), root.address)).or_default();
         *sum = sum.saturating_add(change);
     }
 
     pub(super) fn advance(&mut self, epoch: Epoch) {
-        self.changes[1] = std::mem::take(&mut self.changes[0]);
+        self.frozen_changes = std::mem::take(&mut self.changes);
         let burdens = self.burdens.iter().filter(|(_, burden)| burden.root_bytes > 0);
         self.burdens = burdens.map(|(token, burden)| (*token, Burden { request_bytes: 0, ..*burden })).collect();
         self.keep_requests(|_, answered| epoch.honours(answered.epoch));
-        if self.changes[1].values().any(|change| *change <= 0) {
+        if self.frozen_changes.values().any(|change| *change <= 0) {
             self.forget_empty_keys();
         }
     }
@@ -309,7 +307,8 @@ impl Roots {
     pub fn narrow(&mut self, prefix: Prefix) {
         let ours = |key: &Key| prefix.contains(&key.address());
         self.keys = filtered(&self.keys, |key, _| ours(key));
-        self.changes = self.changes.each_ref().map(|changes| filtered(changes, |(key, _), _| ours(key)));
+        self.changes = filtered(&self.changes, |(key, _), _| ours(key));
+        self.frozen_changes = filtered(&self.frozen_changes, |(key, _), _| ours(key));
         (self.logical_bytes, self.burdens) = Default::default();
         self.keep_requests(|key, _| ours(key));
         self.keys.clone().values().flat_map(|history| history.live.values()).for_each(|root| self.count(root, 1));

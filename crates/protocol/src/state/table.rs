@@ -167,12 +167,15 @@ impl Table {
 
     /// Turns to a later calendar, and shows each entry that dies of it as it would have been.
     pub fn advance(&mut self, calendar: Calendar, mut killed: impl FnMut(Address, Entry)) {
-        let spared = Calendar { epoch: calendar.epoch, ..self.calendar };
+        let sparing = Calendar { epoch: calendar.epoch, ..self.calendar };
         self.calendar = calendar;
         let mortal = |shard: &&Shard| shard.base.may_have_condemned() || shard.recent.may_have_condemned();
         let rows = self.shards.values().filter(mortal).flat_map(Shard::marked);
         for (address, bytes) in rows.filter(|(_, bytes)| Entry::may_be_condemned(bytes)) {
-            if let Some(dead) = Entry::read(bytes, calendar).map_or_else(|| Entry::read(bytes, spared), |_| None) {
+            // It reads as absent from now on. Those that an earlier advance killed would do so even if this one spared all.
+            if Entry::read(bytes, calendar).is_none()
+                && let Some(dead) = Entry::read(bytes, sparing)
+            {
                 killed(address, dead);
             }
         }
@@ -277,7 +280,10 @@ mod tests {
     use super::*;
     use crate::{
         manifest::{Shape, Tally},
-        state::tests::{at, container},
+        state::{
+            Touches,
+            tests::{at, container},
+        },
     };
 
     struct Dice(u64);
@@ -320,7 +326,7 @@ mod tests {
                 location,
                 tally: self.tally(),
                 verdict,
-                touched: [(); 3].map(|()| self.number().is_multiple_of(9)),
+                touched: Touches::from_bits((0..3).map(|ago| u8::from(self.number().is_multiple_of(9)) << ago).sum()),
             }
         }
     }
@@ -328,8 +334,9 @@ mod tests {
     /// What an advance comes to, done to each entry at once.
     fn advance(model: &mut BTreeMap<Address, Entry>, ending: u64, kill: bool) -> Vec<Address> {
         let dies = |_: &Address, entry: &mut Entry| {
-            let dies = kill && !entry.touched[0] && entry.judged().condemned.is_some_and(|since| since.0 + 2 <= ending);
-            let touched = [false, entry.touched[0], entry.touched[1]];
+            let dies =
+                kill && !entry.touched.now && entry.judged().condemned.is_some_and(|since| since.0 + 2 <= ending);
+            let touched = Touches { now: false, last: entry.touched.now, before_last: entry.touched.last };
             *entry = Entry { tally: entry.judged(), verdict: None, touched, ..*entry };
             dies
         };
@@ -340,7 +347,7 @@ mod tests {
     fn dead_rows_go_with_the_batches_after_an_advance_or_else_with_the_next() {
         let (mut dice, mut table) = (Dice(0), Table::default());
         let tally = Tally { condemned: Some(Epoch::FIRST), ..Tally::default() };
-        let doomed = |_| (dice.address(), Entry { tally, verdict: None, touched: [false; 3], ..dice.entry() });
+        let doomed = |_| (dice.address(), Entry { tally, verdict: None, touched: Touches::default(), ..dice.entry() });
         table.put(&Vec::from_iter((0..20_000).map(doomed).collect::<BTreeMap<_, _>>()));
         let advance = |table: &mut Table, epoch| {
             table.advance(Calendar { epoch: Epoch(epoch), last_kill: Some(Epoch(epoch - 1)) }, |_, _| ());

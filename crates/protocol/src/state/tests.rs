@@ -32,7 +32,10 @@ impl Chain {
 
     pub fn open(&mut self, prefix: Prefix, previous_acknowledged: bool) {
         let peers = Box::new([Holder { node: NodeId(0), disk: DiskId(0) }; SLOTS]);
-        self.append_in(self.state.position.term.next(), vec![Record::Open { prefix, peers, previous_acknowledged }]);
+        self.append_in(
+            self.state.position.term.next(),
+            vec![Record::BeginTerm { prefix, peers, previous_acknowledged }],
+        );
     }
 
     pub fn append(&mut self, records: impl IntoIterator<Item = Record>) -> Vec<Outcome> {
@@ -306,7 +309,11 @@ fn a_new_copy_replaces_a_damaged_one_only_by_a_second_record() {
     assert!(!chain.offers(1) && chain.location(1) == Some(old));
 
     let healed = Record::Healed { address: address(1), location: new };
-    assert_eq!(chain.clone().append([Record::Close, healed.clone()])[1], Outcome::Missing, "its container is gone");
+    assert_eq!(
+        chain.clone().append([Record::CloseContainer, healed.clone()])[1],
+        Outcome::Missing,
+        "its container is gone"
+    );
     chain.append([healed, Record::Lost(vec![(address(1), old)])]);
     assert!(chain.offers(1) && chain.location(1) == Some(new), "late news of the old copy changes nothing");
     assert_eq!(chain.container(FIRST), None);

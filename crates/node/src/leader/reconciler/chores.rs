@@ -56,7 +56,7 @@ impl Leader {
                 }
                 gridvault_protocol::mark("regrouped containers");
             }
-            Chore::Close => drop(self.record(Record::Close).await?),
+            Chore::Close => drop(self.record(Record::CloseContainer).await?),
             Chore::CheckLog(slot) => self.check_log(*slot).await?,
             Chore::Checkpoint { thorough } => self.checkpoint(*thorough).await?,
         }

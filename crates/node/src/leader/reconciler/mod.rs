@@ -23,7 +23,7 @@ use gridvault_protocol::{
     map::{Holder, Map, Position, Supernode},
     report::Survey,
     state::State,
-    survey::{Finding, Holdings, Standing, summarize},
+    survey::{Finding, Holdings, Possession, summarize},
 };
 use gridvault_wire::{Fault, leader::Suspect};
 use parking_lot::Mutex;
@@ -85,7 +85,7 @@ impl Reconciler {
         let is_held = |&(id, slot): &(ContainerId, u8)| {
             let finding = findings.iter().find(|finding| finding.id == id && !finding.is_out_of_reach());
             let owner = finding.and_then(|finding| finding.owners.get(usize::from(slot)));
-            owner.is_some_and(|owner| *owner != Standing::Lacks)
+            owner.is_some_and(|owner| *owner != Possession::Lacks)
         };
         let mut suspects = self.suspects.lock();
         suspects.retain(is_held);
@@ -216,10 +216,7 @@ impl Leader {
         let compacted = thorough && chores.compacted && !unswept;
         survey.compacted = if compacted { ordered } else { before.compacted.max(map.collection.compacted) };
         let amiss = unswept || survey.mending || self.peers.any_full() || holdings.iter().any(|slot| slot.silent);
-        let waiting = !survey.unreached_homes.is_empty()
-            || !open
-            || (thorough && !compacted)
-            || state.index.containers().keys().any(|id| id.term < state.born);
+        let waiting = !survey.unreached_homes.is_empty() || !open || (thorough && !compacted) || survey.inherits;
         *self.reconciler.survey.lock() = Some(survey);
 
         match chores.list[..] {

@@ -3,7 +3,14 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use futures::future::join_all;
-use gridvault_protocol::{SLOTS, manifest::ContainerId, map::Supernode, state::State, survey::Holdings};
+use gridvault_protocol::{
+    SLOTS,
+    manifest::ContainerId,
+    map::Supernode,
+    release::{Releaser, Ruling},
+    state::State,
+    survey::Holdings,
+};
 use gridvault_wire::{
     Fault,
     leader::{AskRelease, Release},
@@ -29,29 +36,22 @@ impl Leader {
         let pinned = self.pins.pinned();
         let Chain { state, open } = within(OPENING_PATIENCE, "the leader", self.chain_where(|_| true)).await?;
         let caught_up = self.reconciler.survey().filter(|survey| !survey.mending).map(|survey| survey.caught_up);
-
-        let mut ask_again = false;
-        let release = |&(id, slot): &(ContainerId, u8)| {
-            let Some(holders) = supernode.slots.get(usize::from(slot)) else { return false };
-            if id.term > term || pinned.contains(&id) {
-                return false;
-            }
-            if !state.index.containers().contains_key(&id) {
-                return true;
-            }
-            if holders.holders().any(|counted_on| counted_on == holder) {
-                return false;
-            }
-            // That the map has dropped this holder is not enough: this leader must have seen the owner's copy.
-            let replaced = caught_up.is_some_and(|caught_up| caught_up[usize::from(slot)]);
-            ask_again |= !replaced;
-            replaced
+        let releaser = Releaser {
+            supernode: &supernode,
+            pinned: &pinned,
+            state: &state,
+            caught_up: caught_up.unwrap_or_default(),
         };
-        let files = files.iter().map(release).collect();
+        let rulings: Vec<_> = files.iter().map(|&(id, slot)| releaser.rule(holder, id, slot)).collect();
+
         // Once the term is open all 12 owners have the log, under this very prefix, but perhaps not its checkpoint.
         let safe = open && self.reconciler.logs_whole.load(Relaxed);
         let spare_log = chain != supernode.prefix || supernode.slots.iter().all(|slot| slot.owner != holder);
-        Ok(Release { files, log: spare_log && safe, ask_again: ask_again || (spare_log && !safe) })
+        Ok(Release {
+            files: rulings.iter().map(|ruling| *ruling == Ruling::Delete).collect(),
+            log: spare_log && safe,
+            ask_again: rulings.contains(&Ruling::AskAgain) || (spare_log && !safe),
+        })
     }
 
     /// Tells those that have files which the chain no longer names. Returns whether any of those is ours alone.

@@ -40,7 +40,7 @@ pub struct Done {
 }
 
 /// The blocks of some containers, in the order in which they lie.
-type Contents = BTreeMap<ContainerId, Vec<(Address, Location)>>;
+type BlocksByContainer = BTreeMap<ContainerId, Vec<(Address, Location)>>;
 
 impl Leader {
     pub(super) async fn work_a_shift(&self, state: Arc<State>, mut chores: Vec<Chore>) -> Done {
@@ -51,12 +51,12 @@ impl Leader {
         chores.truncate(count_worth_listing(&state, &chores, at_once).max(compulsory));
 
         let listing_began = Instant::now();
-        let (listed, containers) = (state.clone(), chores.iter().flat_map(containers_of).copied().collect());
-        let contents = self.context.host.compute(move || list_contents(&listed, containers)).await;
+        let (snapshot, containers) = (state.clone(), chores.iter().flat_map(containers_of).copied().collect());
+        let listed = self.context.host.compute(move || list_blocks(&snapshot, containers)).await;
         let shift = SHIFT.max(SHIFT_PER_LISTING * listing_began.elapsed());
 
         let work = async |chore: &Chore| {
-            let blocks = containers_of(chore).iter().filter_map(|id| contents.get(id)).flatten().copied().collect();
+            let blocks = containers_of(chore).iter().filter_map(|id| listed.get(id)).flatten().copied().collect();
             self.do_chore(&state, chore, blocks).await
         };
         let (began, mut done) = (Instant::now(), Done::default());
@@ -113,16 +113,16 @@ fn containers_of(chore: &Chore) -> &[ContainerId] {
     }
 }
 
-fn list_contents(state: &State, containers: BTreeSet<ContainerId>) -> Contents {
-    let mut contents = Contents::new();
+fn list_blocks(state: &State, containers: BTreeSet<ContainerId>) -> BlocksByContainer {
+    let mut listed = BlocksByContainer::new();
     for (address, entry) in state.index.range(..).take_while(|_| !containers.is_empty()) {
         if containers.contains(&entry.location.container) {
-            contents.entry(entry.location.container).or_default().push((address, entry.location));
+            listed.entry(entry.location.container).or_default().push((address, entry.location));
         }
     }
-    for blocks in contents.values_mut() {
+    for blocks in listed.values_mut() {
         blocks.sort_unstable_by_key(|(_, location)| location.offset);
         blocks.shrink_to_fit();
     }
-    contents
+    listed
 }

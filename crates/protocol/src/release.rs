@@ -1,0 +1,72 @@
+//! R11: whether a holder may delete one of its files, as far as one supernode is concerned.
+
+use std::collections::BTreeSet;
+
+use crate::{
+    SLOTS,
+    manifest::ContainerId,
+    map::{Holder, Supernode},
+    state::State,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ruling {
+    Keep,
+    Delete,
+    /// Keep it until the slot's owner has caught up.
+    AskAgain,
+}
+
+/// What a leader goes by.
+pub struct Releaser<'a> {
+    /// As the map has it now, in the leader's term.
+    pub supernode: &'a Supernode,
+    /// New containers that the state may yet come to name. They must be from no later than the state.
+    pub pinned: &'a BTreeSet<ContainerId>,
+    pub state: &'a State,
+    /// The slots whose owners this leader has seen with verified copies of all that they should have.
+    pub caught_up: [bool; SLOTS],
+}
+
+impl Releaser<'_> {
+    pub fn rule(&self, holder: Holder, container: ContainerId, slot: u8) -> Ruling {
+        let Some(holders) = self.supernode.slots.get(usize::from(slot)) else { return Ruling::Keep };
+        if container.term > self.supernode.term || self.pinned.contains(&container) {
+            return Ruling::Keep;
+        }
+        if !self.state.index.containers().contains_key(&container) {
+            return Ruling::Delete;
+        }
+        if holders.holders().any(|counted_on| counted_on == holder) {
+            return Ruling::Keep;
+        }
+        // That the map has dropped this holder is not enough: this leader must have seen the owner's copy.
+        if self.caught_up[usize::from(slot)] { Ruling::Delete } else { Ruling::AskAgain }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Ruling::*, *};
+    use crate::{
+        map::{DiskId, NodeId, Slot, Term},
+        state::tests::{Chain, at, container, leaf},
+    };
+
+    #[test]
+    fn r11_a_file_goes_only_if_the_state_has_done_with_it_or_the_owner_was_seen_to_have_it() {
+        let [owner, former, dropped] = [0, 1, 2].map(|node| Holder { node: NodeId(node), disk: DiskId(0) });
+        let [live, emptied, pinned, later] = [container(1, 0), container(1, 1), container(2, 0), container(3, 0)];
+        let mut chain = Chain::new();
+        chain.append([leaf(0, at(live, 0))]);
+        let (state, prefix, start) = (&chain.state, chain.state.prefix, chain.state.position);
+        let slots = std::array::from_fn(|_| Slot { owner, mount: None, formers: vec![former], home: None });
+        let supernode = &Supernode { predecessor: None, prefix, term: Term(2), start, leader: 0, slots };
+        let releaser =
+            Releaser { supernode, pinned: &[pinned].into(), state, caught_up: std::array::from_fn(|slot| slot == 1) };
+
+        assert_eq!([live, emptied, pinned, later].map(|id| releaser.rule(owner, id, 1)), [Keep, Delete, Keep, Keep]);
+        assert_eq!([owner, former, dropped].map(|holder| releaser.rule(holder, live, 1)), [Keep, Keep, Delete]);
+        assert_eq!([0, 12].map(|slot| releaser.rule(dropped, live, slot)), [AskAgain, Keep]);
+    }
+}
