@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::{
     Client, Error, Result,
-    session::{MAX_RECOVERIES, POSTPONE_EVERY, Session},
+    session::{MAX_TRIES, POSTPONE_EVERY, Session},
 };
 
 /// What one root request does. See [`RootRequest`].
@@ -31,7 +31,7 @@ impl Client {
             Some(retention) => self.gateways.saw_epoch(retention.receipt.epoch),
             None => drop(session.hello().await?),
         }
-        for _ in 0..MAX_RECOVERIES {
+        for _ in 1..MAX_TRIES {
             match write(&session, key, || change.clone()).await {
                 Err(error) if error.is_expired() => session.hello().await?,
                 outcome => return outcome,
@@ -40,7 +40,7 @@ impl Client {
                 *receipt = ask_for(&session, receipt.address).await?.ok_or(Error::EXPIRED)?;
             }
         }
-        Err(Error::EXPIRED)
+        write(&session, key, || change.clone()).await
     }
 
     pub async fn list_page(&self, request: &ListRequest) -> Result<Listing> {
@@ -98,7 +98,7 @@ impl Client {
         let session = Session::new(self);
         let change = || Change { retire: Some(retire), ..Change::default() };
         let (mut failure, mut in_doubt) = (Error::EXPIRED, false);
-        for _ in 0..=MAX_RECOVERIES {
+        for _ in 0..MAX_TRIES {
             match session.hello().and_then(|_| write(&session, key, change)).await {
                 Ok(_) => return Ok(()),
                 Err(Error::Refused(api::Error::Expired)) => {}
@@ -139,7 +139,7 @@ pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut()
         async move { gateway.write_root(request).await }
     });
     // Unlike a receipt, the request's epoch cannot be renewed. Once it expires, the grid has forgotten the id.
-    let holding = async {
+    let postponing = async {
         let session = Session::new(client);
         loop {
             sleep(POSTPONE_EVERY).await;
@@ -149,7 +149,7 @@ pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut()
     let outcome = tokio::select! {
         biased;
         outcome = writing => outcome,
-        never = holding => never,
+        never = postponing => never,
     };
     outcome.map_err(|error| match error {
         Error::TimedOut(cause) if attempts > 0 => Error::InDoubt(cause),

@@ -8,8 +8,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, Error, Result, progress::Counter};
 
-/// How often receipts may expire under one block, or one root request, before it is given up.
-pub(crate) const MAX_RECOVERIES: usize = 3;
+/// So many times is something tried whose receipts keep expiring.
+pub(crate) const MAX_TRIES: usize = 4;
 pub(crate) const POSTPONE_EVERY: Duration = Duration::from_secs(1);
 /// How often a call that is waiting looks at the clock.
 const TICK: Duration = Duration::from_millis(500);

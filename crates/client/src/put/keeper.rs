@@ -14,8 +14,8 @@ use crate::{
 pub(super) async fn keep(client: &Client, ledger: &Ledger) -> Error {
     // In a session of its own, because being kept alive is not progress.
     let session = Session::new(client);
-    let held = Notify::new();
-    let holding = async {
+    let postponed = Notify::new();
+    let postponing = async {
         loop {
             let recorded = ledger.next_record();
             match ledger.oldest() {
@@ -23,17 +23,17 @@ pub(super) async fn keep(client: &Client, ledger: &Ledger) -> Error {
                     if let Err(revoked) = session.postpone(oldest).await {
                         return revoked;
                     }
-                    held.notify_one();
+                    postponed.notify_one();
                     sleep(POSTPONE_EVERY).await;
                 }
                 None => recorded.await,
             }
         }
     };
-    // Apart from the holding, which matters most just when a renewal is slow.
+    // Apart from the postponing, which matters most just when a renewal is slow.
     let renewing = async {
         loop {
-            held.notified().await;
+            postponed.notified().await;
             match renew_all(&session, ledger).await {
                 Ok(()) | Err(Error::TimedOut(_)) => {}
                 Err(error) => return error,
@@ -43,7 +43,7 @@ pub(super) async fn keep(client: &Client, ledger: &Ledger) -> Error {
     tokio::select! {
         biased;
         error = renewing => error,
-        error = holding => error,
+        error = postponing => error,
     }
 }
 

@@ -40,7 +40,7 @@ use self::{
 };
 use crate::{
     Change, Client, Error, Progress, Result, roots,
-    session::{MAX_RECOVERIES, POSTPONE_EVERY, Session},
+    session::{MAX_TRIES, POSTPONE_EVERY, Session},
 };
 pub(crate) use leaves::Leaf;
 pub use source::Piece;
@@ -153,7 +153,7 @@ impl Client {
         if !first.is_last {
             return store_leaves(&session, key, false, leaves(self, domain, first, &mut input)).await;
         }
-        for _ in 0..MAX_RECOVERIES {
+        for _ in 0..MAX_TRIES {
             match store_leaves(&session, key, true, leaves(self, domain, first.clone(), &mut input)).await {
                 Err(error) if error.is_expired() => {}
                 outcome => return outcome,
@@ -177,7 +177,7 @@ struct Put<'a> {
 impl Put<'_> {
     /// A backup that is all at hand can start again if its receipts expire.
     async fn small(&self, all: Portion, input: &mut Source<'_>) -> Result<Root> {
-        for _ in 0..MAX_RECOVERIES {
+        for _ in 0..MAX_TRIES {
             match self.run(all.clone(), input).await {
                 Err(error) if error.is_expired() => {}
                 outcome => return outcome,
@@ -211,7 +211,7 @@ impl Put<'_> {
         let mut receipt = upload.settle(top).await?;
         let lock = self.options.lock.map(|until| Lock { version: None, until });
         let retire = if self.options.replace { self.older_versions().await? } else { None };
-        for _ in 0..=MAX_RECOVERIES {
+        for _ in 0..MAX_TRIES {
             self.session.client.gateways.saw_epoch(receipt.epoch);
             let change = || {
                 receipt = top.need.state().receipt().unwrap_or(receipt);

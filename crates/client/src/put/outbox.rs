@@ -143,22 +143,35 @@ impl Outbox {
 
 impl State {
     fn take_errand(&mut self, load_bytes: usize) -> Option<Errand> {
-        let (now, has_leaves) = (Instant::now(), !self.load.leaves.is_empty());
-        let is_all = self.in_a_hurry && self.waves == 0 && (self.errands == 0 || has_leaves);
-        let ripe = match self.ask_again_at() {
-            Some(_) if is_all && !has_leaves => self.put_off.len(),
-            Some(due) if due <= now => self.put_off.partition_point(|(since, _)| *since + PUT_OFF_FOR <= now),
-            _ => 0,
+        self.take_put_off().or_else(|| self.take_load(load_bytes))
+    }
+
+    /// Those that are ripe, or all if there is nothing else left to do.
+    fn take_put_off(&mut self) -> Option<Errand> {
+        let (now, due) = (Instant::now(), self.ask_again_at()?);
+        let ripe = if self.has_all_it_will_get() && self.load.leaves.is_empty() {
+            self.put_off.len()
+        } else if due <= now {
+            self.put_off.partition_point(|(since, _)| *since + PUT_OFF_FOR <= now)
+        } else {
+            0
         };
-        if let Some(&(since, _)) = self.put_off.range(..ripe).next_back() {
-            return Some(Errand::AskAgain {
-                leaves: self.put_off.drain(..ripe).map(|(_, leaf)| leaf).collect(),
-                since,
-            });
+        let &(since, _) = self.put_off.range(..ripe).next_back()?;
+        Some(Errand::AskAgain { leaves: self.put_off.drain(..ripe).map(|(_, leaf)| leaf).collect(), since })
+    }
+
+    fn take_load(&mut self, load_bytes: usize) -> Option<Errand> {
+        let due = self.due?;
+        if self.bytes < load_bytes && Instant::now() < due && !self.has_all_it_will_get() {
+            return None;
         }
-        self.due.take_if(|due| is_all || self.bytes >= load_bytes || *due <= now)?;
-        self.bytes = 0;
+        (self.bytes, self.due) = (0, None);
         Some(Errand::Deliver(std::mem::take(&mut self.load)))
+    }
+
+    /// Errands can add only pointer blocks. Other pointer blocks wait for those, and leaves do not.
+    fn has_all_it_will_get(&self) -> bool {
+        self.in_a_hurry && self.waves == 0 && (self.errands == 0 || !self.load.leaves.is_empty())
     }
 
     /// A while after the first is ripe, so that one query serves many.

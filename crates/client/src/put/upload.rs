@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Error, Progress, Result,
-    session::{MAX_RECOVERIES, Session, one_each},
+    session::{MAX_TRIES, Session, one_each},
 };
 
 /// Compressed blocks, and the messages that they are copied into, take memory beside the source's buffers.
@@ -109,7 +109,7 @@ impl<'a> Upload<'a> {
 
     async fn store_pointer(&self, parent: Parent) -> Result<()> {
         let packed = Packed::new(&parent.data);
-        for _ in 0..=MAX_RECOVERIES {
+        for _ in 0..MAX_TRIES {
             let children = self.receipts(&parent.children).await?;
             let block =
                 NewBlock { address: parent.need.address, children, packed: packed.clone(), origin: parent.origin };
