@@ -49,3 +49,14 @@ costs about 60 µs for each new block, and one of 50 million about 100 µs. A ni
 either way: 5 or 8 CPU hours in all, which is 75 or 125 CPU seconds on each of 240 nodes. That is extrapolated, and
 leaves out the network and the verdicts' trip to 12 disks. The index would not yet fit in memory at those sizes: this
 run took 13 GB or more.
+
+## A round that aborts
+
+A review found that an abort looked like any other refusal. The coordinator asked twelve times, began the round again at
+once, and went on so for ever, with every leader redoing its part. Nothing but the logs showed that collection had
+stopped. We have never seen an abort that a test had not arranged.
+
+Now it is a fault of its own, and ends the attempt. The coordinator records it as a failed audit, which the status, the
+page and an alert already show, and which has the next attempt audited. It tries again after ten minutes. **No promise
+changes:** the epoch stays open as before, and the flag can only stop killing. A flag of its own would have read a
+little better, at the price of a change to the map's format and a second alert with the same advice.

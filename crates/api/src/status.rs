@@ -78,7 +78,7 @@ pub struct CollectionStatus {
     pub compacted: Epoch,
     /// The last epoch whose counts an audit has recounted.
     pub audited: Epoch,
-    /// An audit disagreed with the counts, so killing has stopped.
+    /// An audit disagreed with the counts, or a round found them wrong by itself, so killing has stopped.
     pub audit_failed: bool,
 }
 

@@ -1,6 +1,7 @@
 //! Drives one collection round, level by level (R16). Nothing per block passes through here.
 //!
-//! The round is a pure function of frozen state (R18), so every failure has the same cure: ask that leader again.
+//! The round is a pure function of frozen state (R18), so every failure but an abort has the same cure: ask that
+//! leader again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -34,13 +35,19 @@ pub enum Outcome {
     NotAudited,
     AuditAgrees,
     AuditDisagrees,
+    /// A leader has found the counts wrong, and has no verdict.
+    Aborted,
 }
 
-/// Returns once every supernode has a durable verdict for `epoch`, however long that takes.
+/// Returns once every supernode has a durable verdict for `epoch`, however long that takes, or one aborts the round.
 pub async fn run(shared: &Shared, epoch: Epoch, audit: bool) -> Outcome {
     while shared.map().collection.epoch == epoch {
         match attempt(shared, epoch, audit).await {
             Ok(outcome) => return outcome,
+            Err(fault @ Fault::Aborted(_)) => {
+                tracing::error!(%epoch, "nothing more is collected, since {fault}");
+                return Outcome::Aborted;
+            }
             Err(fault) => shared.coordinator.warn(format!("the round of epoch {epoch} starts again: {fault}")),
         }
     }
@@ -162,7 +169,7 @@ async fn insist<R: Request>(
         };
         match call(map, supernode).await {
             Ok(reply) => return Ok(Some(reply)),
-            Err(fault) if failures == TRIES => return Err(fault),
+            Err(fault) if failures == TRIES || matches!(fault, Fault::Aborted(_)) => return Err(fault),
             Err(_) => failures += 1,
         }
         sleep(RETRY_AFTER * failures).await;

@@ -13,13 +13,15 @@ use tokio::time::Instant;
 
 use crate::round::Outcome;
 
-/// A block touched in *e* is wanted in round *e + 1*, condemned in *e + 2*, listed in *e + 4*, and killed by the
-/// advance after that.
+/// A block touched in *e* is wanted in round *e + 1* and condemned in round *e + 2*. That has stood for two epochs by
+/// *e + 4*, so it is killed on entering *e + 5* (R17).
 const EPOCHS_TO_KILL: u64 = 5;
 /// A week, at the usual four hours an epoch.
 const AUDIT_EVERY: u64 = 42;
 /// A client looks at the epoch once a second, and its renewal may have to wait out a failover.
 const SHORTEST_POSTPONEMENT: Duration = Duration::from_secs(3);
+/// An aborted round would abort again. It is still tried now and then, since the fault may be in one leader's memory.
+const RETRY_ABORTED_AFTER: Duration = Duration::from_secs(600);
 
 pub struct Schedule {
     round: Round,
@@ -34,6 +36,7 @@ struct Round {
     entered: BTreeSet<Prefix>,
     started: bool,
     outcome: Option<Outcome>,
+    retry_at: Option<Instant>,
     /// Since when nothing but open backups has kept the next epoch back.
     postponed_since: Option<Instant>,
 }
@@ -46,6 +49,7 @@ impl Round {
             entered: BTreeSet::new(),
             started: false,
             outcome: None,
+            retry_at: None,
             postponed_since: None,
         }
     }
@@ -71,14 +75,14 @@ impl Schedule {
         Ticket::Scrubbed { pass: map.scrub.pass }
     }
 
-    /// Once in each epoch, when every supernode has entered it: whether its round is to be audited.
+    /// Once in each epoch, when every supernode has entered it, and again after an abort: whether its round is to be audited.
     pub fn round_due(&mut self, map: &Map, outlook: &Outlook) -> Option<bool> {
         let collection = &map.collection;
         if self.round.epoch != collection.epoch {
             self.round = Round::new(collection.epoch);
         }
         let round = &mut self.round;
-        if round.started {
+        if round.started && round.retry_at.take_if(|at| *at <= Instant::now()).is_none() {
             return None;
         }
         round.entered.extend(
@@ -96,6 +100,7 @@ impl Schedule {
         if epoch == self.round.epoch {
             tracing::info!(%epoch, ?outcome, "a round is concluded");
             self.round.outcome = Some(outcome);
+            self.round.retry_at = (outcome == Outcome::Aborted).then(|| Instant::now() + RETRY_ABORTED_AFTER);
         }
     }
 
@@ -115,10 +120,13 @@ impl Schedule {
 
         let (collection, round) = (&mut map.collection, &mut self.round);
         let Some(outcome) = round.outcome.filter(|_| round.epoch == collection.epoch) else { return };
-        // The verdicts kill only at the next advance, so this is in time to stop them.
+        // Blocks are killed only on entering the next epoch, so this is in time to stop that.
         if outcome != Outcome::NotAudited {
             collection.audited = round.epoch;
-            collection.audit_failed = outcome == Outcome::AuditDisagrees;
+            collection.audit_failed = outcome != Outcome::AuditAgrees;
+        }
+        if outcome == Outcome::Aborted {
+            return;
         }
         let due = has_passed(map.settings.epoch_every, collection.opened_ms, now_ms, round.seen);
         if !due && collection.epoch >= collection.ordered {

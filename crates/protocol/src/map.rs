@@ -283,7 +283,7 @@ pub struct Collection {
     /// The round of this epoch is to be audited, or the next round if it has passed.
     pub audit_due: Epoch,
     pub audited: Epoch,
-    /// While set, advances kill nothing.
+    /// The last audit disagreed, or a round was aborted, which counts as that. While set, advances kill nothing.
     pub audit_failed: bool,
 }
 

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use gridvault_api::{NewBlock, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Address, Domain, Origin, Packed, Receipt};
+use gridvault_api::{NewBlock, Order, Pace, RequestId, Retention, RootRequest};
+use gridvault_block::{Address, Domain, Origin, Packed, Receipt, Subtree};
 use gridvault_node::{Node, NodeConfig, inspect::Inspector};
 use gridvault_platform::{Files, Network};
 use gridvault_protocol::{
@@ -116,6 +116,25 @@ async fn a_peer_refuses_places_that_no_container_has() {
     }
 }
 
+fn root_request(key: &str, receipt: Receipt) -> RootRequest {
+    let (id, key, epoch) = (RequestId([0; 16]), key.parse().unwrap(), receipt.epoch);
+    let retain = Some(Retention { receipt, metadata: Bytes::new() });
+    RootRequest { id, epoch, key, retain, retire: None, only_if: None, lock: None, amend: None }
+}
+
+#[test]
+fn a_root_on_a_block_that_was_never_stored_stops_collection_and_the_status_says_so() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (gateway, subtree) = (&grid.nodes()[0], Subtree::of(1, &[]).unwrap());
+    let forged = grid.map().receipt_key.sign(Address([7; 32]), Domain::SHARED, subtree, grid.epoch());
+    grid.call(gateway, async |gateway| gateway.write_root(root_request("forged", forged)).await).unwrap();
+    grid.order(Order::Collect { audit: false });
+    grid.wait(Duration::from_secs(10));
+    let status = grid.call(gateway, async |gateway| gateway.status().await).unwrap();
+    assert_eq!((status.collection.audit_failed, status.epoch), (true, forged.epoch.next()));
+    grid.back_up("monday", &grid.data(100));
+}
+
 #[test]
 fn a_client_that_describes_more_bytes_than_can_be_counted_harms_no_status() {
     let shape = Shape::default();
@@ -133,18 +152,7 @@ fn a_client_that_describes_more_bytes_than_can_be_counted_harms_no_status() {
         let receipt = children[0];
         assert_eq!(receipt.subtree.bytes, 1 << 63);
         for key in 0..16 {
-            let (key, retain) = (key.to_string().try_into()?, Some(Retention { receipt, metadata: Bytes::new() }));
-            let request = RootRequest {
-                id: RequestId([0; 16]),
-                epoch: receipt.epoch,
-                key,
-                retain,
-                retire: None,
-                only_if: None,
-                lock: None,
-                amend: None,
-            };
-            gateway.write_root(request).await?;
+            gateway.write_root(root_request(&key.to_string(), receipt)).await?;
         }
         gateway.status().await
     });

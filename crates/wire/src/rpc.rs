@@ -47,6 +47,9 @@ pub enum Fault {
     /// For the client, on whose behalf the request was made.
     #[error(transparent)]
     Refused(#[from] gridvault_api::Error),
+    /// R18: the counts are wrong, so the same step would fail again.
+    #[error("the round is aborted: {0}")]
+    Aborted(String),
 }
 
 impl From<Fault> for gridvault_api::Error {

@@ -37,7 +37,7 @@ impl Terms {
     pub fn draft(&mut self, map: &mut Map, outlook: &Outlook, watch: &Watch) {
         steering::finish_handovers(map, outlook);
         let mut layout = Layout::new(map, outlook);
-        self.release_formers(map, outlook, &layout, watch);
+        self.drop_formers(map, outlook, &layout, watch);
         if self.cases.values().any(|case| matches!(case.stage, Stage::Ended(_) | Stage::HandOver)) {
             layout = Layout::new(map, outlook);
         }
@@ -58,7 +58,7 @@ impl Terms {
         }
     }
 
-    fn release_formers(&mut self, map: &mut Map, outlook: &Outlook, layout: &Layout, watch: &Watch) {
+    fn drop_formers(&mut self, map: &mut Map, outlook: &Outlook, layout: &Layout, watch: &Watch) {
         let homes = map
             .supernodes
             .values()
@@ -67,7 +67,7 @@ impl Terms {
         self.away_since = homes.map(|home| (home, since(home))).collect();
 
         let patience = map.settings.rebuild_after;
-        steering::release_formers(map, outlook, layout, |prefix, home| {
+        steering::drop_formers(map, outlook, layout, |prefix, home| {
             let away = self.away_since.get(&(prefix, home)).map_or(Duration::ZERO, Instant::elapsed);
             away.max(watch.down_for(home.node)) >= patience
         });

@@ -165,6 +165,22 @@ async fn an_audit_that_disagrees_stops_killing_before_the_next_epoch_and_until_o
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_aborted_round_counts_as_a_failed_audit_keeps_its_epoch_and_is_tried_again_only_much_later() {
+    let stage = Stage::formed(12, &["a"]).await;
+    stage.0.lock().round_aborts = true;
+    stage.order(Order::Collect { audit: false }).await.unwrap();
+    stage.until(|map| map.collection.audit_failed).await;
+    sleep(SECOND).await;
+    let (epoch, steps) = (stage.map().unwrap().collection.epoch, stage.0.lock().steps);
+    sleep(500 * SECOND).await;
+    assert_eq!((stage.map().unwrap().collection.epoch, stage.0.lock().steps), (epoch, steps));
+
+    stage.0.lock().round_aborts = false;
+    sleep(100 * SECOND).await;
+    stage.until(|map| !map.collection.audit_failed && map.collection.epoch == map.collection.ordered).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_open_backup_holds_an_epoch_back_but_not_for_ever() {
     let stage = Stage::formed(16, &["a"]).await;
     stage.direct("n3", |node| node.oldest_receipt = Some(Epoch(1)));

@@ -30,6 +30,8 @@ pub struct Script {
     pub registry: BTreeMap<String, (Revision, Bytes)>,
     pub registry_down: bool,
     pub audit_disagrees: bool,
+    pub round_aborts: bool,
+    pub steps: usize,
     /// How long a plan takes.
     pub computing: Duration,
     pub fences: usize,
@@ -230,6 +232,8 @@ impl Network for Process {
         }
         let request = Incoming::parse(request).unwrap();
         script.lock().fences += usize::from(request.kind == Fence::KIND);
+        script.lock().steps += usize::from(request.kind == Step::KIND);
+        let round_aborts = script.lock().round_aborts;
         let conclusion = |Conclude(step)| {
             let audited = step.levels.iter().any(|level| level.phase == Phase::Audit);
             ready(Ok(Conclusion { audit_agrees: !(audited && script.lock().audit_disagrees) }))
@@ -245,6 +249,7 @@ impl Network for Process {
             }
             Fence::KIND => request.serve(|_: Fence| ready(Ok(Position::default()))).await,
             Adopt::KIND => request.serve(|_: Adopt| ready(Ok(()))).await,
+            Step::KIND if round_aborts => gridvault_wire::reject(Fault::Aborted("a count is wrong".into())),
             Step::KIND => {
                 request
                     .serve(|step: Step| {

@@ -25,4 +25,4 @@ pub use loss::Losses;
 pub use membership::{Refusal, admit, drain, forget, refresh};
 pub use outlook::Outlook;
 pub use preview::preview;
-pub use succession::{Cause, Wish, end_term, release_formers, successor};
+pub use succession::{Cause, Wish, drop_formers, end_term, successor};

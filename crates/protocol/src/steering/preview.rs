@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_api::{Planned, Preview};
 
-use super::{Layout, Outlook, Refusal, admit, drain, plan};
+use super::{Layout, Outlook, Refusal, admit, drain, plan, succession::split};
 use crate::{
     QUORUM,
-    map::{Card, DiskId, Holder, Map, NodeId, Supernode},
-    prefix::Prefix,
+    map::{Card, DiskId, Holder, Map, NodeId},
     report::{DiskReport, NodeReport},
 };
 
@@ -79,11 +78,7 @@ pub(super) fn settle_at_once(map: &mut Map, outlook: &Outlook) {
         if plan.is_empty() {
             return;
         }
-        for prefix in &plan.splits {
-            if let Some((children, parent)) = Prefix::children(*prefix).zip(map.supernodes.remove(prefix)) {
-                map.supernodes.extend(children.map(|prefix| (prefix, Supernode { prefix, ..parent.clone() })));
-            }
-        }
+        plan.splits.iter().for_each(|prefix| split(map, *prefix));
         // What was planned for a supernode that has just split is planned again for its children.
         for step in &plan.moves {
             _ = map.supernodes.entry(step.prefix).and_modify(|supernode| {

@@ -50,7 +50,7 @@ pub fn successor(map: &Map, outlook: &Outlook, layout: &Layout, supernode: &Supe
     draft.next
 }
 
-/// R5: replaces a term that was fenced and ended at `end` by its successor, unless the map has moved on.
+/// R5: replaces a term that ends at `end` by its successor, or by the two of a split, unless the map has moved on.
 pub fn end_term(
     map: &mut Map,
     outlook: &Outlook,
@@ -66,15 +66,25 @@ pub fn end_term(
     layout.remove(ended, outlook);
     layout.add(&next, outlook);
     let splits = cause.wish == Some(Wish::Split) && next.slots == ended.slots;
-    map.supernodes.remove(&prefix);
-    let heirs = prefix.children().filter(|_| splits).map_or(vec![prefix], Vec::from);
-    map.supernodes.extend(heirs.into_iter().map(|prefix| (prefix, Supernode { prefix, ..next.clone() })));
+    map.supernodes.insert(prefix, next);
+    if splits {
+        split(map, prefix);
+    }
+}
+
+/// All that a split is to the map: two children take their parent's place, with its term, start, leader and slots.
+pub(super) fn split(map: &mut Map, parent: Prefix) {
+    if let Some(children) = parent.children()
+        && let Some(parent) = map.supernodes.remove(&parent)
+    {
+        map.supernodes.extend(children.map(|prefix| (prefix, Supernode { prefix, ..parent.clone() })));
+    }
 }
 
 /// Stops waiting for homes that are gone or `overdue`, and drops formers that are no longer needed.
 ///
 /// Neither takes a new term, and neither deletes anything: that takes a leader's release (R11).
-pub fn release_formers(map: &mut Map, outlook: &Outlook, layout: &Layout, overdue: impl Fn(Prefix, Holder) -> bool) {
+pub fn drop_formers(map: &mut Map, outlook: &Outlook, layout: &Layout, overdue: impl Fn(Prefix, Holder) -> bool) {
     let mut changed = Vec::new();
     for supernode in map.supernodes.values() {
         let survey = outlook.survey(supernode);

@@ -150,7 +150,7 @@ impl Leader {
                 Err(abort) => {
                     tracing::error!(%abort, %epoch, "the round is aborted, and nothing more will be collected");
                     *self.rounds.sent.lock() = Default::default();
-                    return Err(Fault::NotNow(abort.to_string()));
+                    return Err(Fault::Aborted(abort.to_string()));
                 }
             }
         }

@@ -154,7 +154,7 @@ impl Grid {
     fn release(&mut self, overdue: bool) {
         let outlook = self.outlook();
         let layout = Layout::new(&self.map, &outlook);
-        release_formers(&mut self.map, &outlook, &layout, |_, _| overdue);
+        drop_formers(&mut self.map, &outlook, &layout, |_, _| overdue);
     }
 
     fn settle(&mut self) {
