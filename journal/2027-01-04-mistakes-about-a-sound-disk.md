@@ -24,3 +24,16 @@ reexamination that followed put zeros in place of the four good files. The block
 
 Now a file that could not be read is replaced only by one without holes. The price: a file with a bad sector is not
 mended while its container has a block that cannot be decoded, which is until that is healed or collected.
+
+## The last checkpoint
+
+A disk that fails to read its checkpoint drops it with its log. The leader then ends the term, so that no more are put
+at risk until that disk has copied the log again. But a disk joins a term with the log alone, so the new term said
+nothing of the checkpoint, and the next disk could drop its own. With 70 or 85% of the reads of checkpoints failing on
+all 12 disks for an hour, and a scrub ordered each minute, 3 of 12 grids ended with no copy of some supernode's state,
+and stayed down when the reads worked again. (A real checkpoint takes thousands of reads, so a far rarer fault would do.
+When the small logs of the simulator fail as often, terms stop ending first: the fewest left in 15 grids was 4.)
+
+Now a disk that has a checkpoint drops it only once 7 others say that they have one. The same 12 grids all kept 7. Real
+rot waits meanwhile, for the disks that lack a checkpoint to fetch one. Telling failed reads from bad checksums would not
+have done: a bad sector is a read that fails for good.

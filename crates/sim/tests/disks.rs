@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use gridvault_api::Order;
+use gridvault_protocol::state::State;
 use gridvault_sim::{Ailment, Shape, SimGrid};
 
 const A_WHILE: Duration = Duration::from_secs(30);
@@ -38,4 +39,30 @@ fn a_file_that_cannot_be_read_for_a_while_is_not_replaced_by_holes() {
     grid.wait(A_WHILE);
     assert_eq!(grid.restore("monday"), Ok(ledger));
     grid.settle();
+}
+
+#[test]
+fn reads_that_fail_on_every_disk_leave_enough_checkpoints_for_three_more_failures() {
+    let mut shape = Shape { nodes: 12, ..Shape::default() };
+    shape.settings.slots_per_node = 4;
+    let grid = SimGrid::new(3, shape);
+    let ledger = grid.data(300_000);
+    grid.back_up("monday", &ledger);
+    grid.wait(A_WHILE);
+    grid.ail(&grid.nodes(), Ailment::RunsUnreadable(0.7));
+    for _ in 0..12 {
+        grid.order(Order::Scrub);
+        grid.wait(2 * A_WHILE);
+    }
+    for prefix in grid.map().supernodes.keys() {
+        let has_state = |node: &&String| grid.platter(node).state(*prefix).is_ok_and(|it| it.is_some_and(has_blocks));
+        assert!(grid.nodes().iter().filter(has_state).count() > 3);
+    }
+    grid.calm();
+    grid.settle();
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+fn has_blocks(state: State) -> bool {
+    !state.index.is_empty()
 }

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_protocol::{
     checkpoint::{Checkpoint, PIECE_BYTES, Run},
     frame::Corrupt,
-    map::Holder,
+    map::{Holder, Position},
     prefix::Prefix,
 };
 use gridvault_wire::{
@@ -104,7 +104,8 @@ impl Peer {
     /// The checkpoints that this disk has all of, for `prefix` and its ancestors. `None` is a log never trimmed.
     pub async fn bases(self: Arc<Self>, request: AskBases) -> Result<Vec<(Prefix, Option<Checkpoint>)>, Fault> {
         let logs = self.lineage(request.prefix).into_iter().map(|replica| (replica.chain, replica.log()));
-        let whole = logs.filter(|(chain, log)| log.exists() && log.has_base(&self.store.volume, *chain));
+        let is_empty = |log: &Log| log.last() == Position::default();
+        let whole = logs.filter(|(chain, log)| !is_empty(log) && log.has_base(&self.store.volume, *chain));
         Ok(whole.map(|(chain, log)| (chain, log.base)).collect())
     }
 

@@ -2,23 +2,29 @@
 //!
 //! Nothing is mended in place. The disk drops the log and leaves the term, and copies the log anew on joining the next.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, future::ready, io, sync::Arc};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_protocol::{
     frame::{self, Corrupt},
-    map::Position,
+    map::{Holder, Position},
 };
 use gridvault_wire::{
     Fault,
-    peer::{CheckLog, Seat, Urgency},
+    peer::{AskBases, CheckLog, Seat, Urgency},
 };
 
 use super::{
     Peer,
+    catch_up::PATIENCE,
     log::{Log, log_file, run_reader},
     replica::Replica,
+    supernode_of,
 };
 use crate::store::{Edit, Volume};
+
+/// Three of them may be dropping theirs at the same time, and three more may then fail.
+const MIN_OTHER_CHECKPOINTS: usize = 7;
 
 impl Peer {
     pub async fn check_log(self: Arc<Self>, CheckLog(seat): CheckLog) -> Result<(), Fault> {
@@ -71,6 +77,10 @@ impl Peer {
         match outcome {
             Ok(value) => return Ok(value),
             Err(error) if is_for_want_of_resources(&error) => return Err(Fault::NotNow(error.to_string())),
+            Err(error) if !self.can_spare_checkpoint(replica, seat).await => {
+                gridvault_protocol::mark("a checkpoint that is too scarce to drop");
+                return Err(Fault::NotNow(format!("{error}, and too few other disks have the checkpoint")));
+            }
             Err(_) => {}
         }
         let _pen = replica.pen.lock().await;
@@ -79,6 +89,23 @@ impl Peer {
             return Err(Fault::NotNow("the log was trimmed while it was being read".into()));
         }
         Err(self.drop_rotten_log(replica).await)
+    }
+
+    /// A read that fails may succeed later. A disk rejoins without the checkpoint, so while reads fail everywhere, one
+    /// after another could drop its own, down to the last.
+    async fn can_spare_checkpoint(&self, replica: &Replica, seat: Seat) -> bool {
+        if replica.log().runs().is_empty() || !replica.has_base(&self.store.volume) {
+            return true;
+        }
+        let Ok(map) = self.context.map() else { return false };
+        let others = supernode_of(&map, &seat).into_iter().flat_map(Seat::all_of).map(|other| other.holder);
+        let others: BTreeSet<_> = others.filter(|holder| *holder != seat.holder).collect();
+        let has_one = async |holder: Holder| {
+            let bases = self.context.ask(holder.node, &AskBases { holder, prefix: seat.prefix }, PATIENCE).await;
+            bases.is_ok_and(|bases| bases.iter().any(|(chain, _)| *chain == seat.prefix))
+        };
+        let answers: FuturesUnordered<_> = others.into_iter().map(has_one).collect();
+        answers.filter(|has| ready(*has)).take(MIN_OTHER_CHECKPOINTS).count().await == MIN_OTHER_CHECKPOINTS
     }
 
     pub(super) async fn drop_rotten_log(&self, replica: &Replica) -> Fault {

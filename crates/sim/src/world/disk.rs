@@ -31,6 +31,8 @@ pub enum Ailment {
     Failing(f64),
     /// Each read fails with this chance.
     Unreadable(f64),
+    /// Only those of checkpoints do. A real one takes thousands of reads, so a rare fault strikes it and spares the log.
+    RunsUnreadable(f64),
     /// Everything fails.
     Dead,
 }
@@ -220,6 +222,9 @@ impl Files for Mounted {
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         self.inspect(|state| match state.ailment {
             Some(Ailment::Unreadable(chance)) if self.disk.world.dice.chance(chance) => Err(broken()),
+            Some(Ailment::RunsUnreadable(chance)) if name.contains("run") && self.disk.world.dice.chance(chance) => {
+                Err(broken())
+            }
             _ => Ok(state.files.get(name).ok_or(io::ErrorKind::NotFound)?.read(offset, length)),
         })
     }
