@@ -117,6 +117,11 @@ impl SimGrid {
         self.act(|_| tokio::spawn(async move { gateway.write(blocks, api::Pace::Bulk).await }))
     }
 
+    pub fn begin_read_at(&self, node: &str, addresses: Vec<Address>) -> JoinHandle<api::Result<Vec<api::StoredBlock>>> {
+        let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
+        self.act(|_| tokio::spawn(async move { gateway.read(addresses).await }))
+    }
+
     /// One request to a node's peer port.
     pub fn ask<R: Request>(&self, node: &str, request: &R) -> Result<R::Reply, Fault> {
         self.with(async |user| Ok(ask(&*user.process.platform().network, node, request, PATIENCE).await))

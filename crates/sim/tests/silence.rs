@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Error, Gateway, Key, NewBlock, Pace};
+use gridvault_api::{Error, Gateway, Key, NewBlock, Order, Pace};
 use gridvault_block::{Address, Block, Domain, Origin, Packed};
 use gridvault_sim::{Blow, Leg, Shape, SimGrid};
-use gridvault_wire::{control::SavedMap, peer::Append};
+use gridvault_wire::{
+    control::SavedMap,
+    peer::{Append, Fill, ReadFragments},
+};
 
 const TICK: Duration = Duration::from_millis(100);
 /// In virtual time. It leaves a client the time to try another gateway within 3 s.
@@ -152,4 +155,53 @@ fn headway_with_other_supernodes_does_not_keep_a_client_at_a_leader_that_is_cut_
     });
     let blocks = (0..32).map(|_| leaf(&grid)).collect();
     assert!(time_to_fail(&grid, &leader[0], async |gateway| gateway.write(blocks, Pace::Prompt).await) < LIMIT);
+}
+
+#[test]
+fn a_gateway_that_reaches_too_few_peers_sends_its_readers_on_after_one_wait() {
+    // The leader, another peer, and a node that is neither. Each for one block, and for as many as a restore reads.
+    for (place, blocks, cut_from) in [(0, 1, 16), (0, 40, 16), (5, 1, 16), (15, 1, 16), (15, 40, 4), (5, 1, 4)] {
+        let grid = SimGrid::new(10, Shape::default());
+        let address = grid.back_up("monday", &grid.data(5000)).address;
+        let mut nodes = grid.peers();
+        nodes.extend(grid.nodes().into_iter().filter(|node| !grid.peers().contains(node)));
+        let gateway = [nodes.remove(place)];
+        grid.strike(&grid.coordinators(), Blow::Kill);
+        grid.mute(&gateway, &nodes[..cut_from.min(nodes.len())]);
+        for _ in 0..2 {
+            let time = time_to_fail(&grid, &gateway[0], async |gateway| gateway.read(vec![address; blocks]).await);
+            assert!(time < LIMIT, "{time:?} at {place}, for {blocks} blocks");
+        }
+    }
+}
+
+#[test]
+fn empty_stand_ins_do_not_keep_a_reader_at_a_gateway_that_cannot_reach_their_formers() {
+    let grid = SimGrid::new(11, Shape { nodes: 20, ..Shape::default() });
+    let (address, peers) = (grid.back_up("monday", &grid.data(5000)).address, grid.peers());
+    grid.settle();
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.order(Order::Drain { node: peers[1].clone() });
+    grid.wait_for_map(|_| !grid.peers().contains(&peers[1]));
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.cut(&peers[11..], &peers[1..5]);
+    let time = time_to_fail(&grid, &peers[11], async |gateway| gateway.read(vec![address; 40]).await);
+    assert!(time < 2 * LIMIT, "{time:?}");
+}
+
+#[test]
+fn a_read_waits_for_slow_disks_and_for_a_saturated_network() {
+    let grid = SimGrid::new(12, Shape::default());
+    let (address, gateway) = (grid.back_up("monday", &grid.data(5000)).address, &grid.peers()[5]);
+    grid.hold(Leg::Reply, |_, _: ReadFragments| true);
+    let read = grid.begin_read_at(gateway, vec![address; 40]);
+    grid.wait(Duration::from_secs(20));
+    grid.let_go();
+    assert!(grid.finish(read).is_ok());
+
+    grid.congest(1500);
+    grid.wait(Duration::from_secs(20));
+    for _ in 0..10 {
+        assert!(grid.finish(grid.begin_read_at(gateway, vec![address; 40])).is_ok());
+    }
 }

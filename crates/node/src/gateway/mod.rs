@@ -7,6 +7,7 @@ mod guard;
 mod list;
 mod orders;
 mod postponements;
+mod reach;
 mod read;
 mod roll_call;
 mod route;

@@ -35,7 +35,11 @@ impl Gateway {
         let (mut blocks, mut bytes) = (Vec::new(), 0);
         while blocks.len() < addresses.len() && bytes <= MAX_READ_BYTES {
             let window = &addresses[blocks.len()..addresses.len().min(blocks.len() + WINDOW)];
-            let read = Retries::new(&self.context).run(|| self.read_window(window, MAX_READ_BYTES - bytes)).await?;
+            let read = tokio::select! {
+                biased;
+                read = Retries::new(&self.context).run(|| self.read_window(window, MAX_READ_BYTES - bytes)) => read?,
+                error = self.until_out_of_reach(window) => return Err(error),
+            };
             bytes += read.iter().map(|block| weight(block.packed.bytes.len(), &block.children)).sum::<usize>();
             blocks.extend(read);
         }

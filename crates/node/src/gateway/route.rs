@@ -19,7 +19,7 @@ const RETRY_FOR: Duration = Duration::from_millis(1700);
 /// After this its caller may be long gone, and what was sent again would only be garbage.
 const FOLLOW_FOR: Duration = Duration::from_secs(5);
 /// Most requests are answered long before this, and so cost no subscription to the map.
-const WATCH_AFTER: Duration = Duration::from_millis(100);
+pub const WATCH_AFTER: Duration = Duration::from_millis(100);
 /// A call for no more supernodes than this is seldom relayed. It is few packets, and someone may be in a hurry for it.
 const MAX_DIRECT: usize = 8;
 

@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_block::Packed;
 use gridvault_protocol::{
     QUORUM,
@@ -23,10 +23,10 @@ use gridvault_wire::{
     leader::Suspect,
     peer::{CopyFragments, FragmentSpan, FragmentsRead, Reach, ReadFragments, Seat, Urgency},
 };
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::gathering::Gathering;
-use crate::context::Context;
+use crate::{context::Context, pings::PING_EVERY};
 
 /// While most holders are silent, nobody is called slow before this.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
@@ -134,6 +134,10 @@ pub async fn gather_many(
                     reply = read(context, holder, spans, purpose) => reply,
                     // A former may be dead for good, and a repair that waits for it keeps others from their turns.
                     fault = context.until_silent(holder.node), if is_former && purpose.is_background() => Err(fault),
+                    // A client may do better at another gateway. The pause spares most reads the pings.
+                    fault = sleep(PING_EVERY).then(|()| context.until_silent(holder.node)), if !purpose.is_background() => {
+                        Err(fault)
+                    }
                 };
                 (holder, asked, reply)
             });

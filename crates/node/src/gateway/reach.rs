@@ -1,0 +1,63 @@
+//! Noticing that a read cannot succeed from here, long before each of its requests has been given up in turn.
+//!
+//! Only silence counts. A holder that answers pings is waited for, however long its disk takes.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::future::join_all;
+use gridvault_api::Error;
+use gridvault_block::Address;
+use gridvault_protocol::{
+    QUORUM,
+    map::{NodeId, Slot, Supernode},
+};
+use tokio::time::sleep;
+
+use super::{
+    Gateway,
+    route::{WATCH_AFTER, by_supernode},
+};
+use crate::{gather::seats, pings::PING_EVERY};
+
+/// A node that was given up long ago has this long to show that it is back.
+const LEAST_PATIENCE: Duration = Duration::from_millis(1200);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+impl Gateway {
+    /// Returns once fewer than nine slots of some supernode of these blocks have a holder that answers this node.
+    pub(super) async fn until_out_of_reach(&self, addresses: &[Address]) -> Error {
+        sleep(WATCH_AFTER).await;
+        let map = self.context.map_after(0).await;
+        let groups = by_supernode(&map, addresses.iter().copied().enumerate()).unwrap_or_default();
+        let supernodes: Vec<_> = groups.into_iter().map(|(supernode, _)| supernode).collect();
+        let nodes: BTreeSet<_> = supernodes.iter().flat_map(|it| seats(it)).map(|seat| seat.holder.node).collect();
+
+        let keep_pinging = async |node: &NodeId| {
+            loop {
+                self.context.until_silent(*node).await;
+                sleep(PING_EVERY).await;
+            }
+        };
+        let too_few_answer = async {
+            sleep(self.context.stretched(LEAST_PATIENCE)).await;
+            loop {
+                let silent = nodes.iter().copied().filter(|node| self.context.hearing.is_given_up(*node)).collect();
+                if supernodes.iter().any(|supernode| slots_in_reach(supernode, &silent) < QUORUM) {
+                    return;
+                }
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = too_few_answer => {}
+            _ = join_all(nodes.iter().map(keep_pinging)), if !nodes.is_empty() => {}
+        }
+        Error::Unavailable(format!("fewer than {QUORUM} of a supernode's peers answer this gateway"))
+    }
+}
+
+fn slots_in_reach(supernode: &Supernode, silent: &BTreeSet<NodeId>) -> usize {
+    let answers = |slot: &&Slot| slot.holders().any(|holder| !silent.contains(&holder.node));
+    supernode.slots.iter().filter(answers).count()
+}
