@@ -67,6 +67,8 @@ added it. [docs/](../docs) tells of the code as it is.
 - [The cost of TLS](2027-01-04-the-cost-of-tls.md)
 - [Watching a grid](2027-01-04-watching-a-grid.md)
 - [What a status knows](2027-01-04-what-a-status-knows.md)
+- [Out of whose reach?](2027-01-04-out-of-whose-reach.md)
+- [A read that cannot succeed](2027-01-04-a-read-that-cannot-succeed.md)
 - [Where the S3 endpoint runs, and what it rests on](2027-01-04-s3-endpoint.md)
 - [Cutting the seams of a multipart upload again](2027-01-04-s3-multipart.md)
 - [Directories: one stream, with its catalog at the end](2027-01-04-directories.md)

@@ -9,8 +9,13 @@ use crate::{Deed, DeedId, Issued, NewToken, Planned, Result, Serial, Status, Tok
 pub trait AdminApi: Send + Sync + 'static {
     /// Asks every node afresh. Needs no coordinator.
     ///
-    /// A gateway that reaches no more than half of the nodes may be the one that is cut off. Ask others before believing it.
+    /// A gateway that [may be cut off](Status::may_be_cut_off) refuses, retryably. After a disaster, all of them do.
     async fn status(&self) -> Result<Status>;
+
+    /// The same without that refusal, for a caller that compares what several gateways see.
+    async fn view(&self) -> Result<Status> {
+        self.status().await
+    }
 
     /// Returns once the order is in the map. The grid then carries it out, whatever fails in the meantime.
     async fn order(&self, order: Order) -> Result<Ticket>;

@@ -13,8 +13,11 @@ pub struct Status {
     pub margin: Margin,
     pub epoch: Epoch,
     pub blocks: u64,
-    /// Blocks that a backup may need, with fewer than 9 fragments in reach.
+    /// Blocks that a backup may need, with fewer than 9 fragments on the nodes that are up.
     pub lost_blocks: u64,
+    /// Blocks that cannot be checked or repaired, because nodes that are up do not reach each other. They are not lost,
+    /// as far as anybody knows.
+    pub doubtful_blocks: u64,
     /// The size of all live backups, as their owners see them.
     pub logical_bytes: u64,
     /// The size of all blocks after deduplication and compression, before coding.
@@ -36,6 +39,17 @@ pub struct Status {
     pub coordinator: Option<String>,
     pub nodes: Vec<NodeStatus>,
     pub supernodes: Vec<SupernodeStatus>,
+}
+
+impl Status {
+    pub fn nodes_up(&self) -> usize {
+        self.nodes.iter().filter(|node| node.up).count()
+    }
+
+    /// To a node that is cut off, it looks as if all the others had died.
+    pub fn may_be_cut_off(&self) -> bool {
+        self.health == Health::Unavailable && 2 * self.nodes_up() <= self.nodes.len()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use gridvault_api::{self as api, Gateway, Health, Order, Status, Ticket};
+use gridvault_api::{self as api, Gateway, Order, Status, Ticket};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -17,21 +17,21 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const OPINION_PATIENCE: Duration = Duration::from_secs(15);
 
 impl Client {
+    /// If the gateway may be cut off, others are asked too, and the one that hears the most nodes is believed.
     pub async fn status(&self) -> Result<Status> {
-        let status = Session::new(self).call(|gateway| async move { gateway.status().await }).await?;
-        if status.health != Health::Unavailable || sees_most(&status) {
+        let status = Session::new(self).call(|gateway| async move { gateway.view().await }).await?;
+        if !status.may_be_cut_off() {
             return Ok(status);
         }
-        // To a gateway that is cut off, it looks as if all the others had died.
         let (turn, others) = self.gateways.others();
-        let ask = async |gateway: Arc<dyn Gateway>| timeout(OPINION_PATIENCE, gateway.status()).await.ok()?.ok();
+        let ask = async |gateway: Arc<dyn Gateway>| timeout(OPINION_PATIENCE, gateway.view()).await.ok()?.ok();
         let (mut opinions, mut best) = (others.into_iter().map(ask).collect::<FuturesUnordered<_>>(), status);
         while let Some(opinion) = opinions.next().await {
-            if let Some(opinion) = opinion.filter(|opinion| nodes_up(opinion) > nodes_up(&best)) {
+            if let Some(opinion) = opinion.filter(|opinion| opinion.nodes_up() > best.nodes_up()) {
                 self.gateways.failed(turn);
                 best = opinion;
             }
-            if sees_most(&best) {
+            if !best.may_be_cut_off() {
                 break;
             }
         }
@@ -69,14 +69,6 @@ impl Client {
             pause = LONGEST_PAUSE.min(pause * 5 / 4);
         }
     }
-}
-
-fn nodes_up(status: &Status) -> usize {
-    status.nodes.iter().filter(|node| node.up).count()
-}
-
-fn sees_most(status: &Status) -> bool {
-    2 * nodes_up(status) > status.nodes.len()
 }
 
 /// The figures that move while the grid works on a ticket.

@@ -126,6 +126,10 @@ impl AdminApi for Remote {
         from_document(&self.reply(self.operator().await?.status(proto::StatusRequest {}).await)?)
     }
 
+    async fn view(&self) -> Result<Status> {
+        from_document(&self.reply(self.operator().await?.view(proto::StatusRequest {}).await)?)
+    }
+
     async fn order(&self, order: Order) -> Result<Ticket> {
         from_document(&self.reply(self.operator().await?.order(to_document(&order)?).await)?)
     }

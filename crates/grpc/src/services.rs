@@ -95,6 +95,10 @@ impl Operator for Services {
         reply(async { to_document(&self.0.status().await?) }).await
     }
 
+    async fn view(&self, _: Request<StatusRequest>) -> Reply<Document> {
+        reply(async { to_document(&self.0.view().await?) }).await
+    }
+
     async fn order(&self, request: Request<Document>) -> Reply<Document> {
         let order = from_document(request.get_ref());
         reply(async { to_document(&self.0.order(order?).await?) }).await

@@ -32,6 +32,7 @@ function advice(status) {
   const drained = status.nodes.filter(node => node.drained);
   return [
     status.lost_blocks && `${count(status.lost_blocks, 'block')} out of reach. \`gridvault verify\` names the backups.`,
+    status.doubtful_blocks && `${count(status.doubtful_blocks, 'block')} cannot be checked. Look at the network.`,
     status.nodes.length < SLOTS && `Writes need ${SLOTS} nodes, and fewer are left. Add new ones.`,
     status.collection.audit_failed && 'An audit disagreed with the counts, so nothing is deleted. Keep the logs.',
     !status.coordinator && 'No coordinator is active, so failover and collection wait. Start one.',

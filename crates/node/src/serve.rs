@@ -9,7 +9,7 @@ use gridvault_platform::{Lane, Service};
 use gridvault_wire::{
     Fault, Incoming, Request,
     access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadTokens},
-    control::{Adopt, Deltas, Fence, LastLook, Probe, Reserve, SavedMap},
+    control::{Adopt, AskAfter, Deltas, Fence, LastLook, Probe, Reserve, SavedMap},
     leader::{Announce, AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
         Append, AskBases, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping,
@@ -21,7 +21,7 @@ use gridvault_wire::{
 };
 use tokio::time::timeout;
 
-use crate::{Node, peer::Peer};
+use crate::{Node, gateway::bear_witness, peer::Peer};
 
 /// Less than a rebuild waits, so that one stalled disk does not silence its node.
 const RESERVE_PATIENCE: Duration = Duration::from_secs(3);
@@ -44,6 +44,7 @@ impl Service for Node {
         }
         route! {
             Probe => |probe| Ok(self.probed(probe)),
+            AskAfter => |request| bear_witness(&self.context, request).await,
             Ping => |_ping| Ok(()),
             ReadClock => |_request| Ok(self.context.host.wall_clock_ms()),
             KnowsRevoked => |request| self.until_revoked(request).await,

@@ -128,8 +128,12 @@ pub struct Survey {
     pub inherits: bool,
     /// Fragments that owners lack.
     pub pending_bytes: u64,
-    /// Blocks that a backup may need, with fewer than 9 fragments in reach.
+    /// Blocks that a backup may need, with fewer than 9 fragments in this leader's reach. R10 goes by this.
     pub lost_blocks: u64,
+    /// Those of them that may only be cut off from it. Nothing but a status goes by this.
+    pub doubts: Vec<Doubt>,
+    /// Holders that have not told the leader what they have, each with its slot.
+    pub unheard: Vec<(u8, Holder)>,
     /// Blocks adopted at the end of a term, or fragments that a reader found bad, are still to be looked at.
     pub mending: bool,
     /// Compaction or regrouping is due or under way, or its sources are still to be deleted.
@@ -138,6 +142,14 @@ pub struct Survey {
     pub compacted: Epoch,
     /// The last scrub pass that is complete.
     pub scrubbed: u64,
+}
+
+/// Blocks that count as lost, and that may not be if the holders of enough of these slots are alive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubt {
+    pub blocks: u64,
+    pub slots_needed: usize,
+    pub unheard: Vec<(u8, Holder)>,
 }
 
 /// Who holds the fragments of some containers. A slot is `None` if nobody in reach does.

@@ -2,14 +2,14 @@
 //!
 //! It errs on the side of worry: nothing counts unless its holder has just answered, under the mount that was checked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_api::{CollectionStatus, Health, Margin, NodeStatus, Planned, Status, SupernodeStatus};
 
 use crate::{
     QUORUM, SLOTS,
     map::{Card, Holder, Map, NodeId, Standing, Supernode},
-    report::{Condition, Contents, NodeReport, Spread, Survey},
+    report::{Condition, Contents, Doubt, NodeReport, Survey},
     steering::{Outlook, Plan, plan},
 };
 
@@ -50,7 +50,8 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
         margin: margin(map, &outlook),
         epoch: map.collection.epoch,
         blocks: sum(|contents| contents.blocks),
-        lost_blocks: surveys().flatten().map(|survey| survey.lost_blocks).fold(0, u64::saturating_add),
+        lost_blocks: surveys().flatten().map(|survey| lost_blocks(survey, &outlook)).fold(0, u64::saturating_add),
+        doubtful_blocks: surveys().flatten().map(|it| doubtful_blocks(it, &outlook)).fold(0, u64::saturating_add),
         logical_bytes: sum(|contents| contents.logical_bytes),
         packed_bytes: sum(|contents| contents.packed_bytes),
         stored_bytes: nodes.iter().map(|node| node.used_bytes).fold(0, u64::saturating_add),
@@ -79,6 +80,30 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
 
 fn contents(supernode: &Supernode, outlook: &Outlook) -> Contents {
     outlook.chain(supernode).and_then(|chain| chain.contents).unwrap_or_default()
+}
+
+/// A leader calls lost whatever it cannot reach. A status knows better, when it has heard from those who may hold it.
+fn doubtful_blocks(survey: &Survey, outlook: &Outlook) -> u64 {
+    let stands = |doubt: &&Doubt| slots_alive(&doubt.unheard, outlook).len() >= doubt.slots_needed;
+    survey.doubts.iter().filter(stands).map(|doubt| doubt.blocks).fold(0, u64::saturating_add)
+}
+
+fn lost_blocks(survey: &Survey, outlook: &Outlook) -> u64 {
+    survey.lost_blocks.saturating_sub(doubtful_blocks(survey, outlook))
+}
+
+fn slots_alive(holders: &[(u8, Holder)], outlook: &Outlook) -> BTreeSet<usize> {
+    holders.iter().filter(|(_, holder)| outlook.disk(*holder).is_some()).map(|(slot, _)| usize::from(*slot)).collect()
+}
+
+/// Whether holders have failed since the survey, so many that some container cannot be read.
+fn has_shrunk(survey: &Survey, outlook: &Outlook) -> bool {
+    let unheard = slots_alive(&survey.unheard, outlook);
+    // One that was short when surveyed is either counted as lost blocks, or is of a log that peers are joining.
+    survey.spreads.iter().filter(|spread| spread.iter().flatten().count() >= QUORUM).any(|spread| {
+        let is_held = |slot: &usize| spread[*slot].is_some_and(|(holder, mount)| outlook.mount(holder) == Some(mount));
+        (0..SLOTS).filter(|slot| is_held(slot) || unheard.contains(slot)).count() < QUORUM
+    })
 }
 
 /// Counts only what each node has to write, so it is a lower bound.
@@ -141,13 +166,12 @@ fn supernode_status(map: &Map, outlook: &Outlook, supernode: &Supernode) -> Supe
     let survey = outlook.survey(supernode);
     // Spreads leave out damaged blocks, and one of those may have been acknowledged just before its leader died.
     let caught_up = |survey: &Survey| !survey.mending && survey.caught_up.iter().all(|caught_up| *caught_up);
-    // A spread that was short when surveyed is either counted as lost blocks, or is of a log that peers are joining.
-    let has_shrunk =
-        |spread: &Spread| spread.iter().flatten().count() >= QUORUM && outlook.holding(spread).count() < QUORUM;
     let health = match survey {
         _ if up < QUORUM => Health::Unavailable,
-        Some(survey) if survey.lost_blocks > 0 || survey.spreads.iter().any(has_shrunk) => Health::Unavailable,
-        Some(survey) if fragments == SLOTS && serving && caught_up(survey) => Health::Healthy,
+        Some(survey) if lost_blocks(survey, outlook) > 0 || has_shrunk(survey, outlook) => Health::Unavailable,
+        Some(survey) if fragments == SLOTS && serving && caught_up(survey) && survey.lost_blocks == 0 => {
+            Health::Healthy
+        }
         _ => Health::Degraded,
     };
     let moving =

@@ -12,7 +12,7 @@ use crate::{
     checkpoint::Weight,
     manifest::ContainerId,
     map::{Holder, Mount, Supernode},
-    report::{Spread, Survey},
+    report::{Doubt, Spread, Survey},
     state::{Container, Damage, State},
 };
 
@@ -172,17 +172,18 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         let lacking = finding.owners.iter().filter(|owner| **owner == Possession::Lacks).count();
         lacking as u64 * u64::from(finding.container.live_bytes)
     };
-    let out_of_reach = findings.iter().filter(|finding| finding.is_out_of_reach());
-    // An unconfirmed block that cannot be read was never acknowledged, unless this many of its holders are away.
-    // They are counted by node: one that has left two slots still had only one fragment of any block (R12).
-    let (mut slots_away, mut nodes_away) = (0, BTreeSet::new());
-    for (slot, heard) in supernode.slots.iter().zip(holdings) {
-        let silent = slot.formers.iter().filter(|former| heard.formers.iter().all(|(holder, _)| holder != *former));
-        slots_away += usize::from(heard.formers.len() < slot.formers.len());
-        nodes_away.extend(silent.map(|former| former.node));
+    let unheard = unheard(supernode, holdings);
+    let mut short = BTreeMap::<Spread, u64>::new();
+    for finding in findings.iter().filter(|finding| finding.is_out_of_reach()) {
+        *short.entry(finding.spread).or_default() += u64::from(finding.sound_blocks);
     }
-    let in_doubt = slots_away.min(nodes_away.len()) > SLOTS - QUORUM;
-    let lost = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost || in_doubt).count() as u64;
+    let doubt = |(spread, blocks): (Spread, u64)| Doubt {
+        blocks,
+        slots_needed: QUORUM - spread.iter().flatten().count(),
+        unheard: unheard.iter().copied().filter(|(slot, _)| spread[usize::from(*slot)].is_none()).collect(),
+    };
+    let recorded = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost).count() as u64;
+    let doubts: Vec<_> = short.into_iter().map(doubt).chain(unconfirmed(state, supernode, &unheard)).collect();
     let home_unreached = |slot: &u8| {
         let (home, answered) = (supernode.slots[usize::from(*slot)].home, &holdings[usize::from(*slot)].formers);
         home.is_some_and(|home| answered.iter().all(|(former, _)| *former != home))
@@ -193,9 +194,34 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         spreads: spreads.into_iter().collect(),
         caught_up,
         pending_bytes: findings.iter().map(pending).sum(),
-        lost_blocks: lost + out_of_reach.map(|finding| u64::from(finding.sound_blocks)).sum::<u64>(),
+        lost_blocks: recorded + doubts.iter().map(|doubt| doubt.blocks).sum::<u64>(),
+        doubts,
+        unheard,
         ..Survey::default()
     }
+}
+
+/// Owners that have never answered in this term, and formers that did not answer this time.
+fn unheard(supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<(u8, Holder)> {
+    let mut unheard = Vec::new();
+    for ((index, slot), heard) in (0..).zip(&supernode.slots).zip(holdings) {
+        let formers = slot.formers.iter().filter(|former| heard.formers.iter().all(|(holder, _)| holder != *former));
+        let owner = heard.owner.is_none().then_some(&slot.owner);
+        unheard.extend(formers.chain(owner).map(|holder| (index, *holder)));
+    }
+    unheard
+}
+
+/// An unconfirmed block that cannot be read was never acknowledged, unless more than three of its holders are away.
+fn unconfirmed(state: &State, supernode: &Supernode, unheard: &[(u8, Holder)]) -> Option<Doubt> {
+    let is_former = |(slot, holder): &(u8, Holder)| supernode.slots[usize::from(*slot)].formers.contains(holder);
+    let unheard: Vec<_> = unheard.iter().copied().filter(is_former).collect();
+    let slots: BTreeSet<_> = unheard.iter().map(|(slot, _)| slot).collect();
+    // A node that has left two slots still had only one fragment of any block (R12).
+    let nodes: BTreeSet<_> = unheard.iter().map(|(_, holder)| holder.node).collect();
+    let slots_needed = slots.len().min(nodes.len()).saturating_sub(SLOTS - QUORUM);
+    let blocks = state.index.damaged().filter(|(_, damage, _)| *damage != Damage::Lost).count() as u64;
+    (slots_needed > 0 && blocks > 0).then_some(Doubt { blocks, slots_needed, unheard })
 }
 
 #[cfg(test)]

@@ -170,8 +170,12 @@ impl BlockApi for Link {
 #[async_trait]
 impl AdminApi for Link {
     async fn status(&self) -> Result<Status> {
+        self.call(|_, gateway| async move { gateway.status().await }).await
+    }
+
+    async fn view(&self) -> Result<Status> {
         self.call(|link, gateway| async move {
-            let status = link.judge("status", None, gateway.status().await)?;
+            let status = link.judge("status", None, gateway.view().await)?;
             link.expect(if status.collection.audit_failed { Err("P3: an audit failed".into()) } else { Ok(()) });
             Ok(status)
         })

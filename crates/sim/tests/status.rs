@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Health, Order, Status};
+use gridvault_api::{Error, Health, Order, Status};
 use gridvault_sim::{Blow, Leg, Shape, SimGrid};
-use gridvault_wire::peer::TakeInventory;
+use gridvault_wire::peer::{Fill, TakeInventory};
 
 fn grid_with_a_backup(seed: u64, nodes: usize) -> SimGrid {
     let grid = SimGrid::new(seed, Shape { nodes, ..Shape::default() });
@@ -81,4 +81,83 @@ fn blocks_are_not_lost_because_their_former_holders_are_late() {
         assert_ne!(grid.status().health, Health::Unavailable);
     }
     grid.assert_reached("a held reply");
+}
+
+#[test]
+fn blocks_that_only_their_leader_cannot_reach_are_not_lost_until_their_holders_die() {
+    let grid = grid_with_a_backup(6, 20);
+    let leaving = grid.peers()[1..3].to_vec();
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    leaving.iter().for_each(|node| grid.order(Order::Drain { node: node.clone() }));
+    grid.wait_for_map(|_| !leaving.iter().any(|node| grid.peers().contains(node)));
+    grid.cut(&grid.peers()[..1], &leaving);
+    grid.strike(&grid.peers()[6..8], Blow::Kill);
+    for _ in 0..8 {
+        grid.wait(Duration::from_secs(1));
+        let status = grid.status();
+        assert_eq!((status.health, status.lost_blocks), (Health::Degraded, 0));
+    }
+    assert!(grid.map().loss_suspected, "R10 goes by the leader's word");
+    assert!(grid.restore("monday").is_ok());
+
+    grid.strike(&leaving, Blow::Kill);
+    let status = grid.status();
+    assert_eq!((status.health, status.lost_blocks), (Health::Unavailable, status.blocks));
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_refuses_to_judge_the_grid() {
+    let grid = grid_with_a_backup(7, 16);
+    let gateway = &grid.peers()[..1];
+    grid.cut(gateway, &[grid.nodes(), grid.coordinators()].concat());
+    let health = grid.call(&gateway[0], async |gateway| Ok(gateway.status().await?.health));
+    assert!(matches!(health, Err(Error::Unavailable(_))), "{health:?}");
+}
+
+#[test]
+fn without_a_coordinator_a_gateway_learns_from_other_nodes_of_those_that_it_cannot_reach() {
+    let grid = grid_with_a_backup(8, 16);
+    let gateway = &all_but(&grid, &grid.peers())[..1];
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.cut(gateway, &grid.peers()[..5]);
+    assert_eq!(status_at(&grid, &gateway[0]).health, Health::Healthy);
+}
+
+#[test]
+fn blocks_that_only_a_stand_in_cannot_reach_are_not_lost() {
+    let grid = grid_with_a_backup(9, 20);
+    let before = grid.peers();
+    let leaving = &before[1..3];
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    leaving.iter().for_each(|node| grid.order(Order::Drain { node: node.clone() }));
+    grid.wait_for_map(|_| !leaving.iter().any(|node| grid.peers().contains(node)));
+    grid.strike(&before[6..8], Blow::Kill);
+    grid.wait_for_map(|_| !before[6..8].iter().any(|node| grid.peers().contains(node)));
+    grid.cut(&all_but(&grid, &before), leaving);
+    grid.let_go();
+    for _ in 0..60 {
+        grid.wait(Duration::from_secs(1));
+        let status = grid.status();
+        assert_eq!((status.health, status.lost_blocks), (Health::Degraded, 0));
+    }
+    assert!(grid.map().loss_suspected && grid.status().doubtful_blocks > 0);
+    grid.strike(leaving, Blow::Kill);
+    assert!(grid.status().lost_blocks > 0);
+}
+
+#[test]
+fn rotten_blocks_are_lost_though_a_former_is_up() {
+    let grid = SimGrid::new(10, Shape { nodes: 20, ..Shape::default() });
+    grid.back_up("monday", &grid.data(100));
+    grid.settle();
+    let peers = grid.peers();
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.order(Order::Drain { node: peers[1].clone() });
+    grid.wait_for_map(|_| !grid.peers().contains(&peers[1]));
+    grid.rot_containers(&peers[1..9]);
+    grid.let_go();
+    grid.wait(Duration::from_secs(30));
+    let status = grid.status();
+    assert_eq!((status.health, status.lost_blocks > 0, status.doubtful_blocks), (Health::Unavailable, true, 0));
+    assert!(grid.supernode().slots.iter().any(|slot| !slot.formers.is_empty()));
 }

@@ -47,6 +47,8 @@ pub struct Recall(pub Span);
 /// To every coordinator, from a gateway that these nodes have not answered. Those that stand by answer `NotNow`.
 ///
 /// The reply waits until each has answered a probe that was sent after this came, or is down and so left out.
+///
+/// Before data is called unavailable it also goes to a few nodes, each of which probes these itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskAfter(pub Vec<NodeId>);
 

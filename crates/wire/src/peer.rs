@@ -1,6 +1,6 @@
 //! To a disk, as the holder of a supernode's log and fragments.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use gridvault_api::Pace;
@@ -262,6 +262,8 @@ pub struct Filled {
     pub was_rotten: bool,
     /// Some damaged block is among the unreadable only because an owner did not answer.
     pub in_doubt: bool,
+    /// Those that were asked for an unreadable block, and did not answer.
+    pub silent: BTreeSet<Holder>,
 }
 
 /// Has an owner fetch what it lacks of its checkpoint, and read that and its log through. If they have rotted it drops

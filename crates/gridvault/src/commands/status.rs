@@ -130,6 +130,9 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
         let left = indicatif::HumanDuration(Duration::from_secs(status.seconds_left));
         rows.push(("Under way", format!("{splitting} to split, {moving} to move or rebuild; at least {left} more")));
     }
+    if status.doubtful_blocks > 0 {
+        rows.insert(1, ("In doubt", format!("{} cannot be checked", count(status.doubtful_blocks as usize, "block"))));
+    }
     if status.lost_blocks > 0 {
         rows.insert(1, ("Lost", format!("{} out of reach", count(status.lost_blocks as usize, "block"))));
     }
@@ -194,6 +197,8 @@ fn advice(status: &Status) -> Option<&'static str> {
         "Some blocks are lost. `gridvault verify` names the backups affected; put them again, or retire them."
     } else if status.lost_blocks > 0 || status.health == Health::Unavailable {
         "Some data cannot be read. Bring back the nodes that are down; `gridvault verify` names the backups affected."
+    } else if status.doubtful_blocks > 0 {
+        "Some nodes that are up do not reach each other, which holds up repair. Look at the network between them."
     } else if status.collection.audit_failed {
         "An audit disagreed with the reference counts, so no block is being deleted. Keep the nodes' logs."
     } else if status.coordinator.is_none() {

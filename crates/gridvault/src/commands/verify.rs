@@ -57,7 +57,7 @@ async fn verify(client: &Client, root: &Root, progress: &Progress) -> Result<(),
 }
 
 fn is_in_trouble(status: &Status) -> bool {
-    status.lost_blocks > 0 || status.health == Health::Unavailable
+    status.lost_blocks > 0 || status.doubtful_blocks > 0 || status.health == Health::Unavailable
 }
 
 async fn all(client: &Client) -> anyhow::Result<()> {

@@ -1,13 +1,24 @@
 //! The operator's calls.
 
 use async_trait::async_trait;
-use gridvault_api::{AdminApi, Order, Result, Status, Ticket};
+use gridvault_api::{AdminApi, Error, Order, Result, Status, Ticket};
 
 use super::{Gateway, route::Retries};
 
 #[async_trait]
 impl AdminApi for Gateway {
     async fn status(&self) -> Result<Status> {
+        let view = self.view().await?;
+        if view.may_be_cut_off() {
+            let (up, all) = (view.nodes_up(), view.nodes.len());
+            return Err(Error::Unavailable(format!(
+                "this node hears only {up} of {all} nodes, and cannot tell whether they are down or it is cut off"
+            )));
+        }
+        Ok(view)
+    }
+
+    async fn view(&self) -> Result<Status> {
         Retries::new(&self.context).run(|| self.call_the_roll()).await
     }
 

@@ -132,6 +132,11 @@ impl AdminApi for Guard {
         self.0.status().await
     }
 
+    async fn view(&self) -> Result<Status> {
+        self.grant()?.may_watch()?;
+        self.0.view().await
+    }
+
     async fn order(&self, order: Order) -> Result<Ticket> {
         self.grant()?.require(Role::Admin, "administer the grid")?;
         self.0.order(order).await

@@ -28,7 +28,7 @@ use gridvault_protocol::{
 use gridvault_wire::leader::{Announce, LookUp, Query, Renew, Upload, Write, WriteRoot};
 
 use self::route::Retries;
-pub use self::{guard::NodeGate, postponements::Postponements};
+pub use self::{guard::NodeGate, postponements::Postponements, roll_call::bear_witness};
 use crate::{context::Context, relay::Relay};
 
 /// A client is told of at most this many other gateways.

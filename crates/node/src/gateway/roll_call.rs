@@ -1,10 +1,14 @@
 //! Making a status. That a node has not answered this gateway in time does not yet show that it is down.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt,
-    future::{BoxFuture, select_ok},
+    future::{BoxFuture, join, join_all, select_ok},
     stream::FuturesUnordered,
 };
 use gridvault_api::{Error, Health, Result, Status};
@@ -12,10 +16,14 @@ use gridvault_protocol::{
     map::{Map, NodeId, Standing},
     report::NodeReport,
 };
-use gridvault_wire::control::{AskAfter, Probe};
+use gridvault_wire::{
+    Fault,
+    control::{AskAfter, Probe},
+};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Gateway;
+use crate::context::Context;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Before saying that data cannot be read, on which an operator may do something drastic.
@@ -23,11 +31,14 @@ const GRAVE_PATIENCE: Duration = Duration::from_secs(3);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(10);
 /// While answers are still coming, the rest get this many times as long as the last one took.
 const STRAGGLING: u32 = 3;
+const WITNESSES: usize = 3;
+
+type Reports = BTreeMap<NodeId, NodeReport>;
 
 struct RollCall<'a> {
     began: Instant,
     probes: FuturesUnordered<BoxFuture<'a, Option<(NodeId, NodeReport)>>>,
-    reports: BTreeMap<NodeId, NodeReport>,
+    reports: Reports,
     slowest: Duration,
 }
 
@@ -47,7 +58,7 @@ impl Gateway {
     pub(super) async fn call_the_roll(&self) -> Result<Status> {
         let asked = self.context.map()?;
         let members = || asked.nodes.iter().filter(|(_, it)| it.standing != Standing::Forgotten).map(|(node, _)| *node);
-        let probes = members().map(|node| self.probe(&asked, node).boxed()).collect();
+        let probes = members().map(|node| probe(&self.context, &asked, node, LONGEST_PATIENCE).boxed()).collect();
         let mut call = RollCall { began: Instant::now(), probes, reports: BTreeMap::new(), slowest: Duration::ZERO };
         let at_least = |patience| move |slowest: Duration| self.context.stretched(patience).max(STRAGGLING * slowest);
 
@@ -63,22 +74,27 @@ impl Gateway {
             }
         }
         let status = self.judge(&asked, call.reports.clone()).await?;
-        if status.health != Health::Unavailable || call.probes.is_empty() {
+        let (heard, unheard): (Vec<_>, Vec<_>) = members().partition(|node| call.reports.contains_key(node));
+        if status.health != Health::Unavailable || unheard.is_empty() {
             return Ok(status);
         }
-        call.listen(at_least(GRAVE_PATIENCE)).await;
+        let (hearsay, ()) = join(self.ask_witnesses(heard, unheard), call.listen(at_least(GRAVE_PATIENCE))).await;
+        call.reports.extend(hearsay);
         self.judge(&asked, call.reports).await
     }
 
-    async fn probe(&self, map: &Map, node: NodeId) -> Option<(NodeId, NodeReport)> {
-        let report = self.context.ask(node, &Probe::default(), LONGEST_PATIENCE).await.ok()?;
-        // Another process may have been given a dead node's port.
-        let same_grid = report.map.is_none_or(|(grid, _)| grid == map.grid);
-        (same_grid && report.card.name == map.nodes.get(&node)?.card.name).then_some((node, report))
+    /// What a few of the nodes that have answered can hear of the rest. No coordinator may be left to ask.
+    async fn ask_witnesses(&self, mut heard: Vec<NodeId>, unheard: Vec<NodeId>) -> Reports {
+        let (request, patience) = (AskAfter(unheard), self.context.stretched(GRAVE_PATIENCE).min(LONGEST_PATIENCE));
+        let count = WITNESSES.min(heard.len());
+        let pick = |_| heard.swap_remove(self.context.host.random() as usize % heard.len());
+        let witnesses: Vec<_> = (0..count).map(pick).collect();
+        let answers = join_all(witnesses.into_iter().map(|node| self.context.ask(node, &request, patience))).await;
+        answers.into_iter().flatten().flatten().collect()
     }
 
     /// The coordinator knows which of them are only late, or cut off from this node alone. `None` without one.
-    async fn ask_after(&self, nodes: Vec<NodeId>) -> Option<BTreeMap<NodeId, NodeReport>> {
+    async fn ask_after(&self, nodes: Vec<NodeId>) -> Option<Reports> {
         let (network, request) = (&*self.context.network, AskAfter(nodes));
         let ask = |coordinator| gridvault_wire::ask(network, coordinator, &request, LONGEST_PATIENCE).boxed();
         let answers: Vec<_> = self.coordinators.iter().map(String::as_str).map(ask).collect();
@@ -91,7 +107,7 @@ impl Gateway {
         }
     }
 
-    async fn judge(&self, asked: &Arc<Map>, reports: BTreeMap<NodeId, NodeReport>) -> Result<Status> {
+    async fn judge(&self, asked: &Arc<Map>, reports: Reports) -> Result<Status> {
         // Reports are judged by the map that they were made under, or a newer one.
         let newest = reports.values().filter_map(|report| report.map).map(|(_, version)| version).max().unwrap_or(0);
         let newer = timeout(self.context.stretched(PATIENCE), self.context.map_where(|map| map.version >= newest));
@@ -103,4 +119,19 @@ impl Gateway {
         let map = map.ok_or_else(|| Error::Unavailable("this node's map is out of date".into()))?;
         Ok(self.context.host.compute(move || gridvault_protocol::status::status(&map, &reports)).await)
     }
+}
+
+/// For another node's roll call.
+pub async fn bear_witness(context: &Context, AskAfter(nodes): AskAfter) -> Result<Reports, Fault> {
+    let (map, patience) = (context.map()?, context.stretched(PATIENCE));
+    let nodes: BTreeSet<_> = nodes.into_iter().filter(|node| map.nodes.contains_key(node)).collect();
+    let reports = join_all(nodes.into_iter().map(|node| probe(context, &map, node, patience))).await;
+    Ok(reports.into_iter().flatten().collect())
+}
+
+async fn probe(context: &Context, map: &Map, node: NodeId, patience: Duration) -> Option<(NodeId, NodeReport)> {
+    let report = context.ask(node, &Probe::default(), patience).await.ok()?;
+    // Another process may have been given a dead node's port.
+    let same_grid = report.map.is_none_or(|(grid, _)| grid == map.grid);
+    (same_grid && report.card.name == map.nodes.get(&node)?.card.name).then_some((node, report))
 }

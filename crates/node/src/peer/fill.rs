@@ -181,6 +181,7 @@ impl Peer {
             unreadable: unreadable.into_iter().map(|index| index as u32).collect(),
             was_rotten,
             in_doubt: image.in_doubt,
+            silent: image.silent,
         })
     }
 

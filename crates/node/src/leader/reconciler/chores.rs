@@ -9,6 +9,7 @@ use gridvault_protocol::{
     SLOTS,
     chores::{Chore, Urgency},
     manifest::{ContainerId, Location, Record, rewritten},
+    map::Holder,
     regroup::lay_out,
     state::{Damage, State},
 };
@@ -31,6 +32,7 @@ struct Filling {
     unreadable: BTreeSet<usize>,
     rotten_slots: Vec<u8>,
     in_doubt: bool,
+    silent: BTreeSet<Holder>,
 }
 
 impl Leader {
@@ -112,6 +114,7 @@ impl Leader {
         if !lost.is_empty() {
             self.record(Record::Lost(lost)).await?;
         }
+        self.reconciler.missed.lock().insert(container, filling.silent);
         Ok(filling.rotten_slots)
     }
 
@@ -153,6 +156,7 @@ impl Leader {
             let filled = filled?;
             filling.unreadable.extend(filled.unreadable.iter().map(|index| *index as usize));
             filling.in_doubt |= filled.in_doubt;
+            filling.silent.extend(filled.silent);
             filling.rotten_slots.extend(filled.was_rotten.then_some(*slot));
         }
         Ok(filling)
@@ -171,6 +175,7 @@ impl Leader {
             return Ok(());
         }
         let fault = Fault::NotNow(format!("{} blocks could not be read", lost.len()));
+        self.reconciler.missed.lock().retain(|id, _| lost.iter().all(|(_, location)| location.container != *id));
         self.record(Record::Lost(lost)).await?;
         Err(fault)
     }

@@ -8,7 +8,7 @@ mod release;
 mod shift;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -21,8 +21,8 @@ use gridvault_protocol::{
     chores::{Chore, Situation},
     manifest::ContainerId,
     map::{Holder, Map, Position, Supernode},
-    report::Survey,
-    state::State,
+    report::{Doubt, Survey},
+    state::{Damage, State},
     survey::{Finding, Holdings, Possession, summarize},
 };
 use gridvault_wire::{Fault, leader::Suspect};
@@ -33,6 +33,7 @@ use tokio::{
 };
 
 use super::{Chain, Leader};
+use crate::gather::{is_owner, seats};
 
 /// After a look in which too few holders answered.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
@@ -53,6 +54,8 @@ pub struct Reconciler {
     out_of_reach: watch::Sender<Option<BTreeSet<ContainerId>>>,
     /// Files in which a reader has found a bad fragment.
     suspects: Mutex<BTreeSet<(ContainerId, u8)>>,
+    /// For each container that has been reexamined since its last loss, the holders that some owner did not reach.
+    missed: Mutex<BTreeMap<ContainerId, BTreeSet<Holder>>>,
     /// All 12 owners have been seen with this term's log, and all of the checkpoint that it follows.
     logs_whole: AtomicBool,
     woken: Notify,
@@ -78,6 +81,22 @@ impl Reconciler {
 
     pub fn has_lost_blocks(&self) -> bool {
         self.survey.lock().as_ref().is_some_and(|survey| survey.lost_blocks > 0)
+    }
+
+    /// A loss is recorded even if formers were silent (R6), so it is in doubt unless a repair has heard all of them.
+    fn doubts_of_records(&self, state: &State, supernode: &Supernode) -> Vec<Doubt> {
+        let mut missed = self.missed.lock();
+        missed.retain(|id, _| state.index.containers().contains_key(id));
+        let mut blocks = BTreeMap::<_, u64>::new();
+        for (_, _, entry) in state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost) {
+            *blocks.entry(missed.get(&entry.location.container)).or_default() += 1;
+        }
+        let doubt = |(missed, blocks): (Option<&BTreeSet<Holder>>, u64)| {
+            let formers = seats(supernode).filter(|seat| !is_owner(supernode, seat));
+            let unheard = formers.filter(|seat| missed.is_none_or(|missed| missed.contains(&seat.holder)));
+            Doubt { blocks, slots_needed: 1, unheard: unheard.map(|seat| (seat.slot, seat.holder)).collect() }
+        };
+        blocks.into_iter().map(doubt).collect()
     }
 
     /// Forgets the suspects that no fill could mend, and returns the rest.
@@ -208,6 +227,7 @@ impl Leader {
 
         let unswept = self.nudge_holders(&state, supernode, holdings).await;
         let mut survey = summarize(&state, supernode, holdings, &findings);
+        survey.doubts.extend(self.reconciler.doubts_of_records(&state, supernode));
         let out_of_reach = |id| self.reconciler.is_out_of_reach(id);
         let damage_in_reach = state.index.damaged().any(|(_, _, entry)| !out_of_reach(entry.location.container));
         survey.mending = memory.reexamined.is_none() && damage_in_reach;
