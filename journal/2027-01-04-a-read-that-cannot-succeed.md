@@ -23,3 +23,4 @@ and then delays every message by up to 1.5 s, and all its reads succeed. The ref
 counts as silent, as after a timeout, so no block is called lost that was not before.
 
 A read that ends within 0.7 s sends no ping. After that a gateway sends each silent holder one every 0.6 s, shared by all its reads.
+These pings accuse nobody before the coordinator. My first version's did, so that two gateways that were cut off could have named every peer.

@@ -39,6 +39,7 @@ pub struct Context {
     pub outrun: Shunned,
     pub expected: Expected,
     pings: Pings,
+    readers_pings: Pings,
     pub hearing: Hearing,
     pub turnstile: Turnstile,
     pub meter: Meter,
@@ -69,6 +70,7 @@ impl Context {
             outrun: Shunned::default(),
             expected: Expected::default(),
             pings: Pings::default(),
+            readers_pings: Pings::default(),
             turnstile: Turnstile::default(),
             meter: Meter::default(),
             map,
@@ -123,21 +125,30 @@ impl Context {
         self.map().map_or(0, |map| map.version)
     }
 
-    /// Returns once the node answers neither pings nor anything else.
+    /// Returns once the node answers neither pings nor anything else. Meanwhile it is named as [`Self::unreached`].
     pub async fn until_silent(&self, node: NodeId) -> Fault {
+        self.ping_until_silent(node, &self.pings, || self.hearing.note_ping(node)).await
+    }
+
+    /// The same without naming it. A few gateways that are cut off would otherwise accuse every peer in the grid.
+    pub async fn until_silent_to_readers(&self, node: NodeId) -> Fault {
+        self.ping_until_silent(node, &self.readers_pings, || ()).await
+    }
+
+    async fn ping_until_silent(&self, node: NodeId, pings: &Pings, before_each: impl Fn()) -> Fault {
         let is_heard = |time| self.hearing.has_heard_within(node, time);
         let ping = async || {
             let began = Instant::now();
             if is_heard(PING_EVERY / 2) {
                 return Ok(());
             }
-            self.hearing.note_ping(node);
+            before_each();
             let patience = if self.hearing.is_given_up(node) { PING_PATIENCE_AGAIN } else { PING_PATIENCE };
             let pinged = self.ask(node, &Ping, self.stretched(patience)).await;
             if is_heard(began.elapsed()) { Ok(()) } else { pinged }
         };
         let first_pause = if self.hearing.is_given_up(node) { Duration::ZERO } else { PING_EVERY };
-        let fault = self.pings.until_silent(node, first_pause, ping).await;
+        let fault = pings.until_silent(node, first_pause, ping).await;
         self.hearing.give_up(node);
         self.shunned.add(node);
         fault

@@ -6,7 +6,7 @@ use gridvault_api::{Error, Gateway, Key, NewBlock, Order, Pace};
 use gridvault_block::{Address, Block, Domain, Origin, Packed};
 use gridvault_sim::{Blow, Leg, Shape, SimGrid};
 use gridvault_wire::{
-    control::SavedMap,
+    control::{Probe, SavedMap},
     peer::{Append, Fill, ReadFragments},
 };
 
@@ -203,5 +203,18 @@ fn a_read_waits_for_slow_disks_and_for_a_saturated_network() {
     grid.wait(Duration::from_secs(20));
     for _ in 0..10 {
         assert!(grid.finish(grid.begin_read_at(gateway, vec![address; 40])).is_ok());
+    }
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_does_not_accuse_every_peer_that_its_readers_miss() {
+    let grid = SimGrid::new(13, Shape::default());
+    let address = grid.back_up("monday", &grid.data(5000)).address;
+    let gateway = grid.nodes().into_iter().find(|node| !grid.peers().contains(node)).unwrap();
+    grid.cut(std::slice::from_ref(&gateway), &grid.peers()[1..]);
+    for _ in 0..50 {
+        drop(grid.begin_read_at(&gateway, vec![address]));
+        grid.wait(TICK);
+        assert_eq!(grid.ask(&gateway, &Probe::default()).unwrap().unreached, []);
     }
 }

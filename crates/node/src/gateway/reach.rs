@@ -11,16 +11,17 @@ use gridvault_protocol::{
     QUORUM,
     map::{NodeId, Slot, Supernode},
 };
+use gridvault_wire::peer::Seat;
 use tokio::time::sleep;
 
 use super::{
     Gateway,
     route::{WATCH_AFTER, by_supernode},
 };
-use crate::{gather::seats, pings::PING_EVERY};
+use crate::pings::PING_EVERY;
 
 /// A node that was given up long ago has this long to show that it is back.
-const LEAST_PATIENCE: Duration = Duration::from_millis(1200);
+const MIN_PATIENCE: Duration = Duration::from_millis(1200);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 impl Gateway {
@@ -30,16 +31,17 @@ impl Gateway {
         let map = self.context.map_after(0).await;
         let groups = by_supernode(&map, addresses.iter().copied().enumerate()).unwrap_or_default();
         let supernodes: Vec<_> = groups.into_iter().map(|(supernode, _)| supernode).collect();
-        let nodes: BTreeSet<_> = supernodes.iter().flat_map(|it| seats(it)).map(|seat| seat.holder.node).collect();
+        let nodes: BTreeSet<_> =
+            supernodes.iter().flat_map(|it| Seat::all_of(it)).map(|seat| seat.holder.node).collect();
 
         let keep_pinging = async |node: &NodeId| {
             loop {
-                self.context.until_silent(*node).await;
+                self.context.until_silent_to_readers(*node).await;
                 sleep(PING_EVERY).await;
             }
         };
         let too_few_answer = async {
-            sleep(self.context.stretched(LEAST_PATIENCE)).await;
+            sleep(self.context.stretched(MIN_PATIENCE)).await;
             loop {
                 let silent = nodes.iter().copied().filter(|node| self.context.hearing.is_given_up(*node)).collect();
                 if supernodes.iter().any(|supernode| slots_in_reach(supernode, &silent) < QUORUM) {

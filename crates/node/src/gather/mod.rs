@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_block::Packed;
 use gridvault_protocol::{
     QUORUM,
@@ -105,6 +105,20 @@ async fn read(
     }
 }
 
+/// Returns if a holder that has been asked is not worth waiting for, since it answers not even pings.
+async fn until_given_up(context: &Context, holder: Holder, purpose: Purpose, is_former: bool) -> Fault {
+    match purpose {
+        // The client may do better at another gateway. The pause spares most reads the pings.
+        Purpose::Client(_) => {
+            sleep(PING_EVERY).await;
+            context.until_silent_to_readers(holder.node).await
+        }
+        // A former may be dead for good, and a repair that waits for it keeps others from their turns.
+        Purpose::Background(_) if is_former => context.until_silent(holder.node).await,
+        Purpose::Background(_) => std::future::pending().await,
+    }
+}
+
 pub async fn gather(
     context: &Context,
     supernode: &Supernode,
@@ -132,12 +146,7 @@ pub async fn gather_many(
                 let reply = tokio::select! {
                     biased;
                     reply = read(context, holder, spans, purpose) => reply,
-                    // A former may be dead for good, and a repair that waits for it keeps others from their turns.
-                    fault = context.until_silent(holder.node), if is_former && purpose.is_background() => Err(fault),
-                    // A client may do better at another gateway. The pause spares most reads the pings.
-                    fault = sleep(PING_EVERY).then(|()| context.until_silent(holder.node)), if !purpose.is_background() => {
-                        Err(fault)
-                    }
+                    fault = until_given_up(context, holder, purpose, is_former) => Err(fault),
                 };
                 (holder, asked, reply)
             });

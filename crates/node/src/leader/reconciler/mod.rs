@@ -25,7 +25,7 @@ use gridvault_protocol::{
     state::{Damage, State},
     survey::{Finding, Holdings, Possession, summarize},
 };
-use gridvault_wire::{Fault, leader::Suspect};
+use gridvault_wire::{Fault, leader::Suspect, peer::Seat};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -33,7 +33,6 @@ use tokio::{
 };
 
 use super::{Chain, Leader};
-use crate::gather::{is_owner, seats};
 
 /// After a look in which too few holders answered.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
@@ -92,7 +91,7 @@ impl Reconciler {
             *blocks.entry(missed.get(&entry.location.container)).or_default() += 1;
         }
         let doubt = |(missed, blocks): (Option<&BTreeSet<Holder>>, u64)| {
-            let formers = seats(supernode).filter(|seat| !is_owner(supernode, seat));
+            let formers = Seat::all_of(supernode).filter(|seat| !seat.is_owners(supernode));
             let unheard = formers.filter(|seat| missed.is_none_or(|missed| missed.contains(&seat.holder)));
             Doubt { blocks, slots_needed: 1, unheard: unheard.map(|seat| (seat.slot, seat.holder)).collect() }
         };
