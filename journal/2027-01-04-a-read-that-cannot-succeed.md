@@ -24,3 +24,9 @@ counts as silent, as after a timeout, so no block is called lost that was not be
 
 A read that ends within 0.7 s sends no ping. After that a gateway sends each silent holder one every 0.6 s, shared by all its reads.
 These pings accuse nobody before the coordinator. My first version's did, so that two gateways that were cut off could have named every peer.
+
+## Measured
+
+One run each of `gridvault-faults run --seed 7 --seconds 300 --faults isolate,partition,one-way,partial`, side by side on a busy machine.
+The same seed does not give the same faults. The longest wait for a read was 20.1 s at bc01cbb and 3.6 s with this change.
+Of about 200 statuses, 11 said `unavailable` before, and none after.

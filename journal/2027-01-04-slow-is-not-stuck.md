@@ -19,6 +19,9 @@ A write or a read now gets 60 s at first, or a quarter of `--timeout` if that is
 keep their 15 s. A gateway that gets most of a request through in each pass used to try the rest for 15 s, because its client would then be gone. It now
 does so for the same 60 s. Each such pass more than halves what is left, so there are few.
 
+That was too much at first, as seed 56 later showed. One message of a write was lost, and the gateway sent it again 30 s after all the others had been
+answered, when its client had long gone: three blocks of garbage after the last collection. So past 15 s a pass counts only if some answer came in its last 5 s.
+
 No rule rests on either time. Nor does failover: a gateway that is dead, frozen or cut off from its client loses its pulse in 1.5 s, and one that is cut off from
 a leader gives up by itself. The limit is only for one that beats and never answers, which now holds a transfer for 60 s. To see whether the limit
 had been rescuing anything, we ran 760 storms with 60 s for all calls. None failed, no attempt reached the limit, and the longest took 20 s.

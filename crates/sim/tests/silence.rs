@@ -7,6 +7,7 @@ use gridvault_block::{Address, Block, Domain, Origin, Packed};
 use gridvault_sim::{Blow, Leg, Shape, SimGrid};
 use gridvault_wire::{
     control::{Probe, SavedMap},
+    leader::Write,
     peer::{Append, Fill, ReadFragments},
 };
 
@@ -217,4 +218,13 @@ fn a_gateway_that_is_cut_off_does_not_accuse_every_peer_that_its_readers_miss() 
         grid.wait(TICK);
         assert_eq!(grid.ask(&gateway, &Probe::default()).unwrap().unreached, []);
     }
+}
+
+#[test]
+fn a_write_is_not_sent_again_long_after_the_last_answer() {
+    let grid = grid_of_four_supernodes(14);
+    grid.hold(Leg::Request, |_, write: Write| write.leader.prefix.contains(&Address([0; 32])));
+    let blocks = (0..32).map(|_| leaf(&grid)).collect();
+    let time = time_to_fail(&grid, &grid.nodes()[0], async |gateway| gateway.write(blocks, Pace::Prompt).await);
+    assert!(time < Duration::from_secs(35), "it waited for a second attempt too: {time:?}");
 }

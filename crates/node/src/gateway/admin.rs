@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use gridvault_api::{AdminApi, Error, Order, Result, Status, Ticket};
 
-use super::{Gateway, route::Retries};
+use super::{Gateway, retries::Retries};
 
 #[async_trait]
 impl AdminApi for Gateway {

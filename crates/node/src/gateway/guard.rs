@@ -53,7 +53,7 @@ impl Guard {
         self.grant().and_then(|grant| grant.require(Role::Read, "read backups").map(|()| grant))
     }
 
-    /// Receipts keep blocks from being collected, and hold epochs back, so a reader gets none.
+    /// Receipts keep blocks from being collected, and postpone epochs, so a reader gets none.
     fn may_store(&self) -> Result<()> {
         self.grant()?.require(Role::Append, "store backups")
     }

@@ -7,7 +7,7 @@ use gridvault_api::{Key, ListRequest, Listing, Result, Root, Version};
 use gridvault_protocol::{map::Supernode, prefix::Prefix};
 use gridvault_wire::leader::List;
 
-use super::{Gateway, route::Retries};
+use super::{Gateway, retries::Retries};
 
 const LISTINGS_AT_ONCE: usize = 64;
 /// Asked for beyond twice a supernode's even share of a page, so that few have to be asked again.

@@ -9,15 +9,18 @@ mod orders;
 mod postponements;
 mod reach;
 mod read;
+mod retries;
 mod roll_call;
+mod roots;
 mod route;
+mod scatter;
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use gridvault_api::{
-    Answer, BlockApi, Error, Grant, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_METADATA_BYTES, MAX_WRITE_BYTES,
-    NewBlock, Pace, Result, Root, RootRequest, StoredBlock, TokenKey, Version, Welcome,
+    Answer, BlockApi, Error, Grant, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_WRITE_BYTES, NewBlock, Pace, Result,
+    Root, RootRequest, StoredBlock, TokenKey, Version, Welcome,
 };
 use gridvault_block::{Address, BadBlock, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Endpoint;
@@ -25,9 +28,8 @@ use gridvault_protocol::{
     manifest::Shape,
     map::{Map, Standing},
 };
-use gridvault_wire::leader::{Announce, LookUp, Query, Renew, Upload, Write, WriteRoot};
+use gridvault_wire::leader::{Announce, Query, Renew, Upload, Write};
 
-use self::route::Retries;
 pub use self::{guard::NodeGate, postponements::Postponements, roll_call::bear_witness};
 use crate::{context::Context, relay::Relay};
 
@@ -79,13 +81,10 @@ impl Gateway {
         })
     }
 
-    fn hold_for<'a>(&self, receipts: impl IntoIterator<Item = &'a Receipt>) {
-        receipts
-            .into_iter()
-            .map(|receipt| receipt.epoch)
-            .min()
-            .into_iter()
-            .for_each(|epoch| self.postponements.note(epoch));
+    fn postpone_for<'a>(&self, receipts: impl IntoIterator<Item = &'a Receipt>) {
+        if let Some(oldest) = receipts.into_iter().map(|receipt| receipt.epoch).min() {
+            self.postponements.note(oldest);
+        }
     }
 }
 
@@ -112,7 +111,7 @@ impl BlockApi for Gateway {
         let timing = self.context.meter.begin(|served| &mut served.queries);
         let query = |leader, addresses| Query { leader, domain: self.grant.domain, addresses };
         let receipts = self.scatter(&addresses, |address| *address, query).await?;
-        self.hold_for(receipts.iter().flatten());
+        self.postpone_for(receipts.iter().flatten());
         timing.succeeded(receipts.iter().flatten().map(|receipt| receipt.subtree.bytes));
         Ok(receipts)
     }
@@ -122,7 +121,7 @@ impl BlockApi for Gateway {
         let timing = self.context.meter.begin(|served| &mut served.queries);
         let announce = |leader, addresses| Announce(Query { leader, domain: self.grant.domain, addresses });
         let answers = self.scatter(&addresses, |address| *address, announce).await?;
-        self.hold_for(answers.iter().filter_map(Answer::receipt));
+        self.postpone_for(answers.iter().filter_map(Answer::receipt));
         timing.succeeded(answers.iter().filter_map(Answer::receipt).map(|receipt| receipt.subtree.bytes));
         Ok(answers)
     }
@@ -130,15 +129,15 @@ impl BlockApi for Gateway {
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
         let map = self.begin(blocks.len())?;
         let weight: usize = blocks.iter().map(NewBlock::weight).sum();
-        let uploads = blocks.into_iter().map(|block| self.upload(&map, block)).collect::<Result<Vec<_>>>()?;
         if weight > MAX_WRITE_BYTES {
             return Err(Error::Invalid(format!("a write of {weight} bytes is over the limit of {MAX_WRITE_BYTES}")));
         }
+        let uploads = blocks.into_iter().map(|block| self.upload(&map, block)).collect::<Result<Vec<_>>>()?;
         let timing = self.context.meter.begin(|served| &mut served.writes);
         let _turn = self.context.turnstile.pass(weight, pace).await;
         let receipts =
             self.scatter(&uploads, |upload| upload.address, |leader, uploads| Write { leader, uploads, pace }).await?;
-        self.hold_for(&receipts);
+        self.postpone_for(&receipts);
         timing.succeeded(receipts.iter().filter(|it| it.subtree.height == 0).map(|leaf| leaf.subtree.bytes));
         Ok(receipts)
     }
@@ -148,7 +147,7 @@ impl BlockApi for Gateway {
         receipts.iter().try_for_each(|receipt| self.check_receipt(&map, receipt))?;
         let renewed =
             self.scatter(&receipts, |receipt| receipt.address, |leader, receipts| Renew { leader, receipts }).await?;
-        self.hold_for(&renewed);
+        self.postpone_for(&renewed);
         Ok(renewed)
     }
 
@@ -170,53 +169,14 @@ impl BlockApi for Gateway {
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
         let map = self.context.map()?;
-        match (request.lock.map(|lock| lock.version.is_some()), &request.retain, &request.retire) {
-            (None, None, None) if request.amend.is_some() => {}
-            _ if request.amend.is_some() => return Err(Error::Invalid("an amendment comes alone".into())),
-            (None, None, None) => return Err(Error::Invalid("a root request must retain, retire or lock".into())),
-            (None, ..) | (Some(false), Some(_), _) | (Some(true), None, None) => {}
-            _ => return Err(Error::Invalid("a lock goes with a retention, or names a version and comes alone".into())),
-        }
-        let amended = request.amend.iter().flat_map(|amendment| [&amendment.was, &amendment.metadata]);
-        if amended.chain(request.retain.as_ref().map(|it| &it.metadata)).any(|it| it.len() > MAX_METADATA_BYTES) {
-            return Err(Error::Invalid(format!("a root's metadata is over the limit of {MAX_METADATA_BYTES} bytes")));
-        }
+        roots::check_form(&request)?;
         request.retain.iter().try_for_each(|retention| self.check_receipt(&map, &retention.receipt))?;
         let timing = self.context.meter.begin(|served| &mut served.roots);
-        let (mut retries, mut in_doubt) = (Retries::new(&self.context), false);
-        loop {
-            match self
-                .ask_leader_of(request.key.address(), |leader| WriteRoot {
-                    leader,
-                    by: self.grant.clone(),
-                    request: request.clone(),
-                })
-                .await
-            {
-                // The attempt before may have landed, and been forgotten since. The caller must not think otherwise.
-                Err(Error::Expired | Error::Denied(_)) if in_doubt => {
-                    return Err(Error::Unavailable("a leader did not answer".into()));
-                }
-                Err(error) => retries.pause(error).await?,
-                made => return made.inspect(|_| timing.succeeded([])),
-            }
-            in_doubt = true;
-        }
+        self.deliver_root(&request).await.inspect(|_| timing.succeeded([]))
     }
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
-        let look_up = || {
-            self.ask_leader_of(key.address(), |leader| LookUp {
-                leader,
-                by: self.grant.clone(),
-                key: key.clone(),
-                version,
-            })
-        };
-        Retries::new(&self.context).run(look_up).await?.ok_or_else(|| match version {
-            Some(version) => Error::NotFound(format!("there is no version {version} of {key}")),
-            None => Error::NotFound(format!("there is no backup named {key}")),
-        })
+        self.find_root(&key, version).await
     }
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {

@@ -15,7 +15,7 @@ use gridvault_wire::{
 };
 use tokio::time::timeout;
 
-use super::{Gateway, route::Retries};
+use super::{Gateway, retries::Retries};
 
 const ORDER_PATIENCE: Duration = Duration::from_secs(5);
 /// The order is in the map by then, which must not have to wait for a chain that cannot be written.

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use gridvault_api::{Error, MAX_READ_BYTES, Result, StoredBlock};
 use gridvault_block::{Address, Packed};
 use gridvault_protocol::{
-    QUORUM,
+    QUORUM, SLOTS,
     locate::Whereabouts,
     map::{Map, Supernode},
 };
@@ -18,7 +18,8 @@ use gridvault_wire::{
 
 use super::{
     Gateway,
-    route::{Retries, by_supernode, supernode_of},
+    retries::Retries,
+    route::{by_supernode, supernode_of},
 };
 use crate::gather::{Purpose, Shortfall, gather, gather_many};
 
@@ -124,20 +125,23 @@ impl Gateway {
 
     /// R7: with no leader, from the disks of its peers. One that is behind may not know a block, so others are tried.
     async fn find(&self, supernode: &Supernode, addresses: &[Address]) -> Option<Vec<Whereabouts>> {
-        let mut holders: Vec<_> = Seat::all_of(supernode).map(|seat| seat.holder).collect();
-        let first = self.context.host.random() as usize % holders.len();
-        holders.rotate_left(first);
-        holders.sort_by_cached_key(|holder| self.context.shunned.contains(holder.node));
-        let mut answers = 0;
-        for holder in holders {
-            let find =
-                Find { holder, prefix: supernode.prefix, domain: self.grant.readable(), addresses: addresses.to_vec() };
+        let mut seats: Vec<_> = Seat::all_of(supernode).collect();
+        let first = self.context.host.random() as usize % seats.len();
+        seats.rotate_left(first);
+        seats.sort_by_cached_key(|seat| (self.context.shunned.contains(seat.holder.node), !seat.is_owners(supernode)));
+        let mut denials = 0;
+        for seat @ Seat { holder, prefix, .. } in seats {
+            let find = Find { holder, prefix, domain: self.grant.readable(), addresses: addresses.to_vec() };
             match self.context.ask(holder.node, &find, FIND_PATIENCE).await {
                 Ok(found) if found.iter().all(Option::is_some) => return found.into_iter().collect(),
-                // At most three are behind, so after four answers the block is most likely not there at all.
-                Ok(_) if answers == 3 => break,
-                Ok(_) => answers += 1,
+                Ok(_) => denials += usize::from(seat.is_owners(supernode)),
+                // Its node is well, and only lacks that disk.
+                Err(Fault::Misdirected) => {}
                 Err(_) => self.context.shunned.add(holder.node),
+            }
+            // At most three owners are behind, so the block is most likely not there at all.
+            if denials > SLOTS - QUORUM {
+                break;
             }
         }
         None

@@ -187,17 +187,17 @@ pub async fn gather_many(
 }
 
 /// One fragment of a request, by its indexes.
-struct Asked {
+struct Fragment {
     share: usize,
     source: usize,
     block: usize,
 }
 
-fn next_requests(gatherings: &mut [Gathering]) -> BTreeMap<Holder, Vec<Asked>> {
+fn next_requests(gatherings: &mut [Gathering]) -> BTreeMap<Holder, Vec<Fragment>> {
     let mut requests = BTreeMap::<_, Vec<_>>::new();
     for (share, gathering) in gatherings.iter_mut().enumerate() {
         for (source, blocks) in gathering.next_requests() {
-            let asked = blocks.into_iter().map(|block| Asked { share, source, block });
+            let asked = blocks.into_iter().map(|block| Fragment { share, source, block });
             requests.entry(gathering.sources[source].holder).or_default().extend(asked);
         }
     }
