@@ -1,6 +1,7 @@
 import base64
 import hashlib
 import os
+import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
@@ -138,6 +139,23 @@ class Objects(Case):
             self.call("delete_object", "lock", Headers={"If-Match": '"0"'})
         self.call("delete_object", "lock", Headers=headers)
         self.put("lock", Headers={"If-None-Match": "*"})
+
+    def test_a_conditional_write_never_outlives_a_deletion_that_raced_it(self):
+        def replace(etag):
+            try:
+                self.put("a", b"new", Headers={"If-Match": etag})
+            except ClientError as error:
+                self.assertEqual(error.response["Error"]["Code"], "NoSuchKey")
+
+        with ThreadPoolExecutor(2) as pool:
+            for turn in range(60):
+                writing = pool.submit(replace, self.put("a", b"old")["ETag"])
+                # The window is short, and lies at another moment on every machine.
+                time.sleep(turn / 2000)
+                self.call("delete_object", "a")
+                writing.result()
+                with self.refused("NoSuchKey"):
+                    self.get("a")
 
     def test_a_batch_of_deletions(self):
         for name in "abc":

@@ -117,10 +117,10 @@ impl Deletion {
                 object = object.amend(caller, lift).await?;
             }
             let version = object.root.version;
-            let (retire, only_if) = match (&self.version_id, &self.expectation) {
-                (Some(_), _) => (Retire::Only(version), None),
-                (None, Expectation::Anything) => (Retire::Through(version), None),
-                (None, _) => (Retire::Through(version), Some(Condition::Newest(version))),
+            let (retire, only_if) = match self.version_id {
+                Some(_) => (Retire::Only(version), None),
+                // Even with no expectation. A write that came between may have had one, and so cannot count as later.
+                None => (Retire::Through(version), Some(Condition::Newest(version))),
             };
             let change = Change { retire: Some(retire), only_if, ..Change::default() };
             if caller.client.change(key, change).await.unless_overtaken()?.is_some() {
