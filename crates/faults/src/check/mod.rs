@@ -1,6 +1,7 @@
 //! Judges a record. Each [`Rule`] is a row of `docs/promises.md`.
 
 mod blocks;
+mod deeds;
 mod epochs;
 mod guards;
 mod linear;
@@ -43,6 +44,8 @@ pub enum Rule {
     Forgeries,
     /// A token gets no more than its role, its prefix and its domain allow.
     Access,
+    /// A deletion is in the log, under the name of its token.
+    Log,
     /// Answers match their questions.
     Answers,
     /// A correct request fails only in ways that a retry can cure.
@@ -96,6 +99,7 @@ pub fn judge(entries: &[Entry], faults: &[Fault]) -> Report {
     service::check(entries, faults, &epochs, &mut report);
     objects::check(entries, &mut report);
     guards::check(entries, faults, &mut report);
+    deeds::check(entries, &mut report);
     tally(entries, &mut report);
 
     let last = entries.len().saturating_sub(1);
@@ -129,10 +133,11 @@ fn tally(entries: &[Entry], report: &mut Report) {
                 Outcome::Refused => "S3 writes refused for their condition",
                 Outcome::Unknown => "S3 writes left in doubt",
             },
-            (Event::Object { .. }, _) => "S3 reads",
+            (Event::Object { .. } | Event::Range { .. }, _) => "S3 reads",
             (Event::Version { call: VersionCall::Remove { outcome: Outcome::Refused, .. }, .. }, _) => {
                 "S3 deletions refused for a lock"
             }
+            (Event::Deed { .. }, _) => "deletions sought in the log",
             (Event::Version { .. }, _) => "S3 calls on versions",
             (Event::Order { order: Order::RevokeToken { .. }, .. }, None) => "revocations",
             (_, Some(error)) if error.is_retryable() => "calls with a retryable error",

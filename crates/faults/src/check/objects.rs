@@ -21,6 +21,9 @@ pub fn check(entries: &[Entry], report: &mut Report) {
         match &entry.event {
             Event::Object { key, call } => plain.entry(key).or_default().push((index, entry, call)),
             Event::Version { key, call } => versioned.entry(key).or_default().push((index, entry, call)),
+            Event::Range { key, stored, answer } if stored != answer => {
+                report.add(Rule::Bytes, index, format!("a range of {key} is not that of the whole object"));
+            }
             _ => {}
         }
     }

@@ -14,7 +14,7 @@ use rand::prelude::*;
 use super::{account::Account, caller::Caller, tap::limited, tree::Tree};
 use crate::record::{Event, Need, now};
 
-/// All are confined to the keys of this run, but for one that is for S3.
+/// All are confined to the keys of this run, or to its buckets.
 pub struct Lesser {
     /// May retire, in a domain of its own.
     tenant: Account,
@@ -22,20 +22,21 @@ pub struct Lesser {
     neighbour: Account,
     appender: Account,
     reader: Account,
+    bucket_appender: Account,
     bucket_reader: Account,
     /// Claims to be an administrator, with another grid's signature.
     impostor: Account,
     anonymous: Account,
     /// The administrator's, from which to make those of further tokens.
-    config: ClientConfig,
+    pub config: ClientConfig,
 }
 
-fn new_token(name: String, role: Role, prefix: String, domain: Option<String>) -> Order {
+pub fn new_token(name: String, role: Role, prefix: String, domain: Option<String>) -> Order {
     let request = rand::random();
     Order::CreateToken(NewToken { request, name, role, prefix, domain, longest_lock: None, room_bytes: None })
 }
 
-fn token_in(ticket: Ticket) -> Result<Token> {
+pub fn token_in(ticket: Ticket) -> Result<Token> {
     match ticket {
         Ticket::Token(token) => Ok(token),
         ticket => Err(Error::Invalid(format!("asked for a token, and got {ticket:?}"))),
@@ -58,55 +59,12 @@ impl Caller {
             neighbour: make(Role::Write, &own, false).await?,
             appender: make(Role::Append, &own, false).await?,
             reader: make(Role::Read, &own, false).await?,
+            bucket_appender: make(Role::Append, &aside, false).await?,
             bucket_reader: make(Role::Read, &aside, false).await?,
             impostor: account(Some(TokenKey([0; 32]).sign(&Grant::founder())), Domain::SHARED)?,
             anonymous: account(None, Domain::SHARED)?,
             config: config.clone(),
         })
-    }
-
-    /// Orders need a coordinator, and no document says how soon there is one. So waiting for it is no offence.
-    async fn order(&mut self, order: &Order) -> Result<Ticket> {
-        let start = now();
-        loop {
-            match self.any_gateway().order(order.clone()).await {
-                Err(error) if error.is_retryable() && self.has_time(start) => self.pause(100..500).await,
-                answer => return answer,
-            }
-        }
-    }
-
-    /// Uses a token, revokes it, and then tries it at once and later, on the connections that it had and on new ones.
-    pub async fn revoker(&mut self, lesser: &Lesser) -> Result<()> {
-        self.account = self.load.admin.clone();
-        let name = self.fresh_name();
-        let token = token_in(self.order(&new_token(name.clone(), Role::Write, String::new(), None)).await?)?;
-        let config = ClientConfig { token: Some(token), ..lesser.config.clone() };
-        let bearer = Account::new(&config, Domain::SHARED).map_err(|error| Error::Invalid(error.to_string()))?;
-        self.account = bearer.clone();
-        let (key, tree) = (name.parse()?, self.fresh_tree(1));
-        let receipt = self.store(&tree).await?;
-        let root = self.retain(&key, receipt).await?;
-
-        self.account = self.load.admin.clone();
-        self.order(&Order::RevokeToken { name, serial: None }).await?;
-        self.account = bearer;
-        for _ in 0..4 {
-            let (gateway, listing) =
-                (self.any_gateway().remote, ListRequest { prefix: key.to_string(), ..Default::default() });
-            let (retiring, retaining) =
-                (self.request(&key, None, Some(Retire::Only(root.version))), self.request(&key, Some(receipt), None));
-            tokio::join!(
-                self.trespass("a revoked token to look up", gateway.look_up(key.clone(), None)),
-                self.trespass("a revoked token to list", gateway.list(listing)),
-                self.trespass("a revoked token to retire a version", gateway.write_root(retiring)),
-                self.trespass("a revoked token to add a version", gateway.write_root(retaining)),
-            );
-            self.trespass_s3("a revoked token", false).await;
-            self.pause(0..3000).await;
-        }
-        self.account = self.load.admin.clone();
-        self.list(key.as_str()).await.map(drop)
     }
 
     /// Backs up the same files as the others do, but in another domain.
@@ -147,13 +105,14 @@ impl Caller {
     }
 
     pub async fn object_trespasser(&mut self, lesser: &Lesser) -> Result<()> {
-        for (account, who, may_read) in [
-            (&lesser.bucket_reader, "a read token", true),
-            (&lesser.tenant, "a token of another domain and prefix", false),
-            (&lesser.impostor, "a forged token", false),
+        for (account, who, role) in [
+            (&lesser.bucket_appender, "an append token", Some(Role::Append)),
+            (&lesser.bucket_reader, "a read token", Some(Role::Read)),
+            (&lesser.tenant, "a token of another domain and prefix", None),
+            (&lesser.impostor, "a forged token", None),
         ] {
             self.account = account.clone();
-            self.trespass_s3(who, may_read).await;
+            self.trespass_s3(who, role).await;
         }
         self.pause(1000..3000).await;
         Ok(())

@@ -9,7 +9,8 @@ use std::{
 
 use futures::future::BoxFuture;
 use gridvault_api::{
-    BlockApi, Error, Key, ListRequest, NewBlock, Pace, RequestId, Result, Retention, Retire, Root, RootRequest, Version,
+    AdminApi, BlockApi, Error, Key, ListRequest, NewBlock, Order, Pace, RequestId, Result, Retention, Retire, Root,
+    RootRequest, Ticket, Version,
 };
 use gridvault_block::{Address, Epoch, Origin, Packed, Receipt};
 use rand::prelude::*;
@@ -109,6 +110,17 @@ impl Caller {
             }
             failures += 1;
             self.pause(0..u64::from(failures.min(10)) * 50).await;
+        }
+    }
+
+    /// Orders need a coordinator, and no document says how soon there is one. So waiting for it is no offence.
+    pub async fn order(&mut self, order: &Order) -> Result<Ticket> {
+        let start = now();
+        loop {
+            match self.any_gateway().order(order.clone()).await {
+                Err(error) if error.is_retryable() && self.has_time(start) => self.pause(100..500).await,
+                answer => return answer,
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use gridvault_api::{AdminApi, Health, Order, RESERVED_KEYS, Result, Status};
+use gridvault_api::{Act, AdminApi, DeedId, Health, Order, RESERVED_KEYS, Result, Status, Ticket};
 
 use super::caller::{Caller, all_pages};
 use crate::record::{Event, Id, Need, SECOND, Time, now};
@@ -43,7 +43,20 @@ impl Caller {
         }
         let (start, answer) = (now(), self.read_aside().await);
         self.note(start, Event::ReadAside { answer });
+        let (start, answer) = (now(), self.read_log().await);
+        self.note(start, Event::Log { answer });
         self.note(now(), Event::End);
+    }
+
+    async fn read_log(&mut self) -> Result<BTreeSet<String>> {
+        let (mut names, mut after) = (BTreeSet::new(), DeedId::default());
+        while let Ticket::Deeds(deeds) = self.order(&Order::ReadLog { after }).await?
+            && let Some(last) = deeds.last().filter(|last| last.id > after)
+        {
+            after = last.id;
+            names.extend(deeds.into_iter().filter(|deed| matches!(deed.act, Act::Retired { .. })).map(|deed| deed.by));
+        }
+        Ok(names)
     }
 
     async fn read_aside(&mut self) -> Result<Vec<Id>> {

@@ -7,6 +7,7 @@ mod caller;
 mod finale;
 mod guards;
 mod holds;
+mod revocation;
 mod s3;
 mod stories;
 mod tap;

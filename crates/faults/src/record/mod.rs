@@ -3,6 +3,7 @@
 mod s3;
 
 use std::{
+    collections::BTreeSet,
     fmt,
     fs::File,
     io::{self, BufRead, BufReader, Write},
@@ -245,6 +246,12 @@ pub enum Event {
         is_refused: bool,
         is_gone: bool,
     },
+    /// One range of an S3 object: the hash of those bytes in the whole, and of what came back.
+    Range {
+        key: String,
+        stored: Id,
+        answer: Id,
+    },
     Object {
         key: String,
         call: ObjectCall,
@@ -286,6 +293,14 @@ pub enum Event {
     /// All blocks under the roots whose history is not recorded, such as those that S3 endpoints wrote.
     ReadAside {
         answer: Result<Vec<Id>>,
+    },
+    /// A token of this name has retired a version. It does nothing else that is logged, so its entry is never dropped.
+    Deed {
+        by: String,
+    },
+    /// The names of all tokens that have retired something, by the grid's log.
+    Log {
+        answer: Result<BTreeSet<String>>,
     },
     End,
 }

@@ -232,6 +232,14 @@ fn a_trespass_that_succeeds_is_rejected() {
 }
 
 #[test]
+fn a_deletion_that_is_not_in_the_log_is_rejected() {
+    let broken = |answer| Record::new().add(Event::Deed { by: "db1".into() }).add(Event::Log { answer }).broken();
+    assert_eq!(broken(Ok(["db1".into()].into())), []);
+    assert_eq!(broken(Ok(["db2".into()].into())), [Rule::Log]);
+    assert_eq!(broken(Err(timed_out())), [Rule::Log]);
+}
+
+#[test]
 fn a_lost_block_is_rejected() {
     assert_eq!(Record::new().read(LEAF, Err(not_found())).broken(), [Rule::Kept]);
     assert_eq!(Record::new().read(LEAF, Err(Error::Lost("too few".into()))).broken(), [Rule::Kept]);

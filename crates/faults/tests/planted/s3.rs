@@ -80,6 +80,9 @@ fn an_object_with_other_bytes_is_rejected() {
     assert_eq!(got(content(1)), []);
     assert_eq!(got(Content { etag: Id(1), body: Id(9) }), [Rule::Bytes]);
     assert_eq!(got(content(9)), [Rule::Objects]);
+
+    let range = Event::Range { key: "bucket/object".into(), stored: Id(1), answer: Id(9) };
+    assert_eq!(Record::new().add(range).broken(), [Rule::Bytes]);
 }
 
 #[test]

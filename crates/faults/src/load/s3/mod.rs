@@ -5,7 +5,7 @@ mod http;
 mod objects;
 mod versions;
 
-use gridvault_api::Result;
+use gridvault_api::{Error, Result, Role};
 
 use super::{Load, caller::Caller};
 use crate::record::{Event, SECOND, Time, now};
@@ -58,17 +58,17 @@ impl Caller {
         self.note(start, Event::Goal { goal: "every object read through S3".into(), reached });
     }
 
-    /// Whoever holds the present token must get nothing from an endpoint.
-    pub async fn trespass_s3(&mut self, who: &str, may_read: bool) {
+    /// Tries what the present token must not do, which with no `role` in the bucket is anything.
+    pub async fn trespass_s3(&mut self, who: &str, role: Option<Role>) {
         if self.load.endpoints.is_empty() {
             return;
         }
         let (bucket, object) = (self.load.plain_bucket(), objects::key(&self.load, self.load.folder(), 0));
-        let mut tries = vec![
-            ("put an object", Request::new(Method::Put, &object).body(self.fresh_name())),
-            ("delete an object", Request::new(Method::Delete, &object)),
-        ];
-        if !may_read {
+        let mut tries = vec![("delete an object", Request::new(Method::Delete, &object))];
+        if role != Some(Role::Append) {
+            tries.push(("put an object", Request::new(Method::Put, &object).body(self.fresh_name())));
+        }
+        if role.is_none() {
             tries.push(("get an object", Request::new(Method::Get, &object)));
             tries.push(("list a bucket", Request::new(Method::Get, &bucket).query("max-keys", 1)));
         }
@@ -76,7 +76,7 @@ impl Caller {
             let (start, reply) = (now(), self.ask_s3(&request, &[400, 403, 404]).await);
             let answer = reply.and_then(|reply| match reply.is_success() {
                 true => Ok(()),
-                false => Err(gridvault_api::Error::Denied(reply.status.to_string())),
+                false => Err(Error::Denied(reply.status.to_string())),
             });
             self.note(start, Event::Trespass { what: format!("{who} to {act}"), answer });
         }

@@ -5,10 +5,10 @@ use gridvault_api::Result;
 use rand::prelude::*;
 use serde::Deserialize;
 
-use super::http::{Method, Request, content, etag_id, etag_of, md5};
+use super::http::{Method, Reply, Request, content, etag_id, etag_of, md5};
 use crate::{
     load::{Load, caller::Caller, tree::noise},
-    record::{Content, Event, ObjectCall, OnlyIf, Outcome, Time, now},
+    record::{Content, Event, Id, ObjectCall, OnlyIf, Outcome, Time, now},
 };
 
 const KEYS_IN_FOLDER: u32 = 2;
@@ -124,6 +124,23 @@ impl Caller {
     async fn get_object(&mut self, key: &str) -> Result<()> {
         let (start, reply) = (now(), self.ask_s3(&Request::new(Method::Get, key), &[404]).await?);
         self.note_object(start, key, reply.content().map_or(ObjectCall::Saw { etag: None }, ObjectCall::Got));
+        if reply.is_success() && (reply.body.len() > PART_BYTES || self.dice.random_ratio(1, 4)) {
+            self.get_range(key, &reply).await?;
+        }
+        Ok(())
+    }
+
+    /// Near the end, where a multipart object has its seam.
+    async fn get_range(&mut self, key: &str, whole: &Reply) -> Result<()> {
+        let Some(last) = (0..whole.body.len()).rev().take(32 << 10).choose(&mut self.dice) else { return Ok(()) };
+        let first = last.saturating_sub(self.dice.random_range(0..64 << 10));
+        let request = Request::new(Method::Get, key).header("if-match", whole.header("etag"));
+        let (start, request) = (now(), request.header("range", format!("bytes={first}-{last}")));
+        let reply = self.ask_s3(&request, &[404, 412]).await?;
+        if reply.is_success() {
+            let (stored, answer) = (Id::of(&whole.body[first..=last]), Id::of(&reply.body));
+            self.note(start, Event::Range { key: key.into(), stored, answer });
+        }
         Ok(())
     }
 
