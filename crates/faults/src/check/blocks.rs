@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use gridvault_api::Error;
 
 use super::{Report, Rule, epochs::Epochs, roots::Life};
-use crate::record::{Entry, Event, Held, Id, Time};
+use crate::record::{Entry, Event, FIRST_CLIENT, Held, Id, Time};
 
 /// The graph of all blocks that were ever sent, and the claims on each.
 #[derive(Default)]
@@ -96,7 +96,7 @@ fn check_final_read(entries: &[Entry], graph: &Graph, report: &mut Report) {
         _ => None,
     });
     let is_collected = !entries.iter().any(|entry| matches!(entry.event, Event::Goal { reached: false, .. }));
-    let began_empty = statuses.clone().rfind(|&(index, _)| entries[index].client == "first");
+    let began_empty = statuses.clone().rfind(|&(index, _)| entries[index].client == FIRST_CLIENT);
     if let (Some((_, first)), Some((index, last))) = (began_empty, statuses.next_back())
         && (first.blocks == 0 && is_collected && last.blocks != reached.len() as u64)
     {

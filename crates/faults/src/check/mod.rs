@@ -56,7 +56,7 @@ pub enum Rule {
     Heals,
     /// Collection leaves only what roots reach.
     Collected,
-    /// The status counts no block as lost while at most three nodes are down.
+    /// The status calls nothing lost or unavailable while at most three nodes are down.
     Alarms,
     /// No node has two slots of one supernode.
     Spread,

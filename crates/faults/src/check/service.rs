@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 
-use gridvault_api::Error;
+use gridvault_api::{Error, Health};
 
 use super::{Report, Rule, blocks::receipts_in, epochs::Epochs, roots};
 use crate::{
     faults::{Fault, UNDER_TWELVE, seconds},
-    record::{Entry, Event, Id, Need, SECOND, SeenStatus, Time},
+    record::{Entry, Event, FIRST_CLIENT, Id, Need, SECOND, SeenStatus, Time},
 };
 
 /// The documents give no figures, so these are ours: far more than a failover should take.
@@ -76,12 +76,8 @@ pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut 
             Event::Status { answer: Ok(status) } if !status.crowded.is_empty() => {
                 add(Rule::Spread, format!("a node has two slots of {:?}", status.crowded));
             }
-            Event::Status { answer: Ok(status) } if status.lost_blocks > 0 && !is_in_outage(entry, faults) => {
-                let SeenStatus { lost_blocks, nodes_up, nodes, .. } = status;
-                add(
-                    Rule::Alarms,
-                    format!("{lost_blocks} blocks are said to be lost, with {nodes_up} of {nodes} nodes up"),
-                );
+            Event::Status { answer: Ok(status) } if is_false_alarm(status, entry, faults) => {
+                add(Rule::Alarms, format!("no more than 3 nodes were down, and the status was {status:?}"));
             }
             Event::Wait { need, failures, last } if *failures >= ENOUGH_GATEWAYS => {
                 let waited = longest_unexcused(entry, *need, faults);
@@ -147,10 +143,12 @@ fn answers_match(event: &Event) -> bool {
     }
 }
 
-/// Nodes need a while to start, for which they get as long as a read does.
-fn is_in_outage(entry: &Entry, faults: &[Fault]) -> bool {
+/// A grid that is still forming may be unavailable. After an outage, nodes get as long to start as a read may wait.
+fn is_false_alarm(status: &SeenStatus, entry: &Entry, faults: &[Fault]) -> bool {
     let covers = |fault: &Fault| fault.start < entry.end && entry.start < fault.end + READ_PATIENCE;
-    faults.iter().any(|fault| fault.excuses(Need::Read) && covers(fault))
+    (status.lost_blocks > 0 || status.health == Health::Unavailable)
+        && entry.client != FIRST_CLIENT
+        && !faults.iter().any(|fault| fault.excuses(Need::Read) && covers(fault))
 }
 
 /// The longest stretch of a wait that lies outside every fault that excuses it.

@@ -29,7 +29,7 @@ use gridvault_os::OsHost;
 use parking_lot::Mutex;
 use tokio::{runtime::Runtime, task::JoinSet};
 
-use crate::record::{Recorder, SECOND, Time, now};
+use crate::record::{FIRST_CLIENT, Recorder, SECOND, Time, now};
 use access::Lesser;
 use account::Account;
 use caller::Caller;
@@ -185,7 +185,7 @@ async fn greet(admin: Account, endpoints: Vec<String>, recorder: Arc<Recorder>, 
     let load = Load { options, admin, recorder, host, prefix, aside, start, endpoints, http, epoch, archive };
     let mut index = 0;
     while now() - start < options.settle_seconds * SECOND {
-        let gateway = load.admin.tap(&load.recorder, "first", index);
+        let gateway = load.admin.tap(&load.recorder, FIRST_CLIENT, index);
         if let (Ok(welcome), Ok(status)) = (gateway.hello().await, gateway.status().await)
             && status.writable
         {

@@ -24,6 +24,8 @@ pub use s3::{Content, ObjectCall, OnlyIf, Outcome, VersionCall};
 pub type Time = u64;
 pub const SECOND: Time = 1_000_000;
 pub const NEVER: Time = Time::MAX;
+/// The client that waits for the grid to form, before any other starts.
+pub const FIRST_CLIENT: &str = "first";
 
 /// The wall clock is read once, so the order of events survives its jumps.
 pub fn now() -> Time {

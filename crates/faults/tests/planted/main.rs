@@ -3,11 +3,11 @@
 mod guards;
 mod s3;
 
-use gridvault_api::{Condition, Error, Result, Retire, Version};
+use gridvault_api::{Condition, Error, Health, Result, Retire, Version};
 use gridvault_faults::{
     check::{Rule, judge},
     faults,
-    record::{Entry, Event, Held, Id, Locks, Need, SECOND, SeenRoot, SeenStatus, Sent, SentRoot},
+    record::{Entry, Event, FIRST_CLIENT, Held, Id, Locks, Need, SECOND, SeenRoot, SeenStatus, Sent, SentRoot},
 };
 
 const LEAF: Id = Id(1);
@@ -19,6 +19,10 @@ struct Record(Vec<Entry>);
 
 fn root(version: u64) -> SeenRoot {
     SeenRoot { key: "ledger".into(), version: Version(version), top: TOP, tag: format!("backup {version}") }
+}
+
+fn status(blocks: u64) -> Event {
+    Event::Status { answer: Ok(SeenStatus { blocks, health: Health::Healthy, ..SeenStatus::default() }) }
 }
 
 fn timed_out() -> Error {
@@ -281,9 +285,8 @@ fn a_correct_request_is_never_refused_for_good() {
 #[test]
 fn garbage_that_outlives_collection_is_rejected() {
     for (blocks, broken) in [(2, vec![]), (3, vec![Rule::Collected])] {
-        let status = |blocks| Event::Status { answer: Ok(SeenStatus { blocks, ..SeenStatus::default() }) };
         let mut record = Record::new();
-        record.add(status(0)).0.last_mut().unwrap().client = "first".into();
+        record.add(status(0)).0.last_mut().unwrap().client = FIRST_CLIENT.into();
         assert_eq!(record.add(status(blocks)).final_read(&[1], &[TOP, LEAF]).broken(), broken);
     }
 }
@@ -291,9 +294,8 @@ fn garbage_that_outlives_collection_is_rejected() {
 #[test]
 fn the_trees_that_lie_aside_must_be_whole_and_are_counted_once() {
     let broken = |blocks, answer| {
-        let status = |blocks| Event::Status { answer: Ok(SeenStatus { blocks, ..SeenStatus::default() }) };
         let mut record = Record::new();
-        record.add(status(0)).0.last_mut().unwrap().client = "first".into();
+        record.add(status(0)).0.last_mut().unwrap().client = FIRST_CLIENT.into();
         record.add(status(blocks)).final_read(&[1], &[TOP, LEAF]).add(Event::ReadAside { answer }).broken()
     };
     assert_eq!(broken(3, Ok(vec![LEAF, Id(3)])), []);
@@ -302,12 +304,13 @@ fn the_trees_that_lie_aside_must_be_whole_and_are_counted_once() {
 }
 
 #[test]
-fn only_an_outage_excuses_a_status_with_lost_blocks() {
-    let status = SeenStatus { lost_blocks: 283, nodes_up: 13, nodes: 16, ..SeenStatus::default() };
-    let mut record = Record::new();
-    record.add(Event::Status { answer: Ok(status) }).final_read(&[1], &[TOP, LEAF]);
-    assert_eq!(record.broken_under("1 20 kill three"), [Rule::Alarms]);
-    assert_eq!(record.broken_under("1 20 blackout [outage]"), []);
+fn only_an_outage_excuses_a_status_that_raises_the_alarm() {
+    for (health, lost_blocks) in [(Health::Degraded, 283), (Health::Unavailable, 0)] {
+        let (mut record, status) = (Record::new(), SeenStatus { health, lost_blocks, ..SeenStatus::default() });
+        record.add(Event::Status { answer: Ok(status) }).final_read(&[1], &[TOP, LEAF]);
+        assert_eq!(record.broken_under("1 20 kill three"), [Rule::Alarms]);
+        assert_eq!(record.broken_under("1 20 blackout [outage]"), []);
+    }
 }
 
 #[test]
