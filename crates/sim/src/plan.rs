@@ -72,7 +72,7 @@ impl Plan {
             budget_bytes_per_second: dice.scale(256 << 10..=usual.budget_bytes_per_second),
             container_bytes: dice.scale(1 << 10..=64 << 10),
             checkpoint_after_bytes: dice.scale(1 << 10..=64 << 10),
-            regroup_after: std::time::Duration::ZERO,
+            regroup_after: Duration::ZERO,
         };
         let shape = Shape {
             nodes: if dice.chance(0.05) { dice.within(18..=26) } else { dice.within(12..=17) },

@@ -1,0 +1,70 @@
+//! The kinds of fault. Plans draw from them by position, so their order is part of what a seed means.
+
+use crate::world::Blow;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    Strike(Blow),
+    StrikeCoordinator,
+    /// Waits for a step of some protocol, and strikes whoever takes it.
+    Ambush,
+    /// The same, but the whole grid loses power at that step.
+    Blackout,
+    Partition,
+    BadWeather,
+    RegistryOutage,
+    LostRegistry,
+    WrongClock,
+    SlowDisk,
+    FullDisk,
+    AddNodes,
+    Drain,
+    Harm(Harm),
+    /// An ambush at one of the [`super::growth_steps`].
+    AmbushGrowth,
+    /// No container is filled for a while, so splits and moves stay unfinished.
+    HeldFills,
+    /// All disks are quick enough for slabs, and some lose power between a write and its sync.
+    TornSlab,
+    /// Too many disks are slow for any one to be blamed, and perhaps the network is too.
+    GeneralStall,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Harm {
+    Rot,
+    Wipe,
+    RollBack,
+    FailingDisk,
+    Scrap,
+    /// An operator gives up a node that then comes back.
+    Forsake,
+}
+
+impl Fault {
+    pub const ALL: [Self; 23] = [
+        Self::Strike(Blow::Freeze),
+        Self::Strike(Blow::Kill),
+        Self::Strike(Blow::PowerOff),
+        Self::StrikeCoordinator,
+        Self::Ambush,
+        Self::Ambush,
+        Self::Ambush,
+        Self::Blackout,
+        Self::Partition,
+        Self::BadWeather,
+        Self::RegistryOutage,
+        Self::LostRegistry,
+        Self::WrongClock,
+        Self::SlowDisk,
+        Self::FullDisk,
+        Self::AddNodes,
+        Self::Drain,
+        Self::Harm(Harm::Rot),
+        Self::Harm(Harm::Wipe),
+        Self::Harm(Harm::RollBack),
+        Self::Harm(Harm::FailingDisk),
+        Self::Harm(Harm::Scrap),
+        Self::Harm(Harm::Forsake),
+    ];
+}

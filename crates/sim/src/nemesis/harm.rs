@@ -1,0 +1,142 @@
+//! Faults that destroy something.
+//!
+//! They stay within P1: they harm at most 3 nodes, and then wait until the grid itself says that it is healthy again.
+//! If it says so too early, data is lost and the run fails.
+
+use std::collections::BTreeSet;
+
+use gridvault_api::{Health, Order};
+use gridvault_protocol::{QUORUM, SLOTS};
+
+use super::{Nemesis, fault::Harm};
+use crate::{
+    Check, inspector,
+    world::{Ailment, Blow, Snapshot},
+};
+
+#[derive(Default)]
+pub(super) struct Books {
+    harmed: BTreeSet<String>,
+    harms_begun: u64,
+    harms_ended: u64,
+    harms_forgiven: u64,
+    /// Only a scrub would find some of the harm.
+    hidden: bool,
+    leaving: BTreeSet<String>,
+    /// These stay harmed, since the order to forget them may be delivered again at any time.
+    forsaken: BTreeSet<String>,
+}
+
+impl Nemesis {
+    /// Allows 3 more nodes to be harmed, if the grid says that it has made good all harm so far.
+    pub async fn forgive(&self) -> Check {
+        let (harms, hidden) = match &*self.books.lock() {
+            books if books.harms_forgiven == books.harms_begun || books.harms_ended < books.harms_begun => {
+                return Ok(());
+            }
+            books => (books.harms_begun, books.hidden),
+        };
+        if hidden {
+            self.operator.carry_out(Order::Scrub).await?;
+        }
+        self.operator.wait_until("healthy", |status| status.health == Health::Healthy).await?;
+        let mut books = self.books.lock();
+        if books.harms_begun == harms {
+            tracing::info!("the grid says that it has made good the harm to {:?}", books.harmed);
+            self.grid.world.mark("fault: harm was made good");
+            (books.harmed, books.harms_forgiven, books.hidden) = (books.forsaken.clone(), harms, false);
+        }
+        Ok(())
+    }
+
+    /// At any moment, each block of a backup that is certainly live has all the fragments that were not destroyed.
+    pub fn inspect(&self) {
+        let (transcript, harmed) = (&self.grid.transcript, self.books.lock().harmed.len());
+        let blocks = transcript.reachable_from(&transcript.certainly_live());
+        inspector::check_fragments(&self.grid, &blocks, harmed).unwrap_or_else(|reason| self.grid.world.fail(reason));
+    }
+
+    /// Nodes that count as down, though the grid may not know yet.
+    pub fn unsound(&self) -> Vec<String> {
+        let books = self.books.lock();
+        books.harmed.iter().filter(|node| books.hidden || books.forsaken.contains(*node)).cloned().collect()
+    }
+
+    /// Makes sure that 12 nodes are left without this one.
+    fn dismiss(&self, node: &str) {
+        let mut books = self.books.lock();
+        books.leaving.insert(node.to_owned());
+        if self.grid.nodes().iter().filter(|node| !books.leaving.contains(*node)).count() < SLOTS {
+            self.grid.add_node();
+        }
+    }
+
+    /// A drained node is destroyed outside the allowance, since nothing may depend on it.
+    pub(super) async fn drain(&self) -> Check {
+        let Some(node) = self.dice().pick(self.grid.nodes()) else { return Ok(()) };
+        let is_member = self.grid.map().is_some_and(|map| map.nodes.values().any(|member| member.card.name == node));
+        let may_leave = |books: &Books| {
+            books.leaving.len() < 4 && !books.leaving.contains(&node) && !books.forsaken.contains(&node)
+        };
+        if !is_member || !may_leave(&self.books.lock()) {
+            return Ok(());
+        }
+        self.dismiss(&node);
+        self.operator.carry_out(Order::Drain { node: node.clone() }).await?;
+        self.grid.world.mark("fault: a drained node was scrapped");
+        self.grid.scrap(&node);
+        Ok(())
+    }
+
+    pub(super) async fn harm(&self, harm: Harm) {
+        let (grid, dice) = (&self.grid, self.dice());
+        let Some(node) = dice.pick(self.victims()) else { return };
+        let disks = dice.several(dice.within(1..=3), grid.disks(&node));
+        let mut snapshots = vec![Snapshot::default(); disks.len()];
+        if let Harm::RollBack = harm {
+            snapshots = disks.iter().map(|disk| disk.snapshot()).collect();
+            self.pause().await;
+        }
+        {
+            let mut books = self.books.lock();
+            let allowed = books.harmed.contains(&node) || books.harmed.len() < SLOTS - QUORUM;
+            if !allowed || self.spent.is_cancelled() || books.leaving.contains(&node) {
+                return;
+            }
+            books.harmed.insert(node.clone());
+            books.harms_begun += 1;
+            books.hidden |= matches!(harm, Harm::Rot);
+        }
+        match harm {
+            Harm::Rot => disks.iter().for_each(|disk| disk.rot(dice.scale(1..=8) as usize)),
+            Harm::Wipe | Harm::RollBack => {
+                grid.strike(&node, Blow::PowerOff);
+                disks.iter().zip(snapshots).for_each(|(disk, snapshot)| disk.roll_back(snapshot));
+                self.strike(&[node], Blow::PowerOff).await;
+            }
+            Harm::FailingDisk => {
+                let chance = dice.scale(1..=100) as f64 / 100.0;
+                let ailment = dice.pick([Ailment::Failing(chance), Ailment::Unreadable(chance), Ailment::Dead]);
+                disks.iter().for_each(|disk| disk.set_ailment(ailment));
+                self.pause().await;
+                disks.iter().for_each(|disk| disk.set_ailment(None));
+                self.strike(&[node], Blow::PowerOff).await;
+            }
+            Harm::Forsake => {
+                self.books.lock().forsaken.insert(node.clone());
+                grid.strike(&node, self.any_blow());
+                self.calm.run_until_cancelled(self.operator.client.order(Order::Forget { node: node.clone() })).await;
+                self.strike(&[node], Blow::Freeze).await;
+            }
+            Harm::Scrap => {
+                self.dismiss(&node);
+                grid.scrap(&node);
+                if dice.chance(0.5) {
+                    self.pause().await;
+                    drop(self.operator.client.order(Order::Forget { node }).await);
+                }
+            }
+        }
+        self.books.lock().harms_ended += 1;
+    }
+}

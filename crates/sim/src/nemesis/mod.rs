@@ -1,0 +1,179 @@
+//! The faults of a storm. Those that only cost time come in any number, and those that do [`harm`] are rationed.
+
+mod ambush;
+mod fault;
+mod harm;
+
+use std::{sync::Arc, time::Duration};
+
+use gridvault_coordinator::{RebuildError, rebuild};
+use gridvault_wire::{Request, peer::Fill};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use self::harm::Books;
+pub use self::{ambush::growth_steps, fault::Fault};
+use crate::{
+    Check,
+    grid::Grid,
+    user::{HEALING_TIME, User},
+    world::{Ailment, Blow, Dice, Leg, Weather},
+};
+
+const MAX_NODES: usize = 22;
+
+pub struct Nemesis {
+    grid: Arc<Grid>,
+    operator: User,
+    /// They can be cut off too.
+    users: Vec<String>,
+    /// No fault begins after this.
+    pub spent: CancellationToken,
+    /// Every fault ends at this.
+    pub calm: CancellationToken,
+    books: Mutex<Books>,
+}
+
+impl Nemesis {
+    pub fn new(grid: &Arc<Grid>, users: Vec<String>) -> Self {
+        let (spent, calm) = Default::default();
+        let operator = User::new(grid, "operator", HEALING_TIME);
+        Self { grid: grid.clone(), operator, users, spent, calm, books: Mutex::default() }
+    }
+
+    /// Returns once the fault has been undone, as far as it can be.
+    pub async fn inflict(&self, fault: Fault) -> Check {
+        let (grid, dice, wires) = (&self.grid, self.dice(), &self.grid.world.wires);
+        grid.world.mark(&format!("fault: {fault:?}"));
+        match fault {
+            Fault::Strike(blow) => self.strike(&self.victims(), blow).await,
+            Fault::StrikeCoordinator => {
+                self.strike(&dice.several(dice.within(1..=3), grid.coordinators()), self.any_blow()).await;
+            }
+            Fault::Ambush => self.strike_at_any_step().await,
+            Fault::Blackout => self.black_out_at_any_step().await,
+            Fault::AmbushGrowth => self.strike_while_growing().await,
+            Fault::HeldFills => {
+                wires.hold(Leg::Request, |_, request| request.get(1) == Some(&Fill::KIND));
+                self.pause().await;
+                wires.let_go();
+            }
+            Fault::TornSlab => self.tear_slabs().await,
+            Fault::GeneralStall => {
+                wires.congest(if dice.chance(0.5) { dice.scale(20..=600) } else { 0 });
+                let nodes = dice.several(dice.within(4..=8), grid.nodes());
+                self.ail(&nodes, Ailment::Sluggish(dice.within(1_000..=4_000))).await;
+                wires.congest(0);
+            }
+            Fault::Partition => self.partition().await,
+            Fault::BadWeather => {
+                let chance = |most: u64| if dice.chance(0.7) { dice.scale(1..=most) as f64 / 1000.0 } else { 0.0 };
+                wires.set_weather(Weather { slow: chance(300), lost: chance(100), late: chance(100) });
+                self.pause().await;
+                self.pause().await;
+                wires.set_weather(Weather::default());
+            }
+            Fault::RegistryOutage => {
+                grid.registry.process.strike(Blow::Freeze);
+                self.pause().await;
+                grid.registry.process.resume();
+            }
+            Fault::LostRegistry => self.lose_registry().await,
+            Fault::WrongClock => {
+                for name in dice.several(dice.within(1..=8), grid.machines()) {
+                    let sign = if dice.chance(0.5) { 1 } else { -1 };
+                    grid.process(&name).set_clock_error(sign * dice.scale(100..=1 << 41) as i64);
+                }
+            }
+            Fault::SlowDisk => {
+                self.ail(&self.victims(), if dice.chance(0.5) { Ailment::Slow } else { Ailment::Stalled }).await;
+            }
+            Fault::FullDisk => {
+                let nodes = if dice.chance(0.3) { grid.nodes() } else { self.victims() };
+                self.ail(&nodes, Ailment::Crowded(dice.scale(1..=4 << 20) - 1)).await;
+            }
+            Fault::AddNodes => {
+                for _ in 0..dice.within(1..=4).min(MAX_NODES.saturating_sub(grid.nodes().len())) {
+                    grid.add_node();
+                }
+            }
+            Fault::Drain => return self.drain().await,
+            Fault::Harm(harm) => self.harm(harm).await,
+        }
+        Ok(())
+    }
+
+    fn dice(&self) -> &Dice {
+        &self.grid.world.dice
+    }
+
+    async fn pause(&self) {
+        self.calm.run_until_cancelled(sleep(self.dice().millis(64..=16_000))).await;
+    }
+
+    fn any_blow(&self) -> Blow {
+        self.dice().pick([Blow::Freeze, Blow::Kill, Blow::PowerOff]).unwrap_or(Blow::Kill)
+    }
+
+    /// Mostly one node, and a leader more often than chance would have it.
+    fn victims(&self) -> Vec<String> {
+        let (dice, nodes) = (self.dice(), self.grid.nodes());
+        let leader = self.grid.map().and_then(|map| {
+            let (leader, _) = dice.pick(map.supernodes.values())?.leader()?;
+            Some(map.nodes.get(&leader)?.card.name.clone())
+        });
+        match leader {
+            Some(leader) if nodes.contains(&leader) && dice.chance(0.3) => vec![leader],
+            _ => dice.several(dice.scale(1..=5) as usize, nodes),
+        }
+    }
+
+    async fn strike(&self, names: &[String], blow: Blow) {
+        names.iter().for_each(|name| self.grid.strike(name, blow));
+        self.pause().await;
+        let returns = names.iter().map(async |name| {
+            self.calm.run_until_cancelled(sleep(self.dice().millis(1..=1000))).await;
+            self.grid.revive(name);
+        });
+        futures::future::join_all(returns).await;
+    }
+
+    async fn partition(&self) {
+        let (dice, wires) = (self.dice(), &self.grid.world.wires);
+        let everyone =
+            [self.grid.machines(), self.users.clone(), vec![self.grid.registry.process.name.clone()]].concat();
+        let side = if dice.chance(0.5) { self.victims() } else { dice.several(dice.within(1..=12), everyone.clone()) };
+        let others = everyone.into_iter().filter(|name| !side.contains(name));
+        // If some can still reach both sides, each of the three has its own idea of who is down.
+        let others = dice.several(if dice.chance(0.3) { dice.within(1..=12) } else { usize::MAX }, others);
+        let directions = dice.several(dice.within(1..=2), [(&side, &others), (&others, &side)]);
+        let cuts: Vec<_> = directions.into_iter().map(|(from, to)| wires.cut(from, to)).collect();
+        self.pause().await;
+        cuts.into_iter().for_each(|cut| wires.mend(cut));
+    }
+
+    async fn lose_registry(&self) {
+        let (grid, process) = (&self.grid, &self.operator.process);
+        grid.lose_registry();
+        self.pause().await;
+        loop {
+            // With every node that still exists in reach, it is safe to do without the others.
+            let force = self.calm.is_cancelled()
+                && grid.nodes().iter().all(|node| grid.gateway(node).is_some() && grid.process(node).is_running());
+            match rebuild(process.platform(), grid.registry.connect(process), grid.nodes(), force).await {
+                Ok(_) | Err(RebuildError::NotNeeded) => return,
+                Err(error) => tracing::info!("no rebuild: {error}"),
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    async fn ail(&self, nodes: &[String], ailment: Ailment) {
+        let disks = nodes.iter().flat_map(|node| self.dice().several(2, self.grid.disks(node)));
+        let disks: Vec<_> = disks.filter(|disk| disk.ailment().is_none()).collect();
+        disks.iter().for_each(|disk| disk.set_ailment(Some(ailment)));
+        self.pause().await;
+        disks.iter().filter(|disk| disk.ailment() == Some(ailment)).for_each(|disk| disk.set_ailment(None));
+    }
+}
