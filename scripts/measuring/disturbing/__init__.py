@@ -1,0 +1,4 @@
+"""The scenarios of `scripts/disturb`.
+
+Each yields its figures, as a name and a value, and then a comparison and a target if it has one.
+"""

@@ -1,0 +1,182 @@
+"""The tools that Gridvault is compared with, and Gridvault itself, behind one face."""
+
+import contextlib
+import json
+import os
+import shlex
+import shutil
+import subprocess
+import tempfile
+import time
+from collections import namedtuple
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .grid import LocalGrid
+from .machine import Broken, cpu_seconds, reap, run
+from .script import OPTIONS, REPOSITORY
+
+# `stream` holds the flags with which `gridvault bench stream` makes it.
+Backup = namedtuple("Backup", "key stream")
+Done = namedtuple("Done", "client bytes seconds cpu start_up_cpu peak")
+
+
+class Store:
+    """A tool that takes each backup on the stdin of a new process, and gives it back on stdout."""
+
+    def __init__(self, folder, clients):
+        self.folder, self.clients, self.env = folder, clients, dict(os.environ)
+        self.start_up_cpu, self.servers = {}, []
+        folder.mkdir()
+
+    def run(self, *command):
+        return run(*command, env=self.env)
+
+    def server_cpu(self):
+        return cpu_seconds(self.servers)
+
+    def close(self):
+        shutil.rmtree(self.folder)
+
+    def disk_bytes(self):
+        return int(subprocess.run(["du", "-sB1", self.folder / "data"], capture_output=True).stdout.split()[0])
+
+    def transfer(self, client, backup, night, restore=False):
+        stream = [OPTIONS.gridvault, "bench", "stream", *backup.stream, "--night", str(night)]
+        size = int(run(*stream, "--length"))
+        source = subprocess.Popen(stream, stdout=subprocess.PIPE)
+        command = [str(word) for word in (self.get if restore else self.put)(client, backup.key, night)]
+        stdin, stdout = (subprocess.DEVNULL, subprocess.PIPE) if restore else (source.stdout, subprocess.DEVNULL)
+        with tempfile.TemporaryFile() as log:
+            started = time.monotonic()
+            tool = subprocess.Popen(command, stdin=stdin, stdout=stdout, stderr=log, env=self.env)
+            if restore:
+                expected = source.stdout.fileno()
+                same = subprocess.call(["cmp", "-", f"/dev/fd/{expected}"], stdin=tool.stdout, pass_fds=[expected]) == 0
+                tool.stdout.close()
+            source.stdout.close()
+            cpu, peak = reap(tool)
+            seconds = time.monotonic() - started
+            source.wait()
+            if tool.returncode != 0 or (restore and not same):
+                log.seek(0)
+                raise Broken(f"{shlex.join(command)} failed, or returned wrong bytes:\n{log.read().decode()}")
+        return Done(client, size, seconds, cpu, self.start_up_cpu.get(restore, 0), peak)
+
+    def measure_start_up(self):
+        """What it costs to back up and to restore one byte."""
+        byte = Backup("start-up", ["--seed", "0", "--size", "1"])
+        self.start_up_cpu = {restore: self.transfer(0, byte, 0, restore).cpu for restore in (False, True)}
+
+    def measure(self, work):
+        """Calls `work` for all clients at once. Each call returns a list of what it has done."""
+        started, server_cpu = time.monotonic(), self.server_cpu()
+        with ThreadPoolExecutor(self.clients) as pool:
+            done = [one for ones in pool.map(work, range(self.clients)) for one in ones]
+        return time.monotonic() - started, self.server_cpu() - server_cpu, done
+
+
+class Restic(Store):
+    def start(self):
+        self.env.update(RESTIC_REPOSITORY=self.folder / "data", RESTIC_PASSWORD="compare")
+        self.env.update(RESTIC_CACHE_DIR=self.folder / "cache")
+        self.run("restic", "init")
+
+    def put(self, client, key, night):
+        return ["restic", "backup", "--quiet", "--stdin", "--host", key, "--tag", night]
+
+    def get(self, client, key, night):
+        return ["restic", "dump", "--quiet", "--host", key, "--tag", night, "latest", "/stdin"]
+
+    def expire(self, backups, keep):
+        self.run("restic", "forget", "--prune", "--keep-last", keep)
+
+
+class Borg(Store):
+    def start(self):
+        self.env.update(BORG_BASE_DIR=self.folder / "home", BORG_PASSPHRASE="compare")
+        (self.folder / "data").mkdir()
+        self.for_each_repository("borg", "init", "--encryption", "repokey")
+
+    def for_each_repository(self, *command):
+        with ThreadPoolExecutor(self.clients) as pool:
+            list(pool.map(lambda client: self.run(*command, self.folder / f"data/{client}"), range(self.clients)))
+
+    def archive(self, client, key, night):
+        return f"{self.folder}/data/{client}::{key.replace('/', '-')}-{night}"
+
+    def put(self, client, key, night):
+        return ["borg", "create", "--compression", "zstd,1", self.archive(client, key, night), "-"]
+
+    def get(self, client, key, night):
+        return ["borg", "extract", "--stdout", self.archive(client, key, night)]
+
+    def expire(self, backups, keep):
+        self.for_each_repository("borg", "prune", "--keep-last", keep)
+        self.for_each_repository("borg", "compact")
+
+
+class Floor(Store):
+    def start(self):
+        (self.folder / "data").mkdir()
+
+    def transfer(self, client, backup, night, restore=False):
+        return Done(client, 0, 0, 0, 0, 0) if restore else super().transfer(client, backup, night)
+
+    def put(self, client, key, night):
+        return [Path(OPTIONS.gridvault).parent / "examples/floor"]
+
+    def expire(self, backups, keep):
+        pass
+
+
+class Ceph(Store):
+    def start(self):
+        self.run(*self.command("up"))
+        self.servers = (self.folder / "data/pids").read_text().split()
+
+    def command(self, verb, *more):
+        return [REPOSITORY / "scripts/ceph-pool", verb, self.folder / "data", *more]
+
+    def close(self):
+        with contextlib.suppress(Broken):
+            self.run(*self.command("down"))
+        super().close()
+
+    def put(self, client, key, night):
+        return self.command("put", f"{key}-{night}")
+
+    def get(self, client, key, night):
+        return self.command("get", f"{key}-{night}")
+
+    def expire(self, backups, keep):
+        pass
+
+
+class Gridvault(Store):
+    def __init__(self, folder, clients, binary=None):
+        super().__init__(folder, clients)
+        self.grid = LocalGrid(folder / "data", binary=binary)
+        self.env = self.grid.env
+
+    def start(self):
+        self.grid.up()
+        self.servers = list(self.grid.pids().values())
+
+    def close(self):
+        with contextlib.suppress(Broken):
+            self.grid.local("down")
+        super().close()
+
+    def put(self, client, key, night):
+        return self.grid.command("put", key)
+
+    def get(self, client, key, night):
+        return self.grid.command("get", key)
+
+    def expire(self, backups, keep):
+        for backup in backups:
+            versions = map(json.loads, self.grid.run("ls", backup.key, "--versions", "--json").splitlines())
+            for version in sorted(root["version"] for root in versions if root["key"] == backup.key)[:-keep]:
+                self.grid.run("rm", backup.key, "--version", version)
+        self.grid.run("gc")
