@@ -128,7 +128,8 @@ impl AdminApi for Mirror {
 }
 
 async fn listen() -> (TcpListener, String) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    // Not the address that connections come from, which could take the port of a gateway while it is dead.
+    let listener = TcpListener::bind("127.0.23.81:0").await.unwrap();
     let endpoint = listener.local_addr().unwrap().to_string();
     (listener, endpoint)
 }

@@ -396,7 +396,11 @@ async fn a_full_grid_keeps_its_reserve_and_tells_no_domain_of_another() {
         secrets
             .extend(admin.write(block(Domain::SHARED, "", &secrets[secrets.len() - 1..]), Pace::Prompt).await.unwrap());
     }
-    grid.command("--config enemy.toml put rubbish --timeout 3s").feed(recipe(1, 1024 * MIB).stream()).exits(75);
+    // On a slow machine it may give up before that, and for another reason.
+    wait_until("the grid is full", || {
+        let put = grid.command("--config enemy.toml put rubbish --timeout 3s");
+        put.feed(recipe(1, 1024 * MIB).stream()).exits(75).stderr.contains("full")
+    });
 
     let is_full = async |address| {
         let guess = NewBlock { address, ..block(domain, "guess", &[]).remove(0) };
