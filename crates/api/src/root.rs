@@ -156,6 +156,13 @@ pub struct RootRequest {
     pub amend: Option<Amendment>,
 }
 
+impl RootRequest {
+    /// One that asks for nothing yet.
+    pub fn blank(id: RequestId, epoch: Epoch, key: Key) -> Self {
+        Self { id, epoch, key, retain: None, retire: None, only_if: None, lock: None, amend: None }
+    }
+}
+
 /// Changes what is said of a version, but never its tree or its lock.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {

@@ -79,15 +79,11 @@ impl Grid {
         let top = self.store([0; 4], 2, pointers);
         let epoch = self.states[0].epoch();
         let receipt = ReceiptKey([0; 32]).sign(top, Domain::SHARED, Subtree { height: 2, bytes: 0 }, epoch);
+        let key = format!("backup-{backup}").parse().expect("a valid key");
         let request = RootRequest {
-            id: RequestId(u128::from(night).to_le_bytes()),
-            epoch,
-            key: format!("backup-{backup}").parse().expect("a valid key"),
             retain: Some(Retention { receipt, metadata: Default::default() }),
             retire: Some(Retire::Through(Version(night))),
-            only_if: None,
-            lock: None,
-            amend: None,
+            ..RootRequest::blank(RequestId(u128::from(night).to_le_bytes()), epoch, key)
         };
         self.waiting[supernode(&request.key.address())]
             .push(Record::Root { request: request.into(), stamp: Default::default() });

@@ -206,14 +206,9 @@ impl<'a> Grid<'a> {
         self.serial += 1;
         let id = RequestId(u128::from(self.serial).to_le_bytes());
         let request = Box::new(RootRequest {
-            id,
-            epoch: self.epoch,
-            key: self.world.keys[key].clone(),
             retain,
             retire,
-            only_if: None,
-            lock: None,
-            amend: None,
+            ..RootRequest::blank(id, self.epoch, self.world.keys[key].clone())
         });
         let home = self.home(&request.key.address());
         if let Outcome::Rooted(made) = self.supernodes[home].record(Record::Root { request, stamp: Default::default() })

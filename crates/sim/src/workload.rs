@@ -181,16 +181,10 @@ async fn build_by_hand(user: &User, key: Key) -> api::Result<()> {
         receipts = vec![store(user, Bytes::new(), receipts).await?];
     }
     let receipt = dawdle(user, receipts).await?[0];
-    let request = &RootRequest {
-        id: RequestId(u128::from(dice.any()).to_le_bytes()),
-        epoch: user.call(|link| async move { link.hello().await }).await?.epoch,
-        key,
-        retain: Some(Retention { receipt, metadata: user.grid.transcript.begin_backup(None) }),
-        retire: None,
-        only_if: None,
-        lock: None,
-        amend: None,
-    };
+    let id = RequestId(u128::from(dice.any()).to_le_bytes());
+    let epoch = user.call(|link| async move { link.hello().await }).await?.epoch;
+    let retain = Some(Retention { receipt, metadata: user.grid.transcript.begin_backup(None) });
+    let request = &RootRequest { retain, ..RootRequest::blank(id, epoch, key) };
     if let Some(root) = user.call(|link| async move { link.write_root(request.clone()).await }).await? {
         drop(user.restore(&root).await);
     }

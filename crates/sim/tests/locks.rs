@@ -9,8 +9,7 @@ const LENGTH: Duration = Duration::from_secs(120);
 const YEAR_MS: i64 = 365 * 24 * 3600 * 1000;
 
 fn request(grid: &SimGrid, root: &Root, id: u8) -> RootRequest {
-    let (id, epoch, key) = (RequestId([id; 16]), grid.epoch(), root.key.clone());
-    RootRequest { id, epoch, key, retain: None, retire: None, only_if: None, lock: None, amend: None }
+    RootRequest::blank(RequestId([id; 16]), grid.epoch(), root.key.clone())
 }
 
 fn send(grid: &SimGrid, request: &RootRequest) -> Result<Option<Root>, Error> {

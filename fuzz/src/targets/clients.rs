@@ -124,20 +124,6 @@ fn key(number: u8) -> Key {
     key.parse().unwrap()
 }
 
-/// One that does nothing.
-fn blank_request(id: u8, epoch: Epoch, key: Key) -> RootRequest {
-    RootRequest {
-        id: RequestId([id; 16]),
-        epoch,
-        key,
-        retain: None,
-        retire: None,
-        only_if: None,
-        lock: None,
-        amend: None,
-    }
-}
-
 struct Enemy<'a> {
     machine: &'a Machine,
     gateway: Arc<dyn Gateway>,
@@ -221,7 +207,8 @@ impl Enemy<'_> {
                 let receipt = self.held(held);
                 for key in (0..keys % 8).map(key) {
                     let retain = Some(Retention { receipt, metadata: Bytes::new() });
-                    gateway.write_root(RootRequest { retain, ..blank_request(keys, receipt.epoch, key) }).await?;
+                    let blank = RootRequest::blank(RequestId([keys; 16]), receipt.epoch, key);
+                    gateway.write_root(RootRequest { retain, ..blank }).await?;
                 }
             }
             Call::LookUp(name, version) => {
@@ -248,9 +235,8 @@ impl Enemy<'_> {
                 let until =
                     if at { Until::At { time_ms: time.get() } } else { Until::After(Duration::from_secs(time.get())) };
                 let lock = Some(gridvault_api::Lock { version: Some(Version(version.get())), until });
-                gateway
-                    .write_root(RootRequest { lock, ..blank_request(time.0, self.held(Held(0)).epoch, key(name)) })
-                    .await?;
+                let blank = RootRequest::blank(RequestId([time.0; 16]), self.held(Held(0)).epoch, key(name));
+                gateway.write_root(RootRequest { lock, ..blank }).await?;
             }
             Call::Amend { key: name, version, metadata, held_until } => {
                 let amend = Some(Amendment {
@@ -259,7 +245,7 @@ impl Enemy<'_> {
                     metadata: vec![0; metadata.count()].into(),
                     held_until_ms: held_until.get(),
                 });
-                let blank = blank_request(held_until.0, self.held(Held(0)).epoch, key(name));
+                let blank = RootRequest::blank(RequestId([held_until.0; 16]), self.held(Held(0)).epoch, key(name));
                 gateway.write_root(RootRequest { amend, ..blank }).await?;
             }
             Call::Token { name, role, confined, longest_lock, room, bear } => {

@@ -119,16 +119,7 @@ pub fn run(input: &[u8]) {
             4 => drop(client.postpone(Epoch::FIRST).await),
             5 => drop(client.read(addresses).await),
             6 => {
-                let request = RootRequest {
-                    id: RequestId([0; 16]),
-                    epoch: Epoch::FIRST,
-                    key,
-                    retain: None,
-                    retire: None,
-                    only_if: None,
-                    lock: None,
-                    amend: None,
-                };
+                let request = RootRequest::blank(RequestId([0; 16]), Epoch::FIRST, key);
                 drop(client.write_root(request).await);
             }
             7 => drop(client.look_up(key, None).await),

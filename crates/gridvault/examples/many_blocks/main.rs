@@ -88,14 +88,8 @@ impl Grid {
             }
         };
         let request = RootRequest {
-            id: RequestId(rand::random()),
-            epoch: receipt.epoch,
-            key: format!("many-blocks/{backup}").parse()?,
             retain: Some(Retention { receipt, metadata: Default::default() }),
-            retire: None,
-            only_if: None,
-            lock: None,
-            amend: None,
+            ..RootRequest::blank(RequestId(rand::random()), receipt.epoch, format!("many-blocks/{backup}").parse()?)
         };
         self.call(backup, |gateway| gateway.write_root(request.clone())).await.map(drop)
     }

@@ -97,14 +97,8 @@ async fn a_root_needs_a_genuine_receipt_and_is_applied_once() {
     let gateway = grid.gateway();
     let leaf = gateway.write(vec![block("leaf", &[])], Pace::Prompt).await.unwrap()[0];
     let request = |id, receipt, metadata: Vec<u8>| RootRequest {
-        id: RequestId([id; 16]),
-        epoch: leaf.epoch,
-        key: "key".parse().unwrap(),
         retain: Some(Retention { receipt, metadata: metadata.into() }),
-        retire: None,
-        only_if: None,
-        lock: None,
-        amend: None,
+        ..RootRequest::blank(RequestId([id; 16]), leaf.epoch, "key".parse().unwrap())
     };
     let nothing = Receipt { address: Address([7; 32]), ..leaf };
     assert_invalid("root of nothing", gateway.write_root(request(1, nothing, vec![])).await);

@@ -64,16 +64,7 @@ impl Chain {
         let epoch = self.state.epoch();
         let receipt = ReceiptKey([0; 32]).sign(address(id), Domain::SHARED, SUBTREE, epoch);
         let retain = Some(Retention { receipt, metadata: Bytes::new() });
-        RootRequest {
-            id: RequestId(u128::from(id).to_le_bytes()),
-            epoch,
-            key: self::key(key),
-            retain,
-            retire: None,
-            only_if: None,
-            lock: None,
-            amend: None,
-        }
+        RootRequest { retain, ..RootRequest::blank(RequestId(u128::from(id).to_le_bytes()), epoch, self::key(key)) }
     }
 
     pub fn request(&mut self, request: &RootRequest) -> Outcome {

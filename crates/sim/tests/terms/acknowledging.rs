@@ -28,16 +28,7 @@ fn r1_nothing_is_taken_on_a_forged_receipt() {
     assert!(matches!(write(&grid, gateway, &parent_of(forged)), Err(Error::Invalid(_))));
 
     let retain = Some(Retention { receipt: forged, metadata: Bytes::new() });
-    let request = RootRequest {
-        id: RequestId([1; 16]),
-        epoch: forged.epoch,
-        key: key("a"),
-        retain,
-        retire: None,
-        only_if: None,
-        lock: None,
-        amend: None,
-    };
+    let request = RootRequest { retain, ..RootRequest::blank(RequestId([1; 16]), forged.epoch, key("a")) };
     assert!(matches!(grid.call(gateway, async |gateway| gateway.write_root(request).await), Err(Error::Invalid(_))));
     assert!(matches!(grid.call(gateway, async |gateway| gateway.renew(vec![forged]).await), Err(Error::Invalid(_))));
 }
