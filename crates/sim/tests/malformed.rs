@@ -119,7 +119,7 @@ async fn a_peer_refuses_places_that_no_container_has() {
 fn root_request(key: &str, receipt: Receipt) -> RootRequest {
     let (id, key, epoch) = (RequestId([0; 16]), key.parse().unwrap(), receipt.epoch);
     let retain = Some(Retention { receipt, metadata: Bytes::new() });
-    RootRequest { id, epoch, key, retain, retire: None, only_if: None, lock: None, amend: None }
+    RootRequest { retain, ..RootRequest::blank(id, epoch, key) }
 }
 
 #[test]
