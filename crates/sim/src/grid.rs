@@ -142,7 +142,7 @@ impl Grid {
         self.known.lock().epoch
     }
 
-    /// Two rebuilds in a row can give the same version, if no node has saved the first.
+    /// An order that no node had heard of is lost with the registry.
     pub fn registries_lost(&self) -> u64 {
         self.known.lock().registries_lost
     }
