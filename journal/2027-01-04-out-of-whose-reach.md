@@ -25,7 +25,7 @@ who do not know of it. A plain refusal had been [rejected](2027-01-04-what-a-sta
 ## What it does
 
 - A survey's `lost_blocks` is what it was, and all steering and every offer still go by it. Beside it stand `doubts`: so many of those
-  blocks, the holders that did not answer the leader or a repair, and how many of them it would take. Only `status.rs` reads them.
+  blocks, the holders that did not answer the leader or a repair, and how many of them it would take. Only a status reads them.
 - If enough of those holders are up, the blocks are `doubtful_blocks`, and the grid is `degraded`, with a margin of 0. Otherwise they are lost.
 - A recorded loss is in doubt while a former is up that some owner missed when the container was last reexamined, or before it has been.
 - Before it says `unavailable`, a gateway has three nodes that it hears probe those that it does not.
@@ -34,5 +34,5 @@ who do not know of it. A plain refusal had been [rejected](2027-01-04-what-a-sta
 ## What is left
 
 A real loss shows as `doubtful_blocks` for as long as a holder that is up stays out of its leader's reach, and a recorded one
-for up to 20 s while any former is up. `verify` therefore reads every backup when there is doubt. Nodes that only the coordinator reaches
+until its container is next reexamined, if any former is up. `verify` therefore reads every backup when there is doubt. Nodes that only the coordinator reaches
 count as up. A blind coordinator's own page and metrics still show its view.

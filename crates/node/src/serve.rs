@@ -6,6 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
 use gridvault_platform::{Lane, Service};
+use gridvault_protocol::report::NodeReport;
 use gridvault_wire::{
     Fault, Incoming, Request,
     access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadTokens},
@@ -21,10 +22,11 @@ use gridvault_wire::{
 };
 use tokio::time::timeout;
 
-use crate::{Node, gateway::bear_witness, peer::Peer};
+use crate::{Node, context::within, gateway::bear_witness, peer::Peer};
 
 /// Less than a rebuild waits, so that one stalled disk does not silence its node.
 const RESERVE_PATIENCE: Duration = Duration::from_secs(3);
+const REVOCATION_PATIENCE: Duration = Duration::from_secs(3);
 
 #[async_trait]
 impl Service for Node {
@@ -98,6 +100,22 @@ impl Service for Node {
 }
 
 impl Node {
+    fn probed(&self, Probe { coordinator, map, slack, doubted }: Probe) -> NodeReport {
+        if let Some(map) = map {
+            self.context.offer_map(map);
+        }
+        if let Some(name) = coordinator {
+            self.context.note_probe(name, slack);
+        }
+        let testimony = doubted.into_iter().map(|node| self.context.hearing.testimony(node)).collect();
+        NodeReport { testimony, ..self.report() }
+    }
+
+    async fn until_revoked(&self, KnowsRevoked(serial): KnowsRevoked) -> Result<(), Fault> {
+        let map = self.context.map_where(|map| map.access.revoked.contains(&serial));
+        within(REVOCATION_PATIENCE, "the map", map).await.map(drop)
+    }
+
     /// On every disk that can, and at least on one.
     async fn reserve_generation(&self, generation: u64) -> Result<u64, Fault> {
         let reserve =

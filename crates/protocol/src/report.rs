@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     SLOTS,
-    map::{Card, DiskId, GridId, Holder, Mount, NodeId, Term},
+    map::{Card, DiskId, GridId, Holder, Map, Mount, NodeId, Standing, Term},
     prefix::Prefix,
     served::Served,
 };
@@ -46,6 +46,13 @@ pub struct Testimony {
 }
 
 impl NodeReport {
+    /// Another process may have been given a dead node's address.
+    pub fn is_from(&self, node: NodeId, map: &Map) -> bool {
+        let member = map.nodes.get(&node).filter(|member| member.standing != Standing::Forgotten);
+        member.is_some_and(|member| member.card.name == self.card.name)
+            && self.map.is_none_or(|(grid, _)| grid == map.grid)
+    }
+
     /// Whether anything but sizes and counters has changed.
     pub fn is_news_since(&self, before: &Self) -> bool {
         let disk = |disk: &DiskReport| (disk.id, disk.mount, disk.full, disk.failed);

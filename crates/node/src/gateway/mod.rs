@@ -23,7 +23,6 @@ use gridvault_api::{
     Root, RootRequest, StoredBlock, TokenKey, Version, Welcome,
 };
 use gridvault_block::{Address, BadBlock, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
-use gridvault_platform::Endpoint;
 use gridvault_protocol::{
     manifest::Shape,
     map::{Map, Standing},
@@ -40,7 +39,6 @@ pub struct Gateway {
     pub context: Arc<Context>,
     pub relay: Arc<Relay>,
     pub postponements: Arc<Postponements>,
-    pub coordinators: Vec<Endpoint>,
     /// Of the caller that this gateway serves. `guard.rs` has checked each call against it.
     pub grant: Arc<Grant>,
     pub token_key: Option<TokenKey>,

@@ -2,14 +2,10 @@
 
 use std::time::Duration;
 
-use futures::{
-    StreamExt,
-    stream::{self, FuturesUnordered},
-};
-use gridvault_api::{Act, Deed, DeedId, Error, Issued, MAX_DEEDS, NewToken, Order, Result, Serial, Ticket};
+use futures::{StreamExt, future::join_all, stream};
+use gridvault_api::{Act, Deed, DeedId, Error, Grant, Issued, MAX_DEEDS, NewToken, Order, Result, Serial, Ticket};
 use gridvault_protocol::{map::NodeId, state::OFFICE};
 use gridvault_wire::{
-    Fault,
     access::{FileDeeds, Issue, KnowsRevoked, ReadDeeds, ReadTokens},
     control::Submit,
 };
@@ -52,18 +48,7 @@ impl Gateway {
     }
 
     async fn submit(&self, request: Submit) -> Result<Ticket> {
-        let mut answers = FuturesUnordered::new();
-        for coordinator in &self.coordinators {
-            answers.push(gridvault_wire::ask(&*self.context.network, coordinator, &request, ORDER_PATIENCE));
-        }
-        while let Some(answer) = answers.next().await {
-            match answer {
-                Ok(ticket) => return Ok(ticket),
-                Err(Fault::Refused(error)) => return Err(error),
-                Err(_) => {}
-            }
-        }
-        Err(Error::Unavailable("no coordinator is active".into()))
+        self.context.ask_the_active_coordinator(&request, ORDER_PATIENCE).await
     }
 
     async fn create_token(&self, token: NewToken) -> Result<Ticket> {
@@ -81,14 +66,14 @@ impl Gateway {
             Some(serial) => serial,
             None => self.token(&name).await?.grant.serial,
         };
-        if serial == self.grant.serial || serial == gridvault_api::Grant::authority().serial {
+        if serial == self.grant.serial || serial == Grant::authority().serial {
             return Err(Error::Invalid("a token cannot revoke itself; make another administrator first".into()));
         }
         let ticket = self.decree(Order::RevokeToken { name, serial: Some(serial) }).await?;
         let request = KnowsRevoked(serial);
         let ask = async |node: NodeId| self.context.ask(node, &request, REVOCATION_PATIENCE).await;
         let nodes: Vec<_> = self.context.map()?.nodes.keys().copied().collect();
-        futures::future::join_all(nodes.into_iter().map(ask)).await;
+        join_all(nodes.into_iter().map(ask)).await;
         Ok(ticket)
     }
 

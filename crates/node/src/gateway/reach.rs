@@ -18,7 +18,7 @@ use super::{
     Gateway,
     route::{WATCH_AFTER, by_supernode},
 };
-use crate::pings::PING_EVERY;
+use crate::context::PING_EVERY;
 
 /// A node that was given up long ago has this long to show that it is back.
 const MIN_PATIENCE: Duration = Duration::from_millis(1200);

@@ -8,7 +8,7 @@ use std::{
 
 use futures::{
     FutureExt, StreamExt,
-    future::{BoxFuture, join, join_all, select_ok},
+    future::{BoxFuture, join, join_all},
     stream::FuturesUnordered,
 };
 use gridvault_api::{Error, Health, Result, Status};
@@ -95,15 +95,11 @@ impl Gateway {
 
     /// The coordinator knows which of them are only late, or cut off from this node alone. `None` without one.
     async fn ask_after(&self, nodes: Vec<NodeId>) -> Option<Reports> {
-        let (network, request) = (&*self.context.network, AskAfter(nodes));
-        let ask = |coordinator| gridvault_wire::ask(network, coordinator, &request, LONGEST_PATIENCE).boxed();
-        let answers: Vec<_> = self.coordinators.iter().map(String::as_str).map(ask).collect();
+        let request = AskAfter(nodes);
         tokio::select! {
             biased;
             () = self.context.until_forsaken() => None,
-            answer = async { select_ok(answers).await }, if !self.coordinators.is_empty() => {
-                answer.ok().map(|(reports, _)| reports)
-            }
+            answer = self.context.ask_the_active_coordinator(&request, LONGEST_PATIENCE) => answer.ok(),
         }
     }
 
@@ -131,7 +127,5 @@ pub async fn bear_witness(context: &Context, AskAfter(nodes): AskAfter) -> Resul
 
 async fn probe(context: &Context, map: &Map, node: NodeId, patience: Duration) -> Option<(NodeId, NodeReport)> {
     let report = context.ask(node, &Probe::default(), patience).await.ok()?;
-    // Another process may have been given a dead node's port.
-    let same_grid = report.map.is_none_or(|(grid, _)| grid == map.grid);
-    (same_grid && report.card.name == map.nodes.get(&node)?.card.name).then_some((node, report))
+    report.is_from(node, map).then_some((node, report))
 }

@@ -26,7 +26,7 @@ use gridvault_wire::{
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::gathering::Gathering;
-use crate::{context::Context, pings::PING_EVERY};
+use crate::context::{Context, PING_EVERY};
 
 /// While most holders are silent, nobody is called slow before this.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);

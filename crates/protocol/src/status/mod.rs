@@ -2,33 +2,27 @@
 //!
 //! It errs on the side of worry: nothing counts unless its holder has just answered, under the mount that was checked.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod safety;
 
-use gridvault_api::{CollectionStatus, Health, Margin, NodeStatus, Planned, Status, SupernodeStatus};
+use std::collections::BTreeMap;
 
+use gridvault_api::{CollectionStatus, Health, NodeStatus, Planned, Status, SupernodeStatus};
+
+use self::safety::{doubtful_blocks, fragments, health, lost_blocks, margin};
 use crate::{
     QUORUM, SLOTS,
-    map::{Card, Holder, Map, NodeId, Standing, Supernode},
-    report::{Condition, Contents, Doubt, NodeReport, Survey},
+    map::{Holder, Map, NodeId, Standing, Supernode},
+    report::{Condition, Contents, NodeReport},
     steering::{Outlook, Plan, plan},
 };
 
 /// `reports` holds the nodes that have just answered.
 pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
-    // Whoever answers at a dead node's address is not that node.
-    let genuine = reports.iter().filter(|(node, report)| {
-        let member = map.nodes.get(*node).filter(|member| member.standing != Standing::Forgotten);
-        member.is_some_and(|member| member.card.name == report.card.name)
-            && report.map.is_none_or(|(grid, _)| grid == map.grid)
-    });
-    let reports: BTreeMap<&NodeId, &NodeReport> = genuine.collect();
+    let reports: BTreeMap<_, _> = reports.iter().filter(|(node, report)| report.is_from(**node, map)).collect();
     let outlook = Outlook::new(map, reports.clone());
     let all = || map.supernodes.values();
     let surveys = || all().map(|supernode| outlook.survey(supernode));
-    // A client can describe 2^64 bytes in a few dozen blocks, so no sum here may be trusted to fit.
-    let sum = |field: fn(Contents) -> u64| {
-        all().map(|supernode| field(contents(supernode, &outlook))).fold(0, u64::saturating_add)
-    };
+    let sum = |field: fn(Contents) -> u64| total(all().map(|supernode| field(contents(supernode, &outlook))));
 
     let supernodes: Vec<_> = all().map(|supernode| supernode_status(map, &outlook, supernode)).collect();
     let nodes = node_statuses(map, &outlook, &reports);
@@ -50,16 +44,16 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
         margin: margin(map, &outlook),
         epoch: map.collection.epoch,
         blocks: sum(|contents| contents.blocks),
-        lost_blocks: surveys().flatten().map(|survey| lost_blocks(survey, &outlook)).fold(0, u64::saturating_add),
-        doubtful_blocks: surveys().flatten().map(|it| doubtful_blocks(it, &outlook)).fold(0, u64::saturating_add),
+        lost_blocks: total(surveys().flatten().map(|survey| lost_blocks(survey, &outlook))),
+        doubtful_blocks: total(surveys().flatten().map(|it| doubtful_blocks(it, &outlook))),
         logical_bytes: sum(|contents| contents.logical_bytes),
         packed_bytes: sum(|contents| contents.packed_bytes),
-        stored_bytes: nodes.iter().map(|node| node.used_bytes).fold(0, u64::saturating_add),
-        pending_bytes: surveys().flatten().map(|survey| survey.pending_bytes).fold(0, u64::saturating_add),
+        stored_bytes: total(nodes.iter().map(|node| node.used_bytes)),
+        pending_bytes: total(surveys().flatten().map(|survey| survey.pending_bytes)),
         planned: Planned {
             splits: plan.splits.len() as u32,
             moves: plan.moves.len() as u32,
-            bytes: plan.moves.iter().map(|step| outlook.slot_bytes(step.prefix)).fold(0, u64::saturating_add),
+            bytes: total(plan.moves.iter().map(|step| outlook.slot_bytes(step.prefix))),
         },
         seconds_left: seconds_left(map, &outlook, &plan),
         collection: CollectionStatus {
@@ -78,32 +72,13 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
     }
 }
 
+/// A client can describe 2^64 bytes in a few dozen blocks, so no sum here may be trusted to fit.
+fn total(numbers: impl Iterator<Item = u64>) -> u64 {
+    numbers.fold(0, u64::saturating_add)
+}
+
 fn contents(supernode: &Supernode, outlook: &Outlook) -> Contents {
     outlook.chain(supernode).and_then(|chain| chain.contents).unwrap_or_default()
-}
-
-/// A leader calls lost whatever it cannot reach. A status knows better, when it has heard from those who may hold it.
-fn doubtful_blocks(survey: &Survey, outlook: &Outlook) -> u64 {
-    let stands = |doubt: &&Doubt| slots_alive(&doubt.unheard, outlook).len() >= doubt.slots_needed;
-    survey.doubts.iter().filter(stands).map(|doubt| doubt.blocks).fold(0, u64::saturating_add)
-}
-
-fn lost_blocks(survey: &Survey, outlook: &Outlook) -> u64 {
-    survey.lost_blocks.saturating_sub(doubtful_blocks(survey, outlook))
-}
-
-fn slots_alive(holders: &[(u8, Holder)], outlook: &Outlook) -> BTreeSet<usize> {
-    holders.iter().filter(|(_, holder)| outlook.disk(*holder).is_some()).map(|(slot, _)| usize::from(*slot)).collect()
-}
-
-/// Whether holders have failed since the survey, so many that some container cannot be read.
-fn has_shrunk(survey: &Survey, outlook: &Outlook) -> bool {
-    let unheard = slots_alive(&survey.unheard, outlook);
-    // One that was short when surveyed is either counted as lost blocks, or is of a log that peers are joining.
-    survey.spreads.iter().filter(|spread| spread.iter().flatten().count() >= QUORUM).any(|spread| {
-        let is_held = |slot: &usize| spread[*slot].is_some_and(|(holder, mount)| outlook.mount(holder) == Some(mount));
-        (0..SLOTS).filter(|slot| is_held(slot) || unheard.contains(slot)).count() < QUORUM
-    })
 }
 
 /// Counts only what each node has to write, so it is a lower bound.
@@ -143,37 +118,11 @@ fn tally<T: Ord>(items: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
     counts
 }
 
-/// Each set of nodes on which some of the supernode's blocks depend.
-fn holdings(supernode: &Supernode, outlook: &Outlook) -> Vec<Vec<NodeId>> {
-    match outlook.survey(supernode) {
-        Some(survey) if !survey.spreads.is_empty() => {
-            survey.spreads.iter().map(|spread| outlook.holding(spread).collect()).collect()
-        }
-        // Until the leader has looked, only owners that the map does not show as behind are counted on.
-        _ => {
-            let sure = supernode.slots.iter().filter(|slot| outlook.serves(slot) && !outlook.is_behind(slot));
-            vec![sure.map(|slot| slot.owner.node).collect()]
-        }
-    }
-}
-
 fn supernode_status(map: &Map, outlook: &Outlook, supernode: &Supernode) -> SupernodeStatus {
     let name = |holder: Holder| map.nodes.get(&holder.node).map(|member| member.card.name.clone()).unwrap_or_default();
     let slots = &supernode.slots;
-    let fragments = holdings(supernode, outlook).iter().map(Vec::len).min().unwrap_or(0);
-    let up = slots.iter().filter(|slot| outlook.disk(slot.owner).is_some()).count();
     let serving = slots.iter().all(|slot| outlook.serves(slot));
     let survey = outlook.survey(supernode);
-    // Spreads leave out damaged blocks, and one of those may have been acknowledged just before its leader died.
-    let caught_up = |survey: &Survey| !survey.mending && survey.caught_up.iter().all(|caught_up| *caught_up);
-    let health = match survey {
-        _ if up < QUORUM => Health::Unavailable,
-        Some(survey) if lost_blocks(survey, outlook) > 0 || has_shrunk(survey, outlook) => Health::Unavailable,
-        Some(survey) if fragments == SLOTS && serving && caught_up(survey) && survey.lost_blocks == 0 => {
-            Health::Healthy
-        }
-        _ => Health::Degraded,
-    };
     let moving =
         |index: &usize| !slots[*index].formers.is_empty() || survey.is_some_and(|survey| !survey.caught_up[*index]);
     let contents = contents(supernode, outlook);
@@ -182,39 +131,16 @@ fn supernode_status(map: &Map, outlook: &Outlook, supernode: &Supernode) -> Supe
         term: supernode.term.0,
         leader: name(supernode.leading_slot().owner),
         peers: slots.iter().map(|slot| name(slot.owner)).collect(),
-        health,
+        health: health(supernode, outlook),
         writable: serving
             && outlook.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open)
             && slots.iter().all(|slot| outlook.disk(slot.owner).is_some_and(|disk| !disk.full)),
-        fragments: fragments as u32,
+        fragments: fragments(supernode, outlook) as u32,
         blocks: contents.blocks,
         packed_bytes: contents.packed_bytes,
         splitting: contents.inherited_bytes > 0 || survey.is_some_and(|survey| survey.inherits),
         moving_slots: (0..SLOTS).filter(moving).count() as u32,
     }
-}
-
-fn margin(map: &Map, outlook: &Outlook) -> Margin {
-    if map.supernodes.values().filter_map(|supernode| outlook.survey(supernode)).any(|survey| survey.lost_blocks > 0) {
-        return Margin::default();
-    }
-    let holdings: Vec<_> = map.supernodes.values().flat_map(|supernode| holdings(supernode, outlook)).collect();
-    // The worst case is to lose first those that hold the most.
-    let losable = |domain: fn(&Card) -> &String| {
-        let each = holdings.iter().map(|nodes| {
-            let members = nodes.iter().filter_map(|node| map.nodes.get(node));
-            let mut held: Vec<_> = tally(members.map(|member| domain(&member.card))).into_values().collect();
-            held.sort_unstable();
-            let mut left = nodes.len();
-            let survives = |lost: &&usize| {
-                left -= **lost;
-                left >= QUORUM
-            };
-            held.iter().rev().take_while(survives).count() as u32
-        });
-        each.min().unwrap_or(0)
-    };
-    Margin { nodes: losable(|card| &card.name), hosts: losable(|card| &card.host), racks: losable(|card| &card.rack) }
 }
 
 fn node_statuses(map: &Map, outlook: &Outlook, reports: &BTreeMap<&NodeId, &NodeReport>) -> Vec<NodeStatus> {
@@ -231,10 +157,10 @@ fn node_statuses(map: &Map, outlook: &Outlook, reports: &BTreeMap<&NodeId, &Node
         NodeStatus {
             name: member.card.name.clone(),
             up: report.is_some(),
-            used_bytes: disks.iter().map(|disk| disk.used_bytes).fold(0, u64::saturating_add),
+            used_bytes: total(disks.iter().map(|disk| disk.used_bytes)),
             capacity_bytes: match report {
-                Some(_) => disks.iter().map(|disk| disk.capacity_bytes).fold(0, u64::saturating_add),
-                None => member.disks.values().copied().fold(0, u64::saturating_add),
+                Some(_) => total(disks.iter().map(|disk| disk.capacity_bytes)),
+                None => total(member.disks.values().copied()),
             },
             host: member.card.host.clone(),
             rack: member.card.rack.clone(),

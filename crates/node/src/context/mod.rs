@@ -1,33 +1,25 @@
 //! What the peers, the leaders and the gateway of one node have in common.
 
+mod coordinators;
+mod silence;
+
 use std::{sync::Arc, time::Duration};
 
-use gridvault_platform::{Host, Network, Platform};
+use gridvault_platform::{Endpoint, Host, Network, Platform};
 use gridvault_protocol::{
     delta::MapDelta,
     map::{Map, NodeId},
 };
-use gridvault_wire::{Fault, Request, peer::Ping};
+use gridvault_wire::{Fault, Request};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::Instant};
+use tokio::sync::watch;
 
+pub use self::{coordinators::FORSAKEN_AFTER, silence::PING_EVERY};
+use self::{coordinators::Probed, silence::Pings};
 use crate::{
-    beat::Beat,
-    budget::Budget,
-    expected::Expected,
-    hearing::Hearing,
-    meter::Meter,
-    pings::{PING_EVERY, Pings},
-    shunned::Shunned,
+    beat::Beat, budget::Budget, expected::Expected, hearing::Hearing, meter::Meter, shunned::Shunned,
     turnstile::Turnstile,
 };
-
-const PING_PATIENCE: Duration = Duration::from_millis(1200);
-/// For a node that has not answered since the last. A call may be sent again to it, and its client must not wait twice.
-const PING_PATIENCE_AGAIN: Duration = Duration::from_millis(500);
-const SLACK_LASTS: Duration = Duration::from_secs(10);
-/// A node that has not been probed for this long does without a coordinator.
-pub const FORSAKEN_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Context {
     pub host: Arc<dyn Host>,
@@ -46,22 +38,17 @@ pub struct Context {
     map: watch::Sender<Option<Arc<Map>>>,
     /// Pledged to a rebuild of the registry: no map below this version is taken. Locked while one is offered.
     least_version: Mutex<u64>,
+    coordinators: Vec<Endpoint>,
     probed: Mutex<Option<Probed>>,
 }
 
-/// The last heartbeat.
-struct Probed {
-    coordinator: String,
-    slack: u8,
-    at: Instant,
-}
-
 impl Context {
-    pub fn new(Platform { host, network }: Platform) -> Self {
+    pub fn new(Platform { host, network }: Platform, coordinators: Vec<Endpoint>) -> Self {
         let map = watch::Sender::new(None);
         Self {
             host,
             network,
+            coordinators,
             probed: Mutex::default(),
             hearing: Hearing::default(),
             budget: Budget::new(map.subscribe()),
@@ -123,65 +110,6 @@ impl Context {
             self.offer_map(Arc::new(changed));
         }
         self.map().map_or(0, |map| map.version)
-    }
-
-    /// Returns once the node answers neither pings nor anything else. Meanwhile it is named as [`Self::unreached`].
-    pub async fn until_silent(&self, node: NodeId) -> Fault {
-        self.ping_until_silent(node, &self.pings, || self.hearing.note_ping(node)).await
-    }
-
-    /// The same without naming it. A few gateways that are cut off would otherwise accuse every peer in the grid.
-    pub async fn until_silent_to_readers(&self, node: NodeId) -> Fault {
-        self.ping_until_silent(node, &self.readers_pings, || ()).await
-    }
-
-    async fn ping_until_silent(&self, node: NodeId, pings: &Pings, before_each: impl Fn()) -> Fault {
-        let is_heard = |time| self.hearing.has_heard_within(node, time);
-        let ping = async || {
-            let began = Instant::now();
-            if is_heard(PING_EVERY / 2) {
-                return Ok(());
-            }
-            before_each();
-            let patience = if self.hearing.is_given_up(node) { PING_PATIENCE_AGAIN } else { PING_PATIENCE };
-            let pinged = self.ask(node, &Ping, self.stretched(patience)).await;
-            if is_heard(began.elapsed()) { Ok(()) } else { pinged }
-        };
-        let first_pause = if self.hearing.is_given_up(node) { Duration::ZERO } else { PING_EVERY };
-        let fault = pings.until_silent(node, first_pause, ping).await;
-        self.hearing.give_up(node);
-        self.shunned.add(node);
-        fault
-    }
-
-    /// Named well before they are given up, so that a leader can be replaced while its clients are still here.
-    pub fn unreached(&self) -> Vec<NodeId> {
-        self.hearing.pinged_in_vain(self.stretched(PING_PATIENCE / 3))
-    }
-
-    pub fn note_probe(&self, coordinator: String, slack: u8) {
-        *self.probed.lock() = Some(Probed { coordinator, slack: slack.max(1), at: Instant::now() });
-    }
-
-    /// The one that has probed this node lately, and until when that counts.
-    pub fn coordinator(&self) -> Option<(String, Instant)> {
-        let probed = self.probed.lock();
-        let Probed { coordinator, slack, at } = probed.as_ref()?;
-        let until = *at + FORSAKEN_AFTER * u32::from(*slack);
-        (Instant::now() < until).then(|| (coordinator.clone(), until))
-    }
-
-    pub async fn until_forsaken(&self) {
-        while let Some((_, until)) = self.coordinator() {
-            // The next probe may bring less slack.
-            tokio::time::sleep_until(until.min(Instant::now() + FORSAKEN_AFTER)).await;
-        }
-    }
-
-    /// A wait after which some node is blamed, made longer while answers are late all over the grid.
-    pub fn stretched(&self, patience: Duration) -> Duration {
-        let probed = self.probed.lock();
-        patience * probed.as_ref().filter(|it| it.at.elapsed() < SLACK_LASTS).map_or(1, |it| it.slack.into())
     }
 
     pub async fn ask<R: Request>(&self, node: NodeId, request: &R, patience: Duration) -> Result<R::Reply, Fault> {

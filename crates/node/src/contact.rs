@@ -1,0 +1,56 @@
+//! What a node does while no coordinator probes it: it calls them, and asks other nodes for the map.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use gridvault_protocol::map::NodeId;
+use gridvault_wire::control::{Register, SavedMap};
+use tokio::time::Instant;
+
+use crate::{Node, context::FORSAKEN_AFTER};
+
+const REGISTER_EVERY: Duration = Duration::from_millis(250);
+const WARN_EVERY: Duration = Duration::from_secs(30);
+const GOSSIP_WITH: usize = 2;
+
+impl Node {
+    pub(crate) async fn stay_registered(self: Arc<Self>) {
+        let mut warned_at: Option<Instant> = None;
+        loop {
+            self.context.until_forsaken().await;
+            let (network, register) = (&*self.context.network, Register(self.report()));
+            let tell = |coordinator| gridvault_wire::ask(network, coordinator, &register, FORSAKEN_AFTER);
+            let answers = join_all(self.config.coordinators.iter().map(String::as_str).map(tell)).await;
+            // A wrong address, certificate or version would otherwise show nowhere.
+            if answers.iter().all(Result::is_err) && warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
+                warned_at = Some(Instant::now());
+                for (coordinator, fault) in
+                    self.config.coordinators.iter().zip(answers.into_iter().flat_map(Result::err))
+                {
+                    tracing::warn!(coordinator, "cannot register: {fault}");
+                }
+            }
+            tokio::time::sleep(REGISTER_EVERY).await;
+        }
+    }
+
+    /// Without a coordinator, nodes ask each other for the newest map. The last one may have died when it had told only
+    /// some of them of a new term, and the supernode would wait for the rest.
+    pub(crate) async fn gossip(self: Arc<Self>) {
+        loop {
+            self.context.map_after(0).await;
+            self.context.until_forsaken().await;
+            let map = self.context.map_after(0).await;
+            let pick = |_| map.nodes.keys().nth(self.context.host.random() as usize % map.nodes.len().max(1));
+            let request = SavedMap { after: map.version };
+            let ask = async |node: &NodeId| {
+                if let Ok(Some(newer)) = self.context.ask(*node, &request, FORSAKEN_AFTER).await {
+                    gridvault_protocol::mark("a map that came from another node");
+                    self.context.offer_map(newer);
+                }
+            };
+            let asked: Vec<_> = (0..GOSSIP_WITH).filter_map(pick).map(ask).collect();
+            futures::future::join(join_all(asked), tokio::time::sleep(REGISTER_EVERY)).await;
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Telling a node that is busy from one that is gone, with one ping for all the requests that are waiting on it.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use gridvault_protocol::map::NodeId;
+use gridvault_wire::{Fault, peer::Ping};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::Context;
+
+pub const PING_EVERY: Duration = Duration::from_millis(600);
+const PING_PATIENCE: Duration = Duration::from_millis(1200);
+/// For a node that has not answered since the last. A call may be sent again to it, and its client must not wait twice.
+const PING_PATIENCE_AGAIN: Duration = Duration::from_millis(500);
+
+impl Context {
+    /// Returns once the node answers neither pings nor anything else. Meanwhile it is named as [`Self::unreached`].
+    pub async fn until_silent(&self, node: NodeId) -> Fault {
+        self.ping_until_silent(node, &self.pings, || self.hearing.note_ping(node)).await
+    }
+
+    /// The same without naming it. A few gateways that are cut off would otherwise accuse every peer in the grid.
+    pub async fn until_silent_to_readers(&self, node: NodeId) -> Fault {
+        self.ping_until_silent(node, &self.readers_pings, || ()).await
+    }
+
+    async fn ping_until_silent(&self, node: NodeId, pings: &Pings, before_each: impl Fn()) -> Fault {
+        let is_heard = |time| self.hearing.has_heard_within(node, time);
+        let ping = async || {
+            let began = Instant::now();
+            if is_heard(PING_EVERY / 2) {
+                return Ok(());
+            }
+            before_each();
+            let patience = if self.hearing.is_given_up(node) { PING_PATIENCE_AGAIN } else { PING_PATIENCE };
+            let pinged = self.ask(node, &Ping, self.stretched(patience)).await;
+            if is_heard(began.elapsed()) { Ok(()) } else { pinged }
+        };
+        let first_pause = if self.hearing.is_given_up(node) { Duration::ZERO } else { PING_EVERY };
+        let fault = pings.until_silent(node, first_pause, ping).await;
+        self.hearing.give_up(node);
+        self.shunned.add(node);
+        fault
+    }
+
+    /// Named well before they are given up, so that a leader can be replaced while its clients are still here.
+    pub fn unreached(&self) -> Vec<NodeId> {
+        self.hearing.pinged_in_vain(self.stretched(PING_PATIENCE / 3))
+    }
+}
+
+/// When the last ping ended, and how. Whoever sends the next holds the lock until it has ended too.
+type LastPing = tokio::sync::Mutex<Option<(Instant, Result<(), Fault>)>>;
+
+#[derive(Default)]
+pub struct Pings(Mutex<BTreeMap<NodeId, Arc<LastPing>>>);
+
+impl Pings {
+    /// Returns once a `ping` fails, this caller's or another's. The first is sent after `pause`.
+    async fn until_silent<F: Future<Output = Result<(), Fault>>>(
+        &self,
+        node: NodeId,
+        mut pause: Duration,
+        ping: impl Fn() -> F,
+    ) -> Fault {
+        let last = self.0.lock().entry(node).or_default().clone();
+        loop {
+            let since = Instant::now();
+            tokio::time::sleep(std::mem::replace(&mut pause, PING_EVERY)).await;
+            let mut last = last.lock().await;
+            if last.as_ref().is_none_or(|(ended, _)| *ended <= since) {
+                let outcome = ping().await;
+                *last = Some((Instant::now(), outcome));
+            }
+            if let Some((_, Err(fault))) = &*last {
+                return fault.clone();
+            }
+        }
+    }
+}

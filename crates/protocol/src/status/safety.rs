@@ -1,0 +1,92 @@
+//! How safe the data is: each supernode's health, what is lost, and how much more could be.
+
+use std::collections::BTreeSet;
+
+use gridvault_api::{Health, Margin};
+
+use super::{tally, total};
+use crate::{
+    QUORUM, SLOTS,
+    map::{Card, Holder, Map, NodeId, Supernode},
+    report::{Doubt, Survey},
+    steering::Outlook,
+};
+
+pub fn health(supernode: &Supernode, outlook: &Outlook) -> Health {
+    let up = supernode.slots.iter().filter(|slot| outlook.disk(slot.owner).is_some()).count();
+    let serving = supernode.slots.iter().all(|slot| outlook.serves(slot));
+    // Spreads leave out damaged blocks, and one of those may have been acknowledged just before its leader died.
+    let is_whole = |survey: &Survey| !survey.mending && survey.lost_blocks == 0 && !survey.caught_up.contains(&false);
+    match outlook.survey(supernode) {
+        _ if up < QUORUM => Health::Unavailable,
+        Some(survey) if lost_blocks(survey, outlook) > 0 || has_shrunk(survey, outlook) => Health::Unavailable,
+        Some(survey) if serving && is_whole(survey) && fragments(supernode, outlook) == SLOTS => Health::Healthy,
+        _ => Health::Degraded,
+    }
+}
+
+/// The fewest that any of its blocks is known to have.
+pub fn fragments(supernode: &Supernode, outlook: &Outlook) -> usize {
+    holdings(supernode, outlook).iter().map(Vec::len).min().unwrap_or(0)
+}
+
+/// A leader calls lost whatever it cannot reach. A status knows better, when it has heard from those who may hold it.
+pub fn doubtful_blocks(survey: &Survey, outlook: &Outlook) -> u64 {
+    let stands = |doubt: &&Doubt| slots_alive(&doubt.unheard, outlook).len() >= doubt.slots_needed;
+    total(survey.doubts.iter().filter(stands).map(|doubt| doubt.blocks))
+}
+
+pub fn lost_blocks(survey: &Survey, outlook: &Outlook) -> u64 {
+    survey.lost_blocks.saturating_sub(doubtful_blocks(survey, outlook))
+}
+
+fn slots_alive(holders: &[(u8, Holder)], outlook: &Outlook) -> BTreeSet<usize> {
+    holders.iter().filter(|(_, holder)| outlook.disk(*holder).is_some()).map(|(slot, _)| usize::from(*slot)).collect()
+}
+
+/// Whether holders have failed since the survey, so many that some container cannot be read.
+fn has_shrunk(survey: &Survey, outlook: &Outlook) -> bool {
+    let unheard = slots_alive(&survey.unheard, outlook);
+    // One that was short when surveyed is either counted as lost blocks, or is of a log that peers are joining.
+    survey.spreads.iter().filter(|spread| spread.iter().flatten().count() >= QUORUM).any(|spread| {
+        let is_held = |slot: &usize| spread[*slot].is_some_and(|(holder, mount)| outlook.mount(holder) == Some(mount));
+        (0..SLOTS).filter(|slot| is_held(slot) || unheard.contains(slot)).count() < QUORUM
+    })
+}
+
+/// Each set of nodes on which some of the supernode's blocks depend.
+fn holdings(supernode: &Supernode, outlook: &Outlook) -> Vec<Vec<NodeId>> {
+    match outlook.survey(supernode) {
+        Some(survey) if !survey.spreads.is_empty() => {
+            survey.spreads.iter().map(|spread| outlook.holding(spread).collect()).collect()
+        }
+        // Until the leader has looked, only owners that the map does not show as behind are counted on.
+        _ => {
+            let sure = supernode.slots.iter().filter(|slot| outlook.serves(slot) && !outlook.is_behind(slot));
+            vec![sure.map(|slot| slot.owner.node).collect()]
+        }
+    }
+}
+
+pub fn margin(map: &Map, outlook: &Outlook) -> Margin {
+    if map.supernodes.values().filter_map(|supernode| outlook.survey(supernode)).any(|survey| survey.lost_blocks > 0) {
+        return Margin::default();
+    }
+    let holdings: Vec<_> = map.supernodes.values().flat_map(|supernode| holdings(supernode, outlook)).collect();
+    // The worst case is to lose first those that hold the most.
+    let losable = |domain: fn(&Card) -> &String| {
+        let each = holdings.iter().map(|nodes| {
+            let members = nodes.iter().filter_map(|node| map.nodes.get(node));
+            let mut held: Vec<_> = tally(members.map(|member| domain(&member.card))).into_values().collect();
+            held.sort_unstable();
+            let mut left = nodes.len();
+            let survives = |lost: &&usize| {
+                left -= **lost;
+                left >= QUORUM
+            };
+            held.iter().rev().take_while(survives).count() as u32
+        });
+        each.min().unwrap_or(0)
+    };
+    Margin { nodes: losable(|card| &card.name), hosts: losable(|card| &card.host), racks: losable(|card| &card.rack) }
+}
