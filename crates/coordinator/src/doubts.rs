@@ -5,7 +5,8 @@
 //! however late the answers are elsewhere.
 //!
 //! The other way round, a node may answer its probes and no other node. That is settled by asking them all as well, since
-//! those who complain may be the ones that are cut off.
+//! those who complain may be the ones that are cut off. Or a *rift* may part a few nodes from a few others, while the
+//! rest reach both. Nobody is at fault then, and the side that is cheaper to do without counts as cut off.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,6 +14,7 @@ use std::{
 };
 
 use gridvault_protocol::{
+    QUORUM, SLOTS,
     map::NodeId,
     report::{NodeReport, Testimony},
 };
@@ -110,7 +112,18 @@ impl Doubts {
         let stands = |Accusation { since, accusers, defenders }: &Accusation| {
             since.elapsed() >= OVERDUE * slack.into() && accusers.len() >= ACCUSERS.max(defenders.len() + 1)
         };
-        self.accused.iter().take(MAX_ASKED_ABOUT).filter(|(_, it)| stands(it)).map(|(node, _)| *node).collect()
+        let outvoted = self.accused.iter().take(MAX_ASKED_ABOUT).filter(|(_, it)| stands(it)).map(|(node, _)| *node);
+        outvoted.chain(smaller_side(self.rifts(slack))).collect()
+    }
+
+    /// The pairs of nodes of which each has for some time said that it cannot reach the other.
+    fn rifts(&self, slack: u8) -> Vec<[NodeId; 2]> {
+        let accuses = |accuser: &NodeId, node: &NodeId| {
+            let accusation = self.accused.get(node).filter(|it| it.since.elapsed() >= SILENCE * slack.into());
+            accusation.is_some_and(|it| it.accusers.contains_key(accuser))
+        };
+        let pairs = self.accused.iter().flat_map(|(node, it)| it.accusers.keys().map(|accuser| [*node, *accuser]));
+        pairs.filter(|[one, other]| one < other && accuses(one, other) && accuses(other, one)).collect()
     }
 
     /// How long its probe may go unanswered.
@@ -124,4 +137,18 @@ impl Doubts {
             _ => stretched,
         }
     }
+}
+
+/// The few nodes without which no node would be on two rifts. None, if more would have to go than can be spared.
+fn smaller_side(mut rifts: Vec<[NodeId; 2]>) -> Vec<NodeId> {
+    let mut side = Vec::new();
+    while side.len() <= SLOTS - QUORUM {
+        let mut counts = BTreeMap::<NodeId, usize>::new();
+        rifts.iter().flatten().for_each(|node| *counts.entry(*node).or_default() += 1);
+        let worst = counts.into_iter().filter(|(_, count)| *count >= ACCUSERS).max_by_key(|(_, count)| *count);
+        let Some((node, _)) = worst else { return side };
+        rifts.retain(|rift| !rift.contains(&node));
+        side.push(node);
+    }
+    Vec::new()
 }
