@@ -6,7 +6,7 @@
 //!
 //! The other way round, a node may answer its probes and no other node. That is settled by asking them all as well, since
 //! those who complain may be the ones that are cut off. Or a *rift* may part a few nodes from a few others, while the
-//! rest reach both. Nobody is at fault then, and the side that is cheaper to do without counts as cut off.
+//! rest reach both. Nobody is at fault then, and it is enough that no leader stands beside it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,6 +30,8 @@ const WITNESSES: usize = 3;
 const ACCUSERS: usize = 2;
 /// Long enough for a lone client to move to another gateway, and be kept waiting there too.
 const ACCUSATION_STANDS: Duration = Duration::from_secs(4);
+/// A rift shows only while calls cross it, and once no leader is beside it few do.
+const RIFT_IS_REMEMBERED: Duration = Duration::from_secs(30);
 const PINGED_WITHIN: Duration = Duration::from_millis(600);
 const MAX_ASKED_ABOUT: usize = 64;
 
@@ -37,6 +39,8 @@ const MAX_ASKED_ABOUT: usize = 64;
 pub struct Doubts {
     overdue: BTreeMap<NodeId, Doubt>,
     accused: BTreeMap<NodeId, Accusation>,
+    /// With when that was last seen.
+    beside_rifts: BTreeMap<NodeId, Instant>,
 }
 
 #[derive(Clone)]
@@ -100,11 +104,17 @@ impl Doubts {
         }
     }
 
-    pub fn review(&mut self) {
+    pub fn review(&mut self, slack: u8) {
         self.accused.retain(|_, accusation| {
             accusation.accusers.retain(|_, at| at.elapsed() < ACCUSATION_STANDS);
             !accusation.accusers.is_empty()
         });
+        self.beside_rifts.retain(|_, seen| seen.elapsed() < RIFT_IS_REMEMBERED);
+        // With two large sides it is more likely an overload.
+        let rifts = self.rifts(slack);
+        if has_a_small_side(rifts.clone()) {
+            self.beside_rifts.extend(rifts.into_iter().flatten().map(|node| (node, Instant::now())));
+        }
     }
 
     /// Once all have had the time to speak.
@@ -112,17 +122,22 @@ impl Doubts {
         let stands = |Accusation { since, accusers, defenders }: &Accusation| {
             since.elapsed() >= OVERDUE * slack.into() && accusers.len() >= ACCUSERS.max(defenders.len() + 1)
         };
-        let outvoted = self.accused.iter().take(MAX_ASKED_ABOUT).filter(|(_, it)| stands(it)).map(|(node, _)| *node);
-        outvoted.chain(smaller_side(self.rifts(slack))).collect()
+        self.accused.iter().take(MAX_ASKED_ABOUT).filter(|(_, it)| stands(it)).map(|(node, _)| *node).collect()
+    }
+
+    /// The nodes that have lately been on either side of a rift.
+    pub fn beside_rifts(&self) -> BTreeSet<NodeId> {
+        self.beside_rifts.keys().copied().collect()
     }
 
     /// The pairs of nodes of which each has for some time said that it cannot reach the other.
     fn rifts(&self, slack: u8) -> Vec<[NodeId; 2]> {
         let accuses = |accuser: &NodeId, node: &NodeId| {
-            let accusation = self.accused.get(node).filter(|it| it.since.elapsed() >= SILENCE * slack.into());
+            let accusation = self.accused.get(node).filter(|it| it.since.elapsed() >= OVERDUE * slack.into());
             accusation.is_some_and(|it| it.accusers.contains_key(accuser))
         };
-        let pairs = self.accused.iter().flat_map(|(node, it)| it.accusers.keys().map(|accuser| [*node, *accuser]));
+        let accused = || self.accused.keys().take(MAX_ASKED_ABOUT);
+        let pairs = accused().flat_map(|one| accused().map(|other| [*one, *other]));
         pairs.filter(|[one, other]| one < other && accuses(one, other) && accuses(other, one)).collect()
     }
 
@@ -139,16 +154,13 @@ impl Doubts {
     }
 }
 
-/// The few nodes without which no node would be on two rifts. None, if more would have to go than can be spared.
-fn smaller_side(mut rifts: Vec<[NodeId; 2]>) -> Vec<NodeId> {
-    let mut side = Vec::new();
-    while side.len() <= SLOTS - QUORUM {
+/// Whether there would be no rift without some three nodes, as far as taking the worst first can tell.
+fn has_a_small_side(mut rifts: Vec<[NodeId; 2]>) -> bool {
+    for _ in 0..SLOTS - QUORUM {
         let mut counts = BTreeMap::<NodeId, usize>::new();
         rifts.iter().flatten().for_each(|node| *counts.entry(*node).or_default() += 1);
-        let worst = counts.into_iter().filter(|(_, count)| *count >= ACCUSERS).max_by_key(|(_, count)| *count);
-        let Some((node, _)) = worst else { return side };
-        rifts.retain(|rift| !rift.contains(&node));
-        side.push(node);
+        let worst = counts.into_iter().max_by_key(|(_, count)| *count);
+        rifts.retain(|rift| worst.is_none_or(|(node, _)| !rift.contains(&node)));
     }
-    Vec::new()
+    rifts.is_empty()
 }

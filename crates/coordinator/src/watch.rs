@@ -111,6 +111,7 @@ impl Watch {
         let mut outlook = Outlook::new(map, &self.reports);
         outlook.on_probation = self.probation.disks();
         outlook.cut_off = self.doubts.cut_off(self.slack.factor());
+        outlook.beside_rifts = self.doubts.beside_rifts();
         outlook
     }
 
@@ -170,7 +171,7 @@ impl Watch {
     /// To be called several times within [`STUMBLE`].
     pub fn pulse(&mut self) -> &Self {
         self.slack.review(self.reports.len());
-        self.doubts.review();
+        self.doubts.review(self.slack.factor());
         if self.pulse.elapsed() > STUMBLE {
             self.stumbled = Some(Instant::now());
         }

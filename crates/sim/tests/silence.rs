@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gridvault_api::{Error, Gateway, Key, NewBlock, Order, Pace};
 use gridvault_block::{Address, Block, Domain, Origin, Packed};
+use gridvault_protocol::map::Slot;
 use gridvault_sim::{Blow, Leg, Shape, SimGrid};
 use gridvault_wire::{
     control::{Probe, SavedMap},
@@ -227,4 +228,26 @@ fn a_write_is_not_sent_again_long_after_the_last_answer() {
     let blocks = (0..32).map(|_| leaf(&grid)).collect();
     let time = time_to_fail(&grid, &grid.nodes()[0], async |gateway| gateway.write(blocks, Pace::Prompt).await);
     assert!(time < Duration::from_secs(35), "it waited for a second attempt too: {time:?}");
+}
+
+#[test]
+fn leaders_move_away_from_a_rift_between_a_few_nodes_and_do_not_wait_as_in_a_general_stall() {
+    let mut shape = Shape { nodes: 24, ..Shape::default() };
+    shape.settings.slots_per_node = 12;
+    let grid = SimGrid::new(0, shape);
+    let nodes = grid.nodes();
+    let (these, those) = (&nodes[..2], &nodes[2..7]);
+    grid.cut(these, those);
+    grid.strike(&nodes[23..], Blow::PowerOff);
+    under_load(&grid, "backup", 90, || false);
+
+    let map = grid.map();
+    let is_among = |side: &[String], slot: &Slot| side.contains(&map.nodes[&slot.owner.node].card.name);
+    for supernode in map.supernodes.values() {
+        for (near, far) in [(these, those), (those, these)] {
+            let is_parted =
+                is_among(near, supernode.leading_slot()) && supernode.slots.iter().any(|it| is_among(far, it));
+            assert!(!is_parted, "the leader of {:?} still cannot reach all its peers", supernode.prefix);
+        }
+    }
 }

@@ -191,6 +191,15 @@ impl Case {
             return (Cause::default(), false);
         }
         let broken = condition == Some(Condition::Broken);
+        // A leader that stands apart from a rift reaches both its sides, so no peer need be replaced.
+        let is_beside_rift = |slot: &Slot| outlook.beside_rifts.contains(&slot.owner.node);
+        if troubled
+            && is_beside_rift(supernode.leading_slot())
+            && !supernode.slots.iter().any(is_cut_off)
+            && supernode.slots.iter().any(|slot| outlook.serves(slot) && !is_beside_rift(slot))
+        {
+            return (Cause { depose: true, ..Cause::default() }, broken);
+        }
         let Some(since) = self.troubled_since.filter(|since| since.elapsed() >= stall.patience) else {
             // A straggler gets a stand-in if there is one. The term works, so it is never held against the leader.
             let slow = (0..).zip(&supernode.slots).filter(|(_, slot)| stall.stragglers.contains(&slot.owner));

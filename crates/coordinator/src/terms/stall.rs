@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    map::{Holder, Map, Supernode},
+    map::{Holder, Map},
     report::ChainReport,
     steering::Outlook,
 };
@@ -45,25 +45,21 @@ impl Stalls {
 }
 
 fn is_general_stall(map: &Map, outlook: &Outlook) -> bool {
-    // To a leader that is cut off, many seem slow. A few such nodes explain what they say, and what is said of them.
-    let is_explained = |node| outlook.cut_off.len() <= SLOTS - QUORUM && outlook.cut_off.contains(&node);
-    let slow = blamed(map, outlook, |chain, supernode| {
-        let slots = chain.laggards.iter().chain(&chain.stragglers).copied();
-        let slots = slots.chain(chain.isolated.then_some(supernode.leader));
-        slots.filter(|_| !is_explained(supernode.leading_slot().owner.node)).collect()
+    let slow = blamed(map, outlook, |chain, leader| {
+        chain.laggards.iter().chain(&chain.stragglers).copied().chain(chain.isolated.then_some(leader)).collect()
     });
-    let mut nodes: BTreeSet<_> = slow.iter().map(|holder| holder.node).filter(|node| !is_explained(*node)).collect();
+    let mut nodes: BTreeSet<_> = slow.iter().map(|holder| holder.node).collect();
     let at_once = nodes.len();
     // In a large grid that is saturated, nodes fall behind one after another, and each is replaced before the next.
     nodes.extend(outlook.on_probation.iter().map(|holder| holder.node));
     at_once > (SLOTS - QUORUM).max(map.nodes.len() / 10) || nodes.len() > LATELY_SLOW.max(map.nodes.len() / 40)
 }
 
-/// The serving owners of the slots that `blame` picks, given each supernode and its leader's report.
-fn blamed(map: &Map, outlook: &Outlook, blame: impl Fn(&ChainReport, &Supernode) -> Vec<u8>) -> BTreeSet<Holder> {
+/// The serving owners of the slots that `blame` picks, given each leader's report and its own slot.
+fn blamed(map: &Map, outlook: &Outlook, blame: impl Fn(&ChainReport, u8) -> Vec<u8>) -> BTreeSet<Holder> {
     let mut holders = BTreeSet::new();
     for supernode in map.supernodes.values() {
-        let indices = outlook.chain(supernode).into_iter().flat_map(|chain| blame(chain, supernode));
+        let indices = outlook.chain(supernode).into_iter().flat_map(|chain| blame(chain, supernode.leader));
         let slots = indices.filter_map(|index| supernode.slots.get(usize::from(index)));
         holders.extend(slots.filter(|slot| outlook.serves(slot)).map(|slot| slot.owner));
     }

@@ -89,10 +89,11 @@ impl Plan {
     pub fn wishes(&self, map: &Map, outlook: &Outlook) -> BTreeMap<Prefix, Wish> {
         let whole = |prefix: &Prefix| map.supernodes.get(prefix).filter(|supernode| is_whole(supernode, outlook));
         let trusted = |holder: Holder| !outlook.on_probation.contains(&holder);
+        let may_lead = |holder: Holder| trusted(holder) && !outlook.beside_rifts.contains(&holder.node);
         let mut wishes = BTreeMap::new();
         wishes.extend(self.splits.iter().filter_map(whole).map(|supernode| (supernode.prefix, Wish::Split)));
         for (prefix, &slot) in &self.leaders {
-            if whole(prefix).is_some_and(|supernode| trusted(supernode.slots[usize::from(slot)].owner)) {
+            if whole(prefix).is_some_and(|supernode| may_lead(supernode.slots[usize::from(slot)].owner)) {
                 wishes.entry(*prefix).or_insert(Wish::Lead(slot));
             }
         }

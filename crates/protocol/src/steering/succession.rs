@@ -275,7 +275,14 @@ impl Draft<'_> {
         let best = candidates.min_by_key(|(index, slot)| {
             let doubtful = self.outlook.on_probation.contains(&slot.owner);
             let leaving = self.layout.is_draining(slot.owner);
-            let unfit = (*index == leader, self.is_slow(*index), !slot.formers.is_empty(), doubtful, leaving);
+            let unfit = (
+                *index == leader,
+                self.outlook.beside_rifts.contains(&slot.owner.node),
+                self.is_slow(*index),
+                !slot.formers.is_empty(),
+                doubtful,
+                leaving,
+            );
             (unfit, order(self.layout.leads(slot.owner.node)), shuffle(self.next.prefix, slot.owner))
         });
         self.next.leader = best.map_or(self.next.leader, |(index, _)| index as u8);
