@@ -58,6 +58,7 @@ added it. [docs/](../docs) tells of the code as it is.
 - [Counting packets, and a square of relays](2027-01-04-counting-packets.md)
 - [Slow is not stuck: when a client sends its blocks again](2027-01-04-slow-is-not-stuck.md)
 - [Silent or late: ask the other nodes](2027-01-04-silent-or-late.md)
+- [A rift between a few nodes](2027-01-04-a-rift.md)
 - [Why a growing grid stalled](2027-01-04-stalls-while-growing.md)
 
 ## Access, operation and clients
