@@ -46,12 +46,12 @@ impl Log {
 
     /// Reads as much of the file as is whole. A log that has rotted is taken for one that is behind.
     pub fn load(volume: &Volume, chain: Prefix) -> Self {
-        let Some(length) = volume.length(log_file(chain)) else { return Self::default() };
-        let read = |offset: u64, most: usize| {
-            volume
-                .read(log_file(chain), offset, length.saturating_sub(offset).min(most as u64) as usize)
-                .unwrap_or_default()
-        };
+        let read = |offset, length| volume.read(log_file(chain), offset, length).unwrap_or_default();
+        volume.length(log_file(chain)).map(|length| Self::parse(length, read)).unwrap_or_default()
+    }
+
+    fn parse(length: u64, mut read: impl FnMut(u64, usize) -> Vec<u8>) -> Self {
+        let mut read = |offset: u64, most: usize| read(offset, length.saturating_sub(offset).min(most as u64) as usize);
         let Ok(base) = frame::decode::<Option<Checkpoint>>(&read(0, MAX_HEADER_BYTES)) else { return Self::default() };
         let (mut log, _) = Self::after(base);
         let mut piece_bytes = PIECE_BYTES;
@@ -179,8 +179,31 @@ impl Log {
 
     /// The log alone, without its base.
     pub fn verify(&self, volume: &Volume, chain: Prefix) -> io::Result<()> {
-        // Batches may have been appended since this copy of the log was taken.
-        let whole = Self::load(volume, chain).through(self.last()).is_some_and(|on_disk| on_disk == *self);
-        if whole { Ok(()) } else { Err(Corrupt.into()) }
+        self.verify_by(|offset, length| volume.read(log_file(chain), offset, length))
+    }
+
+    fn verify_by(&self, read: impl Fn(u64, usize) -> io::Result<Vec<u8>>) -> io::Result<()> {
+        // The caller must see why a read failed, since not every reason is the file's fault.
+        let mut failure = Corrupt.into();
+        let on_disk =
+            Self::parse(self.bytes(), |at, length| read(at, length).map_err(|it| failure = it).unwrap_or_default());
+        if self.exists() && on_disk == *self { Ok(()) } else { Err(failure) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_that_cannot_be_read_for_want_of_memory_is_not_called_corrupt() {
+        let (log, file) = Log::after(None);
+        let kind_after = |read: io::Result<Vec<u8>>| {
+            let read = |_, _| read.as_ref().cloned().map_err(|error| error.kind().into());
+            log.verify_by(read).map_err(|error| error.kind())
+        };
+        assert_eq!(kind_after(Ok(file)), Ok(()));
+        assert_eq!(kind_after(Ok(vec![0; 17])), Err(io::ErrorKind::InvalidData));
+        assert_eq!(kind_after(Err(io::ErrorKind::OutOfMemory.into())), Err(io::ErrorKind::OutOfMemory));
     }
 }
