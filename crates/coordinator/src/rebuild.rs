@@ -32,7 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const LAST_LOOK_PATIENCE: Duration = Duration::from_secs(1);
 /// Each attempt takes one generation. A node that is further ahead of the map than this is not believed, or it could
 /// use up all the generations that there are.
-const MOST_ATTEMPTS: u64 = 1 << 20;
+const MAX_ATTEMPTS: u64 = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RebuildError {
@@ -127,7 +127,7 @@ impl<'a> Poll<'a> {
 
         let newest = newest.ok_or(RebuildError::NoMap)?;
         let mut heard: BTreeMap<_, _> = members(&newest).filter_map(|name| heard.remove_entry(name)).collect();
-        heard.retain(|_, node| node.reserved_generation <= newest.generation() + MOST_ATTEMPTS);
+        heard.retain(|_, node| node.reserved_generation <= newest.generation() + MAX_ATTEMPTS);
         Ok(Self { network, force, newest, heard })
     }
 

@@ -305,7 +305,7 @@ pub struct Settings {
     /// How long a stand-in waits for the disk that it replaced before that disk's fragments are rebuilt.
     pub rebuild_after: Duration,
     pub epoch_every: Duration,
-    /// The longest that an epoch is held back for backups that have not renewed their receipts.
+    /// The longest that an epoch is postponed for backups that have not renewed their receipts.
     pub postpone_at_most: Duration,
     pub scrub_every: Duration,
     /// How fast each node may do background work while it has nothing else to do (R13).

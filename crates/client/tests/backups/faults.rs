@@ -196,7 +196,7 @@ async fn a_backup_outlives_many_epochs_while_its_input_is_idle_or_its_writes_fai
         for epoch in 0..20 {
             grid.state().epoch = Epoch(epoch);
             sleep(A_WHILE).await;
-            assert_eq!(grid.state().held, Epoch(epoch));
+            assert_eq!(grid.state().postponed, Epoch(epoch));
         }
         grid.fail(|_, _, _| Fault::None);
         drop(input);

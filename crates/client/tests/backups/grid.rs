@@ -38,8 +38,8 @@ pub struct State {
     pub calls: Vec<&'static str>,
     pub asked: usize,
     pub written: Vec<Address>,
-    /// The oldest epoch in the last `hold`.
-    pub held: Epoch,
+    /// The oldest epoch in the last `postpone`.
+    pub postponed: Epoch,
     /// Writes are answered with receipts for other blocks.
     pub misnames: bool,
     /// Before a write takes effect.
@@ -205,7 +205,7 @@ impl BlockApi for Door {
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
         self.serve("postpone", |state| {
-            state.held = oldest;
+            state.postponed = oldest;
             Ok(state.epoch)
         })
         .await

@@ -181,7 +181,7 @@ async fn an_aborted_round_counts_as_a_failed_audit_keeps_its_epoch_and_is_tried_
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_open_backup_holds_an_epoch_back_but_not_for_ever() {
+async fn an_open_backup_postpones_an_epoch_but_not_for_ever() {
     let stage = Stage::formed(16, &["a"]).await;
     stage.direct("n3", |node| node.oldest_receipt = Some(Epoch(1)));
     sleep(SECOND).await;
