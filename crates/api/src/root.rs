@@ -95,7 +95,7 @@ pub struct Root {
     pub address: Address,
     /// The data in the tree's leaves.
     pub bytes: u64,
-    /// When its leader took it, in milliseconds since 1970. For people to read: nothing is ordered by it.
+    /// When its leader took it, in milliseconds since 1970. Only keys, never versions, are ordered by it.
     pub time_ms: u64,
     pub metadata: Bytes,
     /// That of its blocks. Only an administrator sees roots of another domain than its own.

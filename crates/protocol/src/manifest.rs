@@ -153,7 +153,7 @@ pub enum Record {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub by: Arc<Grant>,
-    /// By the leader's clock. For people to read.
+    /// By the leader's clock, unless that is far from its peers'.
     pub time_ms: u64,
     /// By the clocks of most peers. Only a request that has to do with a lock has this.
     pub witnessed_ms: Option<u64>,

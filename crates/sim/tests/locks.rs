@@ -79,3 +79,16 @@ fn a_late_copy_of_a_refused_deletion_does_nothing() {
     assert!(send(&grid, &refused).is_err());
     assert!(is_kept(&grid, &root));
 }
+
+/// `expire --together` keeps the newest of several keys, and has only their times to go by.
+#[test]
+fn four_wrong_clocks_do_not_put_backups_out_of_order() {
+    let grid = SimGrid::new(7, Shape::default());
+    let wrong = &grid.peers()[..4];
+    let times = [0, -YEAR_MS, YEAR_MS, 0].map(|error| {
+        grid.set_clock_error(wrong, error);
+        grid.wait(Duration::from_secs(1));
+        grid.back_up(&format!("night {error}"), &grid.data(100)).time_ms
+    });
+    assert!(times.is_sorted(), "{times:?}");
+}

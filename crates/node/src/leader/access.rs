@@ -1,4 +1,4 @@
-//! A leader's part in access: tokens, the log of deeds, and the time that locks go by.
+//! A leader's part in access: tokens, the log of deeds, and the time that locks and roots go by.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,10 +14,19 @@ use gridvault_wire::{
     Fault,
     access::{FileDeeds, Issue, ReadClock, ReadDeeds, ReadTokens},
 };
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::Leader;
 
 const CLOCK_PATIENCE: Duration = Duration::from_secs(2);
+/// A leader dates roots by its own clock while that is this close to its peers', as they were no longer ago than this.
+const MAX_SKEW: Duration = Duration::from_secs(10);
+const WITNESSED_FOR: Duration = Duration::from_secs(60);
+
+/// The time that the peers last told, and when.
+#[derive(Default)]
+pub struct Witnessed(Mutex<Option<(u64, Instant)>>);
 
 impl Leader {
     pub async fn issue(self: Arc<Self>, Issue { token, deed, .. }: Issue) -> Result<Grant, Fault> {
@@ -57,6 +66,21 @@ impl Leader {
         if self.supernode.prefix.contains(&OFFICE) { Ok(()) } else { Err(Fault::Misdirected) }
     }
 
+    /// The date of a root. Expiry goes by it, so one wrong clock must not make tonight's backup the oldest.
+    pub(super) async fn date_ms(&self) -> Result<u64, Fault> {
+        let own_if_near = |time_ms: u64| {
+            Some(self.context.host.wall_clock_ms()).filter(|own| own.abs_diff(time_ms) <= MAX_SKEW.as_millis() as u64)
+        };
+        let lately = self.witnessed.0.lock().filter(|(_, at)| at.elapsed() < WITNESSED_FOR);
+        let expected_ms = lately.map(|(time_ms, at)| time_ms.saturating_add(at.elapsed().as_millis() as u64));
+        if let Some(own_ms) = expected_ms.and_then(own_if_near) {
+            return Ok(own_ms);
+        }
+        let time_ms = self.witnessed_time_ms().await?;
+        *self.witnessed.0.lock() = Some((time_ms, Instant::now()));
+        Ok(own_if_near(time_ms).unwrap_or(time_ms))
+    }
+
     /// The median of nine peers' clocks. Four may be wrong, in either direction, and it still lies between two that
     /// are right.
     pub(super) async fn witnessed_time_ms(&self) -> Result<u64, Fault> {
@@ -64,7 +88,7 @@ impl Leader {
         let answers: FuturesUnordered<_> = self.supernode.slots.iter().map(ask).collect();
         let mut clocks: Vec<u64> = answers.filter_map(|answer| ready(answer.ok())).take(QUORUM).collect().await;
         if clocks.len() < QUORUM {
-            return Err(Fault::NotNow(format!("a lock needs the clocks of {QUORUM} peers, and fewer answer")));
+            return Err(Fault::NotNow(format!("a root needs the clocks of {QUORUM} peers, and fewer answer")));
         }
         clocks.sort_unstable();
         Ok(clocks[QUORUM / 2])

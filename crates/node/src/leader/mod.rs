@@ -37,6 +37,7 @@ use tokio::sync::watch;
 
 pub use self::roster::Roster;
 use self::{
+    access::Witnessed,
     peers::Peers,
     pins::Pins,
     reconciler::Reconciler,
@@ -67,6 +68,7 @@ pub struct Leader {
     pins: Pins,
     reconciler: Reconciler,
     rounds: Arc<Rounds>,
+    witnessed: Witnessed,
 }
 
 /// What a leader knows of its chain. A leader that stays hands it on to its next term.
@@ -94,8 +96,19 @@ impl Leader {
         let (sequencer, queue) = Sequencer::new();
         let peers = Peers::new(context.clone(), &supernode);
         let (chain, pins, reconciler) = (watch::Sender::new(None), Pins::default(), Reconciler::default());
-        let leader =
-            Arc::new(Self { context, tasks, supernode, disk, peers, chain, sequencer, pins, reconciler, rounds });
+        let leader = Arc::new(Self {
+            context,
+            tasks,
+            supernode,
+            disk,
+            peers,
+            chain,
+            sequencer,
+            pins,
+            reconciler,
+            rounds,
+            witnessed: Witnessed::default(),
+        });
         leader.tasks.spawn(leader.clone().lead(before, queue));
         leader.tasks.spawn(leader.clone().reconcile());
         leader.tasks.spawn(leader.clone().follow_epochs());

@@ -43,7 +43,7 @@ impl Leader {
             // Or else a locked version could be asked about without end.
             self.room_for(&by, &state).map_err(|_| locked.refusal())?;
         }
-        let stamp = Stamp { by, time_ms: self.context.host.wall_clock_ms(), witnessed_ms };
+        let stamp = Stamp { by, time_ms: self.date_ms().await?, witnessed_ms };
         let bytes = request.retain.as_ref().map_or(retired_bytes, |retain| retain.receipt.subtree.bytes);
         let pace = if bytes >= LARGE_BYTES { Pace::Bulk } else { Pace::Prompt };
         match self.record_at(pace, Record::Root { request: Box::new(request), stamp }).await? {
