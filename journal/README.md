@@ -87,3 +87,4 @@ added it. [docs/](../docs) tells of the code as it is.
 - [One vocabulary, and documents that are checked](2027-01-04-one-vocabulary.md)
 - [Reading the leader, the peer and the state as a newcomer](2027-01-04-reading-it-as-a-newcomer.md)
 - [Dating a root](2027-01-04-dating-a-root.md)
+- [A twelfth node after a loss](2027-01-04-a-twelfth-node-after-a-loss.md)

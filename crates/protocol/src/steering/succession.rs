@@ -187,19 +187,21 @@ impl Draft<'_> {
             Some((full, doubtful, disk.draining, stranger, disk.fullness_with(bytes) > 1.0))
         };
         let choose = |others: &Supernode| self.layout.choose(&self.layout.vacancy(others, index), others.prefix, rank);
-        if let Some(to) = choose(&self.next).or_else(|| choose(&self.without_lingering_formers()?)) {
+        if let Some(to) = choose(&self.next).or_else(|| choose(&self.without_lingering_formers(slot.owner)?)) {
             self.stand_in(index, to, !gone);
         }
     }
 
     /// A former stays, though its owner has caught up, until the damaged blocks have been looked at. That takes 12
     /// peers, so if it is the only spare node it must be allowed to be the twelfth.
-    fn without_lingering_formers(&self) -> Option<Supernode> {
+    ///
+    /// After a real loss no owner can catch up until the blocks are healed, which takes 12 peers too.
+    fn without_lingering_formers(&self, down: Holder) -> Option<Supernode> {
         let ended = self.map.supernodes.get(&self.next.prefix)?;
         let survey = self.outlook.survey(ended).filter(|survey| survey.mending || survey.lost_blocks > 0)?;
-        let mut next = self.next.clone();
+        let (mut next, given_up) = (self.next.clone(), survey.lost_blocks > 0 && self.map.is_forgotten(down));
         for ((slot, before), caught_up) in next.slots.iter_mut().zip(&ended.slots).zip(survey.caught_up) {
-            if caught_up && slot.owner == before.owner && self.outlook.serves(before) {
+            if (caught_up || given_up) && slot.owner == before.owner && self.outlook.serves(before) {
                 slot.formers.clear();
             }
         }

@@ -145,3 +145,22 @@ fn r5_a_term_ends_though_the_only_copy_of_its_last_batch_cannot_be_read() {
     grid.ail(&[lucky], Ailment::Unreadable(1.0));
     grid.back_up("monday", &grid.data(500));
 }
+
+#[test]
+fn twelve_nodes_take_backups_after_a_loss_though_one_is_a_former() {
+    let grid = SimGrid::new(7, Shape { nodes: 13, ..Shape::default() });
+    let (peers, ledger) = (grid.peers(), grid.data(5_000));
+    grid.back_up("monday", &ledger);
+    // Its stand-in becomes a former when it returns, and stays one for as long as blocks are lost.
+    grid.strike(&peers[11..], Blow::PowerOff);
+    grid.wait(Duration::from_secs(5));
+    grid.scrap(&peers[1..5]);
+    grid.calm();
+    grid.wait(Duration::from_secs(5));
+    peers[1..5].iter().for_each(|node| grid.order(Order::Forget { node: node.clone() }));
+    (0..3).for_each(|_| grid.add_node());
+    grid.back_up("tuesday", &ledger);
+    grid.settle();
+    grid.watch_fragments(Duration::from_secs(1));
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
