@@ -30,4 +30,5 @@ These pings accuse nobody before the coordinator. My first version's did, so tha
 One run each of `gridvault-faults run --seed 7 --seconds 300 --faults isolate,partition,one-way,partial`, side by side on a busy machine.
 The same seed does not give the same faults. The longest wait for a read was 20.1 s at bc01cbb and 3.6 s with this change.
 Of about 200 statuses, 11 said `unavailable` before, and none after. A second run, after the pings had ceased to accuse, gave 3.6 s and none again.
-Both runs of the new code broke the rule on S3's objects, which was new: a race of a delete with a conditional put, mended in 1aedb97.
+Both broke the rule on S3's objects, which was new: a race of a delete with a conditional put, mended in 1aedb97.
+A third, at 967d8be, kept every promise, with 4.0 s and no such status.
