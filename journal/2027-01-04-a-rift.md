@@ -3,9 +3,9 @@
 **The problem.** On 24 machines, 2 nodes were cut off from 5 others while everybody else, and the coordinators, reached
 both sides. One more node was off. A write waited 20.7 s, which was the whole cut.
 
-Leaders on each side blamed the other side, so seven nodes were slow at once. The coordinator took that for a
-[general stall](2027-01-04-a-saturated-grid.md), in which it waits 10 s before each new term. And none of the seven was
-[cut off](2027-01-04-silent-or-late.md), since most nodes spoke for it.
+Leaders on each side blamed the other side, so seven nodes were slow at once. The coordinator took that for a [general
+stall](2027-01-04-a-saturated-grid.md), in which it waits 10 s before each new term. And none of the seven was [cut
+off](2027-01-04-silent-or-late.md), since most nodes spoke for it.
 
 **How it was measured.** In the simulator: 24 nodes, 12 slots each, five backups a second, and a cut that lasts 30 s.
 The figure is the longest time for which one supernode had a leader that was cut off from one of its peers, in seconds,
@@ -36,3 +36,11 @@ lapses here too, and the balancer then moved leaders back, so a rift is now reme
 **What is left.** Nodes beside a rift are found only as calls cross it, so the first new leader may be another of them.
 That is why it still takes up to 7 s, and not the 3 s that we aim for when a node fails. No rule is touched: this only
 chooses when a term ends and who leads the next.
+
+**What a review found.** One node that is cut off from all the others also makes such pairs, with everybody who has
+missed it. A new term counts as troubled until its leader has reported, so for 30 s any new term deposed those leaders,
+and the next had to load its state. With 24 nodes and 32 supernodes, one node cut off and another switched off 10 s
+later, 9 to 11 sound leaders were deposed (seeds 0 to 5), where none had been before. Now a leader makes way only if it
+is isolated, or waits for a peer that is beside a rift too. None is deposed there, and in seven kinds of rift (seeds 0
+to 2) the worst time of each is within 0.2 s of what it was. Forgetting the rifts of a node that counts as cut off cured
+it as well, but in a grid of 12, which cannot replace that node, 1 and 6 then took up to 30 s in place of 7.4.

@@ -251,3 +251,28 @@ fn leaders_move_away_from_a_rift_between_a_few_nodes_and_do_not_wait_as_in_a_gen
         }
     }
 }
+
+#[test]
+fn a_node_that_is_cut_off_from_all_is_no_rift_and_costs_no_other_leader_its_place() {
+    let mut shape = Shape { nodes: 24, ..Shape::default() };
+    shape.settings.slots_per_node = 12;
+    let grid = SimGrid::new(0, shape);
+    let (nodes, before) = (grid.nodes(), grid.map());
+    let (island, dead) = (&nodes[..1], &nodes[23..]);
+    grid.cut(island, &nodes);
+    // Its gateway misses every leader, and half of the other gateways miss it.
+    for (gateway, number) in nodes[..12].iter().flat_map(|node| (0..100).map(move |number| (node, number))) {
+        drop(grid.begin_look_up_at(gateway, &format!("key{number}").parse().unwrap()));
+    }
+    grid.wait(Duration::from_secs(10));
+    grid.strike(dead, Blow::PowerOff);
+    grid.wait(Duration::from_secs(5));
+
+    let after = grid.map();
+    let deposed = before.supernodes.values().filter(|old| {
+        let leader = old.leading_slot().owner;
+        let name = &before.nodes[&leader.node].card.name;
+        !island.contains(name) && !dead.contains(name) && after.supernodes[&old.prefix].leading_slot().owner != leader
+    });
+    assert_eq!(deposed.count(), 0);
+}

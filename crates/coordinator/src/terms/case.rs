@@ -193,7 +193,10 @@ impl Case {
         let broken = condition == Some(Condition::Broken);
         // A leader that stands apart from a rift reaches both its sides, so no peer need be replaced.
         let is_beside_rift = |slot: &Slot| outlook.beside_rifts.contains(&slot.owner.node);
+        // All who have missed one node that was cut off are beside a rift, so it must be what troubles this leader.
+        let is_parted = isolated || slow.iter().any(|index| is_beside_rift(&supernode.slots[usize::from(*index)]));
         if troubled
+            && is_parted
             && is_beside_rift(supernode.leading_slot())
             && !supernode.slots.iter().any(is_cut_off)
             && supernode.slots.iter().any(|slot| outlook.serves(slot) && !is_beside_rift(slot))

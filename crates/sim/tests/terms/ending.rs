@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use gridvault_api::{Error, Order};
 use gridvault_block::Packed;
 use gridvault_protocol::{frame, manifest::Manifest, steering::closing_position};
@@ -115,14 +116,14 @@ fn a_term_ends_though_its_longest_log_is_on_a_leader_that_no_peer_can_reach() {
     grid.back_up("monday", &data);
 }
 
-/// Returns the one peer that has the term's last batch. The other peers and the coordinators are left dead.
-fn leave_a_batch_on_one_peer(grid: &SimGrid) -> String {
-    let (mut others, data, term) = (grid.peers(), grid.data(500), grid.supernode().term);
+/// Returns the one peer that has the batch with `data`. The other peers and the coordinators are left dead.
+fn leave_a_batch_on_one_peer(grid: &SimGrid, data: &Bytes) -> String {
+    let (mut others, term) = (grid.peers(), grid.supernode().term);
     let (leader, lucky) = (others[0].clone(), others.remove(5));
     grid.strike(&grid.coordinators(), Blow::Kill);
     let spared = lucky.clone();
     grid.hold(Leg::Request, move |to, append: Append| append.seat.term == term && to != spared);
-    assert!(write(grid, &leader, &leaf(&data, Packed::raw(data.clone()))).is_err());
+    assert!(write(grid, &leader, &leaf(data, Packed::raw(data.clone()))).is_err());
     // Under new mounts, none of them can show that the batch was never acknowledged.
     grid.strike(&others, Blow::Kill);
     lucky
@@ -131,19 +132,21 @@ fn leave_a_batch_on_one_peer(grid: &SimGrid) -> String {
 #[test]
 fn r5_a_term_ends_though_the_only_copy_of_its_last_batch_has_rotted() {
     let grid = grid();
-    grid.rot_last_batch(&leave_a_batch_on_one_peer(&grid));
+    let data = grid.data(500);
+    grid.rot_last_batch(&leave_a_batch_on_one_peer(&grid, &data));
     grid.calm();
-    grid.back_up("monday", &grid.data(500));
+    grid.back_up("monday", &data);
     grid.assert_reached("a rotten last batch");
 }
 
 #[test]
 fn r5_a_term_ends_though_the_only_copy_of_its_last_batch_cannot_be_read() {
     let grid = grid();
-    let lucky = leave_a_batch_on_one_peer(&grid);
+    let data = grid.data(500);
+    let lucky = leave_a_batch_on_one_peer(&grid, &data);
     grid.calm();
     grid.ail(&[lucky], Ailment::Unreadable(1.0));
-    grid.back_up("monday", &grid.data(500));
+    grid.back_up("monday", &data);
 }
 
 #[test]
