@@ -18,3 +18,15 @@ and its old slot counts as behind until that one's owner has caught up.
 
 **Left as it is.** It takes a survey, and so nine peers. With four such formers in one supernode, another node must be
 added.
+
+## A loss that was not counted
+
+The same review found a hole in R10. A block is acknowledged in a term's last batch, and four of its holders, the leader
+among them, are then destroyed and given up. The next leader has it as unconfirmed, and cannot read it. That was taken
+to show that it had never been acknowledged, unless something already counted it. So its parent stayed a hit, and the
+status said that nothing was lost.
+
+The argument holds only while at most three holders are gone. A term that begins with more than three given up now
+records such blocks as lost. That may count a block that nobody was ever told of, until it is collected. **Still open:**
+if that term ends before it has looked, and the map has dropped the given-up formers meanwhile, the next does not know.
+The block then counts as lost only once a round has counted it. That needs a supernode that lost nothing else.

@@ -75,3 +75,12 @@ A disk drops a last batch that has rotted, or else a term could never end if tha
 no cure. Dropping the batch then would be wrong: the error may pass, and may strike all twelve disks at once, as running out of file handles does.
 So a disk that is fenced a second time for one term first reads its last batch, and gives no answer if it cannot. R5 allows any disk not to answer,
 and a first attempt costs what it did. The story is `r5_a_term_ends_though_the_only_copy_of_its_last_batch_cannot_be_read`.
+
+## Rebuilds that defeat each other
+
+Seeds 120718 and 121054 failed at 5bea7b1, of some 3,000 fresh ones: seven operators ran the rebuild at once, each again
+a second after it had failed, and none ever succeeded. The first to reserve a generation got it, but the last to write
+the registry's blank key got the revision, and each needs both. A second round of reserving had hidden that, until we
+made it one round. Now a key that is already blank is left as it is, so whoever has the generation goes through. Nothing
+safe rested on writing it again: if an earlier rebuild's swap lands late, the later one fails, its nodes keep their
+pledge, and the next attempt goes on from there. With only that change, both seeds pass at 5bea7b1.

@@ -48,10 +48,9 @@ impl Store {
     pub async fn blank(&self) -> Result<Option<Revision>, StoreError> {
         match patiently(self.registry.get(MAP_KEY)).await? {
             Some((_, bytes)) if !bytes.is_empty() => Ok(None),
-            blank => {
-                let expected = blank.map(|(revision, _)| revision);
-                Ok(patiently(self.registry.swap(MAP_KEY, expected, Default::default())).await?)
-            }
+            // Writing it again would defeat another rebuild, which might be the only one to have got a generation.
+            Some((revision, _)) => Ok(Some(revision)),
+            None => Ok(patiently(self.registry.swap(MAP_KEY, None, Default::default())).await?),
         }
     }
 

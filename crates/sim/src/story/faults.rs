@@ -43,6 +43,10 @@ impl SimGrid {
         });
     }
 
+    pub fn lose_registry(&self) {
+        self.act(|grid| grid.lose_registry());
+    }
+
     /// One attempt, into the registry as it is.
     pub fn begin_rebuild(&self) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
         self.begin_rebuild_into(self.grid().registry.clone())

@@ -137,3 +137,20 @@ fn a_dead_former_does_not_keep_the_repair_of_an_unconfirmed_block_waiting() {
     let status = grid.call(&peers[0], async |gateway| gateway.status().await).unwrap();
     assert_eq!(status.health, Health::Healthy);
 }
+
+#[test]
+fn r10_a_block_of_a_terms_last_batch_counts_as_lost_once_four_holders_are_given_up() {
+    let grid = grid();
+    let (peers, data) = (grid.peers(), grid.data(500));
+    let child = leaf(&data, Packed::raw(data.clone()));
+    let receipts = grid.call(&peers[11], async |gateway| gateway.write(vec![child], Pace::Prompt).await).unwrap();
+    grid.scrap(&peers[..4]);
+    grid.wait(Duration::from_secs(5));
+    peers[..4].iter().for_each(|node| grid.order(Order::Forget { node: node.clone() }));
+    grid.wait(Duration::from_secs(30));
+
+    let parent = parent_of(receipts[0]);
+    assert_eq!(write(&grid, &peers[11], &parent), Ok(()));
+    assert!(!is_offered(&grid, &peers[11], parent.address));
+    assert_eq!(grid.status().lost_blocks, 1);
+}

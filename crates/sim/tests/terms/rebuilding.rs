@@ -184,6 +184,20 @@ fn r8_two_rebuilds_at_once_do_not_share_a_generation() {
 }
 
 #[test]
+fn r8_of_two_rebuilds_at_once_the_one_that_has_no_generation_does_not_defeat_the_other() {
+    let grid = grid();
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.lose_registry();
+    grid.ail(&grid.nodes(), Ailment::Stalled);
+    let first = grid.begin_rebuild();
+    grid.wait(Duration::from_millis(500));
+    let second = grid.begin_rebuild();
+    grid.wait(Duration::from_millis(500));
+    grid.ail(&grid.nodes(), Ailment::Quick);
+    assert!(grid.finish(first).is_ok() && matches!(grid.finish(second), Err(RebuildError::Overtaken)));
+}
+
+#[test]
 fn r8_a_reservation_only_rises_and_outlasts_a_power_cut() {
     let grid = grid();
     let node = &grid.nodes()[0];

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use gridvault_block::Address;
 use gridvault_protocol::{
-    SLOTS,
+    QUORUM, SLOTS,
     chores::{Chore, Urgency},
     manifest::{ContainerId, Location, Record, rewritten},
     map::Holder,
@@ -96,12 +96,15 @@ impl Leader {
         if filling.in_doubt {
             return Err(Fault::NotNow("too few of the owners answered each other".into()));
         }
+        // Otherwise too few fragments show that its batch was never acknowledged, and nobody has a receipt for it.
+        let follows_a_loss = self.follows_a_loss()?;
+        let may_have_been_whole =
+            |address: &Address| follows_a_loss || state.index.get(address).is_some_and(|entry| entry.tally.count > 0);
         let (mut whole, mut lost) = (Vec::new(), Vec::new());
         for (index, &(address, location)) in blocks.iter().enumerate() {
             match state.index.damage(&address) {
                 Some(_) if !filling.unreadable.contains(&index) => whole.push((address, location)),
-                // Something points at it, so it had a receipt and was whole once.
-                Some(Damage::Unconfirmed) if state.index.get(&address).is_some_and(|entry| entry.tally.count > 0) => {
+                Some(Damage::Unconfirmed) if may_have_been_whole(&address) => {
                     lost.push((address, location));
                 }
                 _ => {}
@@ -116,6 +119,13 @@ impl Leader {
         }
         self.reconciler.missed.lock().insert(container, filling.silent);
         Ok(filling.rotten_slots)
+    }
+
+    /// Whether more than three of the slots that this term began with had a holder that has been given up.
+    fn follows_a_loss(&self) -> Result<bool, Fault> {
+        let map = self.context.map()?;
+        let given_up = self.supernode.slots.iter().filter(|slot| slot.holders().any(|holder| map.is_forgotten(holder)));
+        Ok(given_up.count() > SLOTS - QUORUM)
     }
 
     /// Damaged blocks stay behind, with whatever fragments they have left.
