@@ -22,3 +22,8 @@ Asking needs 9 peers, where the batch needs 12. Locks still ask afresh every tim
 
 **Left as it is.** Backups under different keys that are made within twenty seconds of each other can still be dated in
 the wrong order.
+
+**What a review found.** The clocks were given 2 s even in a saturated grid, which now concerned every root. With each
+message delayed by up to 1.5 s, 3 of 4 backups timed out that had all succeeded before. That wait is now stretched like
+the others, and the 4 succeed again. A late answer is an old time. It ends no lock early, but a lock that is given as a
+length may begin up to 16 s before it is taken, where that was 2 s.

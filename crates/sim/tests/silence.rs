@@ -276,3 +276,11 @@ fn a_node_that_is_cut_off_from_all_is_no_rift_and_costs_no_other_leader_its_plac
     });
     assert_eq!(deposed.count(), 0);
 }
+
+#[test]
+fn a_root_waits_for_the_clocks_of_a_saturated_grid() {
+    let grid = SimGrid::new(2, Shape::default());
+    grid.congest(1500);
+    grid.wait(Duration::from_secs(30));
+    grid.finish(grid.begin_timed_back_up("monday"));
+}

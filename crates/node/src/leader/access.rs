@@ -84,7 +84,8 @@ impl Leader {
     /// The median of nine peers' clocks. Four may be wrong, in either direction, and it still lies between two that
     /// are right.
     pub(super) async fn witnessed_time_ms(&self) -> Result<u64, Fault> {
-        let ask = async |slot: &Slot| self.context.ask(slot.owner.node, &ReadClock, CLOCK_PATIENCE).await;
+        let patience = self.context.stretched(CLOCK_PATIENCE);
+        let ask = async |slot: &Slot| self.context.ask(slot.owner.node, &ReadClock, patience).await;
         let answers: FuturesUnordered<_> = self.supernode.slots.iter().map(ask).collect();
         let mut clocks: Vec<u64> = answers.filter_map(|answer| ready(answer.ok())).take(QUORUM).collect().await;
         if clocks.len() < QUORUM {
