@@ -169,6 +169,8 @@ pub struct Amendment {
     pub version: Version,
     /// Unless this is its metadata, the answer is [`Error::Conflict`], so no amendment undoes another unseen.
     pub was: Bytes,
+    /// The same for its hold, if the amendment rests on that.
+    pub was_held_until_ms: Option<u64>,
     pub metadata: Bytes,
     /// See [`Root::held_until_ms`].
     pub held_until_ms: u64,

@@ -222,12 +222,19 @@ impl Wire for Amendment {
     type Message = proto::Amendment;
 
     fn encode(self) -> proto::Amendment {
-        let Self { version: Version(version), was, metadata, held_until_ms } = self;
-        proto::Amendment { version, was, metadata, held_until_ms }
+        let Self { version: Version(version), was, was_held_until_ms, metadata, held_until_ms } = self;
+        proto::Amendment { version, was, was_held_until_ms, metadata, held_until_ms }
     }
 
-    fn decode(proto::Amendment { version, was, metadata, held_until_ms }: proto::Amendment) -> Result<Self> {
-        Ok(Self { version: Version(version), was, metadata: Bytes::copy_from_slice(&metadata), held_until_ms })
+    fn decode(message: proto::Amendment) -> Result<Self> {
+        let proto::Amendment { version, was, was_held_until_ms, metadata, held_until_ms } = message;
+        Ok(Self {
+            version: Version(version),
+            was,
+            was_held_until_ms,
+            metadata: Bytes::copy_from_slice(&metadata),
+            held_until_ms,
+        })
     }
 }
 

@@ -207,8 +207,13 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                     version: Some(Version(8)),
                     until: gridvault_api::Until::At { time_ms: 9 },
                 });
-                let amendment =
-                    Amendment { version: Version(2), was: "a".into(), metadata: "b".into(), held_until_ms: 3 };
+                let amendment = Amendment {
+                    version: Version(2),
+                    was: "a".into(),
+                    was_held_until_ms: Some(0),
+                    metadata: "b".into(),
+                    held_until_ms: 3,
+                };
                 let amend = only_if.is_none().then_some(amendment);
                 let request =
                     RootRequest { id, epoch: Epoch(5), key: key.clone(), retain, retire, only_if, lock, amend };

@@ -241,6 +241,7 @@ impl Enemy<'_> {
             Call::Amend { key: name, version, metadata, held_until } => {
                 let amend = Some(Amendment {
                     version: Version(version.get()),
+                    was_held_until_ms: None,
                     was: Bytes::new(),
                     metadata: vec![0; metadata.count()].into(),
                     held_until_ms: held_until.get(),

@@ -17,7 +17,8 @@ pub async fn run(client: &Client, Args { key, version }: Args) -> anyhow::Result
     let release = async {
         let root = client.look_up(&key, version.map(Version)).await?;
         let Root { version, metadata, .. } = root.clone();
-        let amend = Some(Amendment { version, was: metadata.clone(), metadata, held_until_ms: 0 });
+        let amend =
+            Some(Amendment { version, was_held_until_ms: None, was: metadata.clone(), metadata, held_until_ms: 0 });
         client.change(&key, Change { amend, ..Change::default() }).await.map(|_| root)
     };
     let root = release.await.with_context(|| format!("cannot release {}", shown(&key)))?;

@@ -82,7 +82,13 @@ async fn try_everything(gateway: &Remote, leaf: Receipt, name: &str) -> Vec<(&'s
     let (first, all) = (Version(1), Retire::Through(Version(u64::MAX)));
     let bare = || RootRequest { retain: None, ..retention(name, leaf) };
     let lock = |version| Some(Lock { version, until: Until::At { time_ms: 1 } });
-    let amend = Some(Amendment { version: first, was: Bytes::new(), metadata: Bytes::new(), held_until_ms: 0 });
+    let amend = Some(Amendment {
+        version: first,
+        was_held_until_ms: None,
+        was: Bytes::new(),
+        metadata: Bytes::new(),
+        held_until_ms: 0,
+    });
     let marker = Some(Retention { receipt: leaf, metadata: DELETE_MARKER.into() });
     let root = async |request| refusal(gateway.write_root(request).await);
     let mut tried = vec![
@@ -284,7 +290,8 @@ async fn a_lock_binds_everybody_until_it_ends() {
     let leaf = admin.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     let (locked, bare) = (Version(2), || RootRequest { retain: None, ..retention("ledger", leaf) });
     let was = admin.look_up(key("ledger"), Some(locked)).await.unwrap().metadata;
-    let amend = Some(Amendment { version: locked, metadata: was.clone(), was, held_until_ms: 0 });
+    let amend =
+        Some(Amendment { version: locked, was_held_until_ms: None, metadata: was.clone(), was, held_until_ms: 0 });
     admin.write_root(RootRequest { amend, ..bare() }).await.unwrap();
     let lift = Some(Lock { version: Some(locked), until: Until::At { time_ms: 0 } });
     assert!(is_denied(admin.write_root(RootRequest { lock: lift, ..bare() }).await));

@@ -236,8 +236,10 @@ impl Roots {
     }
 
     fn amend(&mut self, request: &RootRequest, stamp: &Stamp, amendment: &Amendment) -> Result<Root> {
-        let (key, Amendment { version, was, metadata, held_until_ms }) = (request.key.clone(), amendment.clone());
+        let (key, Amendment { version, was, was_held_until_ms, metadata, held_until_ms }) =
+            (request.key.clone(), amendment.clone());
         let old = self.look_up(&stamp.by, &key, Some(version)).filter(|root| root.metadata == was);
+        let old = old.filter(|root| was_held_until_ms.is_none_or(|was| was == root.held_until_ms));
         let old = old.ok_or(Error::Conflict)?.clone();
         let root = Root { metadata, held_until_ms, ..old.clone() };
         self.keys.get_mut(&key).and_then(|history| history.live.insert(version, root.clone()));

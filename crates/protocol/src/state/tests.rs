@@ -201,10 +201,12 @@ fn a_held_version_stays_until_an_amendment_that_has_seen_the_hold_lifts_it() {
         matches!(chain.request(&request), Outcome::Rooted(_))
     };
     let amendment = |was: &'static str, metadata: &'static str, held_until_ms| {
-        Some(Amendment { version, was: was.into(), metadata: metadata.into(), held_until_ms })
+        Some(Amendment { version, was_held_until_ms: None, was: was.into(), metadata: metadata.into(), held_until_ms })
     };
     assert!(send(2, amendment("", "held", u64::MAX), None));
     assert!(!send(3, amendment("", "tagged", 0), None));
+    let unaware_of_the_hold = amendment("held", "tagged", 0).map(|it| Amendment { was_held_until_ms: Some(0), ..it });
+    assert!(!send(7, unaware_of_the_hold, None));
     assert!(!send(4, None, Some(Retire::Through(version))));
     assert!(send(5, amendment("held", "free", 0), None));
     assert!(send(6, None, Some(Retire::Through(version))));

@@ -119,6 +119,7 @@ impl Object {
             let amendment = Amendment {
                 version: *version,
                 was: metadata.clone(),
+                was_held_until_ms: Some(self.root.held_until_ms),
                 metadata: description.encode()?,
                 held_until_ms: description.holds.until_ms().max(foreign.unwrap_or(0)),
             };
