@@ -94,3 +94,14 @@ the registry's blank key got the revision, and each needs both. A second round o
 until we made it one round. Now a key that is already blank is left as it is, so whoever has the generation goes
 through. Nothing safe rested on writing it again: if an earlier rebuild's swap lands late, the later one fails, its
 nodes keep their pledge, and the next attempt goes on from there. With only that change, both seeds pass at 5bea7b1.
+
+## An order that a rebuild forgot
+
+Seed 127098 failed at 3c91c99, one of some 5,000. Two rebuilds met. One stored its map, and the nodes had pledged
+themselves to the other. The coordinator took a `drain` into the stored map and said yes; no node would have that map,
+and the next rebuild went by the nodes' own. The operator waited for ever for a drain that nobody knew of.
+
+An order is now answered once more than three nodes report a map that has it, so it also survives the loss of the
+registry. That costs it a heartbeat. Our first version never answered otherwise, which refused orders in any grid whose
+maps do not get round, though the registry had them; a story said so. Now it waits 2 s, and then stays silent only if
+the nodes are waiting for a rebuild. The seed passes now, but takes another course, so its story is the evidence.

@@ -166,7 +166,9 @@ impl Active {
                 }
             }
         }
-        answers.into_iter().for_each(|(reply, answer)| _ = reply.send(answer));
+        if !answers.is_empty() {
+            shared.spawn(orders::answer_once_spread(shared.clone(), self.stored.map.clone(), answers));
+        }
         self.begin_work().await
     }
 

@@ -1,18 +1,29 @@
-//! What operators order. An order is a change of the map, and is answered once that is committed.
+//! What operators order. An order is a change of the map, and is answered once that is committed and has spread.
 
 use std::{sync::Arc, time::Duration};
 
 use gridvault_api::{Error, Order, Ticket};
 use gridvault_protocol::{
-    map::Map,
+    QUORUM, SLOTS,
+    map::{GENERATION, Map},
     steering::{self, Refusal},
 };
 use gridvault_wire::control::Submit;
-use tokio::{sync::oneshot, time::Instant};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 
-use crate::{schedule::Schedule, shared::Shared, watch::Watch};
+use crate::{
+    probe,
+    schedule::Schedule,
+    shared::{Shared, TICK},
+    watch::Watch,
+};
 
 const MAX_WAITING: usize = 1024;
+/// Time for some heartbeats, and well within what a gateway waits.
+const SPREAD_PATIENCE: Duration = Duration::from_secs(2);
 /// Longer than it takes to find a node down, since the order may come right after it was stopped.
 const FORGET_WAITS: Duration = Duration::from_millis(1500);
 
@@ -51,6 +62,23 @@ impl Orders {
             }
         }
         answers
+    }
+}
+
+/// A rebuild goes by the nodes' maps, and misses at most three. So it is best if more than three have the order's `map`.
+/// Failing that the registry's word will do, unless the nodes refuse it because a rebuild is about to replace it.
+pub async fn answer_once_spread(shared: Arc<Shared>, map: Arc<Map>, answers: Vec<(Reply, Answer)>) {
+    let has_spread = || {
+        let reports = &shared.watch.lock().reports;
+        let has_it = |version: &u64| *version >= map.version && version / GENERATION == map.generation();
+        reports.values().map(probe::version).filter(has_it).count() >= reports.len().min(SLOTS - QUORUM + 1)
+    };
+    let began = Instant::now();
+    while !has_spread() && began.elapsed() < SPREAD_PATIENCE {
+        sleep(TICK).await;
+    }
+    if has_spread() || !shared.watch.lock().awaits_rebuild(&map) {
+        answers.into_iter().for_each(|(reply, answer)| _ = reply.send(answer));
     }
 }
 

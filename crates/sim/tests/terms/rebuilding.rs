@@ -198,6 +198,22 @@ fn r8_of_two_rebuilds_at_once_the_one_that_has_no_generation_does_not_defeat_the
 }
 
 #[test]
+fn r8_an_order_is_not_acknowledged_while_a_rebuild_would_forget_it() {
+    let grid = grid();
+    for node in grid.nodes() {
+        grid.ask(&node, &Reserve(1)).unwrap();
+        grid.ask(&node, &LastLook { rebuilt: GENERATION }).unwrap();
+    }
+    let order = Order::SetBudget { bytes_per_second: 12_345 };
+    assert!(grid.call(&grid.nodes()[0], async |gateway| gateway.order(order.clone()).await).is_err());
+    grid.finish(grid.begin_rebuild()).unwrap();
+
+    grid.order(order);
+    grid.lose_and_rebuild_registry();
+    assert_eq!(grid.map().settings.budget_bytes_per_second, 12_345);
+}
+
+#[test]
 fn r8_a_reservation_only_rises_and_outlasts_a_power_cut() {
     let grid = grid();
     let node = &grid.nodes()[0];
