@@ -110,3 +110,18 @@ because patches that fitted only loosely were taken out again in the wrong place
 - A peer port trusts its callers. Whoever reaches one can still fence a term or spoil a log.
 
 All 16 targets ran again at 5216fdc, which has the code of 8b60e8b, for 600 s each on an idle machine. None found anything.
+
+## The last pass
+
+On a busy machine, six targets at a time, each run going on from the last one's corpus. Each got between half a core
+and a whole one. The fourth case of `tls` ran for the first time.
+
+| At | Each target | Outcome |
+|---|---|---|
+| 6a08ddf | 360 s | None |
+| Halfway through the pass | 900 s; `wires`, `clients`, `disk`, `node`, `chain`, `map` | None |
+| 99f8e49 | 270 s | `s3` ended without a word, after 922,315 inputs. None in the other 15. |
+
+That was the rig's fault. A fuzzer has no `main` of Rust's, so SIGPIPE is not ignored, as it is in the daemons, and a
+reply to a client that had hung up could end it. Its exit code was not kept, so this is inferred: with the signal ignored,
+the same corpus raised it 981 times in 300 s, and found nothing. `scripts/fuzz` now ignores it, and prints the exit code.
