@@ -19,9 +19,13 @@ added it. [docs/](../docs) tells of the code as it is.
 - [A batch that nobody can fetch](2027-01-04-a-batch-that-nobody-can-fetch.md)
 - [Failure detection and stand-ins](2027-01-04-failure-detection.md)
 - [A slow peer: lateness adds up](2027-01-04-a-slow-peer.md)
+- [A rift between a few nodes](2027-01-04-a-rift.md)
+- [A read that cannot succeed](2027-01-04-a-read-that-cannot-succeed.md)
 - [A stand-in joins with the log alone](2027-01-04-joining-without-the-checkpoint.md)
 - [The registry: a file for each register, and a small etcd client of our own](2027-01-04-registry-and-etcd-client.md)
 - [Gossip and a rebuilt registry](2027-01-04-gossip-and-a-rebuild.md)
+- [Mistakes about a sound disk](2027-01-04-mistakes-about-a-sound-disk.md)
+- [A twelfth node after a loss](2027-01-04-a-twelfth-node-after-a-loss.md)
 - [Failures, measured](2027-01-04-failures-measured.md)
 
 ## Collection, repair and growth
@@ -39,6 +43,7 @@ added it. [docs/](../docs) tells of the code as it is.
 - [The chunker: MinCDC, with ties broken by context](2027-01-04-chunker.md)
 - [The client's pipeline](2027-01-04-client-pipeline.md)
 - [The client: few, large calls](2027-01-04-few-large-calls.md)
+- [Slow is not stuck: when a client sends its blocks again](2027-01-04-slow-is-not-stuck.md)
 - [Peers talk over framed TCP, and clients over gRPC](2027-01-04-peer-transport.md)
 - [The grid's CPU goes on waking threads](2027-01-04-the-write-path.md)
 - [Durable append: a journal, which long runs bypass](2027-01-04-durable-append.md)
@@ -56,20 +61,18 @@ added it. [docs/](../docs) tells of the code as it is.
 - [What grew with the grid](2027-01-04-what-grew-with-the-grid.md)
 - [A saturated grid](2027-01-04-a-saturated-grid.md)
 - [Counting packets, and a square of relays](2027-01-04-counting-packets.md)
-- [Slow is not stuck: when a client sends its blocks again](2027-01-04-slow-is-not-stuck.md)
 - [Silent or late: ask the other nodes](2027-01-04-silent-or-late.md)
-- [A rift between a few nodes](2027-01-04-a-rift.md)
 - [Why a growing grid stalled](2027-01-04-stalls-while-growing.md)
 
 ## Access, operation and clients
 
 - [Where tokens live, and what a domain owns](2027-01-04-tokens-and-domains.md)
 - [Locks, and clocks that are wrong](2027-01-04-locks-and-clocks.md)
+- [Dating a root](2027-01-04-dating-a-root.md)
 - [The cost of TLS](2027-01-04-the-cost-of-tls.md)
 - [Watching a grid](2027-01-04-watching-a-grid.md)
 - [What a status knows](2027-01-04-what-a-status-knows.md)
 - [Out of whose reach?](2027-01-04-out-of-whose-reach.md)
-- [A read that cannot succeed](2027-01-04-a-read-that-cannot-succeed.md)
 - [Where the S3 endpoint runs, and what it rests on](2027-01-04-s3-endpoint.md)
 - [Cutting the seams of a multipart upload again](2027-01-04-s3-multipart.md)
 - [Directories: one stream, with its catalog at the end](2027-01-04-directories.md)
@@ -80,11 +83,11 @@ added it. [docs/](../docs) tells of the code as it is.
 - [What settled means](2027-01-04-what-settled-means.md)
 - [Breaking the rules on purpose](2027-01-04-breaking-the-rules.md)
 - [Fuzzing all that is read from a port or a disk](2027-01-04-fuzzing.md)
-- [What the simulator cannot see, read line by line](2027-01-04-reading-the-machine-layer.md)
-- [Mistakes about a sound disk](2027-01-04-mistakes-about-a-sound-disk.md)
 - [The fault test](2027-01-04-the-fault-test.md)
 - [The hour, judged](2027-01-04-the-judged-hour.md)
-- [One vocabulary, and documents that are checked](2027-01-04-one-vocabulary.md)
+
+## Reading it all again
+
 - [Reading the leader, the peer and the state as a newcomer](2027-01-04-reading-it-as-a-newcomer.md)
-- [Dating a root](2027-01-04-dating-a-root.md)
-- [A twelfth node after a loss](2027-01-04-a-twelfth-node-after-a-loss.md)
+- [What the simulator cannot see, read line by line](2027-01-04-reading-the-machine-layer.md)
+- [One vocabulary, and documents that are checked](2027-01-04-one-vocabulary.md)
