@@ -12,7 +12,7 @@ requests! {
     102: FileDeeds => (), on Ask;
     103: ReadDeeds => Vec<Deed>, on Ask;
     104: KnowsRevoked => (), on Background;
-    105: ReadClock => u64, on Control;
+    105: ReadClock => u64, on Append;
 }
 
 /// To the leader of the supernode that keeps the tokens, as are the next two.
