@@ -90,6 +90,8 @@ struct Poll<'a> {
     network: &'a dyn Network,
     force: bool,
     newest: Arc<Map>,
+    /// The highest version that a node first spoke of. In a grid at work, the map that it then sent may be far newer.
+    reported: u64,
     /// The members of that map that have answered, by name.
     heard: BTreeMap<String, Heard>,
 }
@@ -103,7 +105,7 @@ impl<'a> Poll<'a> {
     /// Asks `nodes`, then those that the newest map names, and so on until it names no other.
     async fn take(network: &'a dyn Network, nodes: Vec<Endpoint>, force: bool) -> Result<Self, RebuildError> {
         let (mut to_ask, mut asked) = (BTreeSet::from_iter(nodes), BTreeSet::new());
-        let (mut newest, mut heard) = (None::<Arc<Map>>, BTreeMap::new());
+        let (mut newest, mut reported, mut heard) = (None::<Arc<Map>>, 0, BTreeMap::new());
         while !to_ask.is_empty() {
             let probe = Probe::default();
             let reports = join_all(to_ask.iter().map(|endpoint| ask(network, endpoint, &probe, PATIENCE))).await;
@@ -113,6 +115,7 @@ impl<'a> Poll<'a> {
                 if newest.as_ref().is_some_and(|newest| newest.grid != grid) {
                     return Err(RebuildError::MixedGrids);
                 }
+                reported = reported.max(version);
                 if newest.as_ref().is_none_or(|newest| newest.version < version) {
                     let Ok(Some(map)) = ask(network, endpoint, &SavedMap::default(), PATIENCE).await else { continue };
                     newest = newest.filter(|newest| newest.version > map.version).or(Some(map));
@@ -128,7 +131,7 @@ impl<'a> Poll<'a> {
         let newest = newest.ok_or(RebuildError::NoMap)?;
         let mut heard: BTreeMap<_, _> = members(&newest).filter_map(|name| heard.remove_entry(name)).collect();
         heard.retain(|_, node| node.reserved_generation <= newest.generation() + MAX_ATTEMPTS);
-        Ok(Self { network, force, newest, heard })
+        Ok(Self { network, force, newest, reported, heard })
     }
 
     /// Whether the grid can go on from the registry's map.
@@ -136,7 +139,7 @@ impl<'a> Poll<'a> {
     /// It cannot if a rebuild has stopped half way, and left nodes waiting for a later generation. Nor is a map of a
     /// generation that no node has taken known to be newer: the grid may have gone on with another registry.
     fn agrees_with(&self, map: &Map) -> bool {
-        let is_current = map.generation() == self.newest.generation() && map.version >= self.newest.version;
+        let is_current = map.generation() == self.newest.generation() && map.version >= self.reported;
         map.grid == self.newest.grid && is_current && self.highest_generation() == map.generation()
     }
 

@@ -143,6 +143,8 @@ pub struct Survey {
     pub unheard: Vec<(u8, Holder)>,
     /// Blocks adopted at the end of a term, or fragments that a reader found bad, are still to be looked at.
     pub mending: bool,
+    /// Some block of a term's last batch may have been acknowledged, though nobody has yet been able to tell.
+    pub undecided: bool,
     /// Compaction or regrouping is due or under way, or its sources are still to be deleted.
     pub rewriting: bool,
     /// The last [`crate::map::Collection::ordered`] for which compaction has finished and the space is free.

@@ -183,7 +183,9 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         unheard: unheard.iter().copied().filter(|(slot, _)| spread[usize::from(*slot)].is_none()).collect(),
     };
     let recorded = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost).count() as u64;
-    let doubts: Vec<_> = short.into_iter().map(doubt).chain(unconfirmed(state, supernode, &unheard)).collect();
+    let unconfirmed = unconfirmed(state, supernode, &unheard);
+    let undecided = unconfirmed.is_some();
+    let doubts: Vec<_> = short.into_iter().map(doubt).chain(unconfirmed).collect();
     let home_unreached = |slot: &u8| {
         let (home, answered) = (supernode.slots[usize::from(*slot)].home, &holdings[usize::from(*slot)].formers);
         home.is_some_and(|home| answered.iter().all(|(former, _)| *former != home))
@@ -196,6 +198,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         pending_bytes: findings.iter().map(pending).sum(),
         lost_blocks: recorded + doubts.iter().map(|doubt| doubt.blocks).sum::<u64>(),
         doubts,
+        undecided,
         unheard,
         ..Survey::default()
     }

@@ -198,14 +198,14 @@ impl Peer {
             let _room = room;
             volume.write(file, offset, &piece)?;
             volume.measure_space();
-            if offset > 0 && offset.is_multiple_of(SYNC_EVERY_BYTES) { volume.sync(file) } else { Ok(()) }
+            if offset > 0 && offset.is_multiple_of(SYNC_EVERY_BYTES) { volume.sync_if_there(file) } else { Ok(()) }
         };
         self.store.run(write).await
     }
 
     async fn sync_and_verify(&self, file: FileName, run: Run) -> Result<(), Fault> {
         let verify = move |volume: &Volume| {
-            volume.sync(file)?;
+            volume.sync_if_there(file)?;
             run.verify(&|_: &Run, offset, length| volume.read(file, offset, length))
         };
         self.store.run(verify).await

@@ -188,6 +188,15 @@ impl Volume {
         self.change(|files| files.sync(&name.to_string()))
     }
 
+    /// For a file that somebody else may delete at any time, which is no reason to give the disk up.
+    pub fn sync_if_there(&self, name: FileName) -> io::Result<()> {
+        self.counters.syncs.fetch_add(1, Relaxed);
+        self.change(|files| match files.sync(&name.to_string()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            synced => synced,
+        })
+    }
+
     /// Durably puts a draft in the place of `name`.
     pub fn install(&self, draft: FileName, name: FileName) -> io::Result<()> {
         self.sync(draft)?;

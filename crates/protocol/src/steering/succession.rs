@@ -98,7 +98,8 @@ pub fn drop_formers(map: &mut Map, outlook: &Outlook, layout: &Layout, overdue: 
                 let caught_up = survey.caught_up[index] && outlook.serves(slot);
                 let whole = caught_up && survey.lost_blocks == 0 && !survey.mending;
                 // Until the survey tells either way, a forgotten former is what marks its slot as behind (R10).
-                let told = caught_up || survey.lost_blocks > 0;
+                // It also counts among the holders that are away, without which a block might pass for never written (R6).
+                let told = (caught_up || survey.lost_blocks > 0) && !survey.undecided;
                 let needless = |former: Holder| whole || (told && map.is_forgotten(former));
                 next.formers.retain(|&former| Some(former) == next.home || !needless(former));
             }

@@ -125,6 +125,25 @@ fn r6_an_adopted_block_is_not_given_up_while_four_of_its_holders_are_away() {
 }
 
 #[test]
+fn r6_an_adopted_block_is_not_given_up_because_one_of_four_holders_that_are_away_is() {
+    let mut shape = Shape::default();
+    shape.settings.rebuild_after = Duration::from_secs(2);
+    let grid = SimGrid::new(7, shape);
+    let (peers, data) = (grid.peers(), grid.data(500));
+    let block = leaf(&data, Packed::raw(data.clone()));
+    write(&grid, &peers[11], &block).unwrap();
+    grid.scrap(&peers[..1]);
+    grid.strike(&peers[1..4], Blow::Kill);
+    grid.wait(Duration::from_secs(3));
+    grid.order(Order::Forget { node: peers[0].clone() });
+    grid.wait(Duration::from_secs(60));
+    grid.calm();
+    grid.settle();
+    assert_eq!(read(&grid, &peers[11], block.address), Ok(data));
+    assert_eq!(grid.holders_of(block.address).len(), 12);
+}
+
+#[test]
 fn a_dead_former_does_not_keep_the_repair_of_an_unconfirmed_block_waiting() {
     let mut shape = Shape::default();
     shape.settings.rebuild_after = Duration::from_secs(1);

@@ -170,6 +170,17 @@ fn r8_a_rebuild_leaves_a_registry_alone_that_is_in_use() {
 }
 
 #[test]
+fn r8_a_registry_that_changes_while_the_silent_are_waited_for_is_found_to_need_no_rebuild() {
+    let grid = grid();
+    grid.strike(&grid.peers()[5..6], Blow::PowerOff);
+    grid.wait(Duration::from_secs(10));
+    let rebuild = grid.begin_rebuild();
+    grid.wait(Duration::from_secs(1));
+    grid.order(Order::Scrub);
+    assert!(matches!(grid.finish(rebuild), Err(RebuildError::NotNeeded)));
+}
+
+#[test]
 fn r8_two_rebuilds_at_once_do_not_share_a_generation() {
     let grid = grid();
     grid.strike(&grid.coordinators(), Blow::Kill);

@@ -230,6 +230,7 @@ impl Leader {
         let out_of_reach = |id| self.reconciler.is_out_of_reach(id);
         let damage_in_reach = state.index.damaged().any(|(_, _, entry)| !out_of_reach(entry.location.container));
         survey.mending = memory.reexamined.is_none() && damage_in_reach;
+        survey.undecided |= survey.mending && state.index.damaged().any(|(_, it, _)| it == Damage::Unconfirmed);
         survey.rewriting = chores.rewriting || unswept;
         survey.scrubbed = if chores.scrubbed { scrub.pass } else { before.scrubbed };
         let compacted = thorough && chores.compacted && !unswept;

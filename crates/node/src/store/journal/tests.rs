@@ -135,6 +135,16 @@ async fn commits_do_not_wait_for_a_flush_because_files_are_being_deleted() {
 }
 
 #[test]
+fn a_run_that_is_deleted_just_before_its_sync_does_not_fail_the_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    let volume = Volume::open(OsDisk::open(folder.path()).unwrap().files(), Arc::default()).unwrap();
+    let run = FileName::Chain(Prefix::ALL, ChainFile::Run(7));
+    volume.write(run, 0, b"abc").and_then(|()| volume.remove(run)).unwrap();
+    assert!(volume.sync_if_there(run).is_ok() && volume.failure().is_none());
+    assert!(volume.sync(run).is_err() && volume.failure().is_some());
+}
+
+#[test]
 fn rot_in_an_earlier_slab_costs_no_later_one() {
     assert_eq!(recovered("a?cdef"), "a?cdef");
 }
