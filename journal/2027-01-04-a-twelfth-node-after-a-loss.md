@@ -27,6 +27,5 @@ to show that it had never been acknowledged, unless something already counted it
 status said that nothing was lost.
 
 The argument holds only while at most three holders are gone. A term that begins with more than three given up now
-records such blocks as lost. That may count a block that nobody was ever told of, until it is collected. **Still open:**
-if that term ends before it has looked, and the map has dropped the given-up formers meanwhile, the next does not know.
-The block then counts as lost only once a round has counted it. That needs a supernode that lost nothing else.
+records such blocks as lost. That may count a block that nobody was ever told of, until it is collected. That left a
+gap, which [the seeds then found](2027-01-04-what-fresh-seeds-found.md).

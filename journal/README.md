@@ -80,6 +80,7 @@ added it. [docs/](../docs) tells of the code as it is.
 ## Checking
 
 - [The simulator, and what it found](2027-01-04-the-simulator.md)
+- [What fresh seeds found in the last pass](2027-01-04-what-fresh-seeds-found.md)
 - [What settled means](2027-01-04-what-settled-means.md)
 - [Breaking the rules on purpose](2027-01-04-breaking-the-rules.md)
 - [Fuzzing all that is read from a port or a disk](2027-01-04-fuzzing.md)
