@@ -8,10 +8,10 @@ client's numbers, or bytes that pass a checksum and lie. [docs/testing.md](../do
 ## Choices
 
 - **libFuzzer on stable Rust, as one program.** A rustc wrapper instruments our own crates only. Overflow checks are on,
-  although a release wraps silently. An allocator refuses more than 512 MiB at once, since without a sanitizer
-  libFuzzer does not see memory that is never touched.
-- **Seeds are recorded from a simulated grid** at each start, and no corpus is committed: it would not follow the formats.
-  Half of all mutations replace one varint by an extreme one.
+  although a release wraps silently. An allocator refuses more than 512 MiB at once, since without a sanitizer libFuzzer
+  does not see memory that is never touched.
+- **Seeds are recorded from a simulated grid** at each start, and no corpus is committed: it would not follow the
+  formats. Half of all mutations replace one varint by an extreme one.
 - **A new grid for each input** of `clients` and `wires`, so that a finding replays. That costs 140 to 240 ms an input.
   Each input has up to 24 calls or 32 changes, and `node`, `map` and `chain` reach much of the same code 50 or more
   times as fast.
@@ -25,8 +25,8 @@ client's numbers, or bytes that pass a checksum and lie. [docs/testing.md](../do
 | 4, at 7963e03 | 255 s, then stopped | Finding 8 |
 | 5, at 5611239 with the fix of 8dae1a5 | 840 s | None |
 
-Run 5 had one process for each target on a busy machine, and carried on from the earlier corpora. `registry` was given
-a second run of 60 s to pass ten minutes of CPU. Edges are counted in our crates, with the generic code that they
+Run 5 had one process for each target on a busy machine, and carried on from the earlier corpora. `registry` was given a
+second run of 60 s to pass ten minutes of CPU. Edges are counted in our crates, with the generic code that they
 instantiate; those of `config` include one recording of a grid.
 
 | Target | Inputs | Edges | CPU s |
@@ -61,14 +61,16 @@ Reading the code beside these gave more, fixed before a target reached them: a s
 map whose supernodes do not cover every address once, a `--slots-per-node` in the billions (now at most 256), and a log
 whose positions do not rise. All twelve have tests, 13 in all, and each of those fails with the fixes taken out.
 
-Fixed from reading and with no test of their own: counters in the state, the schedule and the map now saturate, and three
-loops that would ask again for ever after a short reply (`scatter`, pulling a round's changes, copying a checkpoint) fail.
+Fixed from reading and with no test of their own: counters in the state, the schedule and the map now saturate, and
+three loops that would ask again for ever after a short reply (`scatter`, pulling a round's changes, copying a
+checkpoint) fail.
 
 ## Again, with the packed index, amendments, TLS, tokens and S3
 
 The seeds had fallen behind in two ways. The node whose requests they record was the spare of the 13, so no seed of
-`chain` had a checkpoint in it; making them now fails unless one loads. And no target sent a request about tokens, deeds,
-clocks or trends. The recorded grid now does, `clients` has six more calls, and every kind of request but `Ping` is in a seed.
+`chain` had a checkpoint in it; making them now fails unless one loads. And no target sent a request about tokens,
+deeds, clocks or trends. The recorded grid now does, `clients` has six more calls, and every kind of request but `Ping`
+is in a seed.
 
 | Run | Each target | Outcome |
 |---|---|---|
@@ -80,8 +82,9 @@ clocks or trends. The recorded grid now does, `clients` has six more calls, and 
 All three were faults of the targets, and nothing was found in the system:
 
 - `chain` kept a run while a seed went from one child of a split to the other and back, which no chain does.
-- `tls` sent its forged record together with the handshake's last, so rustls refused the handshake. It now waits. A review found
-  every assertion kept, but that moment no longer tried. It is now a fourth case, in which only the read must fail.
+- `tls` sent its forged record together with the handshake's last, so rustls refused the handshake. It now waits. A
+  review found every assertion kept, but that moment no longer tried. It is now a fourth case, in which only the read
+  must fail.
 - In `clients`, an administrator revoked the honest client's token, as it may. That client now bears the authority's.
 
 Run 7 follows, with run 9 for `clients`. The machine was busy, and `registry` got less than ten minutes of CPU in it.
@@ -97,31 +100,35 @@ Run 7 follows, with run 9 for `clients`. The machine was busy, and `registry` go
 | `catalog` | 13,895,906 | 850 | 681 | `registry` | 266,874 | 1,636 | 491 |
 | `tls` | 4,214,941 | 1,105 | 724 | `config` | 520,522 | 39,463 | 687 |
 
-At bf18d6e all 98 mutations were caught, four new ones of R13 among them. A first try had failed to build dozens, it seems
-because patches that fitted only loosely were taken out again in the wrong place. They must now fit exactly.
+At bf18d6e all 98 mutations were caught, four new ones of R13 among them. A first try had failed to build dozens, it
+seems because patches that fitted only loosely were taken out again in the wrong place. They must now fit exactly.
 
 ## What this does not show
 
-- `clients` and `wires` ran only some thousands of inputs, and the coverage of several targets was still rising. `clients`
-  did not find number 5 in the 265 inputs that it had before the fix; its grid then began with one supernode, and now has two.
+- `clients` and `wires` ran only some thousands of inputs, and the coverage of several targets was still rising.
+  `clients` did not find number 5 in the 265 inputs that it had before the fix; its grid then began with one supernode,
+  and now has two.
 - HTTP/2 itself, etcd's replies, and the options that are plain strings are left to their libraries.
-- A checkpoint's frames are bounded only by its file, so a log and a checkpoint forged to agree on a huge length can still
-  exhaust memory. Rot cannot do that.
+- A checkpoint's frames are bounded only by its file, so a log and a checkpoint forged to agree on a huge length can
+  still exhaust memory. Rot cannot do that.
 - A peer port trusts its callers. Whoever reaches one can still fence a term or spoil a log.
 
-All 16 targets ran again at 5216fdc, which has the code of 8b60e8b, for 600 s each on an idle machine. None found anything.
+All 16 targets ran again at 5216fdc, which has the code of 8b60e8b, for 600 s each on an idle machine. None found
+anything.
 
 ## The last pass
 
-On a busy machine, six targets at a time, each run going on from the last one's corpus. Each got between half a core
-and a whole one. The fourth case of `tls` ran for the first time.
+On a busy machine, six targets at a time, each run going on from the last one's corpus. Each got between half a core and
+a whole one. The fourth case of `tls` ran for the first time.
 
 | At | Each target | Outcome |
 |---|---|---|
 | 6a08ddf | 360 s | None |
 | Halfway through the pass | 900 s; `wires`, `clients`, `disk`, `node`, `chain`, `map` | None |
 | 99f8e49 | 270 s | `s3` ended without a word, after 922,315 inputs. None in the other 15. |
+| 0f52014 | 240 s; `wires`, `clients`, `disk`, `node`, `map`, `s3` | None |
 
-That was the rig's fault. A fuzzer has no `main` of Rust's, so SIGPIPE is not ignored, as it is in the daemons, and a
-reply to a client that had hung up could end it. Its exit code was not kept, so this is inferred: with the signal ignored,
-the same corpus raised it 981 times in 300 s, and found nothing. `scripts/fuzz` now ignores it, and prints the exit code.
+The end of `s3` was the rig's fault. A fuzzer has no `main` of Rust's, so SIGPIPE is not ignored, as it is in the
+daemons, and a reply to a client that had hung up could end it. Its exit code was not kept, so this is inferred: with
+the signal ignored, the same corpus raised it 981 times in 300 s, and found nothing. `scripts/fuzz` now ignores it, and
+prints the exit code.
