@@ -9,7 +9,8 @@ other. Its log is then the longest, so the term ended there, and no peer could a
 
 ## The options
 
-- Fall back to a shorter log once adopting has failed. Not built: the failure alone takes 2 s of the 3 that a stall may last.
+- Fall back to a shorter log once adopting has failed. Not built: the failure alone takes 2 s of the 3 that a stall may
+  last.
 - Never ask a leader that is being deposed. Not built: it may be needed as the ninth disk.
 - Leave a last batch out when 9 of the answers lack it. Chosen; the same story now changes leader at the first attempt.
 

@@ -8,8 +8,8 @@ deletion, was sent at once, and cost 12 syncs. Meanwhile one stream alone waited
 
 ## What was tried
 
-In all of these, only a small backup and its deletion are sent at once. A node counts the streams that it has heard from in
-200 ms, which it tells apart by their blocks' origins. The variants are in ecd2e3a, chosen by `XB`.
+In all of these, only a small backup and its deletion are sent at once. A node counts the streams that it has heard from
+in 200 ms, which it tells apart by their blocks' origins. The variants are in ecd2e3a, chosen by `XB`.
 
 16 nodes on 32 idle cores, three runs each, in turn. Later nights: MB/s, and the grid's CPU s/GB.
 
@@ -28,18 +28,18 @@ In all of these, only a small backup and its deletion are sent at once. A node c
 
 ## The choice
 
-`a`, with no beat for a lone stream. Most of the gain is that of putting tops and deletions on the beat, which adds some 30 ms to the
-end of a large backup. A beat of 40 ms costs these short nights a tenth of their rate.
+`a`, with no beat for a lone stream. Most of the gain is that of putting tops and deletions on the beat, which adds some
+30 ms to the end of a large backup. A beat of 40 ms costs these short nights a tenth of their rate.
 
-A lone stream is 15% faster on new data, for a quarter more of the CPU of a grid that has nothing else to do. Its leaders all get
-the same write at once, so since df14f54 a disk waits 2 ms for their batches even without a beat. That took away a third of the
-context switches (61, 74 and 86 thousand a GB before; 45, 35 and 62 after, on a busy machine).
+A lone stream is 15% faster on new data, for a quarter more of the CPU of a grid that has nothing else to do. Its
+leaders all get the same write at once, so since df14f54 a disk waits 2 ms for their batches even without a beat. That
+took away a third of the context switches (61, 74 and 86 thousand a GB before; 45, 35 and 62 after, on a busy machine).
 
 ## What bounds it now
 
 For each GB of a later night with 64 clients there are about 1,800 queries to leaders, and as many writes and batches.
-Over half of the grid's time is now outside the kernel, and no function of ours has 1% of it: each message wakes a thread
-with a cold cache. Copying is 6%, the allocator 7%, TLS 6%, and decompressing and hashing 5%.
+Over half of the grid's time is now outside the kernel, and no function of ours has 1% of it: each message wakes a
+thread with a cold cache. Copying is 6%, the allocator 7%, TLS 6%, and decompressing and hashing 5%.
 
-Asking for the leaves of several waves together would halve the queries. It needs a window that does not fit in 128 MiB, and
-would save nothing on a large grid, where each address has a leader of its own. It was not built.
+Asking for the leaves of several waves together would halve the queries. It needs a window that does not fit in 128 MiB,
+and would save nothing on a large grid, where each address has a leader of its own. It was not built.

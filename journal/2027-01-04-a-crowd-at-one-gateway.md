@@ -4,15 +4,16 @@
 
 Among 64 first nights at one gateway, a small backup took 650 ms and not 7. With 1,024, `scripts/crowd` did not end.
 
-Admission lets 192 MiB of writes in, and all of it went on to the leaders at once, into the sockets and run queues that a
-small backup has to pass several times. And a write that admission turns away has already delivered its stream's window,
-a MiB, to be decrypted. Its client came back within half a second, so a large enough crowd left the gateway no time.
+Admission lets 192 MiB of writes in, and all of it went on to the leaders at once, into the sockets and run queues that
+a small backup has to pass several times. And a write that admission turns away has already delivered its stream's
+window, a MiB, to be decrypted. Its client came back within half a second, so a large enough crowd left the gateway no
+time.
 
 ## What was tried
 
-A *turnstile* for writes over 512 KiB, of two widths, and a pause from 0.5 up to 16 s for a client that is told of overload.
-The two were not measured apart. 16 nodes on tmpfs and 16 cores of a **busy** machine, with the small backups begun after
-4 s. Each figure is one run, so they show only what is large.
+A *turnstile* for writes over 512 KiB, of two widths, and a pause from 0.5 up to 16 s for a client that is told of
+overload. The two were not measured apart. 16 nodes on tmpfs and 16 cores of a **busy** machine, with the small backups
+begun after 4 s. Each figure is one run, so they show only what is large.
 
 | | 64: median ms | Slowest 1% | MB/s to the disks | 1,024: median ms | Slowest 1% | MB/s | Largest node, MiB |
 |---|---|---|---|---|---|---|---|
@@ -30,8 +31,8 @@ that out one turn at a time. That half second is added to their stall.
 
 ## What is left
 
-Small backups are still 40 times slower in such a crowd, and 1,024 clients halve the rate of a gateway with one thread, and
-take it to 1.3 GiB. The design's load is 50 clients a gateway, with a twentieth of the bytes new.
+Small backups are still 40 times slower in such a crowd, and 1,024 clients halve the rate of a gateway with one thread,
+and take it to 1.3 GiB. The design's load is 50 clients a gateway, with a twentieth of the bytes new.
 
 ## Later: narrow only when it matters
 
@@ -45,5 +46,5 @@ Single runs again, with 64 first nights at the gateway, on tmpfs and a busy mach
 | 24 MiB | 69 | 137 | 496 |
 | 48 MiB, but 24 for a second after any small backup (15d5a1e) | 54 | 107 | 517 |
 
-The guess above was wrong: small backups do not wait in sockets or run queues. They wait for batches, which are as long as
-what is in flight makes them. The last was kept. With 1,024 first nights it gave 212 and 399 ms.
+The guess above was wrong: small backups do not wait in sockets or run queues. They wait for batches, which are as long
+as what is in flight makes them. The last was kept. With 1,024 first nights it gave 212 and 399 ms.

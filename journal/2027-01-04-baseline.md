@@ -1,14 +1,15 @@
 # The baseline
 
-Commit `61067e5028469045ae4fdb6b7f7758bad04f7fff`, tagged `baseline`. An otherwise idle virtual machine: 32 cores of an AMD
-EPYC without AVX-512, 125 GiB, Linux 6.18, ext4 on one disk that writes 1.3 GB/s and syncs in 0.27 ms. restic 0.14.0,
-borg 1.2.4, Rust 1.95. The grid is 16 node processes on that one disk.
+Commit `61067e5028469045ae4fdb6b7f7758bad04f7fff`, tagged `baseline`. An otherwise idle virtual machine: 32 cores of an
+AMD EPYC without AVX-512, 125 GiB, Linux 6.18, ext4 on one disk that writes 1.3 GB/s and syncs in 0.27 ms. restic
+0.14.0, borg 1.2.4, Rust 1.95. The grid is 16 node processes on that one disk.
 
 ```sh
 scripts/compare --workloads NAME --repeats 3    # for each of the five
 ```
 
-Median (worst) of three. CPU is seconds per logical GB, less the tools' start-up. `pipe` is Gridvault through `put` and `get`.
+Median (worst) of three. CPU is seconds per logical GB, less the tools' start-up. `pipe` is Gridvault through `put` and
+`get`.
 
 | Phase | Tool | MB/s | CPU | of it, grid | Clients' MB | Median s/GB | Slowest 1% | Disk MB |
 |---|---|---|---|---|---|---|---|---|
@@ -39,7 +40,8 @@ Median (worst) of three. CPU is seconds per logical GB, less the tools' start-up
 | `restore`, 3 down | gridvault | 603 (572) | 20.7 (21.7) | 18.2 (19.2) | 449 (462) | 5.15 (5.22) | 8.1 (8.22) | |
 
 The two disk figures that are twice the pipe's were taken before the journals had emptied. A restore made 84 disk reads
-a MiB when fresh, and 114 when aged. The clients sent 143 MB on the later nights of `night`, and 512 MB in `first-night`.
+a MiB when fresh, and 114 when aged. The clients sent 143 MB on the later nights of `night`, and 512 MB in
+`first-night`.
 
 | `small` | Backups/s | Median ms | Slowest 1%, ms | CPU ms each |
 |---|---|---|---|---|

@@ -1,17 +1,18 @@
 # The benchmark's streams
 
-**Problem.** Every later version is measured against the first, so the data cannot change once figures are on record.
-It must be made as it is needed (a night is larger than any disk we have), be cheap enough not to be what is measured,
-and not flatter us.
+**Problem.** Every later version is measured against the first, so the data cannot change once figures are on record. It
+must be made as it is needed (a night is larger than any disk we have), be cheap enough not to be what is measured, and
+not flatter us.
 
 **Night 30 without nights 0 to 29.** Each 128 MiB segment is a list of pieces of endless, seeded material. A night
-splices the list, and only the list is replayed. Making night 30 of a 4 GiB stream ran at 14.8 to 16.5 GB/s on one
-core, in three runs (all figures are as of 21591a9). We had planned to make one stream on several threads, expecting about 4 GB/s, and dropped that.
+splices the list, and only the list is replayed. Making night 30 of a 4 GiB stream ran at 14.8 to 16.5 GB/s on one core,
+in three runs (all figures are as of 21591a9). We had planned to make one stream on several threads, expecting about
+4 GB/s, and dropped that.
 
 **Compressibility.** Noise mixed with zeros, or noise with a small alphabet, would halve under zstd too, but leave it
 either no literals or no matches to work on. We did not build those. The material is phrases with random fields between
-them, and one region in eight is noise. zstd 1 took it at 0.77 to 0.83 GB/s. That is still faster than on real files,
-so all tools' first nights look cheaper here than they are in life.
+them, and one region in eight is noise. zstd 1 took it at 0.77 to 0.83 GB/s. That is still faster than on real files, so
+all tools' first nights look cheaper here than they are in life.
 
 Two things surprised us. (All figures here are from a draft whose fields were a byte shorter.)
 - The ratio depends on where blocks begin. The vocabulary changes every 256 KiB, and 64 KiB blocks that line up with

@@ -8,11 +8,11 @@ only some parts of R2, R4 to R9 and R11, and none of R1, R10 or R12.
 ## What we did
 
 Each patch in `scripts/mutations` breaks one part of one rule, and `scripts/mutate` checks that a named test passes
-without it and fails with it. It catches all of them (run at f5cbf1f, and its two survivors again with the fix that became 953681c): 88,
-of which 78 are below and 10 of collection. We chose scripted stories over storms, since a change to the code makes
-every seed another run, while a story still says what it is about. Most new races needed one message kept back, which is
-`SimGrid::hold`. Unoptimised, the stories of terms and releases take about 7 s together, and a mutant about 20 s to
-build and run on a busy machine.
+without it and fails with it. It catches all of them (run at f5cbf1f, and its two survivors again with the fix that
+became 953681c): 88, of which 78 are below and 10 of collection. We chose scripted stories over storms, since a change
+to the code makes every seed another run, while a story still says what it is about. Most new races needed one message
+kept back, which is `SimGrid::hold`. Unoptimised, the stories of terms and releases take about 7 s together, and a
+mutant about 20 s to build and run on a busy machine.
 
 | Patch | Kind | What fails |
 |---|---|---|
@@ -119,7 +119,8 @@ What the mutants would do beyond failing their tests is argued from the code, an
   checks the address. `r9-repair-compresses` stores no wrong fragment, since each is verified: repair just never ends.
 - `r3-trim-before-all-have-sealed` loses nothing that we know of, since a peer trims only behind its own sealed copy.
   The story checks the order of the messages.
-- `r11-drop-a-former-early` deletes nothing, since the leader makes up its own mind. `r11-release-by-the-map` breaks that.
+- `r11-drop-a-former-early` deletes nothing, since the leader makes up its own mind. `r11-release-by-the-map` breaks
+  that.
 - The stories for `r8-new-mount-joins-the-term` and `r11-count-on-a-holder-with-an-old-map` put a request to a peer
   directly, and check its refusal rather than a loss.
 
@@ -151,5 +152,5 @@ Somebody who had written none of these edits checked that each is as strict as w
 ## Two stories that lost their premise
 
 At 0762ccd two mutants of R7 survived, which answer without nine confirming. The rule was intact. But a node that has no
-coordinator now gossips at once, so the deposed leader in both stories heard of its successor before it was asked. The stories
-now hold the gossip back too, and assert that the leader's map is old. Both mutants are caught again.
+coordinator now gossips at once, so the deposed leader in both stories heard of its successor before it was asked. The
+stories now hold the gossip back too, and assert that the leader's map is old. Both mutants are caught again.

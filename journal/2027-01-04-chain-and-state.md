@@ -13,10 +13,10 @@ The price is that a write may wait for two syncs instead of one, and that one su
 trip. A node leads about one supernode and is a peer of twelve, so disks are kept busy by other chains. A pipeline was
 not built.
 
-**State is in persistent maps** (`imbl`), and each acknowledged batch publishes a new snapshot. Queries take no lock
-for longer than it takes to clone a pointer; checkpoints and rounds read an old snapshot for as long as they like;
-nothing is copied to freeze an epoch. The price is memory: an entry is well over the 64 bytes a block that we aim for.
-The index is behind `state/index.rs`, so that a compact table can take its place. ([One has](2027-01-04-the-index.md).)
+**State is in persistent maps** (`imbl`), and each acknowledged batch publishes a new snapshot. Queries take no lock for
+longer than it takes to clone a pointer; checkpoints and rounds read an old snapshot for as long as they like; nothing
+is copied to freeze an epoch. The price is memory: an entry is well over the 64 bytes a block that we aim for. The index
+is behind `state/index.rs`, so that a compact table can take its place. ([One has](2027-01-04-the-index.md).)
 
 ## Where we depart from the first design, and why the promises hold
 
@@ -28,12 +28,12 @@ The index is behind `state/index.rs`, so that a compact table can take its place
   whole must never replace one that is. When the upload's own batch ends a term, either copy may be the only whole one:
   the old, if it was acknowledged and only unconfirmed; the new, if the old is lost and the upload was acknowledged. So
   the new copy is stored unused, `Healed` follows once that batch is acknowledged, and only then is the client answered.
-- **A lost registry is rebuilt from maps saved on the nodes,** not from the chains. A peer joins a term only by a map that
-  it has saved, so every term that acknowledged or confirmed anything is in a map on at least 9 disks. The map also has
-  what chains do not: the receipt key, the formers and the settings.
-- **No deputy is kept warm.** A new leader loads the checkpoint and log from its own disk, and a stand-in copies both before
-  it takes a batch. That is fast for small supernodes and will not meet 3 s for one of 20 million blocks.
-  ([Since changed.](2027-01-04-joining-without-the-checkpoint.md))
+- **A lost registry is rebuilt from maps saved on the nodes,** not from the chains. A peer joins a term only by a map
+  that it has saved, so every term that acknowledged or confirmed anything is in a map on at least 9 disks. The map also
+  has what chains do not: the receipt key, the formers and the settings.
+- **No deputy is kept warm.** A new leader loads the checkpoint and log from its own disk, and a stand-in copies both
+  before it takes a batch. That is fast for small supernodes and will not meet 3 s for one of 20 million blocks. ([Since
+  changed.](2027-01-04-joining-without-the-checkpoint.md))
 
 ## One journal per disk
 

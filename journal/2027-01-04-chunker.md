@@ -2,9 +2,9 @@
 
 ## The problem
 
-A later night should cost about 0.8 CPU seconds per GB: one read, one chunking pass and one hash of each byte. Cutting is
-also the one step of a stream that cannot be shared among cores, so it caps a single backup's rate. Cut points become a
-format, and speed must not be bought with worse deduplication.
+A later night should cost about 0.8 CPU seconds per GB: one read, one chunking pass and one hash of each byte. Cutting
+is also the one step of a stream that cannot be shared among cores, so it caps a single backup's rate. Cut points become
+a format, and speed must not be bought with worse deduplication.
 
 ## What was tried
 
@@ -30,8 +30,8 @@ Each cell is **new bytes** (mean chunk in KiB, GB/s).
 FastCDC with smaller chunks does find a little more. At 32/32/256 (mean 48 to 56 KiB, 6 to 8.5 GB/s) it left 2.46% and
 5.12% of the first two inputs and 60.4% of the Linux tar, for 15 to 37% more blocks.
 
-Other reaches for MinCDC, on the second input: 48 to 80 KiB left 6.85%, being slow to fall back into step; 24 to 104 left
-5.34% and 16 to 112 left 5.39%, but those two were slower, and worse on small edits (3.39% and 3.68%).
+Other reaches for MinCDC, on the second input: 48 to 80 KiB left 6.85%, being slow to fall back into step; 24 to 104
+left 5.34% and 16 to 112 left 5.39%, but those two were slower, and worse on small edits (3.39% and 3.68%).
 
 ## What failed
 

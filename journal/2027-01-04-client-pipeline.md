@@ -3,7 +3,8 @@
 ## The problem
 
 One stream of any size must use many cores in under 128 MiB, send no block twice, and keep its receipts alive through
-idle input and failing writes. Thousands of small backups must fit in one process. The same code must run in the simulator.
+idle input and failing writes. Thousands of small backups must fit in one process. The same code must run in the
+simulator.
 
 ## Choices
 
@@ -39,11 +40,11 @@ beside a bare program that only reads, scans and hashes the same file, which too
 | Jobs read for themselves and take turns with the cutter (cdc223c) | 1.4 to 1.55 |
 | With glibc's allocator tuned (de20bc2), and on a real grid where the others used one in memory | 0.9 to 1.2 |
 
-The guess that the reading thread's cold cache was most of the gap was wrong: moving the read into the job gained about a
-tenth. A profile of cdc223c gave 28% to the kernel's read, 21% to BLAKE3, 8% to cutting, 5% to copying leaves that span two
-pieces, and 13% to futex calls; the threads that run the put and its connection took 24% in all. Jobs of 2 or 4 MiB saved
-about another tenth, for 5 to 25 MiB more memory, and were not kept. Still to try: mapping regular files instead of
-reading them, and reading them on several cores.
+The guess that the reading thread's cold cache was most of the gap was wrong: moving the read into the job gained about
+a tenth. A profile of cdc223c gave 28% to the kernel's read, 21% to BLAKE3, 8% to cutting, 5% to copying leaves that
+span two pieces, and 13% to futex calls; the threads that run the put and its connection took 24% in all. Jobs of 2 or
+4 MiB saved about another tenth, for 5 to 25 MiB more memory, and were not kept. Still to try: mapping regular files
+instead of reading them, and reading them on several cores.
 
 ## Memory
 

@@ -9,9 +9,9 @@ rather than a flag. The simulator reaches the races, but a seed costs over a sec
 ## The test
 
 `crates/protocol/tests/collection.rs` drives `State` and `Round` with no nodes around them. Supernodes advance when they
-please, and clients keep every receipt. Each verdict is compared with a mark-and-sweep of roots and touches that the test
-records by itself. No root or honoured receipt may name an incomplete tree, and five idle rounds must leave exactly what
-the roots reach. Times are from a busy machine, in the test profile, as of c466340.
+please, and clients keep every receipt. Each verdict is compared with a mark-and-sweep of roots and touches that the
+test records by itself. No root or honoured receipt may name an incomplete tree, and five idle rounds must leave exactly
+what the roots reach. Times are from a busy machine, in the test profile, as of c466340.
 
 | Search | Size | Time |
 |---|---|---|

@@ -30,15 +30,16 @@ but a container would no longer be a file: reads would need a table of extents, 
 Both. It takes new data as fast as syncing containers does, with the journal's count of syncs on a later night. It wrote
 1.4 to 1.6 GB for a first night of 2 GiB, where the journal alone wrote 2.5.
 
-On a hard disk the sum goes the other way: a sync takes as long as writing 2 MB, and no batch brings a disk that much. So
-a disk whose quickest commit has taken over 3 ms is never bypassed.
+On a hard disk the sum goes the other way: a sync takes as long as writing 2 MB, and no batch brings a disk that much.
+So a disk whose quickest commit has taken over 3 ms is never bypassed.
 
 ## What it cost
 
 A disk no longer has a batch's manifest and fragments together or not at all. A manifest without fragments was possible
-before, on a disk that had caught up. But a *torn* run is new, and dangerous: a survey takes a file's length to mean that
-it holds the fragments, and R8 verifies only the newest 128 MiB. So the journal notes each run's checksum, and recovery
-cuts off those of the last frame that do not match. Only the last, so that rot in one run does not cost those after it.
+before, on a disk that had caught up. But a *torn* run is new, and dangerous: a survey takes a file's length to mean
+that it holds the fragments, and R8 verifies only the newest 128 MiB. So the journal notes each run's checksum, and
+recovery cuts off those of the last frame that do not match. Only the last, so that rot in one run does not cost those
+after it.
 
 ## What failed
 
@@ -48,16 +49,18 @@ fresh cache pages, so using the same ones again looked like a sure gain. It was 
 
 ## Later: volumes that are rationed
 
-A throttled disk, like a cloud's volume, syncs quickly until its ration is spent, and so passed for an SSD. Since a7cc19b a
-slab must also have 32 KiB for each millisecond that syncs have lately taken. `scripts/hard-disks --backups`, in turn, on a busy machine:
+A throttled disk, like a cloud's volume, syncs quickly until its ration is spent, and so passed for an SSD. Since
+a7cc19b a slab must also have 32 KiB for each millisecond that syncs have lately taken. `scripts/hard-disks --backups`,
+in turn, on a busy machine:
 
 | MB/s | First night | Later nights |
 |---|---|---|
 | Before | 283, 299, 303 | 1989, 1673, 1992 |
 | After | 373, 335, 403 | 2909, 1316, 2823 |
 
-An SSD that is saturated is bypassed less too. Its first nights were 649, 602 and 559 MB/s before, and 632, 659 and 844 after,
-which in that noise shows only that the loss is not large.
+An SSD that is saturated is bypassed less too. Its first nights were 649, 602 and 559 MB/s before, and 632, 659 and 844
+after, which in that noise shows only that the loss is not large.
 
-Journals that are written once and then used again were timed in a small test: a sync took 65 to 118 µs of CPU, against 167 to 198
-for one that extends its file. That is about 3% of the grid's CPU, for segments that would never leave the disk. It was not built.
+Journals that are written once and then used again were timed in a small test: a sync took 65 to 118 µs of CPU, against
+167 to 198 for one that extends its file. That is about 3% of the grid's CPU, for segments that would never leave the
+disk. It was not built.

@@ -34,7 +34,7 @@ ends, an unacknowledged batch that is adopted, and a term that ends after a disk
 
 ## Not in the model
 
-Forgotten disks, splits, several terms in a row, and the copying of logs. Unit tests and the simulator cover those.
-Nor does it cover a lost registry. Thinking that through showed that the lost map may have given term *T + 1* to a few
-nodes that the rebuild did not hear, and that a second *T + 1* would have a second author. So a rebuild raises the map's
+Forgotten disks, splits, several terms in a row, and the copying of logs. Unit tests and the simulator cover those. Nor
+does it cover a lost registry. Thinking that through showed that the lost map may have given term *T + 1* to a few nodes
+that the rebuild did not hear, and that a second *T + 1* would have a second author. So a rebuild raises the map's
 version to the next multiple of 10^9, and new terms start from there.

@@ -37,10 +37,11 @@ longer than ending the term. [A slow peer](2027-01-04-a-slow-peer.md) measures t
 
 ## What went wrong
 
-We expected laggards to be rare and real. Then, at dbabb2a, a grid grew from 24 to 64 nodes, splitting from 32 to 408 supernodes and
-losing 3 nodes on the way, at a load average that reached 270. No put failed, and it settled with its fullest node at 1.075
-of the mean, but **the longest put took 14 s**, and complaints began 303 attempts to end a term, 86 of them in one second. The machine
-as a whole had stalled, and each stand-in added to its work. Two changes followed, whose effect has not been measured:
+We expected laggards to be rare and real. Then, at dbabb2a, a grid grew from 24 to 64 nodes, splitting from 32 to 408
+supernodes and losing 3 nodes on the way, at a load average that reached 270. No put failed, and it settled with its
+fullest node at 1.075 of the mean, but **the longest put took 14 s**, and complaints began 303 attempts to end a term,
+86 of them in one second. The machine as a whole had stalled, and each stand-in added to its work. Two changes followed,
+whose effect has not been measured:
 
 - When leaders blame more than 3 nodes, and more than a tenth of all, complaints wait 10 s. Deaths do not.
 - Voluntary new terms are begun only while fewer are opening than half the number of nodes.

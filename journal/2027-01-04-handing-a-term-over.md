@@ -12,8 +12,8 @@ simulator missed it because it demands progress only once faults have stopped.
 **Options.**
 
 1. *Say so in the documents.* That would have meant weakening the check until it passed.
-2. *Have the leader pause instead of fencing, and resume if the registry does not answer.* The window shrinks to the swap
-   itself, but a swap that timed out may still land, and would void whatever was acknowledged after resuming.
+2. *Have the leader pause instead of fencing, and resume if the registry does not answer.* The window shrinks to the
+   swap itself, but a swap that timed out may still land, and would void whatever was acknowledged after resuming.
 3. *Record the next term without its start, and let the new leader fence.* Then nothing but that leader knows the end,
    and its death leaves a term whose start nobody can tell.
 4. *Record the next term with a start that is known in advance.* Chosen (a187aaf). The start is an empty closing batch,
@@ -24,7 +24,8 @@ simulator missed it because it demands progress only once faults have stopped.
 
 - Only the old leader can write the closing batch, once, and only after an acknowledged one. So a position still names
   one history, and everything acknowledged in the old term lies before the new one's start.
-- The old leader stops answering before it closes, and the new one cannot load a state before that. So R7 needs no fence.
+- The old leader stops answering before it closes, and the new one cannot load a state before that. So R7 needs no
+  fence.
 - If the batch does not come, the old term is ended by R5 from the slots that the map has kept, and one swap makes that
   end the start, for both children of a split. Should the closing batch exist on a disk that was not heard, R5's end is
   the batch before it, and the state at both is the same. Peers that joined at different starts cannot all take the new
@@ -35,8 +36,8 @@ simulator missed it because it demands progress only once faults have stopped.
 waits for a coordinator. Nodes could pass maps to each other, but then a node that was not heard during a rebuild of the
 registry could spread a map that the rebuilt one lacks.
 
-**Tested by** `writes_go_on_whenever_the_registry_fails_during_a_move`, which cuts the registry off at every 2 ms around a
-move, and fails with `scripts/mutations/r5-fence-a-term-that-works.patch`.
+**Tested by** `writes_go_on_whenever_the_registry_fails_during_a_move`, which cuts the registry off at every 2 ms around
+a move, and fails with `scripts/mutations/r5-fence-a-term-that-works.patch`.
 
 **Reviewed** by somebody who did not write it. `sim/tests/rescues.rs` interrupts a move and a split at each stage, and
 `protocol/tests/handover_model.rs` tries every order of closing, joining and two rescues on 4 peers. Neither loses a

@@ -5,8 +5,8 @@ The chunker, the peer transport and the etcd client have entries of their own.
 ## Erasure coding: rusty_erasure, pinned
 
 The format is fixed (ISA-L's Cauchy matrix), so the crate can be changed. The candidates were `rusty_erasure` 0.4.3,
-pure Rust and young, and ISA-L itself, which needs a C build or a system package. `reed-solomon-simd` was not tried:
-its parity is another format, and each decode has a large fixed cost.
+pure Rust and young, and ISA-L itself, which needs a C build or a system package. `reed-solomon-simd` was not tried: its
+parity is another format, and each decode has a large fixed cost.
 
 We encoded random columns of every length from 1 to 599, and of the four below, with both. **Every parity byte was the
 same.** One core of an AMD EPYC, GB/s of original data, against Debian's ISA-L 2.30:

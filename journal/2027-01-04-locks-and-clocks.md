@@ -22,9 +22,10 @@ requests pay nothing.
 
 - The time is taken before the record has its place, so it is stale. For a deletion that errs towards refusing. For a
   new lock it starts the term that much before the acknowledgement, which is at most the seconds that a write may wait.
-- The leader decides whether to ask from a state that may be overtaken. A record with no witnessed time finds every
-  lock standing, so that race refuses too.
-- The state remembers no time. If all clocks are wrong for an hour, the locks that nobody attacked in that hour are whole.
+- The leader decides whether to ask from a state that may be overtaken. A record with no witnessed time finds every lock
+  standing, so that race refuses too.
+- The state remembers no time. If all clocks are wrong for an hour, the locks that nobody attacked in that hour are
+  whole.
 - A refusal is remembered by the request's id like a success. Otherwise a late copy could delete, once the lock had
   ended, what its sender had been told was not deleted.
 

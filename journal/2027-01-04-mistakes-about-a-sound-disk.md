@@ -35,5 +35,5 @@ and stayed down when the reads worked again. (A real checkpoint takes thousands 
 When the small logs of the simulator fail as often, terms stop ending first: the fewest left in 15 grids was 4.)
 
 Now a disk that has a checkpoint drops it only once 7 others say that they have one. The same 12 grids all kept 7. Real
-rot waits meanwhile, for the disks that lack a checkpoint to fetch one. Telling failed reads from bad checksums would not
-have done: a bad sector is a read that fails for good.
+rot waits meanwhile, for the disks that lack a checkpoint to fetch one. Telling failed reads from bad checksums would
+not have done: a bad sector is a read that fails for good.

@@ -29,9 +29,9 @@ should need, whichever allocator it has.
 
 ## Later
 
-On a quiet machine, tuning glibc did gain, and daemons now trim the heap when they fall idle: see
-[the write path](2027-01-04-the-write-path.md).
+On a quiet machine, tuning glibc did gain, and daemons now trim the heap when they fall idle: see [the write
+path](2027-01-04-the-write-path.md).
 
-With a release build and `bench night`, mimalloc, jemalloc and glibc with huge pages were tried once more, twice each, on a
-busy machine. Later nights cost the grid 1.10 and 1.04 CPU s/GB as it is, 1.49 and 1.05 with mimalloc, 1.16 and 1.03 with
-jemalloc, and 1.07 and 1.00 with huge pages. Nothing changed.
+With a release build and `bench night`, mimalloc, jemalloc and glibc with huge pages were tried once more, twice each,
+on a busy machine. Later nights cost the grid 1.10 and 1.04 CPU s/GB as it is, 1.49 and 1.05 with mimalloc, 1.16 and
+1.03 with jemalloc, and 1.07 and 1.00 with huge pages. Nothing changed.

@@ -3,9 +3,9 @@
 **The problem.** Repair, hand-back, moves, compaction and splits each leave work half done when something dies. If that
 work is tracked by records, each kind needs its own recovery, and a lost message leaks a file for ever.
 
-**Chosen: ask, compare, fill.** A leader asks every holder what it has, compares lengths with its state, and sends owners
-one kind of request: make your file of this container hold these fragments. Scrubbing is that request for a file that
-seems whole; a rewrite is that request with new offsets. Nothing is remembered across terms, so there is nothing to
+**Chosen: ask, compare, fill.** A leader asks every holder what it has, compares lengths with its state, and sends
+owners one kind of request: make your file of this container hold these fragments. Scrubbing is that request for a file
+that seems whole; a rewrite is that request with new offsets. Nothing is remembered across terms, so there is nothing to
 recover. The price is an inventory in proportion to the containers at each survey, and a pass over the index to list a
 container's blocks, shared among 64 chores.
 
@@ -25,8 +25,8 @@ complete set of answers, which it never stores. Why that is safe:
   may name, are never released.
 - A slot's files are released only by a leader that has seen, in its own term, the owner's verified copies.
 - The remaining danger is a later term that counts on the holder again. The holder deletes under a lock, and only while
-  its map still has the terms that released. It answers a later term's inventory only after its map has that term and
-  it has passed through that lock. So either the file went before the inventory, which then does not show it, or it stays.
+  its map still has the terms that released. It answers a later term's inventory only after its map has that term and it
+  has passed through that lock. So either the file went before the inventory, which then does not show it, or it stays.
 
 A restart needs no durable claim, because the answers die with the process.
 
@@ -48,9 +48,11 @@ the scrub or a reader gets there, exactly as it would have if it had never resta
 
 ## Later: writers waited for a repair
 
-The fault test on separate machines failed at 0762ccd: with three nodes slow, one supernode took no write for 34 s, while its rounds went on.
-Writers wait until a new leader has heard what all 12 peers hold. Chores may begin when nine have answered, and the next survey came only after
-those, each of which may take 90 s. The story in `sim/tests/terms/first_look.rs` shows that with the same error. We have no log of the
-leader from that run, so that it was the cause there is inferred.
+The fault test on separate machines failed at 0762ccd: with three nodes slow, one supernode took no write for 34 s,
+while its rounds went on. Writers wait until a new leader has heard what all 12 peers hold. Chores may begin when nine
+have answered, and the next survey came only after those, each of which may take 90 s. The story in
+`sim/tests/terms/first_look.rs` shows that with the same error. We have no log of the leader from that run, so that it
+was the cause there is inferred.
 
-Now the first look is finished beside the chores. Holding the chores back instead would have stopped all repair while one peer is silent and cannot be replaced.
+Now the first look is finished beside the chores. Holding the chores back instead would have stopped all repair while
+one peer is silent and cannot be replaced.

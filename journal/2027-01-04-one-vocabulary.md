@@ -18,8 +18,8 @@ use the old names.
 | outbox | The blocks that a backup is about to write | The frames that wait for a connection | `SendQueue` |
 | holder | A disk with fragments | Whom a certificate is for | `Subject` |
 
-The first two were the worst, since users meet both meanings: one table in `docs/security.md` had both.
-Bounds were half `MOST_` and half `MAX_`, and are now all the latter.
+The first two were the worst, since users meet both meanings: one table in `docs/security.md` had both. Bounds were half
+`MOST_` and half `MAX_`, and are now all the latter.
 
 Some doubles stay, since each sense is the usual one in its place and no sentence needs both. A leader *releases* a
 file, and `gridvault release` a legal hold, which is the lawyers' term. Data is *rebuilt*, and so is a registry. Keys

@@ -3,17 +3,17 @@
 ## The problem
 
 Every new block crosses the grid thirteen times: to its leader, and as fragments to twelve peers. The whole grid may
-spend 3 CPU seconds on a gigabyte of new data, so the cost of a message matters. So does isolation: a heartbeat must
-not wait behind bulk, and a node that freezes must not use up a buffer that others need.
+spend 3 CPU seconds on a gigabyte of new data, so the cost of a message matters. So does isolation: a heartbeat must not
+wait behind bulk, and a node that freezes must not use up a buffer that others need.
 
 ## What was tried
 
 gRPC (tonic on hyper, which the public API needs anyway), and frames of our own on TCP: a length, a call's number and
 the bytes, with one connection for each lane, and all waiting frames gathered into one vectored write.
 
-`cargo run --release --example transports` at 5dcecbc (it has since been removed), both ends in one process on loopback with four threads and glibc's
-allocator. CPU microseconds for one call, both ends together; the lowest and highest of three runs. The 32 cores were
-busy with other work (load about 21), so trust the ratios and not the figures.
+`cargo run --release --example transports` at 5dcecbc (it has since been removed), both ends in one process on loopback
+with four threads and glibc's allocator. CPU microseconds for one call, both ends together; the lowest and highest of
+three runs. The 32 cores were busy with other work (load about 21), so trust the ratios and not the figures.
 
 | Request | Callers | gRPC | Framed TCP |
 |---|---|---|---|
@@ -32,15 +32,15 @@ TCP's has one copy in place of an encoder.
 Framed TCP between peers: a quarter of the cost or less for small messages, and about half for large ones. Clients keep
 gRPC, because other languages matter there and only new data, in large batches, passes through it.
 
-- **A lane's room is taken after a frame has arrived whole, and given back before the reply is sent.** Taking it on
-  the length prefix would bound memory more tightly, but a sender that froze in mid-frame would then hold up every other
+- **A lane's room is taken after a frame has arrived whole, and given back before the reply is sent.** Taking it on the
+  length prefix would bound memory more tightly, but a sender that froze in mid-frame would then hold up every other
   sender on that lane. The price is one frame of memory for each connection.
 - **There is no limit on the caller's queue,** since a dropped call takes its frame back, and so the queue holds only
   what its callers hold already.
-- **The kernel finds dead connections** (`TCP_USER_TIMEOUT` of 5 s, with keep-alive probes). In a network namespace
-  that dropped all packets for 1, 3.2, 8 and 14 s, calls worked again 684, 131, 165 and 143 ms after the cut ended, in one
-  run each, and a call that was outstanding failed after 5.1 s. This was done by hand, and is not among the tests.
-  The probes [were later replaced](2027-01-04-counting-packets.md), and this was not repeated.
+- **The kernel finds dead connections** (`TCP_USER_TIMEOUT` of 5 s, with keep-alive probes). In a network namespace that
+  dropped all packets for 1, 3.2, 8 and 14 s, calls worked again 684, 131, 165 and 143 ms after the cut ended, in one
+  run each, and a call that was outstanding failed after 5.1 s. This was done by hand, and is not among the tests. The
+  probes [were later replaced](2027-01-04-counting-packets.md), and this was not repeated.
 
 ## Finding a frozen gateway
 
@@ -53,5 +53,5 @@ over twice that long.
 ## A wrong guess
 
 We expected large messages to cost their copies and little else. With glibc's allocator a 1 MiB gRPC call cost 5 ms;
-telling glibc to keep its freed memory (`MALLOC_MMAP_THRESHOLD_`, `MALLOC_TRIM_THRESHOLD_`) brought that to 2.3 ms.
-See the entry on the allocator.
+telling glibc to keep its freed memory (`MALLOC_MMAP_THRESHOLD_`, `MALLOC_TRIM_THRESHOLD_`) brought that to 2.3 ms. See
+the entry on the allocator.

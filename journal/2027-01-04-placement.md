@@ -38,12 +38,12 @@ nodes' exact share; it can be under 1 because a new node may stop at 0.90.
 | 860 to 1,000, three sizes, 50 racks | 1,024 | 1.030 | 0.98 |
 
 Of 300 random grids (20 to 59 nodes of three sizes in 1 to 13 racks, adding 1 to 30), all ended within 1.09 of the mean.
-**Seven moved more than 1.25 times the new nodes' share**, up to 2.7 times, when one node was added to 32 in 7 racks. All
-seven had several racks. The likely cause is that growth lowered a rack's quota, so that slots moved for the spread.
+**Seven moved more than 1.25 times the new nodes' share**, up to 2.7 times, when one node was added to 32 in 7 racks.
+All seven had several racks. The likely cause is that growth lowered a rack's quota, so that slots moved for the spread.
 
 On 1,000 nodes, on a busy machine: the map is 144 kB before compression, forming takes 1 s, a plan at rest 15 ms, a plan
-for a sixth more nodes 165 ms, and all of `status` 45 ms. The first version took 50 ms at rest, because it examined every
-slot for crowding; it now looks at whole supernodes first.
+for a sixth more nodes 165 ms, and all of `status` 45 ms. The first version took 50 ms at rest, because it examined
+every slot for crowding; it now looks at whole supernodes first.
 
 ## How many slots a node
 

@@ -30,8 +30,8 @@ damaged file is an error and never an empty register, which would invite a coord
 
 ## Checked
 
-One contract test runs against both (`crates/os/tests/registry.rs`). With three members of etcd 3.4.23 it passes with all
-up, with each frozen in turn and with one killed, and a lone survivor refuses to answer. Nothing was timed.
+One contract test runs against both (`crates/os/tests/registry.rs`). With three members of etcd 3.4.23 it passes with
+all up, with each frozen in turn and with one killed, and a lone survivor refuses to answer. Nothing was timed.
 
-In `local up --etcd` the members talk to each other over Unix sockets. etcd records its peers' addresses for good, and
-a TCP port may have been taken by the time the grid is started again.
+In `local up --etcd` the members talk to each other over Unix sockets. etcd records its peers' addresses for good, and a
+TCP port may have been taken by the time the grid is started again.

@@ -3,8 +3,8 @@
 ## The problem
 
 The baseline spent 11 to 13 CPU seconds on a GB on a quiet machine, five sixths of it in the grid. A client asked for
-1.3 MiB at a time, and each such batch became a call for every supernode and slot: 144 calls of a few KiB, each with
-its task, its timer, its disk job and their wake-ups.
+1.3 MiB at a time, and each such batch became a call for every supernode and slot: 144 calls of a few KiB, each with its
+task, its timer, its disk job and their wake-ups.
 
 ## What was changed
 
@@ -30,17 +30,17 @@ was before TLS. The new count of reads leaves out what the cache had, so it is n
 Aged is 89% of fresh, and with three nodes down 84%. The price is memory: the nodes' peaks rose by a third, to 200 MB
 each, and the eight clients' from 590 to 770 MB.
 
-With TLS, at 42b31fe and on a busy machine, `scripts/compare --workloads restore --scale 0.5 --repeats 1` gave 6.6 s a GB
-fresh and 6.9 aged, against borg's 3.7 and 3.9 less its start-up: 1.8 times as much, at three times its rate.
+With TLS, at 42b31fe and on a busy machine, `scripts/compare --workloads restore --scale 0.5 --repeats 1` gave 6.6 s a
+GB fresh and 6.9 aged, against borg's 3.7 and 3.9 less its start-up: 1.8 times as much, at three times its rate.
 
 `get` of one stream holds 60 to 64 MB. On a local grid, where a node has one thread for its sockets, the gateway bounds
-it: 1 GiB took 1.3 s, of which that thread worked 1.1. So large reads are now put together on another thread. That
-took the median of three from 1.77 s to 1.63 s when the machine was busier, which is within its noise.
+it: 1 GiB took 1.3 s, of which that thread worked 1.1. So large reads are now put together on another thread. That took
+the median of three from 1.77 s to 1.63 s when the machine was busier, which is within its noise.
 
 ## Why borg's figure is missed
 
-The client alone costs three fifths of what borg does, since both unpack and check each byte. The grid's profile is flat. With TLS,
-at 37b61be, on a busy machine:
+The client alone costs three fifths of what borg does, since both unpack and check each byte. The grid's profile is
+flat. With TLS, at 37b61be, on a busy machine:
 
 | Of the grid's time | |
 |---|---|
@@ -58,7 +58,8 @@ Tried against it:
   little left to gain from larger ones.
 - **Direct reads.** In a small test, 256 KiB at a time cost 0.16 to 0.21 s a GB, against 0.77 through the cache. That
   would save about a sixth of the grid's time. It was not built: a large grid needs gigabytes of cache in each node.
-- **Keeping the client's freed memory**, by glibc's variables: 1.5 and 1.9 against 2.0 and 1.6. No gain that we could see.
+- **Keeping the client's freed memory**, by glibc's variables: 1.5 and 1.9 against 2.0 and 1.6. No gain that we could
+  see.
 
 ## Slow holders
 
@@ -69,4 +70,5 @@ outrun is asked last for 3 s, but its leaders are not avoided, since locating wi
 With a node frozen 0.4 s into a restore of 2 GiB, the longest stall was 1.6, 2.1 and 2.1 s, against 0.5 s undisturbed,
 and nothing failed. That is about the time in which a frozen leader is noticed: locating is not hedged.
 
-A request can now hold a disk for a second, so only four of them run at once, and other reads and all writes pass them by.
+A request can now hold a disk for a second, so only four of them run at once, and other reads and all writes pass them
+by.

@@ -44,7 +44,8 @@ A group is regrouped if that makes it three times narrower. At two, blocks are r
 | Regrouped, and ahead | 17.9, 17.9 | 0.9 |
 | Regrouped, and around | 19.4, 19.7 | 3.6 |
 
-Before and after, with `--regroup-after 5s`, one run each. The machine was overloaded, so trust the reads and not the rates.
+Before and after, with `--regroup-after 5s`, one run each. The machine was overloaded, so trust the reads and not the
+rates.
 
 | Reads for each MiB (MB/s) | Fresh | Aged | Aged, 3 nodes down | Aged, all 64 at once |
 |---|---|---|---|---|
@@ -59,7 +60,8 @@ Nor do we know why it is 27 here and was 19 at f01772c.
 
 Regrouping, with reading around. Reading ahead is as good here, where it covers a whole stream, and reads fewer bytes.
 But its depth must grow with the grid, to 16 GiB, and it needs a call of its own in every client, S3's too, and every
-block located twice. Reading around is ten lines in the peer, and the kernel bounds its cache. 91148ba removed the other.
+block located twice. Reading around is ten lines in the peer, and the kernel bounds its cache. 91148ba removed the
+other.
 
 ## What it costs
 
@@ -72,7 +74,8 @@ block located twice. Reading around is ten lines in the peer, and the kernel bou
 
 ## Open
 
-- An aged restore from hard disks is not 70% as fast as a regrouped fresh one: 64% in the model, and 45% on the real grid.
+- An aged restore from hard disks is not 70% as fast as a regrouped fresh one: 64% in the model, and 45% on the real
+  grid.
 - A block that many streams share lies with the first that wrote it, and is a seek for all the others.
-- While it regroups, a peer reads 16 containers for each that it writes, and counts on its cache. That was not
-  measured with less memory than data.
+- While it regroups, a peer reads 16 containers for each that it writes, and counts on its cache. That was not measured
+  with less memory than data.

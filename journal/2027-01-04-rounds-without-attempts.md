@@ -4,8 +4,8 @@
 attempt, and adds a replay so that a new leader need not restart the round. That is three mechanisms, and a message that
 is applied twice or never is a wrong count.
 
-**Chosen.** A round is a list of levels. In each, a supernode applies the sum of what was sent to its blocks in the level
-before, and works out what it sends. It keeps that until the epoch ends, and receivers pull it.
+**Chosen.** A round is a list of levels. In each, a supernode applies the sum of what was sent to its blocks in the
+level before, and works out what it sends. It keeps that until the epoch ends, and receivers pull it.
 
 **Why R18 still holds.** A block sends in the level in which its count first leaves zero, or reaches it. That depends
 only on its frozen tally and on the sums that it received in earlier levels. By induction on the levels, what is sent to
@@ -14,17 +14,18 @@ long as nobody takes a shortcut for its own blocks. So:
 
 - Pulling twice gives the same list, and a level is applied whole or not at all. No message needs a number.
 - Two coordinators can only ask for the same levels. No attempt needs a number.
-- A new leader replays its part from the others' lists, and the children of a split replay their parent's. Neither waits.
+- A new leader replays its part from the others' lists, and the children of a split replay their parent's. Neither
+  waits.
 - Parts of a verdict from different leaders hold the same absolute values, and simply add up.
 
 Root changes under different keys are not netted against each other, since a split may part those keys.
 
-**Less is stored than the first design lists.** The kill list follows from the tallies at the advance, and whether a root
-is counted follows from the epochs in which it came and went. So a verdict is tallies only, and a retired root is
+**Less is stored than the first design lists.** The kill list follows from the tallies at the advance, and whether a
+root is counted follows from the epochs in which it came and went. So a verdict is tallies only, and a retired root is
 dropped at once.
 
-**The price:** each level is one pull for every pair of a sender and a supernode, even when the list is empty. With 1,000
-supernodes and some ten levels that is up to 10 million small calls a round, about 40,000 for each of 240 nodes.
+**The price:** each level is one pull for every pair of a sender and a supernode, even when the list is empty. With
+1,000 supernodes and some ten levels that is up to 10 million small calls a round, about 40,000 for each of 240 nodes.
 
 ## What a round costs
 
@@ -39,9 +40,9 @@ time is for the levels, the verdicts and the advance, on three nights in a row, 
 | fae0633: one lookup for each block | 5.1 million | 2.41, 2.55, 2.30 | 50.5 million | 5.34, 5.03, 4.72 | **2.09** |
 
 The target is at most 2 for ten times the blocks, so this is a narrow miss. The work is the same to the message; what
-grows is the cost of each lookup in a tree that no longer fits any cache, and of copying the nodes that a change touches.
-We had guessed that comparing addresses was the trouble, since `memcmp` was a third of the first profile. Both rows
-already have that mended. A flat index should close the gap.
+grows is the cost of each lookup in a tree that no longer fits any cache, and of copying the nodes that a change
+touches. We had guessed that comparing addresses was the trouble, since `memcmp` was a third of the first profile. Both
+rows already have that mended. A flat index should close the gap.
 
 **At 10 and 50 billion blocks.** The second row is 3.4 µs for each change of count, or 41 µs for each new block, with 3
 million blocks to a supernode. Taking the same factor of 2.1 for the next tenfold, a supernode of 10 million blocks

@@ -2,8 +2,8 @@
 
 ## One URL, and any node may die
 
-An S3 tool is given one URL and has no way to move to another. `local up` writes that URL to `s3.env`, and whoever tests a
-grid kills nodes while restic runs.
+An S3 tool is given one URL and has no way to move to another. `local up` writes that URL to `s3.env`, and whoever tests
+a grid kills nodes while restic runs.
 
 | Option | Why not |
 |---|---|
@@ -14,13 +14,13 @@ grid kills nodes while restic runs.
 The first two were weighed on paper only. On real machines the same `gridvault s3 run` goes on several nodes, behind a
 balancer or a name, and the nodes' own memory is untouched by it.
 
-`local ls --json` is documented to have three roles, and scripts kill, restart and damage all that it lists. A fourth role
-could break them, and calling the endpoint a node would be worse. So the JSON leaves it out unless `--all` is given, and
-what such scripts take for granted is made true: `local start` of anything also starts a stopped endpoint, `local down`
-stops it, and it ends by itself when the grid's folder has been removed.
+`local ls --json` is documented to have three roles, and scripts kill, restart and damage all that it lists. A fourth
+role could break them, and calling the endpoint a node would be worse. So the JSON leaves it out unless `--all` is
+given, and what such scripts take for granted is made true: `local start` of anything also starts a stopped endpoint,
+`local down` stops it, and it ends by itself when the grid's folder has been removed.
 
-It speaks plain HTTP there. restic, rclone and botocore each have their own way to trust an authority, it listens only on
-the loopback interface, and a signature does not reveal its secret. Anywhere else TLS is the default.
+It speaks plain HTTP there. restic, rclone and botocore each have their own way to trust an authority, it listens only
+on the loopback interface, and a signature does not reveal its secret. Anywhere else TLS is the default.
 
 ## Tokens
 
@@ -59,8 +59,8 @@ over TLS, so the tests on the local endpoint had passed.
 
 ## Measured
 
-`scripts/compare-s3 --gib 1 --files 2000` at 64c6393: 16 nodes with TLS and the tools on one quiet 32-core machine, Debian's
-restic 0.14 and rclone 1.60 with their defaults. Seconds, as the median and the worst of three runs.
+`scripts/compare-s3 --gib 1 --files 2000` at 64c6393: 16 nodes with TLS and the tools on one quiet 32-core machine,
+Debian's restic 0.14 and rclone 1.60 with their defaults. Seconds, as the median and the worst of three runs.
 
 | | Wall | Worst | CPU: tool | endpoint | grid |
 |---|---|---|---|---|---|
@@ -79,6 +79,6 @@ restic is about as fast as on a plain folder. In a profile of the endpoint takin
 SHA-256 13%, both of which S3 demands, against 6% for cutting and BLAKE3. A small object costs the grid 13 ms of CPU,
 for two batches on 12 peers each. That is the grid's price for any small backup, and the most to be gained is there.
 
-With the default of 1 GiB, 400 readers of a 48 MiB object that never read, and then 400 writers that stalled after 20 MiB,
-took the endpoint to a peak of 801 MiB. Another token's put went through meanwhile. The same token's would have waited, so
-small requests now have a share of their own, and an upload gets its room only once it has sent something.
+With the default of 1 GiB, 400 readers of a 48 MiB object that never read, and then 400 writers that stalled after
+20 MiB, took the endpoint to a peak of 801 MiB. Another token's put went through meanwhile. The same token's would have
+waited, so small requests now have a share of their own, and an upload gets its room only once it has sent something.

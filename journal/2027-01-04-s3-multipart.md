@@ -1,7 +1,7 @@
 # Cutting the seams of a multipart upload again
 
-Parts arrive in any order, at any endpoint, and each must be stored before it is answered. So each is cut on its own, and
-the leaves near its two ends depend on where the client happened to divide the file. One inserted byte moves every
+Parts arrive in any order, at any endpoint, and each must be stored before it is answered. So each is cut on its own,
+and the leaves near its two ends depend on where the client happened to divide the file. One inserted byte moves every
 division. rclone's parts are 5 MiB, some 80 leaves, so those few leaves are a share that is paid again every night.
 
 | Option | |
@@ -10,8 +10,8 @@ division. rclone's parts are 5 MiB, some 80 leaves, so those few leaves are a sh
 | Read the whole object back and put it | Not built: it would read a terabyte in one request. |
 | **Cut only the seams again** (64c6393) | Two cutters that meet stay together, so each seam is cut from the last leaf that could not have depended on the part's end, until a cut falls on an old one. Seams do not depend on each other, and 16 are done at once. |
 
-`scripts/compare-s3 --gib 1`, three runs of each in turn on a quiet machine. rclone uploads 1 GiB, which takes 701 MiB of
-disk, and then the same with 20 KB in front.
+`scripts/compare-s3 --gib 1`, three runs of each in turn on a quiet machine. rclone uploads 1 GiB, which takes 701 MiB
+of disk, and then the same with 20 KB in front.
 
 | | As they are | Seams cut again |
 |---|---|---|
@@ -23,5 +23,5 @@ The seams were 4% of the file, nearly as much as a night's real change, and cutt
 upload's median time. The result is also the very tree that `gridvault put` makes, so pointer blocks are shared too.
 
 The parts' own edge leaves are still written, and are garbage until the next collection. Data that repeats with a short
-period can keep two cutters apart for ever; after 3 MiB a cut is forced, which costs only sharing. `UploadPartCopy` is the
-same operation on one stretch.
+period can keep two cutters apart for ever; after 3 MiB a cut is forced, which costs only sharing. `UploadPartCopy` is
+the same operation on one stretch.

@@ -1,7 +1,7 @@
 # The cost of TLS
 
-A new byte is sealed and opened about 3.3 times: to the gateway, to the leader, and as 12 fragments of a ninth each.
-The aim was for `bench night` to stay within 5% of its rate without TLS and tokens.
+A new byte is sealed and opened about 3.3 times: to the gateway, to the leader, and as 12 fragments of a ninth each. The
+aim was for `bench night` to stay within 5% of its rate without TLS and tokens.
 
 ## The provider and the cipher
 
@@ -29,9 +29,9 @@ Medians, with the ranges. The two rows are not comparable in rate, since the wri
 The first row's rates are too noisy to say anything. In each row, the slowest run without TLS was the machine's first.
 
 **The aim is narrowly missed: later nights are 5.7% slower.** The four pairs after the first lost 6.3, 9.4, 5.7 and
-3.1%. The first night's rate is the same (1.38 and 1.37 GB/s). Here the clients and the grid share the cores, so
-the rate follows the sum of their CPU. For a logical GB of a later night, the grid takes 0.75 CPU seconds instead of
-0.65, and the clients 0.945 instead of 0.894; of the first night, the grid takes 5.5 instead of 4.6.
+3.1%. The first night's rate is the same (1.38 and 1.37 GB/s). Here the clients and the grid share the cores, so the
+rate follows the sum of their CPU. For a logical GB of a later night, the grid takes 0.75 CPU seconds instead of 0.65,
+and the clients 0.945 instead of 0.894; of the first night, the grid takes 5.5 instead of 4.6.
 
 Our records gained less than we hoped. In a profile of the nodes, what TLS adds is now about three parts cipher to two
 parts copying. Sealing from the caller's buffer and opening into it would remove the copies; that has not been tried.
@@ -42,13 +42,14 @@ out again. Our buffer in front of it saved the system calls, and was one more co
 and copies each record in both directions, so we did not try it. Part of the 25 was handshakes: certificates were on
 P-384 by a library's default, and are now on P-256. The two changes were not measured apart.
 
-Our records (`tls/records.rs` in `48dfcde`) took the connection over after rustls's handshake, by the API that exists for
-TLS in the kernel, and sealed and opened in place.
+Our records (`tls/records.rs` in `48dfcde`) took the connection over after rustls's handshake, by the API that exists
+for TLS in the kernel, and sealed and opened in place.
 
 ## The choice
 
 **rustls's own records.** Ours won two points of CPU in eleven, some of which belong to P-256, and still missed the aim.
 That does not pay for 480 lines of cryptographic code that nobody has audited, on every port of a store of last copies.
-The 5.7% above is therefore not the figure of the code as it stands: [docs/performance.md](../docs/performance.md) has that.
+The 5.7% above is therefore not the figure of the code as it stands: [docs/performance.md](../docs/performance.md) has
+that.
 
 TLS in the kernel would save the last copy, but needs a module that many machines and containers lack.

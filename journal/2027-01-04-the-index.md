@@ -11,9 +11,10 @@ An address is 32 bytes and the digest of its packing 8, which leaves 24 for all 
 
 - **Children** are 32 bytes for each pointer to a block, and an aged grid has several. They stay in the log and the
   checkpoint, on the leader's own disk. Only a restore and a round want them, and a query never does.
-- **The sets** of touched, condemned and judged blocks each repeated the address, and after a first night each held every
-  block. They are now a few bytes of the entry, which names the epoch in which it was written and is read against the
-  present one. An advance rewrites no entry. A killed block needs no tombstone either: its entry says that it is dead.
+- **The sets** of touched, condemned and judged blocks each repeated the address, and after a first night each held
+  every block. They are now a few bytes of the entry, which names the epoch in which it was written and is read against
+  the present one. An advance rewrites no entry. A killed block needs no tombstone either: its entry says that it is
+  dead.
 - **A round's own tallies** were trees, kept until the next epoch. They are sorted vectors, forgotten after the verdict.
 
 ## Three candidates
@@ -42,9 +43,9 @@ counted, and costs more time. From a hard disk it is 100 hits a second, where a 
 58 MB/s if leaves are asked for, on disks that also take the night's writes. No embedded LSM store was built; it would
 make the same read.
 
-**Weighed and not built: the checkpoint's runs as the table itself,** with an overlay. Loading would be a plain read. But
-a lookup would probe every run, merging the largest would hold it twice, and memory could be compacted only when all 12
-peers took a checkpoint. Instead, rows have the same bytes in both places, and loading merges and copies them.
+**Weighed and not built: the checkpoint's runs as the table itself,** with an overlay. Loading would be a plain read.
+But a lookup would probe every run, merging the largest would hold it twice, and memory could be compacted only when all
+12 peers took a checkpoint. Instead, rows have the same bytes in both places, and loading merges and copies them.
 
 ## Checkpoints
 
@@ -55,7 +56,8 @@ in its life instead of three (by arithmetic, not measured).
 ## What it costs elsewhere
 
 - To locate a pointer block, a leader reads its own disk: one page, or one batch of the log. If that takes 0.7 s the
-  gateway asks the other peers. A round reads a page for each pointer block that changes state, in the order of the file.
+  gateway asks the other peers. A round reads a page for each pointer block that changes state, in the order of the
+  file.
 - Listing a container's blocks is still a pass over all entries, and so is recounting the containers at a split.
 - A stale mark is cleared only when its shard is repacked, so the three advances after a first night look at every row.
 

@@ -5,8 +5,8 @@ into 240 nodes that hold 3 PB and grow every quarter. A backup is done when its 
 
 **The number** is logical bytes acknowledged per second, and the CPU that they cost, the clients' and the grid's apart.
 An eight-hour night needs 14 GB/s, or 58 MB/s a node. The target is at most 1/2.5 of borg's CPU and 1/6 of restic's on
-the same streams, and at most 0.25 CPU s per logical GB in the grid. [docs/benchmarks.md](../docs/benchmarks.md) has
-the workloads.
+the same streams, and at most 0.25 CPU s per logical GB in the grid. [docs/benchmarks.md](../docs/benchmarks.md) has the
+workloads.
 
 **What follows from it,** before any code:
 

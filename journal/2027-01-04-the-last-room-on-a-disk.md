@@ -17,20 +17,21 @@ A container without room is tried again later. A batch without room waits if tha
 refused, which ends its term like any peer's failure; the next term knows that the disk is full. Drafts count as free
 space when a failed disk is considered for a new mount, which deletes them.
 
-With the claims (`e659426`), the run with 24 MiB failed no disk in three tries. It left 2 to 4 MiB free on each, collected
-267 to 271 MiB, and took writes again.
+With the claims (`e659426`), the run with 24 MiB failed no disk in three tries. It left 2 to 4 MiB free on each,
+collected 267 to 271 MiB, and took writes again.
 
 Not built: letting a failed disk delete. Its journal could then bring back pieces of a deleted file. And a file of
 ballast, which is the same reserve at the price of writing it.
 
 ## Tiny blocks
 
-A story with 48 backups of tiny blocks at once, on disks of 1 MiB, still failed disks. It was taken out of the tests
-for a while, which was wrong, and is back unchanged: `writes_that_are_in_flight_when_the_grid_fills_fail_no_disk`.
+A story with 48 backups of tiny blocks at once, on disks of 1 MiB, still failed disks. It was taken out of the tests for
+a while, which was wrong, and is back unchanged: `writes_that_are_in_flight_when_the_grid_fills_fail_no_disk`.
 
 The write was one batch's manifest: 465,071 bytes, once in the journal and once in the log, on a disk that was 14% full.
-The claim counted only the fragments. Counting the manifest too (`77b5768`) saved the disks, but a refusal ends the term,
-and the next leader may build the same batch again, since the disk is not full. The story then passed in 112 s. So:
+The claim counted only the fragments. Counting the manifest too (`77b5768`) saved the disks, but a refusal ends the
+term, and the next leader may build the same batch again, since the disk is not full. The story then passed in 112 s.
+So:
 
 - A peer's reply to a batch says how many bytes it can spare, and no longer only whether it is full. The figure leaves
   the headroom for a checkpoint.
@@ -41,25 +42,26 @@ and the next leader may build the same batch again, since the disk is not full. 
 
 The price: one request that needs more than a sixteenth of a file system may be refused before the disk counts as full.
 
-Still without a claim are batches with no fragments, logs that are copied or trimmed, promises and maps. Refusing
-those would stop a full grid from deleting, so they live on the reserve.
+Still without a claim are batches with no fragments, logs that are copied or trimmed, promises and maps. Refusing those
+would stop a full grid from deleting, so they live on the reserve.
 
 ## Several leaders, one figure
 
-When [the beat changed](2027-01-04-a-beat-for-the-crowd.md), the story of tiny blocks failed twice. First it no longer reached its
-race, because the beat had made one batch of what were several. That story now has a twin that holds replies back, and so makes
-the race happen; the first keeps its workload, and asks only that the grid fills.
+When [the beat changed](2027-01-04-a-beat-for-the-crowd.md), the story of tiny blocks failed twice. First it no longer
+reached its race, because the beat had made one batch of what were several. That story now has a twin that holds replies
+back, and so makes the race happen; the first keeps its workload, and asks only that the grid fills.
 
-Then it failed in earnest. Four leaders each built a batch that fitted the figure, all on one beat. The bookings let three in,
-since they guard the file system and not the headroom. With no room for a checkpoint, the grid could never collect again.
-Over seeds 100 to 199 that happened 26 times, so seed 7 had only been lucky.
+Then it failed in earnest. Four leaders each built a batch that fitted the figure, all on one beat. The bookings let
+three in, since they guard the file system and not the headroom. With no room for a checkpoint, the grid could never
+collect again. Over seeds 100 to 199 that happened 26 times, so seed 7 had only been lucky.
 
-A leader now fills a batch only to its *share* of the figure, which is that divided by the slots of a node. A request that is
-alone may still take it all, or a large one would be refused long before the disk was full. The same 100 seeds all pass, and the
-story runs with 12.
+A leader now fills a batch only to its *share* of the figure, which is that divided by the slots of a node. A request
+that is alone may still take it all, or a large one would be refused long before the disk was full. The same 100 seeds
+all pass, and the story runs with 12.
 
 ## Logs book room too
 
-A stand-in whose room went after it was chosen failed its disk while copying the log, as a story now shows. A refusal can be
-tried again and a failed disk deletes nothing, so copies of logs, and batches of records alone, now book their room. They
-leave only a 1,024th, for promises and maps, so a full grid still deletes. Trimming a log books nothing, since it frees room.
+A stand-in whose room went after it was chosen failed its disk while copying the log, as a story now shows. A refusal
+can be tried again and a failed disk deletes nothing, so copies of logs, and batches of records alone, now book their
+room. They leave only a 1,024th, for promises and maps, so a full grid still deletes. Trimming a log books nothing,
+since it frees room.

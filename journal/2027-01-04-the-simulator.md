@@ -66,16 +66,16 @@ No seed has returned wrong bytes or a history that is not linearizable.
 Somebody who had not written them checked the two tests that were changed after they failed.
 
 - **The operator who repeats an order.** The old test was wrong, but the new one was laxer than it had to be. It retried
-  any refusal of any order, began its 300 s anew after that, and repeated an order after every rebuild, even one that the
-  rebuilt map had. Now it retries only a drain that lacks a twelfth node, within one deadline, and repeats only an order
-  that the map lacks. A third reader found two gaps left. A lost order still began its 300 s anew; now they run from the
-  first time, as in the old test. And a rebuild that dropped orders would have been excused; a story now forbids that.
-  None of seeds 0..600 loses an order, so storms say little about either.
-- **The full grid** had its backups cut from 200 KB to 20 KB along with the fix of bug 12. That was not needed: it passes
-  at 200 KB, which is restored, and in 10 seeds each at 20, 100, 200 and 300 KB. With backups of 500 KB to 3 MB on these
-  disks of 1 MiB, 7 of 30 seeds end with a needless file. In the one that we looked at, the disks had run out of space,
-  and a stand-in's never recovered: a failed disk deletes nothing. Nothing bounds the writes under way by the room that is
-  left, so a reserve must be larger than they are. **That is not fixed.**
+  any refusal of any order, began its 300 s anew after that, and repeated an order after every rebuild, even one that
+  the rebuilt map had. Now it retries only a drain that lacks a twelfth node, within one deadline, and repeats only an
+  order that the map lacks. A third reader found two gaps left. A lost order still began its 300 s anew; now they run
+  from the first time, as in the old test. And a rebuild that dropped orders would have been excused; a story now
+  forbids that. None of seeds 0..600 loses an order, so storms say little about either.
+- **The full grid** had its backups cut from 200 KB to 20 KB along with the fix of bug 12. That was not needed: it
+  passes at 200 KB, which is restored, and in 10 seeds each at 20, 100, 200 and 300 KB. With backups of 500 KB to 3 MB
+  on these disks of 1 MiB, 7 of 30 seeds end with a needless file. In the one that we looked at, the disks had run out
+  of space, and a stand-in's never recovered: a failed disk deletes nothing. Nothing bounds the writes under way by the
+  room that is left, so a reserve must be larger than they are. **That is not fixed.**
 
 Two things that we took the storms to do, they did not.
 
@@ -108,15 +108,15 @@ None of these lost an acknowledged block or gave a wrong answer, but for the fra
   count. Our first replacement delivered slow messages at once when the storm ends. The review found that weaker, since
   they no longer landed during recovery. Now they take their time again, and the count waits for them.
 - "A kill during a rewrite" is reached by fewer than one seed in a hundred, and one day by none of the 300 in
-  `cargo test`. That now runs 600, which is stricter on the promises and looser on coverage. As the review asked, a story
-  now reaches the race on purpose, and fails under its mutation. The range is not to be widened again.
+  `cargo test`. That now runs 600, which is stricter on the promises and looser on coverage. As the review asked, a
+  story now reaches the race on purpose, and fails under its mutation. The range is not to be widened again.
 
 ## Two late findings
 
-- **Seed 56** (on a draft of e659426) left three blocks after an exact collection. A gateway sent a write again whenever its
-  supernode's term had ended, with no limit, and so did it 30 s after a message was lost, for a client that had long gone.
-  It now does that for 5 s. We first suspected the new index, and then a task of the client's.
-- **Seed 23514**, one of 10,000 at 2896efa, stayed degraded for 280 s. A block was unconfirmed and short of fragments, and a
-  former holder was dead and silent. Each fill waited 20 s for it, while holding one of its disk's three turns. Others gave
-  up after 30 s in the queue, their chores began again, and the queue never emptied. Background reads now give a former
-  up when it answers no ping. The wrong guess was that holes were being reported as rot, back and forth.
+- **Seed 56** (on a draft of e659426) left three blocks after an exact collection. A gateway sent a write again whenever
+  its supernode's term had ended, with no limit, and so did it 30 s after a message was lost, for a client that had long
+  gone. It now does that for 5 s. We first suspected the new index, and then a task of the client's.
+- **Seed 23514**, one of 10,000 at 2896efa, stayed degraded for 280 s. A block was unconfirmed and short of fragments,
+  and a former holder was dead and silent. Each fill waited 20 s for it, while holding one of its disk's three turns.
+  Others gave up after 30 s in the queue, their chores began again, and the queue never emptied. Background reads now
+  give a former up when it answers no ping. The wrong guess was that holes were being reported as rot, back and forth.

@@ -6,8 +6,8 @@ These were weighed on paper, and only the choices were built.
 either. In the map they would weigh about 700 KB on every node's every saved map. As ordinary roots they would need a
 block, and an emptied grid would no longer count zero. So a token carries its own rights under a signature, and the map
 has only the numbers of those that are revoked, at two or three bytes each. The list, which makes names unique and
-numbers the domains, is in the state of the supernode that has the address zero. Making a token does not change the
-map. The price: a token's rights cannot be changed, only replaced, and the revoked are never forgotten.
+numbers the domains, is in the state of the supernode that has the address zero. Making a token does not change the map.
+The price: a token's rights cannot be changed, only replaced, and the revoked are never forgotten.
 
 The signing key is derived from the authority's, not drawn with the grid. So the first administrator's configuration
 exists before the grid does, and nobody needs a way into a grid that has no tokens yet.

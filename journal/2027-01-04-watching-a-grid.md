@@ -27,8 +27,8 @@ new and 45 s after some backups and restores. The coordinator held 19 MiB and us
 ## The port
 
 Metrics need a token, since the count of duplicate bytes would tell one domain about another's data. The role `watch`
-exists so that Prometheus holds nothing that can read a backup. One port takes both TLS and plain HTTP, told apart by the
-first byte: a load balancer's check needs no authority, and nor does a browser on the same machine. From elsewhere,
+exists so that Prometheus holds nothing that can read a backup. One port takes both TLS and plain HTTP, told apart by
+the first byte: a load balancer's check needs no authority, and nor does a browser on the same machine. From elsewhere,
 plain HTTP gets the health checks and nothing more.
 
 The first server kept connections alive and ended the oldest of 256 (`db7e6f2`). One address could thus push out all
@@ -41,7 +41,8 @@ Its `systemctl` is a stand-in, so the units of the node and the coordinator were
 an emulated machine: start, a backup, an upgrade that restarts nothing, a restart after `kill -9`, and a purge that
 keeps the data. Writing and running the guide found these:
 
-- A node that no coordinator accepted logged nothing, whatever the cause. Nor did a coordinator that could not reach etcd.
+- A node that no coordinator accepted logged nothing, whatever the cause. Nor did a coordinator that could not reach
+  etcd.
 - With 11 nodes left and none down, the status advised bringing back those that were down.
 - `node forget` on a live node said that it had given up the node, when it had given up a disk.
 - A disk that is missing at the start leaves the map once its data is rebuilt, and its alert would have ended with that.
