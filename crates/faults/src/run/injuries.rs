@@ -37,6 +37,8 @@ pub enum Kind {
     OneWay,
     /// Cut nodes off from some of the others, or only from the coordinators
     Partial,
+    /// Cut nodes off from all the others, but not from coordinators or clients
+    Estrange,
     /// Nodes lose some of their packets
     Loss,
     /// What is sent to nodes is delayed
@@ -81,7 +83,9 @@ impl Kind {
     pub fn lack(self, abilities: &Abilities) -> Option<&'static str> {
         use Kind::*;
         match self {
-            Isolate | Partition | OneWay | Partial | Loss | Delay if !abilities.network => Some("root and nftables"),
+            Isolate | Partition | OneWay | Partial | Estrange | Loss | Delay if !abilities.network => {
+                Some("root and nftables")
+            }
             Full if !abilities.mounts => Some("root"),
             Clock | Skew if abilities.faketime.is_none() => Some("root and libfaketime"),
             _ => None,
@@ -99,7 +103,7 @@ impl Injury {
     pub fn inflict(&self, grid: &mut Grid, dice: &mut StdRng) -> Result<String> {
         use Kind::*;
         match self.kind {
-            Isolate | Partition | OneWay | Partial | Loss => return self.cut(grid, dice),
+            Isolate | Partition | OneWay | Partial | Estrange | Loss => return self.cut(grid, dice),
             Coordinator | Quorum if dice.random() => {
                 return self.signal(grid, Signal::SIGSTOP).map(|()| "frozen".into());
             }
@@ -131,7 +135,7 @@ impl Injury {
     pub fn heal(&self, grid: &mut Grid) -> Result<()> {
         use Kind::*;
         match self.kind {
-            Isolate | Partition | OneWay | Partial | Loss => return network::unblock(&self.table()),
+            Isolate | Partition | OneWay | Partial | Estrange | Loss => return network::unblock(&self.table()),
             Drain => return Ok(()),
             Old => self.kill(grid)?,
             _ => self.signal(grid, Signal::SIGCONT)?,
@@ -177,6 +181,7 @@ impl Injury {
             side.extend(grid.all(Role::Coordinator).choose(dice));
         }
         let others: Vec<_> = (0..grid.processes.len()).filter(|index| !side.contains(index)).collect();
+        let nodes: Vec<_> = grid.all(Role::Node).into_iter().filter(|node| others.contains(node)).collect();
         let (near, far) = (set(&side), set(&others));
         let (how, matches) = match (self.kind, dice.random_range(0..3)) {
             (Kind::Isolate, _) => (String::new(), between(&near, "0.0.0.0/0")),
@@ -186,9 +191,9 @@ impl Injury {
             (Kind::OneWay, 0) => ("cannot be called".into(), vec![format!("ip daddr {near} tcp dport {INNER_PORTS}")]),
             (Kind::OneWay, 1) => ("cannot call".into(), vec![format!("ip saddr {near} tcp dport {INNER_PORTS}")]),
             (Kind::OneWay, _) => ("is not heard".into(), vec![format!("ip saddr {near} ip daddr {far}")]),
+            (Kind::Estrange, _) => (String::new(), between(&near, &set(&nodes))),
             (Kind::Partial, 0) => ("from the coordinators".into(), between(&near, &set(&grid.all(Role::Coordinator)))),
             (Kind::Partial, _) => {
-                let nodes: Vec<_> = grid.all(Role::Node).into_iter().filter(|node| others.contains(node)).collect();
                 let some: Vec<_> = nodes.sample(dice, 5).copied().collect();
                 (format!("from {}", names(grid, &some)), between(&near, &set(&some)))
             }
