@@ -44,3 +44,29 @@ later, 9 to 11 sound leaders were deposed (seeds 0 to 5), where none had been be
 is isolated, or waits for a peer that is beside a rift too. None is deposed there, and in seven kinds of rift (seeds 0
 to 2) the worst time of each is within 0.2 s of what it was. Forgetting the rifts of a node that counts as cut off cured
 it as well, but in a grid of 12, which cannot replace that node, 1 and 6 then took up to 30 s in place of 7.4.
+
+## Three nodes cut off from all others, again and again
+
+The outside check then cut 3 of 24 nodes off from all other nodes, but not from the coordinators, for 36 s, and another
+3 straight afterwards. **Writes stalled for the whole cut**, which broke its limit of 30 s. Nothing was lost.
+
+In the simulator (24 nodes, 4 slots each, three such cuts in a row, seeds 0 to 15), the longest time for which a
+supernode kept a peer that was cut off:
+
+| | `--rebuild-after` 10 minutes: worst | Seeds at 36 s | 8 s: worst | Seeds at 36 s |
+|---|---|---|---|---|
+| Before | 36 s | 12 | 36 s | 3 |
+| A node that is found cut off is replaced whatever the margin | 36 s | 1 | 17.6 s | 0 |
+| And that finding is remembered, and waits for no backoff | 36 s | 1 | 17.6 s | 0 |
+| And after 4 s one leader's failed ping is enough | 8.8 s | 0 | 8.0 s | 0 |
+
+There were three causes, and we guessed only the first.
+
+- **The margin.** A slow owner stays while three slots are behind, and the stand-ins of the last cut were still behind.
+  But an owner that nobody can reach is no part of any margin. Its files stay where they are, as a dead one's do.
+- **The verdict lapsed.** Once such a node has lost most of its slots, few call it, and the two that are cut off with it
+  outvoted those. It then looked like a rift, and leader after leader stepped aside in vain, with a backoff of up to
+  16 s. So that part of the harm was of our own making, an hour before.
+- **Six nodes on probation are a general stall,** in which each complaint waits 10 s.
+
+A node that is only late answers pings, so a saturated grid is spared all this, and the 4 s are stretched there too.

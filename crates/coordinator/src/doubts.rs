@@ -30,8 +30,8 @@ const WITNESSES: usize = 3;
 const ACCUSERS: usize = 2;
 /// Long enough for a lone client to move to another gateway, and be kept waiting there too.
 const ACCUSATION_STANDS: Duration = Duration::from_secs(4);
-/// A rift shows only while calls cross it, and once no leader is beside it few do.
-const RIFT_IS_REMEMBERED: Duration = Duration::from_secs(30);
+/// A cut shows only while calls cross it, and once it has been routed around few do.
+const REMEMBERED_FOR: Duration = Duration::from_secs(30);
 const PINGED_WITHIN: Duration = Duration::from_millis(600);
 const MAX_ASKED_ABOUT: usize = 64;
 
@@ -39,7 +39,8 @@ const MAX_ASKED_ABOUT: usize = 64;
 pub struct Doubts {
     overdue: BTreeMap<NodeId, Doubt>,
     accused: BTreeMap<NodeId, Accusation>,
-    /// With when that was last seen.
+    /// Both with when that was last seen.
+    lately_cut_off: BTreeMap<NodeId, Instant>,
     beside_rifts: BTreeMap<NodeId, Instant>,
 }
 
@@ -109,7 +110,9 @@ impl Doubts {
             accusation.accusers.retain(|_, at| at.elapsed() < ACCUSATION_STANDS);
             !accusation.accusers.is_empty()
         });
-        self.beside_rifts.retain(|_, seen| seen.elapsed() < RIFT_IS_REMEMBERED);
+        self.lately_cut_off.retain(|_, seen| seen.elapsed() < REMEMBERED_FOR);
+        self.lately_cut_off.extend(self.cut_off(slack).into_iter().map(|node| (node, Instant::now())));
+        self.beside_rifts.retain(|_, seen| seen.elapsed() < REMEMBERED_FOR);
         // With two large sides it is more likely an overload.
         let rifts = self.rifts(slack);
         if has_a_small_side(rifts.clone()) {
@@ -119,10 +122,17 @@ impl Doubts {
 
     /// Once all have had the time to speak.
     pub fn cut_off(&self, slack: u8) -> BTreeSet<NodeId> {
-        let stands = |Accusation { since, accusers, defenders }: &Accusation| {
-            since.elapsed() >= OVERDUE * slack.into() && accusers.len() >= ACCUSERS.max(defenders.len() + 1)
+        let stands = |node: &NodeId, Accusation { since, accusers, defenders }: &Accusation| {
+            let is_outvoted = accusers.len() >= ACCUSERS.max(defenders.len() + 1);
+            // Once it has lost its slots few call it, and those that are cut off with it would outvote them.
+            let has_relapsed = self.lately_cut_off.contains_key(node) && defenders.len() < SLOTS - QUORUM;
+            since.elapsed() >= OVERDUE * slack.into() && (is_outvoted || has_relapsed)
         };
-        self.accused.iter().take(MAX_ASKED_ABOUT).filter(|(_, it)| stands(it)).map(|(node, _)| *node).collect()
+        self.accused.iter().take(MAX_ASKED_ABOUT).filter(|(node, it)| stands(node, it)).map(|(node, _)| *node).collect()
+    }
+
+    pub fn accused(&self) -> BTreeSet<NodeId> {
+        self.accused.keys().copied().collect()
     }
 
     /// The nodes that have lately been on either side of a rift.

@@ -111,6 +111,7 @@ impl Watch {
         let mut outlook = Outlook::new(map, &self.reports);
         outlook.on_probation = self.probation.disks();
         outlook.cut_off = self.doubts.cut_off(self.slack.factor());
+        outlook.accused = self.doubts.accused();
         outlook.beside_rifts = self.doubts.beside_rifts();
         outlook
     }

@@ -284,3 +284,24 @@ fn a_root_waits_for_the_clocks_of_a_saturated_grid() {
     grid.wait(Duration::from_secs(30));
     grid.finish(grid.begin_timed_back_up("monday"));
 }
+
+#[test]
+fn nodes_that_no_other_reaches_are_replaced_though_three_slots_are_behind() {
+    let mut shape = Shape { nodes: 24, ..Shape::default() };
+    shape.settings.slots_per_node = 4;
+    let grid = SimGrid::new(0, shape);
+    let nodes = grid.nodes();
+    // The stand-ins for each island are still there when the next is cut off.
+    for island in nodes.chunks(3).take(3) {
+        let mainland: Vec<_> = nodes.iter().filter(|node| !island.contains(node)).cloned().collect();
+        grid.cut(island, &mainland);
+        let is_routed_around = || {
+            let map = grid.map();
+            !map.slots().any(|slot| island.contains(&map.nodes[&slot.owner.node].card.name))
+        };
+        assert!(under_load(&grid, &island[0], 100, is_routed_around) < 100);
+        grid.wait(Duration::from_secs(30));
+        grid.calm();
+        grid.wait(Duration::from_secs(1));
+    }
+}

@@ -24,6 +24,8 @@ const MAX_DOUBLINGS: u32 = 6;
 const PROVEN_AFTER: Duration = Duration::from_secs(3);
 /// A leader that has not taken up its term, or has peers that it cannot reach or replace, is changed after this.
 const LEADER_PATIENCE: Duration = Duration::from_secs(3);
+/// Once a supernode has been blocked for so long, one node's word that it cannot reach a laggard is enough.
+const BLOCKED_PATIENCE: Duration = Duration::from_secs(4);
 
 pub struct Case {
     pub term: Term,
@@ -37,6 +39,8 @@ pub struct Case {
     failed_attempts: u32,
     gathering_until: Option<Instant>,
     troubled_since: Option<Instant>,
+    /// Since when the supernode has taken no writes, in this term or those before.
+    blocked_since: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,6 +89,7 @@ impl Case {
             failed_attempts: 0,
             gathering_until: None,
             troubled_since: None,
+            blocked_since: None,
         }
     }
 
@@ -102,6 +107,7 @@ impl Case {
         }
         let Scene { map, outlook, layout, stall, .. } = scene;
         let (mut cause, broken) = self.complaints(scene, supernode);
+        self.add_the_unreached(scene, supernode, &mut cause);
         let cannot_close = supernode.predecessor.as_ref().is_some_and(|before| !outlook.all_serve(&before.slots));
         let broken = broken || cannot_close;
         let next = steering::successor(map, outlook, layout, supernode, &cause);
@@ -136,7 +142,8 @@ impl Case {
     /// Catches up with the map.
     fn follow(&mut self, supernode: &Supernode) {
         if self.term != supernode.term {
-            *self = Self::new(supernode.term, self.streak + u32::from(self.complaint));
+            let streak = self.streak + u32::from(self.complaint);
+            *self = Self { blocked_since: self.blocked_since, ..Self::new(supernode.term, streak) };
         }
         // The rescue is recorded, or a rebuilt map has brought back a predecessor, which must end first.
         if let (Stage::Rescued(..), None) | (Stage::Ended(_), Some(_)) = (self.stage, &supernode.predecessor) {
@@ -164,6 +171,27 @@ impl Case {
             Stage::Ending | Stage::Ended(_) | Stage::HandOver | Stage::Rescued(..) => false,
         };
         idle && !awaited && ending.is_possible_with(up().filter(|slot| watch.is_prompt(slot.owner.node)).count())
+    }
+
+    /// Owners that answer no ping are not merely slow. To do without them is progress, even in a general stall, and
+    /// however many terms have gone before.
+    fn add_the_unreached(&mut self, Scene { outlook, watch, .. }: &Scene, supernode: &Supernode, cause: &mut Cause) {
+        let laggards = outlook.chain(supernode).map_or(&[][..], |chain| &chain.laggards);
+        let is_blocked = !outlook.is_open(supernode) || !laggards.is_empty();
+        self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or_else(Instant::now));
+        if self.stage != Stage::Running || self.is_gathering() {
+            return;
+        }
+        let patience = BLOCKED_PATIENCE * watch.slack.factor().into();
+        let is_overdue = self.blocked_since.is_some_and(|since| since.elapsed() >= patience);
+        let are_few = outlook.cut_off.len() <= SLOTS - QUORUM;
+        for (index, slot) in (0..).zip(&supernode.slots).filter(|(_, slot)| outlook.serves(slot)) {
+            let is_missed = laggards.contains(&index) && outlook.accused.contains(&slot.owner.node);
+            if (are_few && outlook.cut_off.contains(&slot.owner.node)) || (is_overdue && is_missed) {
+                cause.unreached.push(index);
+                cause.slow.extend(Some(index).filter(|index| !cause.slow.contains(index)));
+            }
+        }
     }
 
     /// What the leader has against its term, as far as it is time to listen, and whether the term is broken.
@@ -208,10 +236,13 @@ impl Case {
             let slow = (0..).zip(&supernode.slots).filter(|(_, slot)| stall.stragglers.contains(&slot.owner));
             // If its terms keep breaking, the fault may be the leader's.
             let depose = broken && self.streak >= 2;
-            return (Cause { slow: slow.map(|(index, _)| index).collect(), depose, wish: None }, broken);
+            return (Cause { slow: slow.map(|(index, _)| index).collect(), depose, ..Cause::default() }, broken);
         };
         let slow = if isolated { vec![supernode.leader] } else { slow };
-        (Cause { slow, depose: isolated || since.elapsed() > stall.patience + LEADER_PATIENCE, wish: None }, broken)
+        (
+            Cause { slow, depose: isolated || since.elapsed() > stall.patience + LEADER_PATIENCE, ..Cause::default() },
+            broken,
+        )
     }
 }
 

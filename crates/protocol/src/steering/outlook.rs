@@ -18,6 +18,8 @@ pub struct Outlook {
     pub on_probation: BTreeSet<Holder>,
     /// Nodes that answer the coordinator, and not the other nodes.
     pub cut_off: BTreeSet<NodeId>,
+    /// Those that some node has lately pinged in vain. That may be either's fault.
+    pub accused: BTreeSet<NodeId>,
     /// Nodes that some others cannot reach, though most can. They make good peers, and bad leaders.
     pub beside_rifts: BTreeSet<NodeId>,
 }

@@ -19,6 +19,8 @@ const ROOMY: f64 = 0.75;
 pub struct Cause {
     /// Slots whose owners are up, but keep the leader waiting.
     pub slow: Vec<u8>,
+    /// Those of them that cannot be reached at all.
+    pub unreached: Vec<u8>,
     /// The leader itself may be at fault.
     pub depose: bool,
     /// Granted only if nothing has gone wrong in the meantime.
@@ -223,7 +225,9 @@ impl Draft<'_> {
             return;
         }
         let behind = self.next.slots.iter().filter(|slot| self.outlook.is_behind(slot)).count();
-        if behind >= SLOTS - QUORUM && !self.outlook.is_behind(slot) {
+        // One that cannot be reached adds nothing to the margin, and would stop all writes for as long as that lasts.
+        let is_unreached = slow && self.cause.unreached.contains(&(index as u8));
+        if behind >= SLOTS - QUORUM && !self.outlook.is_behind(slot) && !is_unreached {
             return;
         }
         let bytes = self.outlook.slot_bytes(self.next.prefix);
