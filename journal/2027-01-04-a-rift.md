@@ -69,4 +69,6 @@ There were three causes, and we guessed only the first.
   16 s. So that part of the harm was of our own making, an hour before.
 - **Six nodes on probation are a general stall,** in which each complaint waits 10 s.
 
-A node that is only late answers pings, so a saturated grid is spared all this, and the 4 s are stretched there too.
+A node that is only late mostly answers pings, and the 4 s are stretched in a saturated grid. That does not spare one
+wholly: a review saw a fourth slot fall behind in a simulated grid with messages delayed by up to 3 s, and in one-way cuts.
+The former keeps its files, and nothing was lost.

@@ -15,7 +15,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::harness::{Grid, MIB, PATIENCE, data, recipe};
+use crate::harness::{Grid, MIB, data, recipe};
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 
@@ -214,5 +214,6 @@ fn without_certificate(member: Arc<rustls::ClientConfig>, client: &ClientConfig)
 async fn answers_http(port: &str) -> bool {
     let (mut socket, mut reply) = (TcpStream::connect(port).await.unwrap(), [0; 5]);
     socket.write_all(b"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
-    matches!(timeout(PATIENCE, socket.read_exact(&mut reply)).await, Ok(Ok(_))) && reply == *b"HTTP/"
+    // Less than a silent stranger is given, or a port that strangers had blocked would pass by outwaiting them.
+    matches!(timeout(Duration::from_secs(5), socket.read_exact(&mut reply)).await, Ok(Ok(_))) && reply == *b"HTTP/"
 }
