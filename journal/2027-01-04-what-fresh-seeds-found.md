@@ -37,6 +37,11 @@ The rebuild waits 5 s for a dead node, and only then fetches the newest map. In 
 what it had read from the registry, so it said "try again" for ever. It now compares the registry with the versions that
 the nodes first reported.
 
+That was half of it. Seed 1060952, the one failure in the 10,000 of the final check at 1cce8cf, had a rebuild that *was*
+needed, since a rival that lost had left a reservation on the nodes. It too was overtaken each time by a registry in use.
+In that case the rebuild now reads the registry and asks the nodes once more, without those that it has just found
+silent, which takes milliseconds. They count among the three that may be missed, as before.
+
 ## The lesson
 
 Each of these takes thousands of seeds, and CI runs 700. Before a release, run tens of thousands that are new.

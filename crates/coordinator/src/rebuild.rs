@@ -63,8 +63,13 @@ pub async fn rebuild(
 ) -> Result<Arc<Map>, RebuildError> {
     let store = Store::new(registry);
     // First, so that the swap fails if a coordinator has been at work while the nodes were being asked.
-    let present = store.read(None).await?;
-    let poll = Poll::take(&*platform.network, nodes, force).await?;
+    let mut present = store.read(None).await?;
+    let mut poll = Poll::take(&*platform.network, nodes, BTreeSet::new(), force).await?;
+    // Only a rebuild ends the nodes' wait for one, and a registry in use will have changed while the silent had their time.
+    if present.as_ref().is_some_and(|it| it.map.generation() < poll.highest_generation()) && !poll.silent.is_empty() {
+        present = store.read(present.as_ref()).await?;
+        poll = poll.again_without_the_silent().await?;
+    }
     poll.check_enough(poll.heard.keys())?;
 
     let revision = match present {
@@ -94,6 +99,7 @@ struct Poll<'a> {
     reported: u64,
     /// The members of that map that have answered, by name.
     heard: BTreeMap<String, Heard>,
+    silent: BTreeSet<Endpoint>,
 }
 
 struct Heard {
@@ -102,15 +108,23 @@ struct Heard {
 }
 
 impl<'a> Poll<'a> {
-    /// Asks `nodes`, then those that the newest map names, and so on until it names no other.
-    async fn take(network: &'a dyn Network, nodes: Vec<Endpoint>, force: bool) -> Result<Self, RebuildError> {
-        let (mut to_ask, mut asked) = (BTreeSet::from_iter(nodes), BTreeSet::new());
+    /// Asks `nodes`, then those that the newest map names, and so on until it names no other. The `silent` are skipped.
+    async fn take(
+        network: &'a dyn Network,
+        nodes: Vec<Endpoint>,
+        mut silent: BTreeSet<Endpoint>,
+        force: bool,
+    ) -> Result<Self, RebuildError> {
+        let (mut to_ask, mut asked) = (BTreeSet::from_iter(nodes), silent.clone());
         let (mut newest, mut reported, mut heard) = (None::<Arc<Map>>, 0, BTreeMap::new());
         while !to_ask.is_empty() {
             let probe = Probe::default();
             let reports = join_all(to_ask.iter().map(|endpoint| ask(network, endpoint, &probe, PATIENCE))).await;
             for (endpoint, report) in to_ask.iter().zip(reports) {
-                let Ok(report) = report else { continue };
+                let Ok(report) = report else {
+                    silent.insert(endpoint.clone());
+                    continue;
+                };
                 let Some((grid, version)) = report.map else { continue };
                 if newest.as_ref().is_some_and(|newest| newest.grid != grid) {
                     return Err(RebuildError::MixedGrids);
@@ -131,7 +145,12 @@ impl<'a> Poll<'a> {
         let newest = newest.ok_or(RebuildError::NoMap)?;
         let mut heard: BTreeMap<_, _> = members(&newest).filter_map(|name| heard.remove_entry(name)).collect();
         heard.retain(|_, node| node.reserved_generation <= newest.generation() + MAX_ATTEMPTS);
-        Ok(Self { network, force, newest, reported, heard })
+        Ok(Self { network, force, newest, reported, heard, silent })
+    }
+
+    async fn again_without_the_silent(self) -> Result<Self, RebuildError> {
+        let nodes = self.heard.into_values().map(|node| node.endpoint).collect();
+        Self::take(self.network, nodes, self.silent, self.force).await
     }
 
     /// Whether the grid can go on from the registry's map.

@@ -219,16 +219,7 @@ impl Case {
             return (Cause::default(), false);
         }
         let broken = condition == Some(Condition::Broken);
-        // A leader that stands apart from a rift reaches both its sides, so no peer need be replaced.
-        let is_beside_rift = |slot: &Slot| outlook.beside_rifts.contains(&slot.owner.node);
-        // All who have missed one node that was cut off are beside a rift, so it must be what troubles this leader.
-        let is_parted = isolated || slow.iter().any(|index| is_beside_rift(&supernode.slots[usize::from(*index)]));
-        if troubled
-            && is_parted
-            && is_beside_rift(supernode.leading_slot())
-            && !supernode.slots.iter().any(is_cut_off)
-            && supernode.slots.iter().any(|slot| outlook.serves(slot) && !is_beside_rift(slot))
-        {
+        if troubled && should_make_way(outlook, supernode, &slow, isolated) {
             return (Cause { depose: true, ..Cause::default() }, broken);
         }
         let Some(since) = self.troubled_since.filter(|since| since.elapsed() >= stall.patience) else {
@@ -239,11 +230,21 @@ impl Case {
             return (Cause { slow: slow.map(|(index, _)| index).collect(), depose, ..Cause::default() }, broken);
         };
         let slow = if isolated { vec![supernode.leader] } else { slow };
-        (
-            Cause { slow, depose: isolated || since.elapsed() > stall.patience + LEADER_PATIENCE, ..Cause::default() },
-            broken,
-        )
+        let depose = isolated || since.elapsed() > stall.patience + LEADER_PATIENCE;
+        (Cause { slow, depose, ..Cause::default() }, broken)
     }
+}
+
+/// Whether a rift is what troubles the leader, and some peer stands apart from it. That one would reach both sides, so
+/// no owner need be replaced.
+fn should_make_way(outlook: &Outlook, supernode: &Supernode, slow: &[u8], isolated: bool) -> bool {
+    let is_beside_rift = |slot: &Slot| outlook.beside_rifts.contains(&slot.owner.node);
+    // All who have missed one node that was cut off are beside a rift, so that alone is not enough.
+    let is_parted = isolated || slow.iter().any(|index| is_beside_rift(&supernode.slots[usize::from(*index)]));
+    is_parted
+        && is_beside_rift(supernode.leading_slot())
+        && !supernode.slots.iter().any(|slot| outlook.cut_off.contains(&slot.owner.node))
+        && supernode.slots.iter().any(|slot| outlook.serves(slot) && !is_beside_rift(slot))
 }
 
 fn backoff(unit: Duration, times: u32) -> Duration {

@@ -181,6 +181,19 @@ fn r8_a_registry_that_changes_while_the_silent_are_waited_for_is_found_to_need_n
 }
 
 #[test]
+fn r8_a_rebuild_that_nodes_wait_for_gets_through_on_a_busy_grid_with_a_silent_node() {
+    let grid = grid();
+    grid.nodes().iter().for_each(|node| _ = grid.ask(node, &Reserve(1)).unwrap());
+    grid.strike(&grid.peers()[5..6], Blow::PowerOff);
+    grid.wait(Duration::from_secs(10));
+    let rebuild = grid.begin_rebuild();
+    grid.wait(Duration::from_secs(1));
+    grid.order(Order::SetBudget { bytes_per_second: 12_345 });
+    let rebuilt = grid.finish(rebuild).unwrap();
+    assert_eq!((rebuilt.generation(), rebuilt.settings.budget_bytes_per_second), (2, 12_345));
+}
+
+#[test]
 fn r8_two_rebuilds_at_once_do_not_share_a_generation() {
     let grid = grid();
     grid.strike(&grid.coordinators(), Blow::Kill);
