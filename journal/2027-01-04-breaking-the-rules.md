@@ -154,3 +154,8 @@ Somebody who had written none of these edits checked that each is as strict as w
 At 0762ccd two mutants of R7 survived, which answer without nine confirming. The rule was intact. But a node that has no
 coordinator now gossips at once, so the deposed leader in both stories heard of its successor before it was asked. The
 stories now hold the gossip back too, and assert that the leader's map is old. Both mutants are caught again.
+
+## After the last pass
+
+Most files had moved, so many patches were made again. All 128 were caught at 1cce8cf, and the six in the two files that
+changed afterwards were caught again at 056b79e.
