@@ -92,3 +92,4 @@ added it. [docs/](../docs) tells of the code as it is.
 - [Reading the leader, the peer and the state as a newcomer](2027-01-04-reading-it-as-a-newcomer.md)
 - [What the simulator cannot see, read line by line](2027-01-04-reading-the-machine-layer.md)
 - [One vocabulary, and documents that are checked](2027-01-04-one-vocabulary.md)
+- [What the last fixes cost](2027-01-04-what-the-last-fixes-cost.md)
