@@ -86,6 +86,7 @@ added it. [docs/](../docs) tells of the code as it is.
 - [Fuzzing all that is read from a port or a disk](2027-01-04-fuzzing.md)
 - [The fault test](2027-01-04-the-fault-test.md)
 - [The hour, judged](2027-01-04-the-judged-hour.md)
+- [The last check, with S3, locks and tokens](2027-01-04-the-last-check.md)
 
 ## Reading it all again
 
