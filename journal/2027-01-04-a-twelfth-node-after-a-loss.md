@@ -29,3 +29,7 @@ status said that nothing was lost.
 The argument holds only while at most three holders are gone. A term that begins with more than three given up now
 records such blocks as lost. That may count a block that nobody was ever told of, until it is collected. That left a
 gap, which [the seeds then found](2027-01-04-what-fresh-seeds-found.md).
+
+Closing that gap blinded this rule's story: the survey now counts an undecided block as lost too, so the story passed
+with the rule removed. Only its mutation showed it. Without the rule the block is never decided and all 4 formers stay
+in the map; with it none does. The story now checks that as well.

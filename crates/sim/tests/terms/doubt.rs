@@ -172,4 +172,6 @@ fn r10_a_block_of_a_terms_last_batch_counts_as_lost_once_four_holders_are_given_
     assert_eq!(write(&grid, &peers[11], &parent), Ok(()));
     assert!(!is_offered(&grid, &peers[11], parent.address));
     assert_eq!(grid.status().lost_blocks, 1);
+    // An undecided block is counted too, but R6 would keep the four in the map for as long as it stayed so.
+    assert!(grid.supernode().slots.iter().all(|slot| slot.formers.is_empty()), "the loss was never recorded");
 }
