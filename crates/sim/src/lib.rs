@@ -22,7 +22,6 @@ pub mod world;
 pub use grid::Shape;
 pub use large::{Stage, run_large};
 pub use nemesis::growth_steps;
-pub use plan::{GROWTH_SEEDS, STRAIN_SEEDS};
 pub use run::{Outcome, run_seed, run_seeds};
 pub use story::{Past, SimGrid};
 pub use world::{Ailment, Blow, Leg, Marks};

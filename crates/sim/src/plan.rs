@@ -9,13 +9,25 @@ use gridvault_protocol::map::Settings;
 
 use crate::{grid::Shape, nemesis::Fault, workload::Chore, world::Dice};
 
-/// The seeds from this one on are about growth, which the others meet only by chance.
-pub const GROWTH_SEEDS: u64 = 1_000_000;
-/// And from this one on, about regrouping, slabs and general stalls.
-pub const STRAIN_SEEDS: u64 = 2_000_000;
+/// A change to the ordinary plan that steers a run towards something that it would otherwise meet only by chance.
+///
+/// Each theme is drawn on its own, so any range of seeds has every theme, alone and together with the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Theme {
+    /// Regrouping, torn slabs and general stalls.
+    Strain,
+    /// One split after another, with crashes at each step of a split, move, rewrite or release.
+    Growth,
+}
+
+impl Theme {
+    /// Each theme with its share of the seeds. Where two set the same thing, the later one decides.
+    const ALL: [(Self, f64); 2] = [(Self::Strain, 0.17), (Self::Growth, 0.17)];
+}
 
 #[derive(Debug)]
 pub struct Plan {
+    pub themes: Vec<Theme>,
     pub shape: Shape,
     pub users: usize,
     pub keys: usize,
@@ -35,29 +47,48 @@ impl Plan {
     pub fn of(seed: u64) -> Self {
         let dice = Dice::new(!seed);
         let mut plan = Self::draw(&dice);
-        if seed >= STRAIN_SEEDS {
-            plan.shape.settings.container_bytes = dice.scale(2 << 10..=6 << 10);
-            // One supernode has more to regroup, and only several can blame more than three nodes at once.
-            plan.shape.settings.slots_per_node = if dice.chance(0.6) { 0 } else { 3 };
-            plan.shape.settings.split_at_bytes = Settings::default().split_at_bytes;
-            plan.faults.truncate(4);
-            plan.faults.extend([[Fault::TornSlab, Fault::GeneralStall]; 3].concat());
-            plan.faults.push(Fault::AmbushGrowth);
-            plan.fault_gap_ms = dice.scale(2_000..=8_000);
-            plan.chores.extend([Chore::BackUp; 6]);
-            (plan.users, plan.keys) = (dice.within(3..=4), 8);
-        } else if seed >= GROWTH_SEEDS {
-            plan.shape.settings.split_at_bytes = dice.scale(3 << 10..=10 << 10);
-            plan.shape.settings.epoch_every = dice.millis(500..=4_000);
-            plan.shape.settings.slots_per_node = 0;
-            plan.flood_bytes = Some(plan.shape.settings.split_at_bytes as usize * dice.within(2..=5));
+        // These two bring many faults of their own, and keep only a few of the ordinary ones.
+        if plan.has(Theme::Growth) {
             plan.faults.truncate(3);
-            plan.faults.extend([Fault::AmbushGrowth; 5]);
-            plan.faults.extend([Fault::HeldFills, Fault::HeldFills, Fault::AddNodes, Fault::Drain]);
-            plan.fault_gap_ms = dice.scale(1_000..=6_000);
-            plan.chores.extend([Chore::BackUp, Chore::Replace]);
+        } else if plan.has(Theme::Strain) {
+            plan.faults.truncate(4);
+        }
+        for theme in plan.themes.clone() {
+            match theme {
+                Theme::Strain => plan.add_strain(&dice),
+                Theme::Growth => plan.add_growth(&dice),
+            }
         }
         plan
+    }
+
+    pub fn has(&self, theme: Theme) -> bool {
+        self.themes.contains(&theme)
+    }
+
+    fn add_strain(&mut self, dice: &Dice) {
+        let settings = &mut self.shape.settings;
+        settings.container_bytes = dice.scale(2 << 10..=6 << 10);
+        // One supernode has more to regroup, and only several can blame more than three nodes at once.
+        settings.slots_per_node = if dice.chance(0.6) { 0 } else { 3 };
+        settings.split_at_bytes = Settings::default().split_at_bytes;
+        self.faults.extend([[Fault::TornSlab, Fault::GeneralStall]; 3].concat());
+        self.faults.push(Fault::AmbushGrowth);
+        self.fault_gap_ms = dice.scale(2_000..=8_000);
+        self.chores.extend([Chore::BackUp; 6]);
+        (self.users, self.keys) = (dice.within(3..=4), 8);
+    }
+
+    fn add_growth(&mut self, dice: &Dice) {
+        let settings = &mut self.shape.settings;
+        settings.split_at_bytes = dice.scale(3 << 10..=10 << 10);
+        settings.epoch_every = dice.millis(500..=4_000);
+        settings.slots_per_node = 0;
+        self.flood_bytes = Some(settings.split_at_bytes as usize * dice.within(2..=5));
+        self.faults.extend([Fault::AmbushGrowth; 5]);
+        self.faults.extend([Fault::HeldFills, Fault::HeldFills, Fault::AddNodes, Fault::Drain]);
+        self.fault_gap_ms = dice.scale(1_000..=6_000);
+        self.chores.extend([Chore::BackUp, Chore::Replace]);
     }
 
     fn draw(dice: &Dice) -> Self {
@@ -85,6 +116,7 @@ impl Plan {
         let mut chores = swarm(dice, &Chore::ALL);
         chores.extend([Chore::BackUp, Chore::Restore]);
         Self {
+            themes: Theme::ALL.into_iter().filter_map(|(theme, share)| dice.chance(share).then_some(theme)).collect(),
             shape,
             users: dice.within(1..=4),
             keys: dice.scale(1..=8) as usize,
@@ -101,4 +133,23 @@ impl Plan {
 fn swarm<T: Copy>(dice: &Dice, all: &[T]) -> Vec<T> {
     let chosen = dice.several(dice.within(1..=all.len()), all.iter().copied());
     chosen.into_iter().flat_map(|item| vec![item; dice.scale(1..=3) as usize]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_range_of_seeds_has_every_theme_alone_and_with_each_other() {
+        for start in [0, 1_000_000, 2_000_000, u64::MAX - 2_000] {
+            let plans: Vec<_> = (start..start + 2_000).map(Plan::of).collect();
+            assert!(plans.iter().any(|plan| plan.themes.is_empty()));
+            for (one, _) in Theme::ALL {
+                assert!(plans.iter().any(|plan| plan.themes == [one]), "{one:?} from {start}");
+                for (other, _) in Theme::ALL {
+                    assert!(plans.iter().any(|plan| plan.has(one) && plan.has(other)), "{one:?}, {other:?}");
+                }
+            }
+        }
+    }
 }

@@ -68,6 +68,7 @@ pub fn run_seeds(seeds: Range<u64>, threads: usize, report: impl FnMut(Outcome))
 
 async fn weather(grid: &Arc<Grid>, plan: &Plan) -> Check {
     tracing::info!("{plan:?}");
+    plan.themes.iter().for_each(|theme| grid.world.mark(&format!("theme: {theme:?}")));
     User::new(grid, "checker", PATIENCE).wait_until("formed", |status| status.writable).await?;
     storm(grid, plan).await?;
     if plan.disaster {
