@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Gateway, Key, RESERVED_KEYS, Result};
 
+/// The name of [`Domain::SHARED`], which holds every token that was not given another domain.
+pub const DEFAULT_DOMAIN: &str = "default";
+
 /// Each may do all that those before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -94,6 +97,18 @@ impl Grant {
     /// The domain whose blocks and roots it can see.
     pub fn readable(&self) -> Domain {
         if self.role == Role::Admin { Domain::ANY } else { self.domain }
+    }
+
+    /// The grant of a caller who asks to act in one domain. An administrator becomes a writer of that domain, and sees
+    /// no other. Any other token can name only its own.
+    pub fn within(self, domain: Domain) -> Result<Self> {
+        if domain == Domain::ANY {
+            return Err(Error::Invalid(format!("no domain has the number {}", domain.0)));
+        }
+        if domain != self.domain {
+            self.require(Role::Admin, "act in another domain")?;
+        }
+        Ok(Self { role: self.role.min(Role::Write), domain, ..self })
     }
 
     /// `act` completes "may not ...".

@@ -1,5 +1,7 @@
+use std::collections::BTreeMap;
+
 use async_trait::async_trait;
-use gridvault_block::Epoch;
+use gridvault_block::{Domain, Epoch};
 use serde::{Deserialize, Serialize};
 
 use crate::{Deed, DeedId, Issued, NewToken, Planned, Result, Serial, Status, Token};
@@ -58,6 +60,8 @@ pub enum Order {
     ReadLog {
         after: DeedId,
     },
+    /// The name and number of each domain that the caller can see. The one order that any reader may give.
+    ListDomains,
 }
 
 /// Says, from a later status, whether an order has been carried out.
@@ -72,6 +76,7 @@ pub enum Ticket {
     Token(Token),
     Tokens(Vec<Issued>),
     Deeds(Vec<Deed>),
+    Domains(BTreeMap<String, Domain>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +92,7 @@ impl Ticket {
     pub fn is_done(&self, status: &Status) -> bool {
         match self {
             Self::Done | Self::Previewed(_) | Self::Token(_) | Self::Tokens(_) | Self::Deeds(_) => true,
+            Self::Domains(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,
             Self::Drained { node } => status.nodes.iter().all(|other| other.name != *node || other.drained),

@@ -51,6 +51,8 @@ pub trait BlockApi: Send + Sync + 'static {
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>>;
 
     /// That version of the key, or else its newest, unless retired.
+    ///
+    /// If the caller sees the key in several domains, it has no one newest version, and asking for that is `Invalid`.
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root>;
 
     /// Roots in the order of their keys, then of their versions.

@@ -76,4 +76,15 @@ impl Act {
             Self::Ordered(_) => None,
         }
     }
+
+    /// The domain of the versions concerned.
+    pub fn domain(&self) -> Option<Domain> {
+        match self {
+            Self::Retired { domain, .. }
+            | Self::Thwarted { domain, .. }
+            | Self::Locked { domain, .. }
+            | Self::Held { domain, .. } => Some(*domain),
+            Self::Ordered(_) => None,
+        }
+    }
 }

@@ -12,7 +12,7 @@ mod root;
 mod status;
 mod token;
 
-pub use access::{Gate, Grant, OpenGate, Role, Serial};
+pub use access::{DEFAULT_DOMAIN, Gate, Grant, OpenGate, Role, Serial};
 pub use admin::{AdminApi, Order, Preview, Ticket};
 pub use blocks::{
     Answer, BlockApi, MAX_ADDRESSES, MAX_READ_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, StoredBlock, TRANSFER_PATIENCE,

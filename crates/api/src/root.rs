@@ -235,7 +235,7 @@ impl Retire {
 pub struct ListRequest {
     /// Only keys that begin with this.
     pub prefix: String,
-    /// Every live version of each key, not just its newest.
+    /// Every live version of each key, not just its newest in each domain.
     pub all_versions: bool,
     /// The last root of the page before.
     pub after: Option<(Key, Version)>,

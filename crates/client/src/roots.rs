@@ -1,5 +1,7 @@
 //! Looking up, listing, writing and retiring roots.
 
+use std::{future::ready, pin::pin};
+
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
     self as api, Amendment, Condition, Key, ListRequest, Listing, Lock, RequestId, Retention, Retire, Root,
@@ -50,6 +52,11 @@ impl Client {
     /// That version of the key, or else its newest.
     pub async fn look_up(&self, key: &Key, version: Option<Version>) -> Result<Root> {
         look_up(&Session::new(self), key, version).await
+    }
+
+    /// The version on top of which a put of this client would go: the newest in its own domain.
+    pub async fn newest_own(&self, key: &Key) -> Result<Option<Root>> {
+        newest_own(&Session::new(self), key).await
     }
 
     /// The newest version, or all, of each key that begins with `prefix`, in the order of keys and then of versions.
@@ -117,7 +124,22 @@ impl Client {
     }
 }
 
-pub(crate) async fn look_up(session: &Session, key: &Key, version: Option<Version>) -> Result<Root> {
+/// An administrator's lookup also finds other domains' versions, which a put must neither build on nor replace.
+pub(crate) async fn newest_own(session: &Session, key: &Key) -> Result<Option<Root>> {
+    let own = session.domain().await?;
+    match look_up(session, key, None).await {
+        Ok(newest) => Ok(Some(newest).filter(|newest| newest.domain == own)),
+        Err(error) if error.is_not_found() => Ok(None),
+        // Several domains have the key. A listing begins with the newest version of each.
+        Err(Error::Refused(api::Error::Invalid(_))) => {
+            let of_key = session.client.list(key.as_str(), false).try_take_while(|root| ready(Ok(root.key == *key)));
+            pin!(of_key.try_filter(|root| ready(root.domain == own))).try_next().await
+        }
+        Err(error) => Err(error),
+    }
+}
+
+async fn look_up(session: &Session, key: &Key, version: Option<Version>) -> Result<Root> {
     session.call(|gateway| async move { gateway.look_up(key.clone(), version).await }).await
 }
 

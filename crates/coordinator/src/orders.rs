@@ -109,6 +109,7 @@ fn obey(map: &mut Map, watch: &Watch, now_ms: u64, order: &Order) -> Result<Tick
         }
         // These never come this far.
         Order::Preview { .. } | Order::CreateToken(_) | Order::ListTokens | Order::ReadLog { .. } => Ticket::Done,
+        Order::ListDomains => Ticket::Done,
         Order::SetBudget { bytes_per_second } => {
             map.settings.budget_bytes_per_second = *bytes_per_second;
             Ticket::Done

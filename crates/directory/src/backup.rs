@@ -86,11 +86,10 @@ impl Backup<'_> {
 
     async fn previous(&self) -> Result<Option<(Root, Encoded)>> {
         let is_own = |root: &Root| self.options.token.is_none_or(|token| token == root.token);
-        match self.client.look_up(self.key, None).await {
-            Ok(root) if is_directory(&root) && is_own(&root) => {
+        match self.client.newest_own(self.key).await? {
+            Some(root) if is_directory(&root) && is_own(&root) => {
                 Encoded::fetch(self.client, &root).await.map(|old| Some((root, old)))
             }
-            Err(error) if !error.is_not_found() => Err(error.into()),
             _ => Ok(None),
         }
     }

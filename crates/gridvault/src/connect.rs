@@ -3,6 +3,7 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
+use gridvault_block::Domain;
 use gridvault_client::{Client, Options};
 use gridvault_grpc::{ClientConfig, Pass, Remote, Traffic};
 use gridvault_os::OsHost;
@@ -40,8 +41,27 @@ impl GridArgs {
 
     /// A client whose bytes on the wire are added to `traffic`.
     pub fn client_with(&self, config: &ClientConfig, traffic: Arc<Traffic>) -> anyhow::Result<Client> {
+        self.connect(config, |pass| pass, traffic)
+    }
+
+    /// The same for a client that acts in one domain alone.
+    pub fn client_within(
+        &self,
+        config: &ClientConfig,
+        domain: Domain,
+        traffic: Arc<Traffic>,
+    ) -> anyhow::Result<Client> {
+        self.connect(config, |pass| pass.within(domain), traffic)
+    }
+
+    fn connect(
+        &self,
+        config: &ClientConfig,
+        adjust: impl Fn(Pass) -> Pass,
+        traffic: Arc<Traffic>,
+    ) -> anyhow::Result<Client> {
         let options = Options { timeout: self.timeout, discover: config.discover, ..Options::default() };
-        let pass = config.pass().context("cannot use the client's configuration")?;
+        let pass = adjust(config.pass().context("cannot use the client's configuration")?);
         Ok(client(OsHost::current(), config.gateways.clone(), pass, options, traffic))
     }
 }

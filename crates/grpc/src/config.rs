@@ -3,6 +3,7 @@
 use std::{fs, io, path::Path};
 
 use gridvault_api::{Grant, Token};
+use gridvault_block::Domain;
 use gridvault_tls::Connector;
 use hyper::header::HeaderValue;
 use serde::{Deserialize, Serialize};
@@ -29,12 +30,18 @@ fn on() -> bool {
 pub struct Pass {
     pub(crate) tls: Connector,
     pub(crate) authorization: Option<HeaderValue>,
+    pub(crate) domain: Option<Domain>,
 }
 
 impl Pass {
     /// For one who makes its own tokens. Without TLS the token is left out.
     pub fn new(tls: Connector, token: &Token) -> Self {
-        Self { authorization: tls.0.as_ref().and_then(|_| bearer(token)), tls }
+        Self { authorization: tls.0.as_ref().and_then(|_| bearer(token)), tls, domain: None }
+    }
+
+    /// For calls that act in this domain alone. See [`Grant::within`].
+    pub fn within(self, domain: Domain) -> Self {
+        Self { domain: Some(domain), ..self }
     }
 }
 
@@ -74,6 +81,6 @@ impl ClientConfig {
             Some(_) if tls.is_none() => return Err(io::Error::other("a token is never sent without an `authority`")),
             Some(token) => Some(bearer(token).ok_or_else(|| io::Error::other("the token is damaged"))?),
         };
-        Ok(Pass { tls: Connector(tls), authorization })
+        Ok(Pass { tls: Connector(tls), authorization, domain: None })
     }
 }

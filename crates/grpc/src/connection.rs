@@ -5,6 +5,7 @@ use std::{
 
 use futures::future::BoxFuture;
 use gridvault_api::{Error, Result};
+use gridvault_block::Domain;
 use hyper::{
     Request, Response, Uri,
     body::Incoming,
@@ -16,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::body::Body;
 
 use crate::{
-    FRAME_BYTES, Pass, Traffic,
+    DOMAIN_HEADER, FRAME_BYTES, Pass, Traffic,
     errors::{from_status, unreachable},
     proto::{PulseRequest, blocks_client::BlocksClient},
     socket::Socket,
@@ -31,6 +32,7 @@ const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 pub struct Connection {
     sender: SendRequest<Body>,
     authorization: Option<HeaderValue>,
+    domain: Option<Domain>,
     pulse: Option<Arc<AbortOnDropHandle<()>>>,
 }
 
@@ -50,7 +52,7 @@ impl Connection {
         tokio::spawn(driver);
 
         // The pulse is awaited before any other call is made, or it could be queued behind megabytes of writes.
-        let bare = Self { sender, authorization: pass.authorization.clone(), pulse: None };
+        let bare = Self { sender, authorization: pass.authorization.clone(), domain: pass.domain, pulse: None };
         let mut client = BlocksClient::with_origin(bare.clone(), origin);
         let mut beats = client
             .pulse(PulseRequest {})
@@ -81,6 +83,7 @@ impl tower::Service<Request<Body>> for Connection {
 
     fn call(&mut self, mut request: Request<Body>) -> Self::Future {
         request.headers_mut().extend(self.authorization.clone().map(|token| (AUTHORIZATION, token)));
+        request.headers_mut().extend(self.domain.map(|domain| (DOMAIN_HEADER, domain.0.into())));
         Box::pin(self.sender.send_request(request))
     }
 }

@@ -21,6 +21,9 @@ pub use remote::Remote;
 pub use server::serve;
 pub use socket::Traffic;
 
+/// The number of the one domain in which a call is to act.
+const DOMAIN_HEADER: hyper::header::HeaderName = hyper::header::HeaderName::from_static("gridvault-domain");
+
 /// The messages, clients and servers that are generated from `gridvault.proto`.
 pub mod proto {
     tonic::include_proto!("gridvault.v1");

@@ -6,11 +6,12 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use gridvault_api::{Gate, Serial};
+use gridvault_api::{Gate, Grant, Serial};
+use gridvault_block::Domain;
 use gridvault_tls::{Acceptor, Guest, Lobby};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use hyper::{
-    Request, Response,
+    HeaderMap, Request, Response,
     body::{Body as _, Frame, Incoming},
     header::{AUTHORIZATION, HeaderValue},
     server::conn::http2,
@@ -28,7 +29,7 @@ use tonic::{Status, body::Body};
 use tower::ServiceExt;
 
 use crate::{
-    FRAME_BYTES, MAX_REQUEST_BYTES,
+    DOMAIN_HEADER, FRAME_BYTES, MAX_REQUEST_BYTES,
     admission::{Admission, Allowance, Kind, MAX_CONNECTIONS, Share, declared_bytes},
     errors::to_status,
     proto::{blocks_server::BlocksServer, operator_server::OperatorServer},
@@ -115,6 +116,7 @@ struct Caller {
 /// Whoever has shown a good token.
 struct Bearer {
     authorization: Option<HeaderValue>,
+    domain: Option<Domain>,
     services: Arc<Services>,
     allowance: Arc<Allowance>,
 }
@@ -134,9 +136,12 @@ impl Caller {
         Err(io::Error::other("its token has been revoked"))
     }
 
-    fn bearer(&self, authorization: Option<&HeaderValue>) -> Result<Arc<Bearer>, Status> {
+    fn bearer(&self, headers: &HeaderMap) -> Result<Arc<Bearer>, Status> {
+        let (authorization, domain) = (headers.get(AUTHORIZATION), chosen_domain(headers)?);
         let mut latest = self.latest.lock();
-        if let Some(bearer) = latest.as_ref().filter(|bearer| bearer.authorization.as_ref() == authorization) {
+        if let Some(bearer) =
+            latest.as_ref().filter(|it| it.authorization.as_ref() == authorization && it.domain == domain)
+        {
             return Ok(bearer.clone());
         }
         // So that the time which that comparison takes cannot be tried again and again.
@@ -149,15 +154,18 @@ impl Caller {
             self.owner.get_or_init(|| owner);
             self.has_owner.notify_one();
         }
+        let grant = domain.into_iter().try_fold(grant, Grant::within).map_err(to_status)?;
         let services = Arc::new(Services(self.gate.gateway(grant)));
-        Ok(latest.insert(Arc::new(Bearer { authorization: authorization.cloned(), services, allowance })).clone())
+        Ok(latest
+            .insert(Arc::new(Bearer { authorization: authorization.cloned(), domain, services, allowance }))
+            .clone())
     }
 
     async fn answer(&self, request: Request<Incoming>) -> Result<Response<Body>, Status> {
         if !request.uri().path().starts_with("/gridvault.v1.") {
             return Err(Status::unimplemented("this gateway serves only version 1 of the API, gridvault.v1"));
         }
-        let bearer = self.bearer(request.headers().get(AUTHORIZATION))?;
+        let bearer = self.bearer(request.headers())?;
         let call = bearer.allowance.call()?;
         let kind = match request.uri().path() {
             // An overloaded gateway is not a dead one.
@@ -194,6 +202,12 @@ impl Caller {
         };
         Ok(reply.map(|body| Body::new(StreamBody::new(BodyStream::new(body).map(cover)))))
     }
+}
+
+fn chosen_domain(headers: &HeaderMap) -> Result<Option<Domain>, Status> {
+    let number = |value: &HeaderValue| value.to_str().ok()?.parse().ok().map(Domain);
+    let malformed = || Status::invalid_argument(format!("{DOMAIN_HEADER} takes the number of a domain"));
+    headers.get(DOMAIN_HEADER).map(|value| number(value).ok_or_else(malformed)).transpose()
 }
 
 impl Bearer {

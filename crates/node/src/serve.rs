@@ -9,7 +9,7 @@ use gridvault_platform::{Lane, Service};
 use gridvault_protocol::report::NodeReport;
 use gridvault_wire::{
     Fault, Incoming, Request,
-    access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadTokens},
+    access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadDomains, ReadTokens},
     control::{Adopt, AskAfter, Deltas, Fence, LastLook, Probe, Reserve, SavedMap},
     leader::{Announce, AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
@@ -83,6 +83,7 @@ impl Service for Node {
             List => |request| self.roster.get(request.leader)?.list(request).await,
             Issue => |request| self.roster.get(request.leader)?.issue(request).await,
             ReadTokens => |request| self.roster.get(request.leader)?.read_tokens(request).await,
+            ReadDomains => |request| self.roster.get(request.leader)?.read_domains(request).await,
             FileDeeds => |request| self.roster.get(request.leader)?.file_deeds(request).await,
             ReadDeeds => |request| self.roster.get(request.leader)?.read_deeds(request).await,
             Suspect => |request| self.roster.get(request.leader)?.suspect(request).await,

@@ -1,6 +1,9 @@
 //! Tokens, the log of deeds, and the clocks that locks go by.
 
+use std::collections::BTreeMap;
+
 use gridvault_api::{Deed, DeedId, Grant, Issued, NewToken, Serial};
+use gridvault_block::Domain;
 use gridvault_protocol::map::Leader;
 use serde::{Deserialize, Serialize};
 
@@ -13,9 +16,10 @@ requests! {
     103: ReadDeeds => Vec<Deed>, on Ask;
     104: KnowsRevoked => (), on Background;
     105: ReadClock => u64, on Append;
+    106: ReadDomains => BTreeMap<String, Domain>, on Ask;
 }
 
-/// To the leader of the supernode that keeps the tokens, as are the next two.
+/// To the leader of the supernode that keeps the tokens, as are the next three.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Issue {
     pub leader: Leader,
@@ -28,6 +32,13 @@ pub struct ReadTokens {
     pub leader: Leader,
     /// `None` for all of them.
     pub name: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDomains {
+    pub leader: Leader,
+    /// The domain whose name is wanted, or [`Domain::ANY`] for all.
+    pub readable: Domain,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

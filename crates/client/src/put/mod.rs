@@ -231,13 +231,7 @@ impl Put<'_> {
     }
 
     async fn older_versions(&self) -> Result<Option<Retire>> {
-        match roots::look_up(self.session, self.key, None).await {
-            // An administrator also finds those of other domains, whose owners would never see the replacement.
-            Ok(newest) if newest.domain != self.session.domain().await? => Ok(None),
-            Ok(newest) => Ok(Some(Retire::Through(newest.version))),
-            Err(error) if error.is_not_found() => Ok(None),
-            Err(error) => Err(error),
-        }
+        Ok(roots::newest_own(self.session, self.key).await?.map(|newest| Retire::Through(newest.version)))
     }
 }
 

@@ -1,13 +1,13 @@
-use std::{fs, path::PathBuf, sync::Arc, time::Instant};
+use std::{fs, path::PathBuf, time::Instant};
 
 use anyhow::{Context, ensure};
 use gridvault_api::Key;
 use gridvault_directory::{BackedUp, BackupOptions, Exclusions, Problem};
-use gridvault_grpc::Traffic;
 
 use super::{
     console::{self, count, named, note, size},
     put::{Terms, show, summary},
+    target::{DomainArg, Scope},
 };
 use crate::connect::GridArgs;
 
@@ -37,11 +37,13 @@ pub struct Args {
     /// Print what `put` does, and files, read_files, read_bytes and failed_files, as JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    domain: DomainArg,
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let (config, traffic) = (grid.config()?, Arc::<Traffic>::default());
-    let (client, put) = (grid.client_with(&config, traffic.clone())?, args.terms.options(&config, &args.key)?);
+    let Scope { config, client, traffic, .. } = args.domain.connect(grid).await?;
+    let put = args.terms.options(&config, &args.key)?;
     let progress = put.progress.clone();
     let options = BackupOptions {
         put,

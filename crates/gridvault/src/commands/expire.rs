@@ -1,10 +1,14 @@
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{Retire, Root, rfc3339};
-use gridvault_client::{Client, Policy};
+use gridvault_client::Policy;
 use serde_json::json;
 
-use super::console::{count, named, note, print};
+use super::{
+    console::{count, named, note, print},
+    target::{DomainArg, DomainNames},
+};
+use crate::connect::GridArgs;
 
 const RETIRED_AT_ONCE: usize = 32;
 
@@ -20,9 +24,11 @@ pub struct Args {
     /// Show what would be retired, and retire nothing
     #[arg(long, short = 'n')]
     dry_run: bool,
-    /// One object a line, with key, version, time, keep and reasons
+    /// One object a line, with key, version, domain, time, keep and reasons
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    domain: DomainArg,
 }
 
 /// A version stays if any rule keeps it.
@@ -43,7 +49,9 @@ struct Keep {
     keep_monthly: Option<usize>,
 }
 
-pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
+pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
+    let scope = args.domain.connect(grid).await?;
+    let client = &scope.client;
     let Keep { keep_last, keep_daily, keep_weekly, keep_monthly } = args.keep;
     let [last, daily, weekly, monthly] = [keep_last, keep_daily, keep_weekly, keep_monthly].map(|n| n.unwrap_or(0));
     let policy = Policy { last, daily, weekly, monthly };
@@ -57,11 +65,11 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
     // Or one domain's versions would push out another's, which it cannot even see.
     roots.sort_by_key(|root| root.domain);
     let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let mut expired = Vec::new();
+    let (mut expired, mut domains) = (Vec::new(), scope.domain_names());
     for series in roots.chunk_by(|a, b| a.domain == b.domain && (args.together || a.key == b.key)) {
         for (root, mut reasons) in series.iter().zip(policy.reasons(series)) {
             reasons.extend(root.is_locked(now_ms).then_some("locked"));
-            print(verdict(root, &reasons, args.json))?;
+            print(verdict(root, &reasons, &mut domains, args.json).await?)?;
             if reasons.is_empty() {
                 expired.push(root);
             }
@@ -84,12 +92,23 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn verdict(root: &Root, reasons: &[&str], as_json: bool) -> String {
+async fn verdict(
+    root: &Root,
+    reasons: &[&str],
+    domains: &mut DomainNames<'_>,
+    as_json: bool,
+) -> anyhow::Result<String> {
     let (keep, time) = (!reasons.is_empty(), rfc3339(root.time_ms));
-    match (as_json, keep) {
-        (true, _) => json!({"key": root.key, "version": root.version, "time": time, "keep": keep, "reasons": reasons})
-            .to_string(),
-        (false, true) => format!("keep    {time}  {} ({})", named(root), reasons.join(", ")),
-        (false, false) => format!("retire  {time}  {}", named(root)),
+    if as_json {
+        let domain = domains.of(root.domain).await?;
+        let line = json!({
+            "key": root.key, "version": root.version, "domain": domain, "time": time, "keep": keep, "reasons": reasons,
+        });
+        return Ok(line.to_string());
     }
+    let (backup, whose) = (named(root), domains.suffix(root.domain).await?);
+    Ok(match keep {
+        true => format!("keep    {time}  {backup} ({}){whose}", reasons.join(", ")),
+        false => format!("retire  {time}  {backup}{whose}"),
+    })
 }

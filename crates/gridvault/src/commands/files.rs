@@ -2,11 +2,14 @@ use std::{fmt::Write, os::unix::ffi::OsStrExt, path::PathBuf};
 
 use anyhow::Context;
 use gridvault_api::{Key, Version, rfc3339};
-use gridvault_client::Client;
 use gridvault_directory::{Encoded, Entry, Kind};
 use serde_json::json;
 
-use super::console::{named, print};
+use super::{
+    console::{named, print},
+    target::{DomainArg, parse_version},
+};
+use crate::connect::GridArgs;
 
 const LINES_AT_ONCE: usize = 256;
 
@@ -17,15 +20,19 @@ pub struct Args {
     /// Only this file or directory of the backup
     path: Option<PathBuf>,
     /// This version rather than the newest
-    #[arg(long, value_name = "V")]
-    version: Option<u64>,
+    #[arg(long, value_name = "V", value_parser = parse_version)]
+    version: Option<Version>,
     /// One object a line, with path, type, bytes, mode, user, group, time (RFC 3339) and target
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    domain: DomainArg,
 }
 
-pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
-    let root = client.look_up(&args.key, args.version.map(Version)).await?;
+pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
+    let scope = args.domain.connect(grid).await?;
+    let client = &scope.client;
+    let root = scope.look_up(&args.key, args.version).await?;
     let cannot_list = || format!("cannot list {}", named(&root));
     let catalog = Encoded::fetch(client, &root).await.and_then(|encoded| encoded.decode()).with_context(cannot_list)?;
     let chosen = catalog.find(&args.path.unwrap_or_default()).with_context(cannot_list)?;

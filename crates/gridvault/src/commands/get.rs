@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use gridvault_api::{Error, Key, Version};
-use gridvault_client::{Client, Download};
+use gridvault_client::Download;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use tempfile::TempPath;
 use tokio::{
@@ -23,7 +23,11 @@ use tokio::{
     task::spawn_blocking,
 };
 
-use super::console::{self, named, note, pace};
+use super::{
+    console::{self, named, note, pace},
+    target::{DomainArg, parse_version},
+};
+use crate::connect::GridArgs;
 
 /// Even if stdout is a file, others may be writing to it before and after, so it must not be replaced.
 const NAMES_OF_STDOUT: [&str; 3] = ["-", "/dev/stdout", "/dev/fd/1"];
@@ -36,16 +40,20 @@ pub struct Args {
     /// Where to write it; the file appears only when it is complete [default: stdout]
     file: Option<PathBuf>,
     /// This version rather than the newest
-    #[arg(long, value_name = "V")]
-    version: Option<u64>,
+    #[arg(long, value_name = "V", value_parser = parse_version)]
+    version: Option<Version>,
     /// Only bytes A to B, both included and counted from 0, as in HTTP; `A-` is all from A, and `-N` the last N
     #[arg(long, value_name = "A-B", allow_hyphen_values = true)]
     range: Option<ByteRange>,
+    #[command(flatten)]
+    domain: DomainArg,
 }
 
-pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
+pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
+    let scope = args.domain.connect(grid).await?;
+    let client = &scope.client;
     let started = Instant::now();
-    let root = client.look_up(&args.key, args.version.map(Version)).await?;
+    let root = scope.look_up(&args.key, args.version).await?;
     if gridvault_directory::is_directory(&root) {
         bail!("{} is a directory; `gridvault restore` restores it", named(&root));
     }

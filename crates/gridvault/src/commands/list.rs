@@ -2,10 +2,13 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use gridvault_api::{RESERVED_KEYS, rfc3339};
-use gridvault_client::Client;
 use serde_json::json;
 
-use super::console::{print, shown, size};
+use super::{
+    console::{print, shown, size},
+    target::DomainArg,
+};
+use crate::connect::GridArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,11 +21,15 @@ pub struct Args {
     /// delete_marker
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    domain: DomainArg,
 }
 
-pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
+pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
+    let scope = args.domain.connect(grid).await?;
+    let mut domains = scope.domain_names();
     let prefix = args.prefix.unwrap_or_default();
-    let mut roots = pin!(client.list(&prefix, args.versions));
+    let mut roots = pin!(scope.client.list(&prefix, args.versions));
     while let Some(root) = roots.try_next().await? {
         let is_marker = gridvault_s3::is_delete_marker(&root);
         if root.key.is_reserved() && !prefix.starts_with(RESERVED_KEYS) || is_marker && !args.versions {
@@ -33,17 +40,18 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
             let (time, address) = (rfc3339(root.time_ms), root.address.to_string());
             json!({
                 "key": root.key, "version": root.version, "bytes": root.bytes, "time": time, "address": address,
-                "locked_until": locked_until, "token": root.token, "domain": root.domain,
+                "locked_until": locked_until, "token": root.token, "domain": domains.of(root.domain).await?,
                 "delete_marker": is_marker,
             })
             .to_string()
         } else {
             format!(
-                "{}  {:>10}  {:>6}  {}{}",
+                "{}  {:>10}  {:>6}  {}{}{}",
                 rfc3339(root.time_ms),
                 if is_marker { "deleted".into() } else { size(root.bytes) },
                 format!("v{}", root.version),
                 shown(&root.key),
+                domains.suffix(root.domain).await?,
                 locked_until.map(|time| format!("  (lock until {time})")).unwrap_or_default()
             )
         };

@@ -2,10 +2,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use gridvault_api::{Key, Until, Version};
-use gridvault_client::Client;
 
-use super::console::{named, note, shown};
-use crate::units::parse_duration;
+use super::{
+    console::{named, note, shown},
+    target::{DomainArg, parse_version},
+};
+use crate::{connect::GridArgs, units::parse_duration};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -15,13 +17,17 @@ pub struct Args {
     #[arg(long = "for", value_name = "DURATION", value_parser = parse_duration)]
     length: Duration,
     /// Which version [default: the newest]
-    #[arg(long, value_name = "V")]
-    version: Option<u64>,
+    #[arg(long, value_name = "V", value_parser = parse_version)]
+    version: Option<Version>,
+    #[command(flatten)]
+    domain: DomainArg,
 }
 
-pub async fn run(client: &Client, Args { key, length, version }: Args) -> anyhow::Result<()> {
+pub async fn run(grid: &GridArgs, Args { key, length, version, domain }: Args) -> anyhow::Result<()> {
+    let scope = domain.connect(grid).await?;
+    let client = &scope.client;
     let lock = async {
-        let found = client.look_up(&key, version.map(Version)).await?;
+        let found = scope.look_up(&key, version).await?;
         client.lock(&key, found.version, Until::After(length)).await
     };
     let root = lock.await.with_context(|| format!("cannot lock {}", shown(&key)))?;

@@ -4,11 +4,13 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::bail;
 use gridvault_api::{Act, Deed, DeedId, Order, Ticket, rfc3339};
-use gridvault_client::Client;
 use serde_json::json;
 
-use super::console::{count, print, shown, size};
-use crate::units::parse_duration;
+use super::{
+    console::{count, print, shown, size},
+    target::DomainArg,
+};
+use crate::{connect::GridArgs, units::parse_duration};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,9 +23,13 @@ pub struct Args {
     /// One object a line, with time, by, serial and act
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    domain: DomainArg,
 }
 
-pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
+pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
+    let scope = args.domain.connect(grid).await?;
+    let (client, mut domains) = (&scope.unconfined, scope.domain_names());
     let now = SystemTime::UNIX_EPOCH.elapsed()?;
     let mut after = DeedId { time_ms: now.saturating_sub(args.since.unwrap_or(now)).as_millis() as u64, nonce: 0 };
     loop {
@@ -34,10 +40,13 @@ pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
         after = last.id;
         for Deed { id, by, serial, act } in deeds.iter().filter(|deed| args.by.as_ref().is_none_or(|by| *by == deed.by))
         {
-            let time = rfc3339(id.time_ms);
+            if scope.domain.is_some_and(|chosen| act.domain() != Some(chosen)) {
+                continue;
+            }
+            let (time, whose) = (rfc3339(id.time_ms), domains.suffix(act.domain().unwrap_or_default()).await?);
             let line = match args.json {
                 true => json!({"time": time, "by": by, "serial": serial, "act": act}).to_string(),
-                false => format!("{time}  {by:16}  {}", told(act)),
+                false => format!("{time}  {by:16}  {}{whose}", told(act)),
             };
             if !print(line)? {
                 return Ok(());

@@ -16,6 +16,7 @@ mod remove;
 mod restore;
 mod roll;
 mod status;
+mod target;
 mod token;
 mod verify;
 
@@ -62,19 +63,19 @@ impl Command {
     pub async fn run(self, grid: &GridArgs) -> anyhow::Result<()> {
         match self {
             Self::Put(args) => put::run(grid, args).await,
-            Self::Get(args) => get::run(&grid.client()?, args).await,
+            Self::Get(args) => get::run(grid, args).await,
             Self::Backup(args) => backup::run(grid, args).await,
-            Self::Restore(args) => restore::run(&grid.client()?, args).await,
-            Self::Files(args) => files::run(&grid.client()?, args).await,
-            Self::Ls(args) => list::run(&grid.client()?, args).await,
+            Self::Restore(args) => restore::run(grid, args).await,
+            Self::Files(args) => files::run(grid, args).await,
+            Self::Ls(args) => list::run(grid, args).await,
             Self::Rm(args) => remove::run(grid, args).await,
-            Self::Expire(args) => expire::run(&grid.client()?, args).await,
-            Self::Verify(args) => verify::run(&grid.client()?, args).await,
+            Self::Expire(args) => expire::run(grid, args).await,
+            Self::Verify(args) => verify::run(grid, args).await,
             Self::Status(args) => status::run(&grid.client()?, args).await,
-            Self::Lock(args) => lock::run(&grid.client()?, args).await,
-            Self::Release(args) => release::run(&grid.client()?, args).await,
+            Self::Lock(args) => lock::run(grid, args).await,
+            Self::Release(args) => release::run(grid, args).await,
             Self::Token(command) => token::run(grid, command).await,
-            Self::Log(args) => log::run(&grid.client()?, args).await,
+            Self::Log(args) => log::run(grid, args).await,
             Self::Gc(args) => orders::gc(&grid.client()?, args).await,
             Self::Budget(args) => orders::budget(&grid.client()?, args).await,
         }

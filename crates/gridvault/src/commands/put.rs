@@ -10,11 +10,14 @@ use std::{
 use anyhow::Context;
 use gridvault_api::{Key, Until};
 use gridvault_client::{Client, Error, Progress, PutOptions, Stored};
-use gridvault_grpc::{ClientConfig, Traffic};
+use gridvault_grpc::ClientConfig;
 use indicatif::ProgressBar;
 use serde_json::json;
 
-use super::console::{self, named, note, pace, shown, size};
+use super::{
+    console::{self, named, note, pace, shown, size},
+    target::{DomainArg, Scope},
+};
 use crate::connect::GridArgs;
 
 const LARGE_BYTES: u64 = 16 << 20;
@@ -30,6 +33,8 @@ pub struct Args {
     /// Print key, version, address, bytes, new_bytes and sent_bytes as JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    domain: DomainArg,
 }
 
 /// How the new version is retained.
@@ -55,8 +60,8 @@ impl Terms {
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
-    let (config, traffic) = (grid.config()?, Arc::<Traffic>::default());
-    let (client, options) = (grid.client_with(&config, traffic.clone())?, args.terms.options(&config, &args.key)?);
+    let Scope { config, client, traffic, .. } = args.domain.connect(grid).await?;
+    let options = args.terms.options(&config, &args.key)?;
     let file = open(args.file.as_deref())?;
     if file.is_terminal() {
         note(format_args!("Storing what you type as {}. End with Ctrl-D, or give up with Ctrl-C.", shown(&args.key)));

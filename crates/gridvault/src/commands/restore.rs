@@ -9,12 +9,13 @@ use std::{
 
 use anyhow::{Context, ensure};
 use gridvault_api::{Key, Version};
-use gridvault_client::Client;
 
 use super::{
     backup::report,
     console::{self, count, named, note, pace},
+    target::{DomainArg, parse_version},
 };
+use crate::connect::GridArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,13 +26,17 @@ pub struct Args {
     /// Only this file or directory of the backup, which goes to DIR/PATH
     path: Option<PathBuf>,
     /// This version rather than the newest
-    #[arg(long, value_name = "V")]
-    version: Option<u64>,
+    #[arg(long, value_name = "V", value_parser = parse_version)]
+    version: Option<Version>,
+    #[command(flatten)]
+    domain: DomainArg,
 }
 
-pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
+pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
+    let scope = args.domain.connect(grid).await?;
+    let client = &scope.client;
     let (started, written) = (Instant::now(), Arc::<AtomicU64>::default());
-    let root = client.look_up(&args.key, args.version.map(Version)).await?;
+    let root = scope.look_up(&args.key, args.version).await?;
     let bar = console::bar(args.path.is_none().then_some(root.bytes));
     let path = args.path.unwrap_or_default();
     let restoring = gridvault_directory::restore(client, &root, &args.dir, &path, written.clone());

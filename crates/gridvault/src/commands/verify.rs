@@ -6,7 +6,11 @@ use gridvault_api::{Health, Key, Order, Root, Status, Version};
 use gridvault_client::{Client, Error, Options, Progress};
 use gridvault_directory::Encoded;
 
-use super::console::{self, count, named, note, pace, print};
+use super::{
+    console::{self, count, named, note, pace, print},
+    target::{DomainArg, parse_version},
+};
+use crate::connect::GridArgs;
 
 /// A grid that looks unavailable for less is probably changing a leader.
 const TROUBLE_LASTS: Duration = Duration::from_secs(3);
@@ -19,13 +23,17 @@ pub struct Args {
     /// The backup to read and check [default: scrub every fragment in the grid, and repair those that are rotten]
     key: Option<Key>,
     /// This version rather than the newest
-    #[arg(long, value_name = "V", requires = "key")]
-    version: Option<u64>,
+    #[arg(long, value_name = "V", value_parser = parse_version, requires = "key")]
+    version: Option<Version>,
+    #[command(flatten)]
+    domain: DomainArg,
 }
 
-pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
+pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
+    let scope = args.domain.connect(grid).await?;
+    let client = &scope.client;
     match args.key {
-        Some(key) => one(client, &client.look_up(&key, args.version.map(Version)).await?).await,
+        Some(key) => one(client, &scope.look_up(&key, args.version).await?).await,
         None => all(client).await,
     }
 }

@@ -31,7 +31,7 @@ impl Grid {
         self.gateway_as(&format!("{name}.toml"))
     }
 
-    fn run_as(&self, name: &str, line: &str) -> Outcome {
+    pub fn run_as(&self, name: &str, line: &str) -> Outcome {
         self.command(&format!("--config {name}.toml {line}")).feed(&b"some bytes"[..])
     }
 
@@ -259,7 +259,7 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
         blue.write_root(RootRequest { retire: all, ..retention(name, own) }).await.unwrap();
     }
     assert_eq!(grid.keys_of("red"), ["r 1", "r 2"]);
-    for restored in [grid.run_as("red", "get r"), grid.run("get plain"), grid.run("get b")] {
+    for restored in [grid.run_as("red", "get r"), grid.run("get plain --domain default"), grid.run("get b")] {
         assert!(restored.succeeds().stdout == data(recipe(1, MIB)));
     }
     grid.run("rm b").succeeds();

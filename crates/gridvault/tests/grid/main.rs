@@ -6,6 +6,7 @@ mod benchmarks;
 mod collection;
 mod database;
 mod directories;
+mod domains;
 mod failures;
 mod growth;
 mod harness;

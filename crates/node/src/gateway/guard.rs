@@ -138,7 +138,11 @@ impl AdminApi for Guard {
     }
 
     async fn order(&self, order: Order) -> Result<Ticket> {
-        self.grant()?.require(Role::Admin, "administer the grid")?;
+        if order == Order::ListDomains {
+            self.reader()?;
+        } else {
+            self.grant()?.require(Role::Admin, "administer the grid")?;
+        }
         self.0.order(order).await
     }
 }

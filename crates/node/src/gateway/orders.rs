@@ -6,7 +6,7 @@ use futures::{StreamExt, future::join_all, stream};
 use gridvault_api::{Act, Deed, DeedId, Error, Grant, Issued, MAX_DEEDS, NewToken, Order, Result, Serial, Ticket};
 use gridvault_protocol::{map::NodeId, state::OFFICE};
 use gridvault_wire::{
-    access::{FileDeeds, Issue, KnowsRevoked, ReadDeeds, ReadTokens},
+    access::{FileDeeds, Issue, KnowsRevoked, ReadDeeds, ReadDomains, ReadTokens},
     control::Submit,
 };
 use tokio::time::timeout;
@@ -25,6 +25,11 @@ impl Gateway {
             Order::CreateToken(token) => self.create_token(token).await,
             Order::RevokeToken { name, serial } => self.revoke_token(name, serial).await,
             Order::ListTokens => self.tokens(None).await.map(Ticket::Tokens),
+            Order::ListDomains => {
+                let read =
+                    || self.ask_leader_of(OFFICE, |leader| ReadDomains { leader, readable: self.grant.readable() });
+                Retries::new(&self.context).run(read).await.map(Ticket::Domains)
+            }
             Order::ReadLog { after } => Retries::new(&self.context).run(|| self.deeds(after)).await.map(Ticket::Deeds),
             order @ Order::Preview { .. } => self.submit(Submit { order, deed: None }).await,
             order => self.decree(order).await,

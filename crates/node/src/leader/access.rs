@@ -1,9 +1,10 @@
 //! A leader's part in access: tokens, the log of deeds, and the time that locks and roots go by.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use gridvault_api::{Deed, Grant, Issued};
+use gridvault_block::Domain;
 use gridvault_protocol::{
     QUORUM,
     manifest::Record,
@@ -12,7 +13,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    access::{FileDeeds, Issue, ReadClock, ReadDeeds, ReadTokens},
+    access::{FileDeeds, Issue, ReadClock, ReadDeeds, ReadDomains, ReadTokens},
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -49,6 +50,13 @@ impl Leader {
             Some(name) => state.tokens.named(&name).map(told).into_iter().collect(),
             None => state.tokens.all().map(told).collect(),
         })
+    }
+
+    pub async fn read_domains(self: Arc<Self>, request: ReadDomains) -> Result<BTreeMap<String, Domain>, Fault> {
+        self.is_office()?;
+        let state = self.confirmed_state().await?;
+        let seen = state.tokens.domains().filter(|(_, domain)| request.readable.sees(*domain));
+        Ok(seen.map(|(name, domain)| (name.to_owned(), domain)).collect())
     }
 
     pub async fn file_deeds(self: Arc<Self>, FileDeeds { deeds, .. }: FileDeeds) -> Result<(), Fault> {

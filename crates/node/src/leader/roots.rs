@@ -65,7 +65,11 @@ impl Leader {
 
     pub async fn look_up(self: Arc<Self>, LookUp { by, key, version, .. }: LookUp) -> Result<Option<Root>, Fault> {
         self.context.map()?.access.admits(&by)?;
-        Ok(self.confirmed_state().await?.roots.look_up(&by, &key, version).cloned())
+        let state = self.confirmed_state().await?;
+        if version.is_none() {
+            state.roots.check_unambiguous(&by, &key)?;
+        }
+        Ok(state.roots.look_up(&by, &key, version).cloned())
     }
 
     pub async fn list(self: Arc<Self>, List { by, request, .. }: List) -> Result<Listing, Fault> {

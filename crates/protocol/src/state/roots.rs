@@ -1,9 +1,9 @@
 //! The keys that hash to a supernode, their versions, and their locks.
 //!
 //! Every version belongs to a domain, and to the token that wrote it. A caller sees the versions of its own domain.
-//! An administrator sees those of all domains, but where its own has a key, that is the one that the name means.
+//! An administrator sees those of all domains, so a key that several have does not by itself name a backup to it.
 
-use std::ops::Bound;
+use std::{collections::BTreeSet, ops::Bound};
 
 use gridvault_api::{
     Act, Amendment, Condition, Deed, DeedId, Error, Grant, Key, ListRequest, Listing, Lock, RequestId, Result,
@@ -76,6 +76,14 @@ impl History {
         self.seen_by(by).rfind(|root| root.domain == by.domain).or_else(|| self.seen_by(by).next_back())
     }
 
+    /// The newest version in each domain that the caller sees, in the order of their versions.
+    fn newest_of_each_domain(&self, by: &Grant) -> Vec<&Root> {
+        let (mut domains, most) = (BTreeSet::new(), if by.readable() == by.domain { 1 } else { usize::MAX });
+        let mut newest: Vec<_> = self.seen_by(by).rev().filter(|root| domains.insert(root.domain)).take(most).collect();
+        newest.reverse();
+        newest
+    }
+
     fn version(&self, by: &Grant, version: Version) -> Option<&Root> {
         self.live.get(&version).filter(|root| by.readable().sees(root.domain))
     }
@@ -95,21 +103,30 @@ impl Roots {
         version.map_or_else(|| history.newest(by), |version| history.version(by, version))
     }
 
+    /// Refuses a key that the caller sees in several domains: to pick one of them would be a guess.
+    pub fn check_unambiguous(&self, by: &Grant, key: &Key) -> Result<()> {
+        match self.keys.get(key).map_or(0, |history| history.newest_of_each_domain(by).len()) {
+            0 | 1 => Ok(()),
+            domains => Err(Error::Invalid(format!(
+                "{domains} domains have a key named {key}; `gridvault ls` shows which, and --domain chooses one"
+            ))),
+        }
+    }
+
     pub fn list(&self, by: &Grant, request: &ListRequest) -> Listing {
         let after = request.after.as_ref().map(|(key, version)| (key, *version));
         let first = after.map_or("", |(key, _)| key.as_str()).max(&request.prefix);
         let keys = self.keys.range::<_, str>((Bound::Included(first), Bound::Unbounded));
         let mut roots = keys
             .take_while(|(key, _)| key.as_str().starts_with(&request.prefix))
-            .flat_map(|(_, history)| {
+            .flat_map(|(key, history)| {
                 let all = request.all_versions.then(|| history.seen_by(by));
-                all.into_iter().flatten().chain(history.newest(by).filter(|_| !request.all_versions))
+                let newest = (!request.all_versions).then(|| history.newest_of_each_domain(by));
+                // The page before has listed this key's only domain, even if the key has gained a version since.
+                let newest = newest.filter(|newest| newest.len() > 1 || after.is_none_or(|(last, _)| key != last));
+                all.into_iter().flatten().chain(newest.into_iter().flatten())
             })
-            .filter(|root| match after {
-                Some(after) if request.all_versions => (&root.key, root.version) > after,
-                Some((key, _)) => root.key > *key,
-                None => true,
-            });
+            .filter(|root| after.is_none_or(|after| (&root.key, root.version) > after));
         Listing { roots: roots.by_ref().take(request.page_size()).cloned().collect(), more: roots.next().is_some() }
     }
 

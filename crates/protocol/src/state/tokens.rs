@@ -2,7 +2,7 @@
 //!
 //! One supernode keeps them all, so that names and numbers are unique. Nobody needs them to check a token.
 
-use gridvault_api::{Error, Grant, Issued, NewToken, Result, Role, Serial};
+use gridvault_api::{DEFAULT_DOMAIN, Error, Grant, Issued, NewToken, Result, Role, Serial};
 use gridvault_block::{Address, Domain};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,8 @@ impl Default for Tokens {
     fn default() -> Self {
         let founder = Issued { grant: Grant::founder(), domain: None, created_ms: 0, revoked: false };
         let last = founder.grant.serial;
-        Self { named: OrdMap::unit(founder.grant.name.clone(), (0, founder)), domains: OrdMap::new(), last }
+        let domains = OrdMap::unit(DEFAULT_DOMAIN.into(), Domain::SHARED);
+        Self { named: OrdMap::unit(founder.grant.name.clone(), (0, founder)), domains, last }
     }
 }
 
@@ -36,6 +37,11 @@ impl Tokens {
 
     pub fn all(&self) -> impl Iterator<Item = &Issued> {
         self.named.values().map(|(_, issued)| issued)
+    }
+
+    /// Every domain, by name. A domain outlives its tokens.
+    pub fn domains(&self) -> impl Iterator<Item = (&str, Domain)> {
+        self.domains.iter().map(|(name, domain)| (name.as_str(), *domain))
     }
 
     /// A name that has been used is free again only if it still belongs to `revoked`.

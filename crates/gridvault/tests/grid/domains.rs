@@ -1,0 +1,93 @@
+//! An administrator sees every domain, and never has one chosen for it.
+
+use std::fs;
+
+use gridvault_api::{BlockApi, Error, ListRequest};
+use gridvault_block::Domain;
+use gridvault_grpc::{ClientConfig, Remote};
+
+use crate::harness::Grid;
+
+/// The key `ledger` has version 1 in the default domain, 2 and 4 in `red`, and 3 in `blue`. Each holds its writer's name.
+fn grid_with_one_key_in_three_domains() -> Grid {
+    let grid = Grid::up("");
+    grid.token("plain", "--role write");
+    grid.token("red", "--role write --domain red");
+    grid.token("blue", "--role write --domain blue");
+    for name in ["plain", "red", "blue", "red"] {
+        grid.command(&format!("--config {name}.toml put ledger")).feed(name.as_bytes()).succeeds();
+    }
+    grid
+}
+
+fn listed(grid: &Grid, flags: &str) -> Vec<String> {
+    let roots = grid.run(&format!("ls --json {flags}")).json_lines();
+    roots.iter().map(|root| format!("{} {}", root["domain"].as_str().unwrap_or("?"), root["version"])).collect()
+}
+
+#[test]
+fn a_key_that_several_domains_have_is_listed_for_each_and_never_guessed() {
+    let grid = grid_with_one_key_in_three_domains();
+    assert_eq!(listed(&grid, ""), ["default 1", "blue 3", "red 4"]);
+    assert!(grid.run("ls").succeeds().text().contains("(domain blue)"));
+    for command in ["get", "rm", "verify", "files", "release", "lock --for 1h"] {
+        for version in ["", "--version 1"] {
+            assert!(grid.run(&format!("{command} ledger {version}")).exits(1).stderr.contains("--domain"));
+        }
+    }
+    assert!(grid.run("restore ledger out").exits(1).stderr.contains("--domain"));
+    assert_eq!(listed(&grid, "--versions").len(), 4);
+
+    for (domain, writer) in [("default", "plain"), ("red", "red"), ("blue", "blue")] {
+        assert_eq!(grid.run(&format!("get ledger --domain {domain}")).succeeds().stdout, writer.as_bytes());
+    }
+    assert_eq!(listed(&grid, "--versions --domain red"), ["red 2", "red 4"]);
+    grid.run("get ledger --domain red --version 3").exits(3);
+    grid.run("get ledger --domain green").exits(1);
+    grid.run("release ledger --domain red").succeeds();
+    grid.run_as("red", "get ledger --domain red").succeeds();
+    for other in ["blue", "default", "green"] {
+        grid.run_as("red", &format!("get ledger --domain {other}")).exits(77);
+    }
+
+    // A tenant cannot stop an administrator's own backups by taking their name.
+    fs::create_dir_all(grid.path("folder/inner")).unwrap();
+    grid.run("backup ledger folder --replace").succeeds();
+    grid.command("put ledger --replace --domain blue").feed(&b"for blue"[..]).succeeds();
+    assert_eq!(grid.run_as("blue", "get ledger").succeeds().stdout, b"for blue");
+    grid.run("expire ledger --keep-last 1 --domain default").succeeds();
+    assert_eq!(listed(&grid, "--versions"), ["red 2", "red 4", "default 5", "blue 6"]);
+
+    // A domain keeps its name when no token bears it any more.
+    grid.run("token revoke red").succeeds();
+    grid.token("red", "--role read");
+    grid.run("rm ledger --domain red").succeeds();
+    assert_eq!(grid.run("log --domain red --json").json_lines().len(), 1);
+    grid.run("rm ledger --domain default").succeeds();
+    assert_eq!(grid.run("get ledger").succeeds().stdout, b"for blue");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_api_neither_guesses_a_domain_nor_lets_a_tenant_choose_one() {
+    let grid = grid_with_one_key_in_three_domains();
+    let (admin, ledger) = (grid.gateway(), || "ledger".parse().unwrap());
+    assert!(matches!(admin.look_up(ledger(), None).await, Err(Error::Invalid(_))));
+
+    let (mut request, mut versions) = (ListRequest { limit: 1, ..ListRequest::default() }, Vec::new());
+    while let Some(root) = admin.list(request.clone()).await.unwrap().roots.pop() {
+        versions.push(root.version.0);
+        request.after = Some((root.key, root.version));
+    }
+    assert_eq!(versions, [1, 3, 4]);
+
+    let within = |config: &str, domain| {
+        let pass = ClientConfig::read(&grid.path(config)).unwrap().pass().unwrap();
+        Remote::new(&grid.endpoint(), &pass.within(domain), Default::default()).unwrap()
+    };
+    let blue = grid.gateway_as("blue.toml").hello().await.unwrap().domain;
+    assert_eq!(within("grid/client.toml", blue).look_up(ledger(), None).await.unwrap().version.0, 3);
+    for domain in [blue, Domain::SHARED] {
+        assert!(matches!(within("red.toml", domain).look_up(ledger(), None).await, Err(Error::Denied(_))));
+    }
+    assert!(within("red.toml", Domain::ANY).look_up(ledger(), None).await.is_err());
+}
