@@ -64,6 +64,12 @@ pub enum Act {
         until_ms: u64,
     },
     Ordered(Order),
+    /// A version's annotation has been replaced.
+    Annotated {
+        key: Key,
+        domain: Domain,
+        version: Version,
+    },
 }
 
 impl Act {
@@ -72,7 +78,8 @@ impl Act {
             Self::Retired { key, .. }
             | Self::Thwarted { key, .. }
             | Self::Locked { key, .. }
-            | Self::Held { key, .. } => Some(key),
+            | Self::Held { key, .. }
+            | Self::Annotated { key, .. } => Some(key),
             Self::Ordered(_) => None,
         }
     }
@@ -83,7 +90,8 @@ impl Act {
             Self::Retired { domain, .. }
             | Self::Thwarted { domain, .. }
             | Self::Locked { domain, .. }
-            | Self::Held { domain, .. } => Some(*domain),
+            | Self::Held { domain, .. }
+            | Self::Annotated { domain, .. } => Some(*domain),
             Self::Ordered(_) => None,
         }
     }

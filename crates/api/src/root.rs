@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Serial};
 
 pub const MAX_KEY_BYTES: usize = 2048;
+/// The limit on a root's metadata, and also on its annotation.
 pub const MAX_METADATA_BYTES: usize = 8 << 10;
 /// The most roots in one page of a listing.
 pub const MAX_LISTED: usize = 1000;
@@ -97,7 +98,10 @@ pub struct Root {
     pub bytes: u64,
     /// When its leader took it, in milliseconds since 1970. Only keys, never versions, are ordered by it.
     pub time_ms: u64,
+    /// What its writer said of it, such as how to restore it. Nobody can change this, locked or not.
     pub metadata: Bytes,
+    /// What has been said of it since, such as S3's tags. Empty until an [`Amendment`] sets it. No restore needs it.
+    pub annotation: Bytes,
     /// That of its blocks. Only an administrator sees roots of another domain than its own.
     pub domain: Domain,
     /// Who wrote it.
@@ -163,17 +167,25 @@ impl RootRequest {
     }
 }
 
-/// Changes what is said of a version, but never its tree or its lock.
+/// Changes a version's annotation and its hold, but never its tree, its metadata or its lock. Each change is logged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
     pub version: Version,
-    /// Unless this is its metadata, the answer is [`Error::Conflict`], so no amendment undoes another unseen.
+    /// Unless this is its annotation, the answer is [`Error::Conflict`], so no amendment undoes another unseen.
     pub was: Bytes,
     /// The same for its hold, if the amendment rests on that.
     pub was_held_until_ms: Option<u64>,
-    pub metadata: Bytes,
+    pub annotation: Bytes,
     /// See [`Root::held_until_ms`].
     pub held_until_ms: u64,
+}
+
+impl Amendment {
+    /// Sets the hold on a version, or with 0 lifts it, and keeps its annotation.
+    pub fn hold(root: &Root, held_until_ms: u64) -> Self {
+        let (was, annotation) = (root.annotation.clone(), root.annotation.clone());
+        Self { version: root.version, was, was_held_until_ms: None, annotation, held_until_ms }
+    }
 }
 
 /// What a key's newest live version must be.

@@ -61,6 +61,7 @@ mod tests {
             token: Default::default(),
             locked_until_ms: 0,
             held_until_ms: 0,
+            annotation: Default::default(),
             key: "ledger".parse().unwrap(),
             version: Version(hour),
             address: Address([0; 32]),

@@ -161,6 +161,7 @@ impl Wire for Root {
             subtree_bytes: self.bytes,
             time_ms: self.time_ms,
             metadata: self.metadata,
+            annotation: self.annotation,
             domain: self.domain.0,
             token: self.token.0,
             locked_until_ms: self.locked_until_ms,
@@ -176,6 +177,7 @@ impl Wire for Root {
             bytes: root.subtree_bytes,
             time_ms: root.time_ms,
             metadata: root.metadata,
+            annotation: root.annotation,
             domain: Domain(root.domain),
             token: Serial(root.token),
             locked_until_ms: root.locked_until_ms,
@@ -222,17 +224,17 @@ impl Wire for Amendment {
     type Message = proto::Amendment;
 
     fn encode(self) -> proto::Amendment {
-        let Self { version: Version(version), was, was_held_until_ms, metadata, held_until_ms } = self;
-        proto::Amendment { version, was, was_held_until_ms, metadata, held_until_ms }
+        let Self { version: Version(version), was, was_held_until_ms, annotation, held_until_ms } = self;
+        proto::Amendment { version, was, was_held_until_ms, annotation, held_until_ms }
     }
 
     fn decode(message: proto::Amendment) -> Result<Self> {
-        let proto::Amendment { version, was, was_held_until_ms, metadata, held_until_ms } = message;
+        let proto::Amendment { version, was, was_held_until_ms, annotation, held_until_ms } = message;
         Ok(Self {
             version: Version(version),
             was,
             was_held_until_ms,
-            metadata: Bytes::copy_from_slice(&metadata),
+            annotation: Bytes::copy_from_slice(&annotation),
             held_until_ms,
         })
     }

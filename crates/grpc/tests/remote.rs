@@ -51,6 +51,7 @@ fn root_telling(key: Key, question: impl std::fmt::Debug) -> Root {
         token: gridvault_api::Serial(5),
         locked_until_ms: 6,
         held_until_ms: 7,
+        annotation: "noted".into(),
     }
 }
 
@@ -211,7 +212,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                     version: Version(2),
                     was: "a".into(),
                     was_held_until_ms: Some(0),
-                    metadata: "b".into(),
+                    annotation: "b".into(),
                     held_until_ms: 3,
                 };
                 let amend = only_if.is_none().then_some(amendment);

@@ -243,7 +243,7 @@ impl Enemy<'_> {
                     version: Version(version.get()),
                     was_held_until_ms: None,
                     was: Bytes::new(),
-                    metadata: vec![0; metadata.count()].into(),
+                    annotation: vec![0; metadata.count()].into(),
                     held_until_ms: held_until.get(),
                 });
                 let blank = RootRequest::blank(RequestId([held_until.0; 16]), self.held(Held(0)).epoch, key(name));

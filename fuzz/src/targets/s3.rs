@@ -110,6 +110,7 @@ fn root(key: Key) -> Root {
         token,
         locked_until_ms: 0,
         held_until_ms: 0,
+        annotation: Default::default(),
     }
 }
 

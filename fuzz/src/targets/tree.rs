@@ -77,6 +77,7 @@ pub fn run(input: &[u8]) {
         token: Default::default(),
         locked_until_ms: 0,
         held_until_ms: 0,
+        annotation: Default::default(),
     };
     Policy { last: 1, daily: 1, weekly: 1, monthly: 1 }.reasons(std::slice::from_ref(&root));
     simulate(async |world| {

@@ -125,6 +125,7 @@ impl State {
                 token: Default::default(),
                 locked_until_ms: 0,
                 held_until_ms: 0,
+                annotation: Default::default(),
             }
         });
         self.roots.extend(root.clone());

@@ -215,6 +215,7 @@ fn root_of(address: Address, bytes: u64) -> Root {
         token: Default::default(),
         locked_until_ms: 0,
         held_until_ms: 0,
+        annotation: Default::default(),
     }
 }
 

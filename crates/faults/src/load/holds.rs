@@ -47,8 +47,7 @@ impl Caller {
     }
 
     async fn hold(&mut self, root: &Root, held_until_ms: u64) -> Result<()> {
-        let (was, metadata) = (root.metadata.clone(), root.metadata.clone());
-        let amend = Some(Amendment { version: root.version, was_held_until_ms: None, was, metadata, held_until_ms });
+        let amend = Some(Amendment::hold(root, held_until_ms));
         let request = RootRequest { amend, ..self.request(&root.key, None, None) };
         self.send_aside(&request).await.map(drop)
     }

@@ -72,6 +72,7 @@ fn told(act: &Act) -> String {
         Act::Held { key, version, until_ms, .. } => {
             format!("held {} version {version} until {}", shown(key), rfc3339(*until_ms))
         }
+        Act::Annotated { key, version, .. } => format!("changed the annotation of {} version {version}", shown(key)),
         Act::Ordered(Order::CreateToken(token)) => format!("created the {} token {}", token.role, token.name),
         Act::Ordered(Order::RevokeToken { name, .. }) => format!("revoked the token {}", name.escape_debug()),
         Act::Ordered(order) => format!("ordered {}", json!(order)),

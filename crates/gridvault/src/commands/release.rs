@@ -1,5 +1,5 @@
 use anyhow::Context;
-use gridvault_api::{Amendment, Key, Root, Version};
+use gridvault_api::{Amendment, Key, Version};
 use gridvault_client::Change;
 
 use super::{
@@ -23,9 +23,7 @@ pub async fn run(grid: &GridArgs, Args { key, version, domain }: Args) -> anyhow
     let scope = domain.connect(grid).await?;
     let release = async {
         let root = scope.look_up(&key, version).await?;
-        let Root { version, metadata, .. } = root.clone();
-        let amend =
-            Some(Amendment { version, was_held_until_ms: None, was: metadata.clone(), metadata, held_until_ms: 0 });
+        let amend = Some(Amendment::hold(&root, 0));
         scope.unconfined.change(&key, Change { amend, ..Change::default() }).await.map(|_| root)
     };
     let root = release.await.with_context(|| format!("cannot release {}", shown(&key)))?;

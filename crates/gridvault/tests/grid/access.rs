@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use gridvault_api::{
     AdminApi, Amendment, Answer, BlockApi, DELETE_MARKER, DeedId, Error, Grant, Key, ListRequest, Lock, NewBlock,
-    NewToken, Order, Pace, RequestId, Retention, Retire, Role, RootRequest, Token, TokenKey, Until, Version,
+    NewToken, Order, Pace, RequestId, Retention, Retire, Role, Root, RootRequest, Token, TokenKey, Until, Version,
 };
 use gridvault_block::{Block, Domain, Origin, Packed, Receipt};
 use gridvault_grpc::{ClientConfig, Remote};
@@ -86,7 +86,7 @@ async fn try_everything(gateway: &Remote, leaf: Receipt, name: &str) -> Vec<(&'s
         version: first,
         was_held_until_ms: None,
         was: Bytes::new(),
-        metadata: Bytes::new(),
+        annotation: Bytes::new(),
         held_until_ms: 0,
     });
     let marker = Some(Retention { receipt: leaf, metadata: DELETE_MARKER.into() });
@@ -289,10 +289,12 @@ async fn a_lock_binds_everybody_until_it_ends() {
     let admin = grid.gateway();
     let leaf = admin.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     let (locked, bare) = (Version(2), || RootRequest { retain: None, ..retention("ledger", leaf) });
-    let was = admin.look_up(key("ledger"), Some(locked)).await.unwrap().metadata;
-    let amend =
-        Some(Amendment { version: locked, was_held_until_ms: None, metadata: was.clone(), was, held_until_ms: 0 });
-    admin.write_root(RootRequest { amend, ..bare() }).await.unwrap();
+    let before = admin.look_up(key("ledger"), Some(locked)).await.unwrap();
+    let amend = Some(Amendment { annotation: "junk".into(), ..Amendment::hold(&before, 0) });
+    let after = admin.write_root(RootRequest { amend, ..bare() }).await.unwrap();
+    assert_eq!(after, Some(Root { annotation: "junk".into(), ..before }));
+    let log = String::from_utf8(grid.run("log --by admin").succeeds().stdout).unwrap();
+    assert!(log.contains("changed the annotation of ledger version 2"), "{log}");
     let lift = Some(Lock { version: Some(locked), until: Until::At { time_ms: 0 } });
     assert!(is_denied(admin.write_root(RootRequest { lock: lift, ..bare() }).await));
     assert!(is_denied(admin.write_root(deletion("ledger", leaf, Retire::Only(locked))).await));

@@ -257,3 +257,26 @@ fn a_delete_that_began_before_versioning_retires_nothing_that_it_keeps() {
     });
     assert_eq!(grid.run(&format!("get race/a --version {kept}")).succeeds().stdout, b"kept");
 }
+
+#[test]
+fn tags_and_holds_leave_a_locked_version_restorable_and_are_logged() {
+    let grid = Grid::up("");
+    let log = Shell::new(&grid).run(
+        r#"
+        mkdir home; echo precious > home/file
+        aws s3api create-bucket --bucket web --object-lock-enabled-for-bucket
+        aws s3api put-object --bucket web --key object --body home/file
+        gridvault lock web/object --for 1h
+        gridvault backup web/home home --lock-for 1h
+        tag() { aws s3api put-object-tagging --bucket web --key $1 --tagging 'TagSet=[{Key=colour,Value=red}]'; }
+        # The endpoint may refuse a backup that is not an object. It must not spoil it.
+        tag home || true
+        gridvault restore web/home restored; cmp home/file restored/file
+        tag object
+        aws s3api put-object-legal-hold --bucket web --key object --legal-hold Status=ON
+        aws s3api get-object-tagging --bucket web --key object | grep -q red
+        gridvault log
+        "#,
+    );
+    assert!(log.contains("changed the annotation of web/object") && log.contains("held web/object"), "{log}");
+}

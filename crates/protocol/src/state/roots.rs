@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeSet, ops::Bound};
 
+use bytes::Bytes;
 use gridvault_api::{
     Act, Amendment, Condition, Deed, DeedId, Error, Grant, Key, ListRequest, Listing, Lock, RequestId, Result,
     Retention, Retire, Root, RootRequest, Serial, Until, Version,
@@ -205,6 +206,7 @@ impl Roots {
             bytes: receipt.subtree.bytes,
             time_ms: stamp.time_ms,
             metadata,
+            annotation: Bytes::new(),
             domain: receipt.domain,
             token: by.serial,
             locked_until_ms,
@@ -253,15 +255,18 @@ impl Roots {
     }
 
     fn amend(&mut self, request: &RootRequest, stamp: &Stamp, amendment: &Amendment) -> Result<Root> {
-        let (key, Amendment { version, was, was_held_until_ms, metadata, held_until_ms }) =
+        let (key, Amendment { version, was, was_held_until_ms, annotation, held_until_ms }) =
             (request.key.clone(), amendment.clone());
-        let old = self.look_up(&stamp.by, &key, Some(version)).filter(|root| root.metadata == was);
+        let old = self.look_up(&stamp.by, &key, Some(version)).filter(|root| root.annotation == was);
         let old = old.filter(|root| was_held_until_ms.is_none_or(|was| was == root.held_until_ms));
         let old = old.ok_or(Error::Conflict)?.clone();
-        let root = Root { metadata, held_until_ms, ..old.clone() };
+        let root = Root { annotation, held_until_ms, ..old.clone() };
         self.keys.get_mut(&key).and_then(|history| history.live.insert(version, root.clone()));
         self.count(&old, -1);
         self.count(&root, 1);
+        if root.annotation != old.annotation {
+            self.log(request, stamp, Act::Annotated { key: key.clone(), domain: root.domain, version });
+        }
         if held_until_ms != old.held_until_ms {
             self.log(request, stamp, Act::Held { key, domain: root.domain, version, until_ms: held_until_ms });
         }
@@ -270,14 +275,16 @@ impl Roots {
 
     fn log(&mut self, request: &RootRequest, stamp: &Stamp, act: Act) {
         // Not the request's id alone, with which a client could make one entry overwrite another.
-        let seed = [&request.key.address().0[..], &request.id.0].concat();
+        // An amendment may make two entries, of which one is for the hold.
+        let seed = [&request.key.address().0[..], &request.id.0, &[matches!(act, Act::Held { .. }).into()]].concat();
         let nonce = blake3::hash(&seed).as_bytes().first_chunk().copied().map_or(0, u64::from_le_bytes);
         self.deeds.add(Deed::new(DeedId { time_ms: stamp.time_ms, nonce }, &stamp.by, act));
     }
 
     fn remember(&mut self, id: (Key, RequestId), answered: Answered) {
         let made = answered.answer.as_ref().ok().and_then(Option::as_ref);
-        let bytes = weight(&id.0) + made.map_or(0, |root| weight(&root.key) + root.metadata.len() as u64);
+        let bytes = weight(&id.0)
+            + made.map_or(0, |root| weight(&root.key) + (root.metadata.len() + root.annotation.len()) as u64);
         let burden = self.burdens.entry(answered.token).or_default();
         burden.request_bytes = burden.request_bytes.saturating_add(bytes);
         self.requests.insert(id, answered);
@@ -285,7 +292,7 @@ impl Roots {
 
     fn count(&mut self, root: &Root, change: i64) {
         self.logical_bytes = self.logical_bytes.saturating_add_signed(i128::from(change) * i128::from(root.bytes));
-        let bytes = 2 * weight(&root.key) + root.metadata.len() as u64;
+        let bytes = 2 * weight(&root.key) + (root.metadata.len() + root.annotation.len()) as u64;
         let burden = self.burdens.entry(root.token).or_default();
         burden.root_bytes = burden.root_bytes.saturating_add_signed(change * bytes as i64);
     }

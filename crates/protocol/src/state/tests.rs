@@ -1,7 +1,7 @@
 //! The state, driven by manifests alone. [`Chain`] also serves the tests of checkpoints and of locating.
 
 use bytes::Bytes;
-use gridvault_api::{Amendment, Condition, Key, ListRequest, RequestId, Retention, Retire, RootRequest, Version};
+use gridvault_api::{Act, Amendment, Condition, Key, ListRequest, RequestId, Retention, Retire, RootRequest, Version};
 use gridvault_block::{Codec, Origin, ReceiptKey, Subtree};
 
 use super::*;
@@ -200,8 +200,8 @@ fn a_held_version_stays_until_an_amendment_that_has_seen_the_hold_lifts_it() {
         let request = RootRequest { retain: None, amend, retire, ..chain.retention("evidence", id) };
         matches!(chain.request(&request), Outcome::Rooted(_))
     };
-    let amendment = |was: &'static str, metadata: &'static str, held_until_ms| {
-        Some(Amendment { version, was_held_until_ms: None, was: was.into(), metadata: metadata.into(), held_until_ms })
+    let amendment = |was: &'static str, now: &'static str, held_until_ms| {
+        Some(Amendment { version, was_held_until_ms: None, was: was.into(), annotation: now.into(), held_until_ms })
     };
     assert!(send(2, amendment("", "held", u64::MAX), None));
     assert!(!send(3, amendment("", "tagged", 0), None));
@@ -211,6 +211,20 @@ fn a_held_version_stays_until_an_amendment_that_has_seen_the_hold_lifts_it() {
     assert!(send(5, amendment("held", "free", 0), None));
     assert!(send(6, None, Some(Retire::Through(version))));
     assert_eq!(chain.newest("evidence"), None);
+}
+
+#[test]
+fn an_amendment_keeps_the_metadata_and_each_of_its_changes_is_logged() {
+    let mut chain = Chain::new();
+    let mut request = chain.retention("home", 1);
+    request.retain.as_mut().unwrap().metadata = "how to restore it".into();
+    let Outcome::Rooted(Some(before)) = chain.request(&request) else { panic!("it was not retained") };
+    let amend = Some(Amendment { annotation: "tags".into(), ..Amendment::hold(&before, 5) });
+    let amended = chain.request(&RootRequest { retain: None, amend, ..chain.retention("home", 2) });
+    assert_eq!(amended, Outcome::Rooted(Some(Root { annotation: "tags".into(), held_until_ms: 5, ..before })));
+    let log = chain.state.roots.deeds.page(Default::default());
+    assert!(log.iter().any(|deed| matches!(deed.act, Act::Annotated { .. })));
+    assert!(log.iter().any(|deed| matches!(deed.act, Act::Held { until_ms: 5, .. })));
 }
 
 #[test]

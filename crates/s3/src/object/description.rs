@@ -40,7 +40,10 @@ pub struct Description {
     pub etag: Digest,
     pub checksum: Option<Checksum>,
     pub headers: Vec<(String, Bytes)>,
+    /// Those that it was written with, unless an [`Annotation`] has replaced them.
     pub tags: Vec<(String, String)>,
+    /// Kept only in the [`Annotation`].
+    #[serde(skip)]
     pub holds: Holds,
     /// Runs of parts of one size: how many, and the bytes of each.
     pub parts: Vec<(u16, u64)>,
@@ -50,6 +53,21 @@ pub struct Description {
 
 impl Record for Description {
     const MAGIC: &[u8; 4] = b"gvo\x01";
+}
+
+/// The parts of a description that can change. They are kept in the root's annotation, since its metadata cannot.
+#[derive(Serialize, Deserialize)]
+pub struct Annotation {
+    pub tags: Vec<(String, String)>,
+    pub holds: Holds,
+}
+
+impl Record for Annotation {
+    const MAGIC: &[u8; 4] = b"gva\x01";
+
+    fn of(root: &Root) -> Option<Self> {
+        postcard::from_bytes(root.annotation.strip_prefix(Self::MAGIC)?).ok()
+    }
 }
 
 /// An ETag. Clients take one without a number of parts for the MD5 of the data.

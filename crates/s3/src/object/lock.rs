@@ -137,7 +137,13 @@ pub async fn set_legal_hold(caller: &Caller, input: PutObjectLegalHoldInput) -> 
     let is_on = is_on(input.legal_hold.and_then(|hold| hold.status).as_ref().map_or("", |it| it.as_str()))?;
     let hold = |object: &Object| {
         let holds = object.description.holds;
-        caller.may(if holds.is_legal() && !is_on { Role::Admin } else { Role::Append }, object.root.key.as_str())?;
+        // An append token may add protection to what exists, and change nothing else.
+        let role = match (is_on, holds.is_legal()) {
+            (true, _) => Role::Append,
+            (false, false) => Role::Write,
+            (false, true) => Role::Admin,
+        };
+        caller.may(role, object.root.key.as_str())?;
         Ok(Description { holds: Holds { legal: Some(is_on), ..holds }, ..object.description.clone() })
     };
     object.amend(caller, hold).await.map(drop)

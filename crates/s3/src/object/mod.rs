@@ -1,4 +1,4 @@
-//! An object is one version of a key, and what S3 knows of it besides is in that root's metadata.
+//! An object is one version of a key, and what S3 knows of it besides is in that root's metadata and annotation.
 
 pub mod copy;
 pub mod delete;
@@ -19,7 +19,7 @@ use s3s::{
     s3_error,
 };
 
-use self::description::Description;
+use self::description::{Annotation, Description};
 use crate::{
     bucket,
     caller::Caller,
@@ -40,7 +40,10 @@ pub struct Object {
 impl From<Root> for Object {
     fn from(root: Root) -> Self {
         let mut description = Description::of(&root).unwrap_or_else(|| Description::of_a_backup(&root));
-        // Holds that the grid does not keep have been released, or were made up by the root's writer.
+        if let Some(Annotation { tags, holds }) = Annotation::of(&root) {
+            (description.tags, description.holds) = (tags, holds);
+        }
+        // Holds that the grid does not keep have been released.
         if description.holds.until_ms() > root.held_until_ms {
             description.holds = Default::default();
         }
@@ -107,10 +110,10 @@ impl Object {
         condition.as_etag().is_none_or(|etag| etag.weak_cmp(&self.etag()))
     }
 
-    /// Changes its description in one step, and has the grid hold it for as long as the new one says.
+    /// Changes its tags and its holds in one step, and has the grid hold it for as long as those say.
     pub async fn amend(mut self, caller: &Caller, edit: impl Fn(&Self) -> S3Result<Description>) -> S3Result<Self> {
         for _ in 0..MAX_ATTEMPTS {
-            let (description, Root { key, version, metadata, .. }) = (edit(&self)?, &self.root);
+            let (description, Root { key, version, annotation, .. }) = (edit(&self)?, &self.root);
             if description == self.description {
                 return Ok(self);
             }
@@ -118,14 +121,14 @@ impl Object {
             let foreign = Some(self.root.held_until_ms).filter(|&until| until > self.description.holds.until_ms());
             let amendment = Amendment {
                 version: *version,
-                was: metadata.clone(),
+                was: annotation.clone(),
                 was_held_until_ms: Some(self.root.held_until_ms),
-                metadata: description.encode()?,
+                annotation: Annotation { tags: description.tags.clone(), holds: description.holds }.encode()?,
                 held_until_ms: description.holds.until_ms().max(foreign.unwrap_or(0)),
             };
             let change = Change { amend: Some(amendment), ..Change::default() };
-            if caller.warden.change(key, change).await.unless_overtaken()?.is_some() {
-                return Ok(Self { description, ..self });
+            if let Some(root) = caller.warden.change(key, change).await.unless_overtaken()?.flatten() {
+                return Ok(root.into());
             }
             self = caller.client.look_up(key, Some(*version)).await.s3()?.into();
         }
