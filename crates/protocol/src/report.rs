@@ -125,8 +125,11 @@ pub struct Contents {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
-    /// Each different way in which containers are spread, the one for new blocks included.
+    /// Each different way in which containers are spread.
     pub spreads: Vec<Spread>,
+    /// The owners that had joined the term when they were asked. Others may have joined since, or have the log from
+    /// the term before, so a gap here does not show that anything is missing.
+    pub log: Option<Spread>,
     /// For each slot, whether its owner has joined the term and holds, checked, all that it should.
     pub caught_up: [bool; SLOTS],
     /// Slots whose homes did not answer the leader. To hand one of those back would only stall the chain again.

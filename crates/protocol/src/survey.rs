@@ -162,7 +162,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
     let joined = |slot: usize| holdings[slot].owner.as_ref().filter(|owner| owner.joined);
     // Roots are in the log, and new blocks will be spread as it is.
     let log: Spread = std::array::from_fn(|slot| Some((supernode.slots[slot].owner, joined(slot)?.mount)));
-    let spreads: BTreeSet<_> = findings.iter().map(|finding| finding.spread).chain([log]).collect();
+    let spreads: BTreeSet<_> = findings.iter().map(|finding| finding.spread).collect();
 
     let caught_up = std::array::from_fn(|slot| {
         joined(slot).is_some_and(|owner| owner.log_checked.is_some())
@@ -194,6 +194,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         unreached_homes: (0..SLOTS as u8).filter(home_unreached).collect(),
         inherits: state.contents().inherited_bytes > 0,
         spreads: spreads.into_iter().collect(),
+        log: Some(log),
         caught_up,
         pending_bytes: findings.iter().map(pending).sum(),
         lost_blocks: recorded + doubts.iter().map(|doubt| doubt.blocks).sum::<u64>(),

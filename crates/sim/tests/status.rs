@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use gridvault_api::{Error, Health, Order, Status};
+use gridvault_protocol::map::Settings;
 use gridvault_sim::{Blow, Leg, Shape, SimGrid};
-use gridvault_wire::peer::{Fill, TakeInventory};
+use gridvault_wire::{control::Fence, peer::{Fill, Join, TakeInventory}};
+
+const SEEDS: u64 = 40;
 
 fn grid_with_a_backup(seed: u64, nodes: usize) -> SimGrid {
     let grid = SimGrid::new(seed, Shape { nodes, ..Shape::default() });
@@ -160,4 +163,60 @@ fn rotten_blocks_are_lost_though_a_former_is_up() {
     let status = grid.status();
     assert_eq!((status.health, status.lost_blocks > 0, status.doubtful_blocks), (Health::Unavailable, true, 0));
     assert!(grid.supernode().slots.iter().any(|slot| !slot.formers.is_empty()));
+}
+
+/// A leader surveys as soon as nine peers have joined its term, and that survey may stand for long.
+#[test]
+fn one_death_is_not_unavailable_by_a_survey_from_when_only_nine_had_joined() {
+    let grid = grid_with_a_backup(11, 16);
+    let (peers, term) = (grid.peers(), grid.supernode().term);
+    let late = peers[9..].to_vec();
+    grid.hold(Leg::Request, move |to, _: Join| late.iter().any(|node| node == to));
+    grid.fence(1);
+    drop(grid.begin_back_up("tuesday", &grid.data(3000), Duration::ZERO));
+    grid.wait_for_map(|map| map.supernodes.values().all(|supernode| supernode.term > term));
+    grid.wait(Duration::from_millis(400));
+    grid.let_go();
+    grid.hold(Leg::Request, |_, _: TakeInventory| true);
+    grid.wait(Duration::from_millis(200));
+    let status = grid.status();
+    assert_eq!((status.writable, status.supernodes[0].moving_slots), (true, 3), "the survey is the early one");
+
+    grid.hold(Leg::Request, |_, _: Fence| true);
+    grid.strike(&peers[5..6], Blow::Kill);
+    let after = grid.status();
+    assert_eq!((after.health, after.margin.nodes), (Health::Degraded, 2));
+    assert_eq!(status.margin.nodes, 3);
+}
+
+#[test]
+fn no_status_says_unavailable_while_up_to_three_nodes_die_and_return_under_writes() {
+    for seed in 0..SEEDS {
+        let settings = Settings { slots_per_node: 3, ..Shape::default().settings };
+        let grid = SimGrid::new(seed, Shape { settings, ..Shape::default() });
+        let mut backups = 0;
+        let mut poll = |times| {
+            for poll in 0..times {
+                if poll % 8 == 0 {
+                    backups += 1;
+                    drop(grid.begin_back_up(&format!("load/{backups}"), &grid.data(6000), Duration::ZERO));
+                }
+                let status = grid.status();
+                assert_ne!(status.health, Health::Unavailable, "seed {seed}: {status:?}");
+                grid.wait(Duration::from_millis(3));
+            }
+        };
+        // Only these three ever fail, so at most three of any supernode's peers are down or behind.
+        let victims = &grid.peers()[..3];
+        for step in 0..9 {
+            let [pick, length, ..] = grid.data(2)[..] else { unreachable!() };
+            let victim = &victims[usize::from(pick) % 3..][..1];
+            grid.strike(victim, Blow::Kill);
+            poll(length % 32);
+            if step % 4 != 3 {
+                grid.revive(victim);
+                poll(length / 4);
+            }
+        }
+    }
 }

@@ -7,7 +7,7 @@ use gridvault_api::{Health, Margin};
 use super::{tally, total};
 use crate::{
     QUORUM, SLOTS,
-    map::{Card, Holder, Map, NodeId, Supernode},
+    map::{Card, Holder, Map, NodeId, Slot, Supernode},
     report::{Doubt, Survey},
     steering::Outlook,
 };
@@ -47,7 +47,7 @@ fn slots_alive(holders: &[(u8, Holder)], outlook: &Outlook) -> BTreeSet<usize> {
 /// Whether holders have failed since the survey, so many that some container cannot be read.
 fn has_shrunk(survey: &Survey, outlook: &Outlook) -> bool {
     let unheard = slots_alive(&survey.unheard, outlook);
-    // One that was short when surveyed is either counted as lost blocks, or is of a log that peers are joining.
+    // One that was short when surveyed is counted as lost blocks already.
     survey.spreads.iter().filter(|spread| spread.iter().flatten().count() >= QUORUM).any(|spread| {
         let is_held = |slot: &usize| spread[*slot].is_some_and(|(holder, mount)| outlook.mount(holder) == Some(mount));
         (0..SLOTS).filter(|slot| is_held(slot) || unheard.contains(slot)).count() < QUORUM
@@ -56,16 +56,13 @@ fn has_shrunk(survey: &Survey, outlook: &Outlook) -> bool {
 
 /// Each set of nodes on which some of the supernode's blocks depend.
 fn holdings(supernode: &Supernode, outlook: &Outlook) -> Vec<Vec<NodeId>> {
-    match outlook.survey(supernode) {
-        Some(survey) if !survey.spreads.is_empty() => {
-            survey.spreads.iter().map(|spread| outlook.holding(spread).collect()).collect()
-        }
-        // Until the leader has looked, only owners that the map does not show as behind are counted on.
-        _ => {
-            let sure = supernode.slots.iter().filter(|slot| outlook.serves(slot) && !outlook.is_behind(slot));
-            vec![sure.map(|slot| slot.owner.node).collect()]
-        }
-    }
+    let survey = outlook.survey(supernode);
+    let has_joined = |index: usize| survey.and_then(|survey| survey.log?[index]).is_some();
+    // Roots are in the log. An owner that has not been seen to join has it too, unless the map shows it as behind.
+    let has_log = |(index, slot): &(usize, &Slot)| outlook.serves(slot) && (has_joined(*index) || !outlook.is_behind(slot));
+    let log = supernode.slots.iter().enumerate().filter(has_log).map(|(_, slot)| slot.owner.node).collect();
+    let containers = survey.iter().flat_map(|survey| &survey.spreads).map(|spread| outlook.holding(spread).collect());
+    containers.chain([log]).collect()
 }
 
 pub fn margin(map: &Map, outlook: &Outlook) -> Margin {

@@ -103,9 +103,10 @@ impl Outlook {
         live.map(|(holder, _)| holder.node)
     }
 
-    /// The fewest fragments that any surveyed container has left.
+    /// The fewest fragments that any surveyed container has left, or the copies of the log if those are fewer.
     pub fn fragments(&self, survey: &Survey) -> usize {
-        survey.spreads.iter().map(|spread| self.holding(spread).count()).min().unwrap_or(crate::SLOTS)
+        let spreads = survey.spreads.iter().chain(&survey.log);
+        spreads.map(|spread| self.holding(spread).count()).min().unwrap_or(crate::SLOTS)
     }
 
     /// Whether the slot's owner is down, or may lack some of its fragments.

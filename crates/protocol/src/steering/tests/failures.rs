@@ -241,7 +241,7 @@ fn a_term_that_few_peers_have_joined_yet_is_not_reported_as_a_loss() {
     for survey in grid.up.values_mut().flat_map(|node| &mut node.leading).flat_map(|chain| &mut chain.survey) {
         let mut log = survey.spreads[0];
         log[2..].fill(None);
-        survey.spreads.push(log);
+        survey.log = Some(log);
     }
     assert_eq!(grid.status().health, Health::Degraded);
 }
