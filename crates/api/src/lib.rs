@@ -24,7 +24,7 @@ pub use root::{
     Amendment, Condition, DELETE_MARKER, Key, LAST_TIME_MS, ListRequest, Listing, Lock, MAX_KEY_BYTES, MAX_LISTED,
     MAX_METADATA_BYTES, RESERVED_KEYS, RequestId, Retention, Retire, Root, RootRequest, Until, Version, rfc3339,
 };
-pub use status::{CollectionStatus, Health, Margin, NodeStatus, Planned, Status, SupernodeStatus, Usage};
+pub use status::{CollectionStatus, Health, Margin, NodeStatus, Obstacle, Planned, Status, SupernodeStatus, Usage};
 pub use token::{Issued, NewToken, Secret, Token, TokenKey};
 
 /// All that a gateway serves.

@@ -28,8 +28,12 @@ pub struct Status {
     pub pending_bytes: u64,
     /// What the balancer has yet to begin.
     pub planned: Planned,
-    /// The least time that pending and planned work can take, by the busiest node's budget.
-    pub seconds_left: u64,
+    /// The least time that pending and planned work can take, by the busiest node's budget and `repair_wait_seconds`,
+    /// unless nodes return. `None` while there is an `obstacle`.
+    pub seconds_left: Option<u64>,
+    /// How much longer repair waits for nodes to return, before it rebuilds their fragments (`rebuild_after`).
+    pub repair_wait_seconds: u64,
+    pub obstacle: Option<Obstacle>,
     pub collection: CollectionStatus,
     /// The last scrub pass that is complete everywhere.
     pub scrubbed: u64,
@@ -61,6 +65,29 @@ pub enum Health {
     Degraded,
     /// Every block has 12 fragments on live, caught-up nodes.
     Healthy,
+}
+
+/// Why pending work cannot be finished, however long one waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Obstacle {
+    Fragments,
+    Nodes,
+    Network,
+    Room,
+    Coordinator,
+}
+
+impl std::fmt::Display for Obstacle {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Fragments => "too few fragments are on nodes that are up",
+            Self::Nodes => "fewer than 12 nodes are up and can take data; start or add some",
+            Self::Network => "nodes that are up do not reach each other",
+            Self::Room => "the disks lack the room; add nodes, or remove old backups and run `gridvault gc`",
+            Self::Coordinator => "no coordinator is active",
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -61,7 +61,7 @@ fn main() {
     let stored = timed("storing it", || encode_map(&map).expect("it can be stored"));
     assert_eq!(*timed("reading it", || decode_map(&stored).expect("it can be read")), map);
     println!("in the registry: {} kB", stored.len() / 1000);
-    timed("status", || status(&map, &reports));
+    timed("status", || status(&map, &reports, None));
     let outlook = timed("an outlook", || Outlook::new(&map, &reports));
     let layout = timed("a layout", || Layout::new(&map, &outlook));
     timed("a plan", || steering::plan(&map, &outlook));

@@ -13,6 +13,7 @@ use gridvault_api::Order;
 use gridvault_block::Epoch;
 use gridvault_protocol::{
     map::{Map, NodeId, Position, Settings, Supernode},
+    status::{Bulletin, Outage},
     steering::{self, Losses, Outlook},
 };
 use gridvault_wire::control::Submit;
@@ -251,6 +252,8 @@ impl Active {
         let (shared, map) = (self.shared.clone(), self.stored.map.clone());
         let watch = shared.snapshot();
         let outlook = watch.outlook(&map);
+        *shared.bulletin.lock() =
+            Bulletin { rebuild_in: self.terms.rebuild_in(&map, &watch), outage: Outage::of(&map, &outlook) };
         if let Some(audit) = self.schedule.round_due(&map, &outlook) {
             let (epoch, driver) = (map.collection.epoch, shared.clone());
             self.spawn_for_event(async move { Event::Concluded(epoch, round::run(&driver, epoch, audit).await) });

@@ -43,6 +43,7 @@ async fn deliver(shared: &Shared, node: NodeId, has: u64, map: &Arc<Map>) -> Res
     }
     let _turn = shared.deliveries.acquire().await;
     let coordinator = Some(shared.coordinator.config.name.clone());
-    let probe = Probe { coordinator, map: Some(shared.map()), slack, doubted: Vec::new() };
+    let bulletin = *shared.bulletin.lock();
+    let probe = Probe { coordinator, map: Some(shared.map()), slack, doubted: Vec::new(), bulletin };
     Ok(version(&call(shared, map, node, probe, PATIENCE).await?))
 }

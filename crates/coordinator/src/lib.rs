@@ -125,7 +125,8 @@ impl Coordinator {
         let shared = self.active.lock().upgrade()?;
         let map = shared.map();
         let reports = Some(shared.watch.lock()).filter(|watch| watch.knows_all(&map))?.reports.clone();
-        Some(self.platform.host.compute(move || gridvault_protocol::status::status(&map, &reports)).await)
+        let rebuild_in = shared.bulletin.lock().rebuild_in;
+        Some(self.platform.host.compute(move || gridvault_protocol::status::status(&map, &reports, rebuild_in)).await)
     }
 
     /// `None` unless this coordinator is active.

@@ -73,7 +73,8 @@ async fn heartbeat(shared: Arc<Shared>, node: NodeId, is_up: bool) -> Result<Nod
     // A stranger at a dead node's address must not think itself probed, or it would never register.
     let coordinator = is_up.then(|| shared.coordinator.config.name.clone());
     let (slack, sent) = (shared.watch.lock().slack.factor(), Instant::now());
-    let probe = Probe { coordinator, map: None, slack, doubted: shared.watch.lock().doubts.to_ask_about() };
+    let (doubted, bulletin) = (shared.watch.lock().doubts.to_ask_about(), *shared.bulletin.lock());
+    let probe = Probe { coordinator, map: None, slack, doubted, bulletin };
     let report = call(&shared, &shared.map(), node, probe, SILENCE * slack::MAX.into()).await?;
     let mut watch = shared.watch.lock();
     watch.doubts.hear(node, sent, &report);

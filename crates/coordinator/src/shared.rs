@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use gridvault_platform::Network;
 use gridvault_protocol::{
     map::{Map, NodeId},
+    status::Bulletin,
     trend::Trend,
 };
 use gridvault_wire::Fault;
@@ -27,6 +28,7 @@ pub struct Shared {
     pub history: Mutex<History>,
     pub watch: Mutex<Watch>,
     pub trend: Mutex<Trend>,
+    pub bulletin: Mutex<Bulletin>,
     /// Has the loop look again at once.
     pub wake: Notify,
     /// Of whole maps.
@@ -42,6 +44,7 @@ impl Shared {
             history: Mutex::default(),
             watch: Mutex::new(Watch::new()),
             trend: Mutex::default(),
+            bulletin: Mutex::default(),
             wake: Notify::new(),
             deliveries: Semaphore::new(MAX_DELIVERIES),
             over: CancellationToken::new(),

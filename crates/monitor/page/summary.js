@@ -12,6 +12,14 @@ const HEADLINES = {
   unavailable: ['bad', 'Unavailable', 'Some data cannot be read.'],
 };
 
+const OBSTACLES = {
+  fragments: 'too few fragments are on nodes that are up',
+  nodes: `fewer than ${SLOTS} nodes are up and can take data. Start or add some`,
+  network: 'nodes that are up do not reach each other',
+  room: 'the disks lack the room. Add nodes, or remove old backups and run `gridvault gc`',
+  coordinator: 'no coordinator is active',
+};
+
 const heading = text => html('h2', {}, text);
 const figure = (value, words, tone) => html('p', { class: 'figure' }, html('b', { class: tone }, value), ' ', words);
 
@@ -37,6 +45,7 @@ function advice(status) {
     status.collection.audit_failed && 'An audit disagreed with the counts, so nothing is deleted. Keep the logs.',
     !status.coordinator && 'No coordinator is active, so failover and collection wait. Start one.',
     down.length && `${count(down.length, 'node')} down (${some(down)}). Restart, or \`gridvault node forget\`.`,
+    status.obstacle && `Repair cannot finish: ${OBSTACLES[status.obstacle]}.`,
     failing.length && `${count(failing.length, 'node')} with a failed disk (${some(failing)}). Replace it.`,
     full.length && `${count(full.length, 'node')} nearly full. Add nodes, or \`gridvault expire\`.`,
     drained.length && `Drained, and ready to be switched off: ${some(drained)}.`,
@@ -98,8 +107,10 @@ function showRepair(status) {
   const both = (begun, planned) => number(begun) + (planned ? `, ${number(planned)} planned` : '');
   const time = status.seconds_left ? `, over ${duration(status.seconds_left)}` : '';
   show('repair', heading('Repair and growth'),
-    left ? figure(size(left), `left${time}`) : figure(status.settled ? 'Settled' : 'Under way', ''),
+    status.obstacle ? figure('Blocked', left ? `with ${size(left)} left` : '', 'bad')
+      : left ? figure(size(left), `left${time}`) : figure(status.settled ? 'Settled' : 'Under way', ''),
     bar(atRest / supernodes.length, status.settled ? 'good' : 'work'),
+    status.repair_wait_seconds ? fact('Waits for nodes to return', duration(status.repair_wait_seconds)) : [],
     fact('Supernodes at rest', `${number(atRest)} of ${number(supernodes.length)}`),
     fact('Slots to fill', both(moving, planned.moves)),
     fact('Splits', both(splitting.length, planned.splits)),

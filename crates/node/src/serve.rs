@@ -101,12 +101,12 @@ impl Service for Node {
 }
 
 impl Node {
-    fn probed(&self, Probe { coordinator, map, slack, doubted }: Probe) -> NodeReport {
+    fn probed(&self, Probe { coordinator, map, slack, doubted, bulletin }: Probe) -> NodeReport {
         if let Some(map) = map {
             self.context.offer_map(map);
         }
         if let Some(name) = coordinator {
-            self.context.note_probe(name, slack);
+            self.context.note_probe(name, slack, bulletin);
         }
         let testimony = doubted.into_iter().map(|node| self.context.hearing.testimony(node)).collect();
         NodeReport { testimony, ..self.report() }

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Error, Health, Order, Status};
+use gridvault_api::{Error, Health, Obstacle, Order, Status};
 use gridvault_protocol::map::Settings;
-use gridvault_sim::{Blow, Leg, Shape, SimGrid};
-use gridvault_wire::{control::Fence, peer::{Fill, Join, TakeInventory}};
+use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_wire::{
+    control::Fence,
+    peer::{Fill, Join, TakeInventory},
+};
 
 const SEEDS: u64 = 40;
 
@@ -218,5 +221,71 @@ fn no_status_says_unavailable_while_up_to_three_nodes_die_and_return_under_write
                 poll(length / 4);
             }
         }
+    }
+}
+
+#[test]
+fn the_estimate_of_repair_includes_the_wait_for_a_node_to_return() {
+    let grid = grid_with_a_backup(12, 16);
+    grid.strike(&grid.peers()[3..4], Blow::Kill);
+    for expected in [600, 400, 200] {
+        let Status { seconds_left, repair_wait_seconds: wait, obstacle, .. } = grid.status();
+        assert!(wait.abs_diff(expected) < 15, "{wait} s, not {expected}");
+        assert_eq!((seconds_left, obstacle), (Some(wait), None));
+        grid.wait(Duration::from_secs(200));
+    }
+    let status = grid.settle();
+    assert_eq!((status.seconds_left, status.repair_wait_seconds), (Some(0), 0));
+}
+
+#[test]
+fn repair_that_has_no_fragment_to_spare_is_not_said_to_wait() {
+    let grid = grid_with_a_backup(13, 16);
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.strike(&grid.peers()[3..6], Blow::Kill);
+    grid.wait(Duration::from_secs(5));
+    let status = grid.status();
+    assert_eq!((status.seconds_left, status.repair_wait_seconds), (Some(1), 0));
+}
+
+#[test]
+fn repair_that_cannot_finish_has_no_estimate_and_a_reason() {
+    let cases = [(12, 1, 0, Obstacle::Nodes), (16, 4, 0, Obstacle::Fragments), (16, 1, 1, Obstacle::Coordinator)];
+    for (nodes, dead, dead_coordinators, expected) in cases {
+        let grid = grid_with_a_backup(14, nodes);
+        grid.strike(&[&grid.peers()[..dead], &grid.coordinators()[..dead_coordinators]].concat(), Blow::Kill);
+        grid.wait(Duration::from_secs(5));
+        let status = grid.status();
+        assert_eq!((status.obstacle, status.seconds_left), (Some(expected), None));
+        grid.calm();
+        assert_eq!(grid.settle().obstacle, None);
+    }
+}
+
+#[test]
+fn repair_onto_a_full_disk_is_said_to_lack_room() {
+    let grid = grid_with_a_backup(15, 13);
+    let peers = grid.peers();
+    grid.ail(&all_but(&grid, &peers), Ailment::Crowded(100 << 10));
+    grid.strike(&peers[3..4], Blow::Kill);
+    grid.wait(Duration::from_secs(30));
+    let status = grid.status();
+    assert_eq!((status.obstacle, status.seconds_left), (Some(Obstacle::Room), None));
+    grid.add_node();
+    grid.wait(Duration::from_secs(30));
+    assert_eq!(grid.status().obstacle, None);
+}
+
+#[test]
+fn a_backup_that_fails_in_an_outage_says_how_many_nodes_are_down() {
+    for (nodes, dead, expected) in [
+        (16, 5, "5 of 16 nodes are down, and writing needs 12 that are up; start"),
+        (20, 5, "5 of 20 nodes are down, and some supernode has fewer than 9 of its 12 peers; start"),
+        (12, 1, "1 of 12 nodes is down, and writing needs 12 that are up; start"),
+    ] {
+        let grid = grid_with_a_backup(16, nodes);
+        grid.strike(&grid.peers()[1..=dead], Blow::Kill);
+        let error = grid.try_back_up("tuesday", &grid.data(3000)).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
     }
 }

@@ -8,6 +8,7 @@ use gridvault_protocol::{
     map::{Holder, Map, NodeId, Position, Term},
     prefix::Prefix,
     report::NodeReport,
+    status::Bulletin,
     trend::{Sample, Span},
 };
 use serde::{Deserialize, Serialize};
@@ -63,6 +64,8 @@ pub struct Probe {
     pub slack: u8,
     /// From a coordinator: nodes whose answers are overdue. The report is to say what is known of them.
     pub doubted: Vec<NodeId>,
+    /// From a coordinator.
+    pub bulletin: Bulletin,
 }
 
 /// The changes of the map since one that the node is thought to have. The reply is the version that it then has.

@@ -45,7 +45,8 @@ pub fn run(input: &[u8]) {
     let Some(map) = decode::<Map>(stored) else { return };
     let reports: Vec<NodeReport> = reports.iter().filter_map(|report| decode(report)).collect();
     let of = |name: &str| reports.iter().find(|report| report.card.name == name).cloned();
-    status(&map, &map.nodes.iter().filter_map(|(node, member)| Some((*node, of(&member.card.name)?))).collect());
+    let by_node = map.nodes.iter().filter_map(|(node, member)| Some((*node, of(&member.card.name)?))).collect();
+    status(&map, &by_node, None);
     coordinate(Some(stored), reports, settings());
 }
 

@@ -67,10 +67,20 @@ impl Terms {
         self.away_since = homes.map(|home| (home, since(home))).collect();
 
         let patience = map.settings.rebuild_after;
-        steering::drop_formers(map, outlook, layout, |prefix, home| {
-            let away = self.away_since.get(&(prefix, home)).map_or(Duration::ZERO, Instant::elapsed);
-            away.max(watch.down_for(home.node)) >= patience
+        steering::drop_formers(map, outlook, layout, |prefix, home| self.away_for(prefix, home, watch) >= patience);
+    }
+
+    fn away_for(&self, prefix: Prefix, home: Holder, watch: &Watch) -> Duration {
+        let replaced_for = self.away_since.get(&(prefix, home)).map_or(Duration::ZERO, Instant::elapsed);
+        replaced_for.max(watch.down_for(home.node))
+    }
+
+    /// The longest that any stand-in may still wait for its home.
+    pub fn rebuild_in(&self, map: &Map, watch: &Watch) -> Option<Duration> {
+        let away = map.supernodes.values().flat_map(|supernode| {
+            supernode.slots.iter().filter_map(|slot| Some(self.away_for(supernode.prefix, slot.home?, watch)))
         });
+        Some(map.settings.rebuild_after.saturating_sub(away.min()?))
     }
 
     /// The terms that should end now.

@@ -127,9 +127,10 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
     let moving = status.supernodes.iter().map(|one| one.moving_slots).sum::<u32>() + status.planned.moves;
     if splitting > 0 || moving > 0 {
         let (splitting, moving) = (count(splitting, "supernode"), count(moving as usize, "slot"));
-        let left = indicatif::HumanDuration(Duration::from_secs(status.seconds_left));
-        rows.push(("Under way", format!("{splitting} to split, {moving} to move or rebuild; at least {left} more")));
+        let left = status.seconds_left.filter(|left| *left > 0).map(|left| format!("; at least {} more", time(left)));
+        rows.push(("To do", format!("{splitting} to split, {moving} to move or rebuild{}", left.unwrap_or_default())));
     }
+    rows.extend(delay(status).map(|why| ("Repair", why)));
     if status.doubtful_blocks > 0 {
         rows.insert(1, ("In doubt", format!("{} cannot be checked", count(status.doubtful_blocks as usize, "block"))));
     }
@@ -137,6 +138,19 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
         rows.insert(1, ("Lost", format!("{} out of reach", count(status.lost_blocks as usize, "block"))));
     }
     rows.into_iter().map(|(name, value)| vec![name.to_owned(), value]).collect()
+}
+
+/// Why repair is not going on.
+fn delay(status: &Status) -> Option<String> {
+    match (status.obstacle, status.repair_wait_seconds) {
+        (Some(obstacle), _) => Some(format!("cannot finish: {obstacle}")),
+        (None, 0) => None,
+        (None, wait) => Some(format!("begins in {}, unless what is down returns (rebuild_after)", time(wait))),
+    }
+}
+
+fn time(seconds: u64) -> indicatif::HumanDuration {
+    indicatif::HumanDuration(Duration::from_secs(seconds))
 }
 
 fn percent(part: u64, whole: u64) -> u128 {

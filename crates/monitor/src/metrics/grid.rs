@@ -2,12 +2,19 @@
 
 use std::fmt;
 
-use gridvault_api::{Health, NodeStatus, Status};
+use gridvault_api::{Health, NodeStatus, Obstacle, Status};
 
 use super::Sheet;
 
 const STATES: [(&str, Health); 3] =
     [("healthy", Health::Healthy), ("degraded", Health::Degraded), ("unavailable", Health::Unavailable)];
+const OBSTACLES: [(&str, Obstacle); 5] = [
+    ("fragments", Obstacle::Fragments),
+    ("nodes", Obstacle::Nodes),
+    ("network", Obstacle::Network),
+    ("room", Obstacle::Room),
+    ("coordinator", Obstacle::Coordinator),
+];
 
 pub fn encode(out: &mut Sheet, status: &Status) -> fmt::Result {
     safety(out, status)?;
@@ -45,7 +52,12 @@ fn housekeeping(out: &mut Sheet, status: &Status) -> fmt::Result {
     out.flag("gridvault_grid_settled", "No repair, split, move or rewrite is due.", status.settled)?;
     out.gauge("gridvault_grid_pending_bytes", "Fragments still to be rebuilt or moved.", status.pending_bytes)?;
     out.gauge("gridvault_grid_planned_bytes", "Fragments that the balancer has yet to begin on.", planned.bytes)?;
-    out.gauge("gridvault_grid_work_left_seconds", "The least time that both can take.", status.seconds_left)?;
+    if let Some(seconds) = status.seconds_left {
+        out.gauge("gridvault_grid_work_left_seconds", "The least time that both can take. Absent while they are blocked.", seconds)?;
+    }
+    out.gauge("gridvault_grid_repair_wait_seconds", "How much longer repair waits for nodes to return.", status.repair_wait_seconds)?;
+    let blocked = OBSTACLES.map(|(name, obstacle)| (name, u64::from(status.obstacle == Some(obstacle))));
+    out.gauges("gridvault_grid_work_blocked", "1 for what is lacking, if pending work cannot be finished.", "by", blocked)?;
     out.gauge("gridvault_grid_epoch", "The epoch of collection.", status.epoch.0)?;
     out.gauge("gridvault_grid_condemned_bytes", "Blocks that wait to be killed.", collection.condemned_bytes)?;
     out.gauge("gridvault_grid_garbage_bytes", "Killed blocks that wait for compaction.", collection.garbage_bytes)?;

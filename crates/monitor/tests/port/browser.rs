@@ -18,6 +18,7 @@ async fn among_a_thousand_nodes_the_page_shows_all_and_names_those_that_matter()
     assert_eq!(page.matches("class=\"leaf ").count(), 1524);
     assert_eq!(page.matches("--full:").count(), 1000);
     assert!(page.contains("<td>node-777</td><td>down</td>") && page.contains("<td>node-402</td><td>disk failed</td>"));
+    assert!(page.contains("Waits for nodes to return") && page.contains("8 minutes"));
     assert!(page.matches("<tr").count() < 12);
     assert!(page.contains("<td>&lt;img src=x&gt;"), "a name is shown as text");
 }

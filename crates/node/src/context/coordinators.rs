@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_api::Error;
+use gridvault_protocol::status::Bulletin;
 use gridvault_wire::{Fault, Request};
 use tokio::time::Instant;
 
@@ -17,20 +18,34 @@ pub const FORSAKEN_AFTER: Duration = Duration::from_secs(1);
 pub struct Probed {
     coordinator: String,
     slack: u8,
+    bulletin: Bulletin,
     at: Instant,
 }
 
 impl Context {
-    pub fn note_probe(&self, coordinator: String, slack: u8) {
-        *self.probed.lock() = Some(Probed { coordinator, slack: slack.max(1), at: Instant::now() });
+    pub fn note_probe(&self, coordinator: String, slack: u8, bulletin: Bulletin) {
+        *self.probed.lock() = Some(Probed { coordinator, slack: slack.max(1), bulletin, at: Instant::now() });
     }
 
     /// The one that has probed this node lately, and until when that counts.
     pub fn coordinator(&self) -> Option<(String, Instant)> {
         let probed = self.probed.lock();
-        let Probed { coordinator, slack, at } = probed.as_ref()?;
+        let Probed { coordinator, slack, at, .. } = probed.as_ref()?;
         let until = *at + FORSAKEN_AFTER * u32::from(*slack);
         (Instant::now() < until).then(|| (coordinator.clone(), until))
+    }
+
+    /// Empty unless a coordinator has probed this node lately.
+    pub fn bulletin(&self) -> Bulletin {
+        self.coordinator().and_then(|_| Some(self.probed.lock().as_ref()?.bulletin)).unwrap_or_default()
+    }
+
+    /// In an outage each request fails in its own way, and the client is better told of the cause.
+    pub fn explain(&self, error: Error) -> Error {
+        match (error, self.bulletin().outage) {
+            (Error::Unavailable(_), Some(outage)) => Error::Unavailable(outage.to_string()),
+            (error, _) => error,
+        }
     }
 
     pub async fn until_forsaken(&self) {

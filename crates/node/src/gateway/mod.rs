@@ -160,7 +160,7 @@ impl BlockApi for Gateway {
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
         check_count(addresses.len())?;
         let timing = self.context.meter.begin(|served| &mut served.reads);
-        let blocks = self.read_blocks(&addresses).await?;
+        let blocks = self.read_blocks(&addresses).await.map_err(|error| self.context.explain(error))?;
         timing.succeeded(blocks.iter().map(|block| block.packed.data_bytes.into()));
         Ok(blocks)
     }

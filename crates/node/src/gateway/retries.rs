@@ -36,7 +36,7 @@ impl<'a> Retries<'a> {
     /// Waits a little, or for a new map, unless it is time to hand `error` to the client.
     pub async fn pause(&mut self, error: Error) -> Result<()> {
         if !matches!(error, Error::Unavailable(_)) || self.time_without_headway() >= self.context.stretched(RETRY_FOR) {
-            return Err(error);
+            return Err(self.context.explain(error));
         }
         if let Ok(map) = timeout(self.pause, self.context.map_after(self.map_version)).await {
             self.map_version = map.version;

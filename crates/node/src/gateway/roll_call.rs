@@ -113,7 +113,8 @@ impl Gateway {
         let map = if stands { Some(asked.clone()) } else { newer.await.ok() };
         let map = map.filter(|map| map.nodes.keys().eq(asked.nodes.keys()));
         let map = map.ok_or_else(|| Error::Unavailable("this node's map is out of date".into()))?;
-        Ok(self.context.host.compute(move || gridvault_protocol::status::status(&map, &reports)).await)
+        let rebuild_in = self.context.bulletin().rebuild_in;
+        Ok(self.context.host.compute(move || gridvault_protocol::status::status(&map, &reports, rebuild_in)).await)
     }
 }
 

@@ -83,7 +83,9 @@ struct Chain {
 }
 
 fn not_writable() -> Fault {
-    Fault::NotNow(format!("writing needs all {SLOTS} of a supernode's peers, and one is down or being replaced"))
+    Fault::NotNow(format!(
+        "a supernode is waiting for peers that are down or late, since writing needs all {SLOTS}; see `gridvault status`"
+    ))
 }
 
 impl Leader {

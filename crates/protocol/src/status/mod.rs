@@ -2,22 +2,28 @@
 //!
 //! It errs on the side of worry: nothing counts unless its holder has just answered, under the mount that was checked.
 
+mod bulletin;
+mod forecast;
 mod safety;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use gridvault_api::{CollectionStatus, Health, NodeStatus, Planned, Status, SupernodeStatus};
 
-use self::safety::{doubtful_blocks, fragments, health, lost_blocks, margin};
+pub use self::bulletin::{Bulletin, Outage};
+use self::{
+    forecast::forecast,
+    safety::{doubtful_blocks, fragments, health, lost_blocks, margin},
+};
 use crate::{
-    QUORUM, SLOTS,
+    SLOTS,
     map::{Holder, Map, NodeId, Standing, Supernode},
     report::{Condition, Contents, NodeReport},
-    steering::{Outlook, Plan, plan},
+    steering::{Outlook, plan},
 };
 
-/// `reports` holds the nodes that have just answered.
-pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
+/// `reports` holds the nodes that have just answered. `rebuild_in` is from the coordinator's [`Bulletin`].
+pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Option<Duration>) -> Status {
     let reports: BTreeMap<_, _> = reports.iter().filter(|(node, report)| report.is_from(**node, map)).collect();
     let outlook = Outlook::new(map, reports.clone());
     let all = || map.supernodes.values();
@@ -37,7 +43,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
         && all().filter_map(|one| outlook.chain(one)).all(|chain| chain.laggards.is_empty() && !chain.isolated)
         && plan.is_empty();
     let has_verdict = |contents: Contents| contents.has_verdict && contents.epoch == map.collection.epoch;
-    Status {
+    let mut status = Status {
         health,
         settled,
         writable: supernodes.iter().all(|supernode| supernode.writable),
@@ -55,7 +61,9 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
             moves: plan.moves.len() as u32,
             bytes: total(plan.moves.iter().map(|step| outlook.slot_bytes(step.prefix))),
         },
-        seconds_left: seconds_left(map, &outlook, &plan),
+        seconds_left: None,
+        repair_wait_seconds: 0,
+        obstacle: None,
         collection: CollectionStatus {
             verdicts: all().filter(|supernode| has_verdict(contents(supernode, &outlook))).count() as u32,
             condemned_bytes: sum(|contents| contents.condemned_bytes),
@@ -69,7 +77,9 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>) -> Status {
         coordinator: coordinator(&reports),
         nodes,
         supernodes,
-    }
+    };
+    forecast(&mut status, map, &outlook, &plan, rebuild_in);
+    status
 }
 
 /// A client can describe 2^64 bytes in a few dozen blocks, so no sum here may be trusted to fit.
@@ -79,26 +89,6 @@ fn total(numbers: impl Iterator<Item = u64>) -> u64 {
 
 fn contents(supernode: &Supernode, outlook: &Outlook) -> Contents {
     outlook.chain(supernode).and_then(|chain| chain.contents).unwrap_or_default()
-}
-
-/// Counts only what each node has to write, so it is a lower bound.
-fn seconds_left(map: &Map, outlook: &Outlook, plan: &Plan) -> u64 {
-    let mut to_write = BTreeMap::<NodeId, u64>::new();
-    let mut add =
-        |node, bytes: u64| _ = to_write.entry(node).and_modify(|sum| *sum = sum.saturating_add(bytes)).or_insert(bytes);
-    for step in &plan.moves {
-        add(step.to.node, outlook.slot_bytes(step.prefix));
-    }
-    for supernode in map.supernodes.values() {
-        let Some(survey) = outlook.survey(supernode) else { continue };
-        let lacking = survey.caught_up.iter().filter(|caught_up| !**caught_up).count() as u64;
-        for (slot, caught_up) in supernode.slots.iter().zip(survey.caught_up) {
-            let to_fill = if caught_up { 0 } else { survey.pending_bytes / lacking };
-            let to_filter = contents(supernode, outlook).inherited_bytes / QUORUM as u64;
-            add(slot.owner.node, to_fill.saturating_add(to_filter));
-        }
-    }
-    to_write.into_values().max().unwrap_or(0).div_ceil(map.settings.budget_bytes_per_second.max(1))
 }
 
 /// Whether the node has this very map, and has deleted what that lets it.

@@ -59,7 +59,8 @@ fn holdings(supernode: &Supernode, outlook: &Outlook) -> Vec<Vec<NodeId>> {
     let survey = outlook.survey(supernode);
     let has_joined = |index: usize| survey.and_then(|survey| survey.log?[index]).is_some();
     // Roots are in the log. An owner that has not been seen to join has it too, unless the map shows it as behind.
-    let has_log = |(index, slot): &(usize, &Slot)| outlook.serves(slot) && (has_joined(*index) || !outlook.is_behind(slot));
+    let has_log =
+        |(index, slot): &(usize, &Slot)| outlook.serves(slot) && (has_joined(*index) || !outlook.is_behind(slot));
     let log = supernode.slots.iter().enumerate().filter(has_log).map(|(_, slot)| slot.owner.node).collect();
     let containers = survey.iter().flat_map(|survey| &survey.spreads).map(|spread| outlook.holding(spread).collect());
     containers.chain([log]).collect()

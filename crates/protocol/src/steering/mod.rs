@@ -25,4 +25,5 @@ pub use loss::Losses;
 pub use membership::{Refusal, admit, drain, forget, refresh};
 pub use outlook::Outlook;
 pub use preview::preview;
+pub(crate) use succession::ROOMY;
 pub use succession::{Cause, Wish, drop_formers, end_term, successor};

@@ -56,6 +56,15 @@ impl Outlook {
         self.disks.get(&holder)
     }
 
+    pub fn working_disks(&self) -> impl Iterator<Item = (Holder, &DiskReport)> {
+        self.disks.iter().map(|(holder, disk)| (*holder, disk))
+    }
+
+    /// The nodes that are up and have a working disk.
+    pub fn working_nodes(&self) -> BTreeSet<NodeId> {
+        self.disks.keys().map(|holder| holder.node).collect()
+    }
+
     pub fn mount(&self, holder: Holder) -> Option<Mount> {
         self.disk(holder).map(|disk| disk.mount)
     }

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// A full disk is relieved only by one that stays below this. In a grid that fills evenly, none does.
-const ROOMY: f64 = 0.75;
+pub(crate) const ROOMY: f64 = 0.75;
 
 /// Why a term is to end, beyond what the outlook shows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

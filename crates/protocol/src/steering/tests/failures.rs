@@ -242,6 +242,7 @@ fn a_term_that_few_peers_have_joined_yet_is_not_reported_as_a_loss() {
         let mut log = survey.spreads[0];
         log[2..].fill(None);
         survey.log = Some(log);
+        survey.caught_up[2..].fill(false);
     }
     assert_eq!(grid.status().health, Health::Degraded);
 }

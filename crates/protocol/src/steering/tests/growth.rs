@@ -118,7 +118,7 @@ fn a_preview_says_what_will_move() {
     let preview = preview(&grid.map, &grid.up, 17, &["n1".into()]).unwrap();
     grid.add(alike(24..41));
     drain(&mut grid.map, "n1").unwrap();
-    assert!(grid.status().planned.moves > 0 && grid.status().seconds_left > 0);
+    assert!(grid.status().planned.moves > 0 && grid.status().seconds_left > Some(0));
     grid.settle();
     assert_eq!((preview.planned.splits as usize, preview.stranded_slots), (grid.map.supernodes.len() - 32, 0));
     assert!((0.9..1.1).contains(&(preview.planned.bytes as f64 / (grid.moved * TB as f64))));

@@ -31,7 +31,7 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         disks: vec![disk],
         leading: Vec::new(),
         oldest_receipt: None,
-        coordinator: None,
+        coordinator: Some("coordinator".into()),
         sweep_due: false,
         usage: Default::default(),
         served: Default::default(),
@@ -77,7 +77,7 @@ impl Grid {
     }
 
     fn status(&self) -> Status {
-        crate::status::status(&self.map, &self.up)
+        crate::status::status(&self.map, &self.up, None)
     }
 
     fn first(&self) -> Supernode {
