@@ -114,9 +114,18 @@ class Disk:
     def __init__(self, folder):
         self.folder, self.edits = pathlib.Path(folder), collections.defaultdict(list)
         for segment in sorted(self.folder.glob("journal/*"), key=lambda path: int(path.name)):
-            for body in frames(segment.read_bytes()):
-                for _, edit in decode("Group", body)["edits"]:
-                    self.edits[path_of(edit["name"])].append(edit)
+            group = []
+            for kind, entry in (decode("Entry", body) for body in frames(segment.read_bytes())):
+                if kind == "Edit":
+                    group.append(entry)
+                elif kind == "End":
+                    for change, edit in group:
+                        path = path_of(edit["name"])
+                        if change == "Synced":
+                            self.edits[path].clear()
+                        else:
+                            self.edits[path].append(edit)
+                    group.clear()
         self.paths = {str(path.relative_to(self.folder)) for path in self.folder.glob("chains/*/*")} | set(self.edits)
 
     @functools.lru_cache(maxsize=256)

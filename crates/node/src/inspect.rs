@@ -6,6 +6,7 @@ use gridvault_block::Address;
 use gridvault_platform::Files;
 use gridvault_protocol::{
     checkpoint::Children,
+    limits::Limits,
     manifest::{ContainerId, Location},
     map::{DiskId, Map, Position, Term},
     prefix::Prefix,
@@ -31,7 +32,12 @@ impl Inspector {
 
     /// Replays the journal first, as a node would. That writes, so it is for a copy of a disk.
     pub fn recover(files: Arc<dyn Files>) -> io::Result<Self> {
-        Self::open(files).and_then(|inspector| replay(&inspector.0).map(|()| inspector))
+        Self::recover_with(files, &Limits::default())
+    }
+
+    /// The same, as a node with these limits would.
+    pub fn recover_with(files: Arc<dyn Files>, limits: &Limits) -> io::Result<Self> {
+        Self::open(files).and_then(|inspector| replay(&inspector.0, limits).map(|()| inspector))
     }
 
     pub fn id(&self) -> Option<DiskId> {

@@ -33,6 +33,7 @@ use std::{
 use gridvault_api::{Gate, Grant, TokenKey, Usage};
 use gridvault_platform::{Disk, Endpoint, Platform};
 use gridvault_protocol::{
+    limits::Limits,
     map::{Card, Holder, Map},
     report::NodeReport,
     trend::{Sample, Span},
@@ -60,6 +61,7 @@ pub struct NodeConfig {
     pub disk_capacity_bytes: Option<u64>,
     /// In a grid of so many nodes or more, its gateway reaches leaders through neighbours.
     pub relay_from_nodes: usize,
+    pub limits: Limits,
 }
 
 pub struct Node {
@@ -75,7 +77,7 @@ pub struct Node {
 impl Node {
     /// Recovers the disks and joins the grid. A disk that cannot be opened is left out, unless it is the only one.
     pub async fn start(config: NodeConfig, platform: Platform, disks: Vec<Arc<dyn Disk>>) -> io::Result<Arc<Self>> {
-        let context = Arc::new(Context::new(platform, config.coordinators.clone()));
+        let context = Arc::new(Context::new(platform, config.coordinators.clone(), config.limits));
         let (counters, peers, roster, postponements) = Default::default();
         let relay = Relay::new(context.clone(), config.card.name.clone(), config.relay_from_nodes);
         let node = Arc::new(Self { config, context, relay, counters, peers, roster, postponements });

@@ -10,6 +10,7 @@ use gridvault_block::{Address, Codec, Domain, Origin, Subtree};
 use gridvault_protocol::{
     checkpoint::{Delta, Reader, Run, Writer},
     coding::Payload,
+    limits::PIECE_BYTES,
     manifest::{ContainerId, Link, Location, Manifest, Record, Shape, Tally},
     map::{DiskId, Holder, NodeId, Position, Term},
     prefix::Prefix,
@@ -118,7 +119,8 @@ fn main() {
     let (mut writer, mut file) = (Writer::new(0, state.clone(), Reader::default(), 0, Delta::default()), Vec::new());
     let checkpoint = time("writing a checkpoint", blocks, || {
         loop {
-            let (piece, checkpoint) = writer.piece(&|_: &Run, _, _| unreachable!("it is the first")).expect("no reads");
+            let (piece, checkpoint) =
+                writer.piece(&|_: &Run, _, _| unreachable!("it is the first"), PIECE_BYTES).expect("no reads");
             file.extend(piece);
             if let Some(checkpoint) = checkpoint {
                 break checkpoint;

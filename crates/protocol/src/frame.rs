@@ -1,5 +1,7 @@
 //! The envelope of all that is kept on disk besides fragments: a length, a checksum and a postcard body.
 
+use std::{io, ops::Range};
+
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -10,9 +12,9 @@ pub const HEADER_BYTES: usize = 16;
 #[error("the stored bytes are corrupt")]
 pub struct Corrupt;
 
-impl From<Corrupt> for std::io::Error {
+impl From<Corrupt> for io::Error {
     fn from(corrupt: Corrupt) -> Self {
-        Self::new(std::io::ErrorKind::InvalidData, corrupt)
+        Self::new(io::ErrorKind::InvalidData, corrupt)
     }
 }
 
@@ -64,6 +66,53 @@ pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, Corrupt> {
     take(&mut bytes)
 }
 
+/// Reads the frames in a stretch of a file, with no more than one frame and one piece in memory.
+pub struct Reader<R> {
+    /// Reads the file, given an offset and a length.
+    read: R,
+    unread: Range<u64>,
+    buffer: Vec<u8>,
+    /// How much of the buffer has been handed out.
+    taken: usize,
+    piece_bytes: usize,
+    max_frame_bytes: usize,
+}
+
+impl<R: FnMut(u64, usize) -> io::Result<Vec<u8>>> Reader<R> {
+    /// `max_frame_bytes` must be the limit that the file's writer keeps to: a longer frame is taken for a corrupt one.
+    pub fn new(read: R, span: Range<u64>, piece_bytes: usize, max_frame_bytes: usize) -> Self {
+        Self { read, unread: span, buffer: Vec::new(), taken: 0, piece_bytes, max_frame_bytes }
+    }
+
+    /// Where in the file the next frame begins.
+    pub fn offset(&self) -> u64 {
+        self.unread.start - (self.buffer.len() - self.taken) as u64
+    }
+
+    /// Decodes the next frame, or only its leading fields. `None` at the end, and at a frame that is corrupt.
+    pub fn take<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        let length = self.buffered(HEADER_BYTES)?.first_chunk().map(|length| u64::from_le_bytes(*length));
+        let length = length.and_then(|length| usize::try_from(length).ok()?.checked_add(HEADER_BYTES));
+        let Some(length) = length.filter(|length| *length <= self.max_frame_bytes) else { return Ok(None) };
+        let value = decode(self.buffered(length)?).ok();
+        self.taken += if value.is_some() { length } else { 0 };
+        Ok(value)
+    }
+
+    /// The bytes from [`Self::offset`] on: at least `wanted` of them, if the stretch has so many.
+    fn buffered(&mut self, wanted: usize) -> io::Result<&[u8]> {
+        let missing = wanted.saturating_sub(self.buffer.len() - self.taken);
+        let left = self.unread.end.saturating_sub(self.unread.start);
+        if missing > 0 && missing as u64 <= left {
+            let piece = (self.read)(self.unread.start, left.min(missing.max(self.piece_bytes) as u64) as usize)?;
+            self.unread.start += piece.len() as u64;
+            self.buffer.drain(..std::mem::take(&mut self.taken));
+            self.buffer.extend(piece);
+        }
+        Ok(&self.buffer[self.taken..])
+    }
+}
+
 /// Two copies, for the small files whose loss would cost a whole disk its identity.
 pub fn encode_twice(value: &impl Serialize) -> Vec<u8> {
     encode(value).repeat(2)
@@ -76,6 +125,22 @@ pub fn decode_either<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Corrupt> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reader_needs_no_more_than_a_frame_at_once_and_stops_at_one_that_is_too_long() {
+        let file: Vec<u8> = [3, 0, 40, 7, 41, 5].iter().flat_map(|length| encode(&"x".repeat(*length))).collect();
+        let max_frame_bytes = encode(&"x".repeat(40)).len();
+        for piece_bytes in 1..=max_frame_bytes {
+            let read = |offset: u64, length: usize| {
+                assert!(length <= max_frame_bytes);
+                Ok(file[offset as usize..][..length].to_vec())
+            };
+            let mut reader = Reader::new(read, 0..file.len() as u64, piece_bytes, max_frame_bytes);
+            let texts = std::iter::from_fn(|| reader.take::<String>().unwrap());
+            assert_eq!(texts.map(|text| text.len()).collect::<Vec<_>>(), [3, 0, 40, 7]);
+            assert_eq!(reader.offset(), 4 * (HEADER_BYTES as u64 + 1) + 50);
+        }
+    }
 
     #[test]
     fn no_torn_rotten_or_blank_frame_decodes() {

@@ -6,6 +6,7 @@ pub mod chores;
 pub mod coding;
 pub mod delta;
 pub mod frame;
+pub mod limits;
 pub mod locate;
 pub mod manifest;
 pub mod map;

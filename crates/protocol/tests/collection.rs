@@ -15,6 +15,7 @@ use gridvault_block::{Address, Codec, Domain, Epoch, Origin, Receipt, Subtree};
 use gridvault_protocol::{
     checkpoint::{Delta, Reader, Run, Writer},
     coding::Payload,
+    limits::PIECE_BYTES,
     manifest::{ContainerId, Link, Location, Manifest, Record, Shape, Tally},
     map::{DiskId, Holder, NodeId, Position},
     prefix::Prefix,
@@ -460,7 +461,8 @@ fn random_world(dice: &mut Dice) -> World {
 
 fn through_checkpoint(state: &State) -> State {
     let mut writer = Writer::new(0, state.clone(), Reader::default(), 0, Delta::default());
-    let (file, checkpoint) = writer.piece(&|_: &Run, _, _| unreachable!("there are no older runs")).unwrap();
+    let (file, checkpoint) =
+        writer.piece(&|_: &Run, _, _| unreachable!("there are no older runs"), PIECE_BYTES).unwrap();
     let read = |_: &Run, offset: u64, length| Ok(file[offset as usize..][..length].to_vec());
     let loaded = checkpoint.unwrap().load(&read).unwrap();
     assert_eq!(loaded, *state, "a checkpoint carries the whole state");

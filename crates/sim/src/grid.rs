@@ -11,7 +11,10 @@ use gridvault_api::Gateway;
 use gridvault_block::Epoch;
 use gridvault_coordinator::{Coordinator, CoordinatorConfig, MAP_KEY, decode_map};
 use gridvault_node::{Node, NodeConfig};
-use gridvault_protocol::map::{Card, Map, Settings};
+use gridvault_protocol::{
+    limits::Limits,
+    map::{Card, Map, Settings},
+};
 use parking_lot::Mutex;
 
 use crate::{
@@ -29,6 +32,7 @@ pub struct Shape {
     pub racks: usize,
     pub coordinators: usize,
     pub settings: Settings,
+    pub limits: Limits,
 }
 
 /// One supernode with tiny containers and checkpoints, which neither splits, collects nor rebuilds unless asked to.
@@ -40,7 +44,15 @@ impl Default for Shape {
             checkpoint_after_bytes: 8 << 10,
             ..Settings::default()
         };
-        Self { nodes: 16, most_disks: 1, disk_bytes: 1 << 30, racks: 1, coordinators: 1, settings }
+        Self {
+            nodes: 16,
+            most_disks: 1,
+            disk_bytes: 1 << 30,
+            racks: 1,
+            coordinators: 1,
+            settings,
+            limits: Limits::default(),
+        }
     }
 }
 
@@ -237,8 +249,13 @@ impl Grid {
             host: name.clone(),
             rack: format!("rack{}", name.bytes().map(usize::from).sum::<usize>() % self.shape.racks),
         };
-        let config =
-            NodeConfig { card, coordinators: self.coordinators(), disk_capacity_bytes: None, relay_from_nodes: 80 };
+        let config = NodeConfig {
+            card,
+            coordinators: self.coordinators(),
+            disk_capacity_bytes: None,
+            relay_from_nodes: 80,
+            limits: self.shape.limits,
+        };
         let disks = disks.iter().map(|disk| disk.mount(&process)).collect();
         match Node::start(config, process.platform(), disks).await {
             Ok(_) if process.is_dead() => {}

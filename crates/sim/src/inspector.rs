@@ -96,8 +96,12 @@ pub fn holders_of(grid: &Grid, address: &Address) -> Option<Vec<String>> {
 
 impl<'a> Platters<'a> {
     fn of(grid: &Grid, map: &'a Map) -> Self {
-        let open =
-            |node: &str| grid.disks(node).iter().filter_map(|disk| Inspector::recover(disk.platter()).ok()).collect();
+        let open = |node: &str| {
+            grid.disks(node)
+                .iter()
+                .filter_map(|disk| Inspector::recover_with(disk.platter(), &grid.shape.limits).ok())
+                .collect()
+        };
         Self { map, disks: grid.nodes().into_iter().map(|node| (node.clone(), open(&node))).collect() }
     }
 

@@ -51,14 +51,14 @@ async fn files_of_absurd_lengths_are_read_as_far_as_they_are_whole() {
     }
     let inspector = Inspector::open(files.clone()).unwrap();
     assert_eq!((inspector.last(Prefix::ALL).number, inspector.saved_map(), inspector.id()), (4, None, None));
-    assert!(Inspector::recover(files).is_err());
+    assert_eq!(Inspector::recover(files).unwrap().last(Prefix::ALL).number, 4);
 }
 
 #[tokio::test]
 async fn a_journal_cannot_make_files_of_absurd_lengths() {
     let files = empty_disk();
-    // As postcard has it: one edit, which sets the length of the map, and no slabs.
-    files.write("journal/0", 0, &frame::encode(&(vec![(1u8, 1u8, 1u64 << 63)], 0u8))).unwrap();
+    // As postcard has it: one edit, which sets the length of the map, and the end of its group.
+    files.write("journal/0", 0, &[frame::encode(&(0u8, 1u8, 1u8, 1u64 << 63)), frame::encode(&2u8)].concat()).unwrap();
     assert!(Inspector::recover(files).is_err_and(|error| error.to_string().starts_with("map cannot be")));
 }
 
@@ -77,7 +77,13 @@ async fn lone_node(prepare: impl FnOnce(&dyn Files)) -> (Arc<dyn Network>, Arc<d
     prepare(&*disk.files());
     let [name, peer_endpoint, gateway_endpoint, host, rack] = ["node"; 5].map(String::from);
     let card = Card { name, peer_endpoint, gateway_endpoint, host, rack };
-    let config = NodeConfig { card, coordinators: Vec::new(), disk_capacity_bytes: None, relay_from_nodes: 80 };
+    let config = NodeConfig {
+        card,
+        coordinators: Vec::new(),
+        disk_capacity_bytes: None,
+        relay_from_nodes: 80,
+        limits: Default::default(),
+    };
     world.wires.listen(&process, Node::start(config, process.platform(), vec![disk.clone()]).await.unwrap());
     (process.platform().network, disk.files())
 }

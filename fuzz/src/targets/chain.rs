@@ -5,7 +5,7 @@
 
 use gridvault_api::ListRequest;
 use gridvault_block::Domain;
-use gridvault_protocol::{
+use gridvault_protocol::{limits::PIECE_BYTES, 
     checkpoint::{Checkpoint, Delta, Reader, Run, Writer},
     frame,
     locate::{Mentions, Search},
@@ -69,7 +69,7 @@ fn open(files: &Files, rest: &[u8], directory_bytes: usize) -> Option<(State, Re
 fn write(mut writer: Writer, files: &mut Files) -> Option<Checkpoint> {
     let mut file = Vec::new();
     loop {
-        let (piece, checkpoint) = writer.piece(&reader(files)).ok()?;
+        let (piece, checkpoint) = writer.piece(&reader(files), PIECE_BYTES).ok()?;
         file.extend(piece);
         if checkpoint.is_some() {
             files.push(file);

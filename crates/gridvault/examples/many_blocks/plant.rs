@@ -25,6 +25,7 @@ use gridvault_protocol::{
     checkpoint::{Delta, Reader, Run, Writer},
     coding::Coded,
     frame,
+    limits::PIECE_BYTES,
     manifest::{ContainerId, Link, Location, MAX_CONTAINER_BLOCKS, Manifest, Record, Shape},
     map::Position,
     prefix::Prefix,
@@ -133,7 +134,8 @@ impl Bed {
         let path = self.folders[0].join("run-0");
         let mut file = fs::File::create(&path)?;
         let checkpoint = loop {
-            let (piece, checkpoint) = writer.piece(&|_: &Run, _, _| unreachable!("there are no older runs"))?;
+            let (piece, checkpoint) =
+                writer.piece(&|_: &Run, _, _| unreachable!("there are no older runs"), PIECE_BYTES)?;
             file.write_all(&piece)?;
             if checkpoint.is_some() {
                 break checkpoint;

@@ -129,6 +129,7 @@ async fn serve(options: Options, security: Security, disks: Vec<Arc<dyn Disk>>) 
             options.coordinators
         },
         disk_capacity_bytes: options.capacity.map(|capacity| capacity.bytes() / options.disks.len() as u64),
+        limits: Default::default(),
     };
     let (platform, network) = super::platform(&security)?;
     let watched =

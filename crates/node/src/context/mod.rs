@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 use gridvault_platform::{Endpoint, Host, Network, Platform};
 use gridvault_protocol::{
     delta::MapDelta,
+    limits::Limits,
     map::{Map, NodeId},
 };
 use gridvault_wire::{Fault, Request};
@@ -24,6 +25,7 @@ use crate::{
 pub struct Context {
     pub host: Arc<dyn Host>,
     pub network: Arc<dyn Network>,
+    pub limits: Limits,
     pub beat: Beat,
     pub budget: Budget,
     pub shunned: Shunned,
@@ -43,11 +45,12 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(Platform { host, network }: Platform, coordinators: Vec<Endpoint>) -> Self {
+    pub fn new(Platform { host, network }: Platform, coordinators: Vec<Endpoint>, limits: Limits) -> Self {
         let map = watch::Sender::new(None);
         Self {
             host,
             network,
+            limits,
             coordinators,
             probed: Mutex::default(),
             hearing: Hearing::default(),

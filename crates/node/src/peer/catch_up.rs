@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_platform::Endpoint;
 use gridvault_protocol::{
-    checkpoint::{Checkpoint, PIECE_BYTES},
+    checkpoint::Checkpoint,
     frame::Corrupt,
     map::{Holder, Position},
     prefix::Prefix,
@@ -148,7 +148,8 @@ impl Peer {
     }
 
     pub async fn read_log(self: Arc<Self>, ReadLog { prefix, after, end, .. }: ReadLog) -> Result<Bytes, Fault> {
-        let span = self.known_replica(prefix)?.notes.lock().log.span(after, end, PIECE_BYTES as u64);
+        let span =
+            self.known_replica(prefix)?.notes.lock().log.span(after, end, self.context.limits.piece_bytes as u64);
         let span = span.ok_or(Fault::Misdirected)?;
         let length = (span.end - span.start) as usize;
         self.read(move |volume| volume.read(log_file(prefix), span.start, length).map(Bytes::from)).await

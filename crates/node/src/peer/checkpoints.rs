@@ -1,4 +1,4 @@
-//! A log's checkpoint: taking a new one from the leader, fetching one that the log came without, and trimming.
+//! A log's checkpoint: taking a new one from the leader, and fetching one that the log came without.
 //!
 //! A disk may join a term with the log alone. Until it has all the runs of a checkpoint that its log follows, its log
 //! does not pass its check: so the disk counts as behind, and no former holder may delete its own (R8, R11).
@@ -7,14 +7,14 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_protocol::{
-    checkpoint::{Checkpoint, PIECE_BYTES, Run},
+    checkpoint::{Checkpoint, Run},
     frame::Corrupt,
     map::{Holder, Position},
     prefix::Prefix,
 };
 use gridvault_wire::{
     Fault,
-    peer::{AskBases, CheckpointStep, Checkpointing, ReadLog, ReadRun, Seat, Urgency},
+    peer::{AskBases, CheckpointStep, Checkpointing, ReadRun, Seat, Urgency},
 };
 
 use super::{
@@ -24,13 +24,13 @@ use super::{
     replica::Replica,
     supernode_of,
 };
-use crate::store::{ChainFile, Edit, FileName, Volume};
+use crate::store::{Booking, ChainFile, FileName, Volume};
 
 /// A large file is synced as it grows. One sync at its end would hold up the journal's for seconds.
 const SYNC_EVERY_BYTES: u64 = 16 << 20;
 
 /// A disk that has a checkpoint, and the chain under which it keeps that.
-type Source = (Holder, Prefix);
+pub(super) type Source = (Holder, Prefix);
 
 impl Peer {
     pub async fn checkpoint(self: Arc<Self>, Checkpointing(seat, step): Checkpointing) -> Result<(), Fault> {
@@ -58,7 +58,7 @@ impl Peer {
                     if replica.notes.lock().sealed.as_ref() != Some(&checkpoint) {
                         return Err(Fault::Misdirected);
                     }
-                    self.rebase(&replica, seat, Log::after(Some(checkpoint))).await?;
+                    self.rebase(&replica, seat, Some(checkpoint), None).await?;
                 }
                 // The space is not free while the journal has a copy of what was trimmed.
                 self.store.flush_journal_of(log_file(seat.prefix)).await
@@ -113,29 +113,18 @@ impl Peer {
         &self,
         replica: &Replica,
         seat: Seat,
-        source @ (holder, prefix): Source,
+        source: Source,
         base: Option<Checkpoint>,
         urgency: Option<Urgency>,
     ) -> Result<(), Fault> {
-        let (own, (mut log, mut bytes)) = (replica.log(), Log::after(base.clone()));
-        while log.last() < own.start() {
-            let request = ReadLog { holder, prefix, after: log.last(), end: own.start() };
-            let frames = self.context.ask(holder.node, &request, PATIENCE).await?;
-            if frames.is_empty() || log.extend(&frames).is_err() {
-                return Err(Fault::NotNow(Corrupt.to_string()));
-            }
-            bytes.extend(frames);
-        }
-        if !own.contains(log.last()) {
+        let (own, start) = (replica.log(), base.as_ref().map(|base| base.position).unwrap_or_default());
+        if start >= own.start() && !own.contains(start) {
             return Err(Fault::Misdirected);
         }
         if let Some(base) = &base {
             self.obtain(replica, base, source, urgency).await?;
         }
-        if log.start() < own.start() {
-            gridvault_protocol::mark("a log put back behind an older checkpoint");
-        }
-        if base == own.base { Ok(()) } else { self.rebase(replica, seat, (log, bytes)).await }
+        if base == own.base { Ok(()) } else { self.rebase(replica, seat, base, Some(source)).await }
     }
 
     /// Makes every run of a checkpoint durable here. The caller holds `runs_lock`.
@@ -168,11 +157,11 @@ impl Peer {
     }
 
     async fn fetch(&self, run: Run, source: Source, into: FileName, urgency: Option<Urgency>) -> Result<(), Fault> {
-        let (holder, prefix) = source;
-        for offset in (0..run.bytes).step_by(PIECE_BYTES) {
+        let ((holder, prefix), piece_bytes) = (source, self.context.limits.piece_bytes);
+        for offset in (0..run.bytes).step_by(piece_bytes) {
             let request = ReadRun { holder, prefix, run: run.id, offset, urgency };
             let piece = self.context.ask(holder.node, &request, 10 * PATIENCE).await?;
-            if piece.len() as u64 != (run.bytes - offset).min(PIECE_BYTES as u64) {
+            if piece.len() as u64 != (run.bytes - offset).min(piece_bytes as u64) {
                 return Err(Fault::NotNow(Corrupt.to_string()));
             }
             if let Some(urgency) = urgency {
@@ -185,7 +174,8 @@ impl Peer {
 
     pub async fn read_run(self: Arc<Self>, request: ReadRun) -> Result<bytes::Bytes, Fault> {
         let ReadRun { prefix, run, offset, urgency, .. } = request;
-        let piece = self.read(move |volume| volume.read(run_file(prefix, run), offset, PIECE_BYTES)).await?;
+        let piece_bytes = self.context.limits.piece_bytes;
+        let piece = self.read(move |volume| volume.read(run_file(prefix, run), offset, piece_bytes)).await?;
         if let Some(urgency) = urgency {
             self.context.budget.spend(piece.len(), urgency).await;
         }
@@ -193,12 +183,23 @@ impl Peer {
     }
 
     async fn write_piece(&self, file: FileName, offset: u64, piece: bytes::Bytes) -> Result<(), Fault> {
-        let room = self.store.book_for_checkpoint(piece.len())?;
+        self.write_booked(self.store.book_for_checkpoint(piece.len())?, file, offset, piece).await
+    }
+
+    /// Writes one piece of a large file, past the journal.
+    pub(super) async fn write_booked(
+        &self,
+        room: Booking,
+        file: FileName,
+        offset: u64,
+        piece: bytes::Bytes,
+    ) -> Result<(), Fault> {
+        let is_sync_due = offset.saturating_add(piece.len() as u64) / SYNC_EVERY_BYTES > offset / SYNC_EVERY_BYTES;
         let write = move |volume: &Volume| {
             let _room = room;
             volume.write(file, offset, &piece)?;
             volume.measure_space();
-            if offset > 0 && offset.is_multiple_of(SYNC_EVERY_BYTES) { volume.sync_if_there(file) } else { Ok(()) }
+            if is_sync_due { volume.sync_if_there(file) } else { Ok(()) }
         };
         self.store.run(write).await
     }
@@ -209,34 +210,6 @@ impl Peer {
             run.verify(&|_: &Run, offset, length| volume.read(file, offset, length))
         };
         self.store.run(verify).await
-    }
-
-    /// Gives the log another beginning, which must end at one of its positions. The caller holds `runs_lock`.
-    async fn rebase(&self, replica: &Replica, seat: Seat, (mut log, mut bytes): (Log, Vec<u8>)) -> Result<(), Fault> {
-        let pen = replica.pen.lock().await;
-        replica.check_joined(seat.term)?;
-        let old = replica.log();
-        let span = old.span(log.last(), old.last(), u64::MAX).filter(|_| log.has_base(&self.store.volume, seat.prefix));
-        let span = span.ok_or(Fault::Misdirected)?;
-        let read =
-            move |volume: &Volume| volume.read(log_file(seat.prefix), span.start, (span.end - span.start) as usize);
-        let tail = self.store.run(read).await?;
-        if log.extend(&tail).is_err() || log.last() != old.last() {
-            return Err(self.drop_rotten_log(replica).await);
-        }
-        bytes.extend(tail);
-        self.store.commit(Edit::replace(log_file(seat.prefix), bytes)).await?;
-        {
-            let mut notes = replica.notes.lock();
-            if !log.runs().iter().any(|run| old.runs().contains(run)) {
-                notes.checked = Some(self.scrub_pass());
-            }
-            (notes.log, notes.sealed) = (log, None);
-        }
-        // Deleting a large file takes a while, and batches need not wait for that.
-        drop(pen);
-        replica.forget_finds();
-        self.remove_other_runs(replica, None).await
     }
 
     /// Deletes all but those of the log's base, of a checkpoint that has been sealed, and the one being `written`.

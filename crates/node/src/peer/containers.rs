@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use gridvault_platform::MAX_MESSAGE_BYTES;
 use gridvault_protocol::{SLOTS, manifest::ContainerId, map::Term, prefix::Prefix};
 use gridvault_wire::{
     Fault,
@@ -10,10 +11,11 @@ use gridvault_wire::{
 use parking_lot::Mutex;
 
 use super::Peer;
-use crate::store::{ChainFile, FileName, Volume};
+use crate::store::{ChainFile, FileName, MAX_WHOLE_BYTES, Volume};
 
 /// Four times the length at which a container is closed, at the most. A whole file has to fit in memory.
 const MAX_FILE_BYTES: u32 = 256 << 20;
+const _: () = assert!(MAX_FILE_BYTES as u64 + MAX_MESSAGE_BYTES as u64 <= MAX_WHOLE_BYTES);
 
 pub(super) fn check_place(seat: &Seat, offset: u32) -> Result<(), Fault> {
     match usize::from(seat.slot) < SLOTS && offset <= MAX_FILE_BYTES {

@@ -4,8 +4,9 @@ use std::{io, ops::Range, sync::Arc};
 
 use gridvault_platform::MAX_MESSAGE_BYTES;
 use gridvault_protocol::{
-    checkpoint::{Checkpoint, MAX_RUNS, PIECE_BYTES, ReadAt, Run},
+    checkpoint::{Checkpoint, ReadAt, Run},
     frame::{self, Corrupt},
+    limits::{MAX_MANIFEST_BYTES, PIECE_BYTES},
     manifest::{Link, Manifest},
     map::Position,
     prefix::Prefix,
@@ -14,7 +15,8 @@ use gridvault_protocol::{
 
 use crate::store::{ChainFile, FileName, Volume};
 
-const MAX_HEADER_BYTES: usize = 64 * (MAX_RUNS + 1);
+// A log is copied in messages of one piece, and the rest of the frame in which that piece ends.
+const _: () = assert!(PIECE_BYTES + MAX_MANIFEST_BYTES <= MAX_MESSAGE_BYTES / 2);
 
 /// Where each batch lies in the file. The default is a log whose file is yet to be written.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -51,18 +53,13 @@ impl Log {
     }
 
     fn parse(length: u64, mut read: impl FnMut(u64, usize) -> Vec<u8>) -> Self {
-        let mut read = |offset: u64, most: usize| read(offset, length.saturating_sub(offset).min(most as u64) as usize);
-        let Ok(base) = frame::decode::<Option<Checkpoint>>(&read(0, MAX_HEADER_BYTES)) else { return Self::default() };
+        let read = |offset, length| Ok(read(offset, length));
+        let mut frames = frame::Reader::new(read, 0..length, PIECE_BYTES, MAX_MANIFEST_BYTES);
+        let Ok(Some(base)) = frames.take() else { return Self::default() };
         let (mut log, _) = Self::after(base);
-        let mut piece_bytes = PIECE_BYTES;
-        while log.bytes() < length && piece_bytes <= MAX_MESSAGE_BYTES {
-            let before = log.bytes();
-            let _ = log.extend(&read(before, piece_bytes));
-            // The next frame is bad, or else longer than a piece.
-            if log.bytes() == before {
-                piece_bytes *= 8;
-            }
-        }
+        while let Ok(Some(link)) = frames.take()
+            && log.follow(link, frames.offset()).is_ok()
+        {}
         log
     }
 
@@ -70,12 +67,18 @@ impl Log {
     pub fn extend(&mut self, mut frames: &[u8]) -> Result<(), Corrupt> {
         let end = self.bytes() + frames.len() as u64;
         while !frames.is_empty() {
-            let link: Link = frame::take(&mut frames)?;
-            if !self.exists() || link.previous != self.last() || link.position <= link.previous {
-                return Err(Corrupt);
-            }
-            self.push(link.position, end - frames.len() as u64);
+            let link = frame::take(&mut frames)?;
+            self.follow(link, end - frames.len() as u64)?;
         }
+        Ok(())
+    }
+
+    fn follow(&mut self, link: Link, end_offset: u64) -> Result<(), Corrupt> {
+        let links_up = self.exists() && link.previous == self.last() && link.position > link.previous;
+        if !links_up || end_offset.saturating_sub(self.bytes()) > MAX_MANIFEST_BYTES as u64 {
+            return Err(Corrupt);
+        }
+        self.push(link.position, end_offset);
         Ok(())
     }
 
@@ -145,7 +148,7 @@ impl Log {
         mut visit: impl FnMut(&Manifest),
     ) -> io::Result<()> {
         while after != through {
-            let span = self.span(after, through, 1 << 20).ok_or(Corrupt)?;
+            let span = self.span(after, through, PIECE_BYTES as u64).ok_or(Corrupt)?;
             let bytes = volume.read(log_file(chain), span.start, (span.end - span.start) as usize)?;
             let mut frames = &bytes[..];
             loop {

@@ -3,8 +3,8 @@
 //! To take a batch, a peer need not understand it: it knows positions, files and checksums, and keeps no state in memory.
 //!
 //! Of each chain it keeps a `replica`: a promise and a `log`. `terms` changes those as batches come, `catch_up` and
-//! `checkpoints` copy and trim them, `find` and `states` read them, and `rot` drops them. Apart from those lie its
-//! `containers`, which `fragments` reads and `fill` mends. `sweep` deletes both kinds.
+//! `checkpoints` copy them, `trim` shortens them, `find` and `states` read them, and `rot` drops them. Beside those lie
+//! its `containers`, which `fragments` reads and `fill` mends. `sweep` deletes both kinds.
 
 mod catch_up;
 mod checkpoints;
@@ -20,6 +20,7 @@ mod saved_map;
 mod states;
 mod sweep;
 mod terms;
+mod trim;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
@@ -77,7 +78,7 @@ impl Peer {
         counters: Arc<Counters>,
     ) -> io::Result<Arc<Self>> {
         let tasks = Tasks::new(context.host.clone());
-        let store = Store::open(&tasks, disk, capacity_bytes, counters).await?;
+        let store = Store::open(&tasks, disk, capacity_bytes, context.limits, counters).await?;
         let load = |volume: &Volume| {
             let replica = |chain| (chain, Arc::new(Replica::load(volume, chain)));
             let map = volume.read_all(FileName::Map).ok().and_then(|bytes| Map::from_saved(&bytes).ok()).map(Arc::new);

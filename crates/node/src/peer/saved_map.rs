@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use gridvault_protocol::{delta::MapDelta, frame, map::Map};
+use gridvault_protocol::{delta::MapDelta, frame, limits::MAX_MAP_BYTES, map::Map};
 
 use super::Peer;
-use crate::store::{Edit, FileName};
+use crate::store::{Edit, FileName, MAX_WHOLE_BYTES};
+
+// The file is read whole, and holds a map and as much again in deltas.
+const _: () = assert!(2 * (MAX_MAP_BYTES + frame::HEADER_BYTES) as u64 <= MAX_WHOLE_BYTES);
 
 /// What this mount has written.
 struct File {

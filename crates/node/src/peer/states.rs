@@ -29,9 +29,16 @@ pub struct NewRun {
 
 impl Peer {
     /// Once the disk has joined the term. A state that is `known` to have been reached on the way saves loading it.
-    pub async fn load_state(&self, seat: Seat, start: Position, known: Option<State>) -> Result<State, Fault> {
+    pub async fn load_state(
+        self: &Arc<Self>,
+        seat: Seat,
+        start: Position,
+        known: Option<State>,
+    ) -> Result<State, Fault> {
         let replica = self.known_replica(seat.prefix)?;
-        self.complete_base(&replica, seat, None).await?;
+        // The leader may be dropped at any moment, and a log must not be left half replaced.
+        let (peer, incomplete) = (self.clone(), replica.clone());
+        self.context.host.detach(async move { peer.complete_base(&incomplete, seat, None).await }).await?;
         // A rebuilt map can name again a term that this node has led. Its start would not know that term's containers.
         let log = Some(replica.log()).filter(|log| log.exists() && log.last() == start).ok_or(Fault::Misdirected)?;
         let state = match (known.filter(|known| log.contains(known.position)), log.base.clone()) {
@@ -87,7 +94,10 @@ impl Peer {
     pub async fn next_piece(&self, seat: Seat, new_run: &mut NewRun) -> Result<(Vec<u8>, Option<Checkpoint>), Fault> {
         let (replica, mut writer) =
             (self.known_replica(seat.prefix)?, new_run.writer.take().ok_or(Fault::Misdirected)?);
-        let write = move |_: &Log, volume: &Volume| Ok((writer.piece(&run_reader(volume, seat.prefix))?, Some(writer)));
+        let piece_bytes = self.context.limits.piece_bytes;
+        let write = move |_: &Log, volume: &Volume| {
+            Ok((writer.piece(&run_reader(volume, seat.prefix), piece_bytes)?, Some(writer)))
+        };
         let piece;
         (piece, new_run.writer) = self.read_or_drop(&replica, seat, &new_run.log, write).await?;
         Ok(piece)

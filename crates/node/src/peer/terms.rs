@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use gridvault_protocol::{
     frame,
+    limits::MAX_MANIFEST_BYTES,
     manifest::Link,
     map::{Map, Position, Supernode},
     prefix::Prefix,
@@ -103,6 +104,9 @@ impl Peer {
 
     pub async fn append(self: Arc<Self>, Append { seat, manifest, fragments, pace }: Append) -> Result<Room, Fault> {
         check_place(&seat, fragments.as_ref().map_or(0, |fragments| fragments.offset))?;
+        if manifest.len() > MAX_MANIFEST_BYTES {
+            return Err(Fault::Malformed(format!("a manifest of {} bytes could not be read back", manifest.len())));
+        }
         let link: Link = frame::decode(&manifest).map_err(|corrupt| Fault::Malformed(corrupt.to_string()))?;
         let replica = self.known_replica(seat.prefix)?;
         // A batch that is sent again and again to a stalled disk must not fill the lane that its other disks need.

@@ -10,8 +10,19 @@ use super::{FileName, Volume};
 /// Applying the same edits again, in the same order, leaves the same files.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Edit {
-    Write { name: FileName, offset: u64, bytes: Bytes },
-    SetLength { name: FileName, length: u64 },
+    Write {
+        name: FileName,
+        offset: u64,
+        bytes: Bytes,
+    },
+    SetLength {
+        name: FileName,
+        length: u64,
+    },
+    /// Changes nothing, and says that the file is durable as it stands. A replay skips the file's earlier edits.
+    Synced {
+        name: FileName,
+    },
 }
 
 impl Edit {
@@ -28,7 +39,7 @@ impl Edit {
     }
 
     pub(super) fn name(&self) -> FileName {
-        let (Self::Write { name, .. } | Self::SetLength { name, .. }) = self;
+        let (Self::Write { name, .. } | Self::SetLength { name, .. } | Self::Synced { name }) = self;
         *name
     }
 
@@ -40,6 +51,7 @@ impl Edit {
         match self {
             Self::Write { name, offset, bytes } => volume.write(*name, *offset, bytes),
             Self::SetLength { name, length } => volume.set_length(*name, *length),
+            Self::Synced { .. } => Ok(()),
         }
     }
 }

@@ -16,6 +16,7 @@ use std::{io, sync::Arc};
 use gridvault_api::Pace;
 use gridvault_platform::{Disk, Files, Host};
 use gridvault_protocol::{
+    limits::Limits,
     map::{DiskId, Mount},
     report::DiskReport,
 };
@@ -27,7 +28,7 @@ pub use self::{
     identity::read_identity,
     journal::replay,
     name::{ChainFile, FileName},
-    volume::{Counters, Volume},
+    volume::{Booking, Counters, MAX_WHOLE_BYTES, Volume},
 };
 use self::{
     generation::Reservation,
@@ -42,6 +43,7 @@ pub struct Store {
     pub mount: Mount,
     pub volume: Arc<Volume>,
     pub disk: Arc<dyn Disk>,
+    pub limits: Limits,
     host: Arc<dyn Host>,
     capacity_bytes: u64,
     journal: mpsc::Sender<Request>,
@@ -56,6 +58,7 @@ impl Store {
         tasks: &Tasks,
         disk: Arc<dyn Disk>,
         capacity_bytes: Option<u64>,
+        limits: Limits,
         counters: Arc<Counters>,
     ) -> io::Result<Arc<Self>> {
         let host = tasks.host.clone();
@@ -63,7 +66,8 @@ impl Store {
         let recover = move |_: &dyn Files| {
             let volume = Volume::open(files, counters)?;
             let known = read_identity(&volume)?;
-            let recovered = volume.drafts().try_for_each(|draft| volume.remove(draft)).and_then(|()| replay(&volume));
+            let recovered =
+                volume.drafts().try_for_each(|draft| volume.remove(draft)).and_then(|()| replay(&volume, &limits));
             if volume.failure().is_none() {
                 recovered?;
             }
@@ -75,7 +79,8 @@ impl Store {
         let (journal, requests) = mpsc::channel(MAX_WAITING_COMMITS);
         let capacity_bytes = capacity_bytes.unwrap_or(volume.space().total_bytes);
         let (mount, volume, jobs) = (Mount(host.random()), Arc::new(volume), Arc::default());
-        let store = Arc::new(Self { id, mount, volume, disk, host, capacity_bytes, journal, jobs, reservation });
+        let store =
+            Arc::new(Self { id, mount, volume, disk, limits, host, capacity_bytes, journal, jobs, reservation });
         tasks.spawn(Journal::new(store.clone()).run(requests));
         Ok(store)
     }
@@ -109,6 +114,14 @@ impl Store {
 
     pub async fn install(&self, draft: FileName, name: FileName) -> Result<(), Fault> {
         self.flush_journal_of(name).await?;
+        self.run(move |volume| volume.install(draft, name)).await
+    }
+
+    /// The same for a file that exists and that writers are waiting for: it syncs that one file, where a flush of the
+    /// journal would sync all. No commit to the file may be under way.
+    pub async fn install_promptly(&self, draft: FileName, name: FileName) -> Result<(), Fault> {
+        self.run(move |volume| volume.sync(name)).await?;
+        self.commit(vec![Edit::Synced { name }]).await?;
         self.run(move |volume| volume.install(draft, name)).await
     }
 

@@ -15,8 +15,9 @@ use parking_lot::Mutex;
 
 use super::{ChainFile, FileName};
 
-/// Only logs and checkpoints can be longer, and they are read in pieces. A damaged file can have any length.
-const MAX_WHOLE_BYTES: u64 = 384 << 20;
+/// Only logs, checkpoints and the journal can be longer, and they are read in pieces. A damaged file can have any
+/// length.
+pub const MAX_WHOLE_BYTES: u64 = 384 << 20;
 /// Nor is any of those this long, since a leader holds the state in memory.
 const MAX_FILE_BYTES: u64 = 1 << 40;
 

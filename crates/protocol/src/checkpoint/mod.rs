@@ -19,8 +19,6 @@ pub use self::{
 };
 use crate::{map::Position, state::State};
 
-/// A run is written, sent and checked in pieces of this size.
-pub const PIECE_BYTES: usize = 1 << 20;
 pub const MAX_RUNS: usize = 12;
 /// A new leader replays the log, and a stand-in copies it, while writers wait. So it is kept to this part of the runs.
 const RUNS_PER_LOG: u64 = 128;

@@ -8,9 +8,10 @@ use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{PIECE_BYTES, Part};
+use super::Part;
 use crate::{
     frame::{self, Corrupt},
+    limits::PIECE_BYTES,
     rows::{Row, leading},
     varint,
 };

@@ -5,6 +5,7 @@ use gridvault_block::{Address, Epoch};
 
 use super::*;
 use crate::{
+    limits::PIECE_BYTES,
     manifest::{Record, Tally},
     prefix::Prefix,
     state::tests::{Chain, address, at, condemned, container, leaf, pointer},
@@ -40,7 +41,7 @@ impl TestDisk {
         let (id, mut file) = (self.files.len() as u64, Vec::new());
         let mut writer = Writer::new(id, chain.state.clone(), self.reader().unwrap(), kept, delta);
         self.base = loop {
-            let (piece, checkpoint) = writer.piece(&self.read()).unwrap();
+            let (piece, checkpoint) = writer.piece(&self.read(), PIECE_BYTES).unwrap();
             assert!(piece.len() <= PIECE_BYTES, "a piece has to fit into a message");
             file.extend(piece);
             if checkpoint.is_some() {

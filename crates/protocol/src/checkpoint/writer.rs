@@ -9,7 +9,7 @@ use gridvault_block::Address;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{
-    Checkpoint, PIECE_BYTES, Part, ReadAt, Reader, Run,
+    Checkpoint, Part, ReadAt, Reader, Run,
     reader::{CHILDREN, ENTRIES, merge},
     run::Directory,
 };
@@ -89,8 +89,8 @@ impl Writer {
     }
 
     /// The next bytes of the run and, with the last of them, the new checkpoint.
-    pub fn piece(&mut self, read: &impl ReadAt) -> io::Result<(Vec<u8>, Option<Checkpoint>)> {
-        while self.pending.len() < PIECE_BYTES
+    pub fn piece(&mut self, read: &impl ReadAt, piece_bytes: usize) -> io::Result<(Vec<u8>, Option<Checkpoint>)> {
+        while self.pending.len() < piece_bytes
             && let Some(step) = self.steps.pop_front()
         {
             let (mut bytes, offset) = (Vec::new(), self.run.bytes + self.pending.len() as u64);
@@ -105,7 +105,7 @@ impl Writer {
             }
             self.pending.extend(&bytes);
         }
-        let length = PIECE_BYTES.min(self.pending.len());
+        let length = piece_bytes.min(self.pending.len());
         let piece = self.pending.make_contiguous()[..length].to_vec();
         self.pending.drain(..length);
         self.digest.update(&piece);

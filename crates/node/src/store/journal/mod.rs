@@ -2,7 +2,8 @@
 //!
 //! A commit is written to the journal and synced, and only then applied to its files, unsynced. Now and then a new
 //! segment is begun, and the files that the last one touched are synced in the background before it is deleted.
-//! After a crash, whatever segments there are are applied again, in order.
+//! After a crash, whatever segments there are are applied again, in order. A commit may be of any size: it is
+//! written, and replayed, in frames of a bounded size.
 //!
 //! That writes every byte twice. So on a disk that syncs quickly, a *slab* of fragments bypasses the journal, which
 //! notes only its checksum, and its file is synced as part of the commit.
@@ -19,7 +20,6 @@ use futures::{
     future::{BoxFuture, Shared},
 };
 use gridvault_api::Pace;
-use gridvault_protocol::frame;
 use gridvault_wire::Fault;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -28,14 +28,13 @@ use tokio::{
 
 pub use self::segment::replay;
 use self::{
-    segment::{Bypassed, Group, flush},
+    segment::{encode_group, flush},
     sync_times::SyncTimes,
 };
 use super::{Edit, FileName, Slab, Store, Volume};
 
 /// The most that one sync waits to have written.
 const MAX_GROUP_BYTES: usize = 16 << 20;
-const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 /// An idle disk empties its journal, and looks at its free space, this often.
 const IDLE: Duration = Duration::from_secs(1);
 /// Batches that were sent on the same beat arrive within about this long.
@@ -95,7 +94,7 @@ impl Journal {
                 let outcome = self.commit(edits, slabs).await;
                 replies.into_iter().for_each(|reply| drop(reply.send(outcome.clone())));
             }
-            if self.length >= MAX_SEGMENT_BYTES.min(self.store.capacity_bytes / 64) {
+            if self.length >= self.store.limits.segment_bytes.min(self.store.capacity_bytes / 64) {
                 self.rotate().await;
             }
             self.answer_purges().await;
@@ -157,19 +156,18 @@ impl Journal {
         let syncs = 1 + slabs.len() as u32;
         self.touched.extend(edits.iter().map(Edit::name).chain(slabs.iter().map(|slab| slab.name)));
         let (segment, offset, began) = (FileName::Journal(self.segment), self.length, Instant::now());
+        let limits = self.store.limits;
         let write = move |volume: &Volume| {
-            let mut frame = Vec::with_capacity(edits.iter().map(Edit::weight).sum::<usize>() + 64 * (1 + slabs.len()));
-            let group = Group { edits, bypassed: slabs.iter().map(Bypassed::of).collect() };
-            frame::append(&mut frame, &group);
-            volume.write(segment, offset, &frame)?;
+            let group = encode_group(&edits, &slabs, &limits);
+            volume.write(segment, offset, &group)?;
             volume.sync(segment)?;
-            group.edits.iter().try_for_each(|edit| edit.apply(volume))?;
+            edits.iter().try_for_each(|edit| edit.apply(volume))?;
             for slab in &slabs {
                 volume.write(slab.name, slab.offset, &slab.bytes)?;
                 volume.sync(slab.name)?;
             }
             volume.measure_space();
-            Ok(frame.len() as u64)
+            Ok(group.len() as u64)
         };
         self.length += self.store.run(write).await?;
         self.sync_times.note(began.elapsed() / syncs);

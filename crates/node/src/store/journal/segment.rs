@@ -1,22 +1,65 @@
 //! The journal's files: what is written to one, and how it is played back after a crash.
 
-use std::{collections::BTreeSet, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
-use gridvault_protocol::frame;
+use gridvault_protocol::{
+    frame::{self, Corrupt},
+    limits::Limits,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::store::{Edit, FileName, Slab, Volume};
 
-/// One frame of the journal: all the commits that shared a sync.
+/// The most that a frame takes besides the bytes of a file.
+const FRAME_OVERHEAD_BYTES: usize = frame::HEADER_BYTES + 64;
+
+/// One frame of the journal.
 #[derive(Serialize, Deserialize)]
-pub struct Group {
-    pub edits: Vec<Edit>,
-    pub bypassed: Vec<Bypassed>,
+enum Entry {
+    Edit(Edit),
+    Bypassed(Bypassed),
+    /// Ends a group: all the commits that shared a sync. A group without its end is ignored.
+    End,
+}
+
+/// The frames of one group. A long write is cut into pieces, so that a replay can read whatever was committed (R19).
+pub fn encode_group(edits: &[Edit], slabs: &[Slab], limits: &Limits) -> Vec<u8> {
+    let bytes = edits.iter().map(Edit::weight).sum::<usize>();
+    let frames = edits.len() + bytes / limits.piece_bytes + slabs.len() + 1;
+    let mut group = Vec::with_capacity(bytes + frames * FRAME_OVERHEAD_BYTES);
+    for edit in edits {
+        match edit {
+            Edit::Write { name, offset, bytes } if bytes.len() > limits.piece_bytes => {
+                gridvault_protocol::mark("a write that spans frames of the journal");
+                for (piece, offset) in bytes.chunks(limits.piece_bytes).zip((*offset..).step_by(limits.piece_bytes)) {
+                    let piece = Edit::Write { name: *name, offset, bytes: bytes.slice_ref(piece) };
+                    frame::append(&mut group, &Entry::Edit(piece));
+                }
+            }
+            edit => frame::append(&mut group, &Entry::Edit(edit.clone())),
+        }
+    }
+    slabs.iter().for_each(|slab| frame::append(&mut group, &Entry::Bypassed(Bypassed::of(slab))));
+    frame::append(&mut group, &Entry::End);
+    group
+}
+
+fn read_frames(
+    volume: &Volume,
+    segment: FileName,
+    length: u64,
+    limits: &Limits,
+) -> frame::Reader<impl FnMut(u64, usize) -> io::Result<Vec<u8>>> {
+    let read = move |offset, length| volume.read(segment, offset, length);
+    frame::Reader::new(read, 0..length, limits.piece_bytes, limits.piece_bytes + FRAME_OVERHEAD_BYTES)
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Bypassed {
+struct Bypassed {
     name: FileName,
     offset: u64,
     length: u32,
@@ -24,7 +67,7 @@ pub struct Bypassed {
 }
 
 impl Bypassed {
-    pub fn of(Slab { name, offset, bytes }: &Slab) -> Self {
+    fn of(Slab { name, offset, bytes }: &Slab) -> Self {
         Self { name: *name, offset: *offset, length: bytes.len() as u32, checksum: xxh3_64(bytes) }
     }
 
@@ -41,27 +84,63 @@ impl Bypassed {
     }
 }
 
-/// Applies what a crash left in the journal, and empties it.
-pub fn replay(volume: &Volume) -> io::Result<()> {
+/// What a first pass over the journal finds in its complete groups.
+#[derive(Default)]
+struct Committed {
+    /// Each segment, with the offset at which its last complete group ends.
+    ends: Vec<(FileName, u64)>,
+    /// For each file that has one, the segment and the offset of its last [`Edit::Synced`].
+    synced: BTreeMap<FileName, (FileName, u64)>,
+    /// The slabs of the very last group. Those of earlier groups were synced before the next was written.
+    last_bypassed: Vec<Bypassed>,
+}
+
+impl Committed {
+    fn scan(&mut self, volume: &Volume, segment: FileName, limits: &Limits) -> io::Result<()> {
+        let mut frames = read_frames(volume, segment, volume.length(segment).unwrap_or(0), limits);
+        let (mut end, mut synced, mut bypassed) = (0, Vec::new(), Vec::new());
+        // A bad frame is the torn end of the segment. If it is rot instead, this is a disk that has been rolled back.
+        while let Some(entry) = frames.take()? {
+            match entry {
+                Entry::Edit(Edit::Synced { name }) => synced.push((name, (segment, frames.offset()))),
+                Entry::Edit(_) => {}
+                Entry::Bypassed(slab) => bypassed.push(slab),
+                Entry::End => {
+                    self.synced.extend(synced.drain(..));
+                    (end, self.last_bypassed) = (frames.offset(), std::mem::take(&mut bypassed));
+                }
+            }
+        }
+        self.ends.push((segment, end));
+        Ok(())
+    }
+}
+
+/// Applies what a crash left in the journal, and empties it. It holds one frame in memory at a time, and so reads the
+/// journal twice: first to see which groups are complete.
+pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
     let segments: Vec<_> = volume.names().into_iter().filter(|name| matches!(name, FileName::Journal(_))).collect();
-    let (mut touched, mut last_bypassed) = (BTreeSet::new(), Vec::new());
+    let mut committed = Committed::default();
     for &segment in &segments {
         // A process that was killed may have left frames unsynced. Were the power to fail now, half of one could stay.
         volume.sync(segment)?;
-        let bytes = volume.read_all(segment)?;
-        let mut rest = &bytes[..];
-        // A bad frame is the torn end of the segment. If it is rot instead, this is a disk that has been rolled back.
-        while let Ok(Group { edits, bypassed }) = frame::take(&mut rest) {
-            last_bypassed = bypassed;
-            touched.extend(edits.iter().map(Edit::name));
-            edits.iter().try_for_each(|edit| edit.apply(volume))?;
+        committed.scan(volume, segment, limits)?;
+    }
+    let (Committed { ends, synced, last_bypassed }, mut touched) = (committed, BTreeSet::new());
+    for (segment, end) in ends {
+        let mut frames = read_frames(volume, segment, end, limits);
+        while frames.offset() < end {
+            let Entry::Edit(edit) = frames.take()?.ok_or(Corrupt)? else { continue };
+            if synced.get(&edit.name()).is_none_or(|synced| *synced < (segment, frames.offset())) {
+                touched.insert(edit.name());
+                edit.apply(volume)?;
+            }
         }
         // Edits past the rot may still be in the machine's cache, where they would pass for durable.
-        if !rest.is_empty() {
+        if volume.length(segment) != Some(end) {
             touched.extend(volume.names());
         }
     }
-    // Those of earlier groups were synced before the next was written.
     last_bypassed.iter().try_for_each(|slab| slab.cut_off_if_torn(volume))?;
     touched.extend(last_bypassed.iter().map(|slab| slab.name).filter(|name| volume.length(*name).is_some()));
     flush(volume, &touched, &segments)

@@ -2,7 +2,7 @@ use std::{collections::BTreeMap, io, pin::pin};
 
 use gridvault_os::{OsDisk, OsHost};
 use gridvault_platform::{Disk, Files, Job, Space};
-use gridvault_protocol::{manifest::ContainerId, map::Term, prefix::Prefix};
+use gridvault_protocol::{limits::Limits, manifest::ContainerId, map::Term, prefix::Prefix};
 use parking_lot::Mutex;
 
 use super::*;
@@ -24,14 +24,13 @@ fn recover(found: &str) -> (String, String) {
     let volume = Volume::open(files.clone(), Arc::default()).unwrap();
     let mut frames = Vec::new();
     for (offset, bytes) in [(0, "abc"), (3, "def")] {
-        let bypassed = vec![Bypassed::of(&Slab { name: CONTAINER, offset, bytes: bytes.into() })];
-        frame::append(&mut frames, &Group { edits: Vec::new(), bypassed });
+        frames.extend(encode_group(&[], &[Slab { name: CONTAINER, offset, bytes: bytes.into() }], &Limits::default()));
     }
     volume.write(FileName::Journal(0), 0, &frames).unwrap();
     volume.write(CONTAINER, 0, found.as_bytes()).unwrap();
     // As a failed sync leaves them.
     files.dirty.lock().clear();
-    replay(&volume).unwrap();
+    replay(&volume, &Limits::default()).unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     (text(volume.read_all(CONTAINER).unwrap()), text(files.synced.lock().clone()))
 }
@@ -113,7 +112,7 @@ impl Disk for Gated {
 async fn commits_do_not_wait_for_a_flush_because_files_are_being_deleted() {
     let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
     let disk = Arc::new(Gated(OsDisk::open(folder.path()).unwrap(), Mutex::default()));
-    let store = Store::open(&tasks, disk.clone(), None, Arc::default()).await.unwrap();
+    let store = Store::open(&tasks, disk.clone(), None, Limits::default(), Arc::default()).await.unwrap();
     let commit = |name| store.commit(Edit::replace(name, "abc"));
     commit(CONTAINER).await.unwrap();
     let (place, flush) = oneshot::channel();
@@ -147,4 +146,38 @@ fn a_run_that_is_deleted_just_before_its_sync_does_not_fail_the_disk() {
 #[test]
 fn rot_in_an_earlier_slab_costs_no_later_one() {
     assert_eq!(recovered("a?cdef"), "a?cdef");
+}
+
+fn volume_in(folder: &tempfile::TempDir) -> Volume {
+    Volume::open(OsDisk::open(folder.path()).unwrap().files(), Arc::default()).unwrap()
+}
+
+#[test]
+fn a_commit_of_many_frames_is_replayed_whole_or_not_at_all() {
+    let (limits, text) = (Limits { piece_bytes: 100, ..Limits::default() }, "0123456789abc".repeat(30));
+    let first = encode_group(&Edit::replace(CONTAINER, "old"), &[], &limits);
+    let both = [&first[..], &encode_group(&Edit::replace(CONTAINER, text.clone()), &[], &limits)].concat();
+    for length in (first.len()..=both.len()).rev().step_by(17) {
+        let folder = tempfile::tempdir().unwrap();
+        let volume = volume_in(&folder);
+        volume.write(FileName::Journal(0), 0, &both[..length]).unwrap();
+        replay(&volume, &limits).unwrap();
+        assert_eq!(volume.read_all(CONTAINER).unwrap(), if length == both.len() { &text } else { "old" }.as_bytes());
+    }
+}
+
+#[tokio::test]
+async fn a_replay_brings_back_nothing_of_a_file_that_a_draft_has_replaced() {
+    let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
+    let disk = OsDisk::open(folder.path()).unwrap();
+    let store = Store::open(&tasks, disk, None, Limits::default(), Arc::default()).await.unwrap();
+    store.commit(Edit::replace(CONTAINER, "a long old file")).await.unwrap();
+    let draft = store.draft();
+    store.volume.write(draft, 0, b"new").unwrap();
+    store.install_promptly(draft, CONTAINER).await.unwrap();
+    store.commit(Edit::replace_from(CONTAINER, 3, "er")).await.unwrap();
+    tasks.end();
+    store.quiesce().await;
+    replay(&store.volume, &store.limits).unwrap();
+    assert_eq!(store.volume.read_all(CONTAINER).unwrap(), b"newer");
 }

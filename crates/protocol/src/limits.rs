@@ -1,0 +1,39 @@
+//! The size limits of what a node writes, in one place, so that each writer and its reader use the same number (R19).
+//!
+//! Most things have no largest size, and are cut into pieces instead. [`Limits`] says where, and the simulator scales it
+//! down until its small data is cut too. The constants bound the few things that cannot be cut.
+
+/// The default of [`Limits::piece_bytes`].
+pub const PIECE_BYTES: usize = 1 << 20;
+/// The default of [`Limits::batch_bytes`], and the most that it may be.
+pub const BATCH_BYTES: usize = 8 << 20;
+/// The most that a leader puts into a batch at once: the blocks of one write, or one record.
+pub const MAX_PROPOSAL_BYTES: usize = 16 << 20;
+/// The longest frame in a log. A batch that is just short of complete takes one more proposal.
+pub const MAX_MANIFEST_BYTES: usize = BATCH_BYTES + MAX_PROPOSAL_BYTES + 1024;
+/// The longest map, encoded and uncompressed.
+pub const MAX_MAP_BYTES: usize = 48 << 20;
+
+/// The same on all nodes of a grid. Only tests use other values than the default.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// Logs and checkpoints are copied in pieces of this size, and no frame of the journal holds more of a file.
+    pub piece_bytes: usize,
+    /// A leader adds nothing more to a batch of this size.
+    pub batch_bytes: usize,
+    /// The journal begins a new segment at this size.
+    pub segment_bytes: u64,
+    /// How far a log may run ahead of its checkpoints before clients' writes are held back.
+    pub log_backlog_bytes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            piece_bytes: PIECE_BYTES,
+            batch_bytes: BATCH_BYTES,
+            segment_bytes: 64 << 20,
+            log_backlog_bytes: 64 << 20,
+        }
+    }
+}
