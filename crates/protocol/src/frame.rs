@@ -35,6 +35,11 @@ pub fn append_with(to: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
     header[8..].copy_from_slice(&xxh3_64_with_seed(body, length).to_le_bytes());
 }
 
+/// The length of the body that `value` would make.
+pub fn body_bytes(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("our own types serialize")
+}
+
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut frame = Vec::new();
     append(&mut frame, value);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use gridvault_protocol::map::Settings;
+use gridvault_protocol::{limits::Limits, map::Settings};
 
 use crate::{grid::Shape, nemesis::Fault, workload::Chore, world::Dice};
 
@@ -18,11 +18,13 @@ pub enum Theme {
     Strain,
     /// One split after another, with crashes at each step of a split, move, rewrite or release.
     Growth,
+    /// Size limits so small that the run's data reaches them, and checkpoints so slow that logs run ahead of them.
+    SmallLimits,
 }
 
 impl Theme {
     /// Each theme with its share of the seeds. Where two set the same thing, the later one decides.
-    const ALL: [(Self, f64); 2] = [(Self::Strain, 0.17), (Self::Growth, 0.17)];
+    const ALL: [(Self, f64); 3] = [(Self::Strain, 0.17), (Self::Growth, 0.17), (Self::SmallLimits, 0.2)];
 }
 
 #[derive(Debug)]
@@ -57,6 +59,7 @@ impl Plan {
             match theme {
                 Theme::Strain => plan.add_strain(&dice),
                 Theme::Growth => plan.add_growth(&dice),
+                Theme::SmallLimits => plan.add_small_limits(&dice),
             }
         }
         plan
@@ -89,6 +92,18 @@ impl Plan {
         self.faults.extend([Fault::HeldFills, Fault::HeldFills, Fault::AddNodes, Fault::Drain]);
         self.fault_gap_ms = dice.scale(1_000..=6_000);
         self.chores.extend([Chore::BackUp, Chore::Replace]);
+    }
+
+    fn add_small_limits(&mut self, dice: &Dice) {
+        self.shape.limits = Limits {
+            piece_bytes: dice.scale(128..=2 << 10) as usize,
+            batch_bytes: dice.scale(1 << 10..=32 << 10) as usize,
+            segment_bytes: dice.scale(4 << 10..=256 << 10),
+            log_backlog_bytes: dice.scale(256..=4 << 10),
+        };
+        self.shape.settings.checkpoint_after_bytes = dice.scale(512..=2 << 10);
+        self.faults.extend([Fault::HeldCheckpoints; 2]);
+        self.chores.extend([Chore::BackUp; 3]);
     }
 
     fn draw(dice: &Dice) -> Self {

@@ -24,6 +24,10 @@ const RACES: &[&str] = &[
     "regrouped containers",
     "a torn slab that had bypassed the journal",
     "a general stall",
+    "a trimmed log",
+    "a log that is trimmed in several pieces",
+    "a write that spans frames of the journal",
+    "a write that is held back for a checkpoint",
 ];
 
 #[test]

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridvault_platform::{Lane, Network};
+use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, Network};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// Raised with every change to a message that an older process would misread.
@@ -125,8 +125,12 @@ pub fn reject(fault: Fault) -> Bytes {
 
 fn encode(message: &impl Serialize) -> Result<Bytes, Fault> {
     // Measured first, since growing a buffer of some megabytes would copy it several times.
-    let buffer = Vec::with_capacity(postcard::experimental::serialized_size(message).map_err(malformed)?);
-    postcard::to_io(message, buffer).map(Bytes::from).map_err(malformed)
+    let length = postcard::experimental::serialized_size(message).map_err(malformed)?;
+    // R19: its receiver would drop the connection, and with it every other call that is under way there.
+    if length > MAX_MESSAGE_BYTES {
+        return Err(Fault::Malformed(format!("it has {length} bytes, and the limit is {MAX_MESSAGE_BYTES}")));
+    }
+    postcard::to_io(message, Vec::with_capacity(length)).map(Bytes::from).map_err(malformed)
 }
 
 fn decode<T: DeserializeOwned>(message: &Bytes) -> Result<T, Fault> {
@@ -135,4 +139,27 @@ fn decode<T: DeserializeOwned>(message: &Bytes) -> Result<T, Fault> {
 
 fn malformed(error: postcard::Error) -> Fault {
     Fault::Malformed(error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Poll, Waker};
+
+    use gridvault_protocol::{
+        map::{DiskId, Holder, NodeId},
+        prefix::Prefix,
+    };
+
+    use super::*;
+    use crate::peer::ReadRun;
+
+    #[test]
+    fn r19_a_reply_that_is_too_long_to_be_received_becomes_an_error() {
+        let holder = Holder { node: NodeId(0), disk: DiskId(0) };
+        let request = encode_request(&ReadRun { holder, prefix: Prefix::ALL, run: 0, offset: 0, urgency: None });
+        let incoming = Incoming::parse(request.unwrap()).unwrap();
+        let serve = std::pin::pin!(incoming.serve(async |_: ReadRun| Ok(vec![0; MAX_MESSAGE_BYTES].into())));
+        let Poll::Ready(reply) = serve.poll(&mut Context::from_waker(Waker::noop())) else { panic!("nothing waits") };
+        assert!(matches!(decode_reply::<ReadRun>(&reply), Err(Fault::Malformed(_))));
+    }
 }

@@ -6,6 +6,8 @@ use gridvault_block::{Address, Epoch, Origin};
 use gridvault_protocol::{
     SLOTS,
     coding::Coded,
+    frame,
+    limits::Limits,
     manifest::{ContainerId, Location, MAX_CONTAINER_BLOCKS, Record, Shape},
     state::State,
 };
@@ -13,7 +15,6 @@ use gridvault_wire::peer::Fragments;
 
 use super::Leader;
 
-const MAX_BATCH_BYTES: usize = 8 << 20;
 /// A batch this large gains little by waiting for the beat.
 const WORTHWHILE_BYTES: usize = 4 << 20;
 /// A record costs a leader about as much time as this many bytes of a block. Without it, a batch of tiny blocks would
@@ -35,19 +36,12 @@ pub enum Item {
 }
 
 impl Item {
-    /// Roughly what it adds to a batch, before coding.
+    /// What it adds to a batch before coding, and never less than it adds to the manifest (R19).
     pub fn weight(&self) -> usize {
         RECORD_WEIGHT
             + match self {
                 Self::Block { shape, coded, .. } => coded.payload.packed_bytes as usize + 32 * shape.children().len(),
-                Self::Record(Record::Root { request, .. }) => {
-                    request.key.as_str().len() + request.retain.as_ref().map_or(0, |retention| retention.metadata.len())
-                }
-                Self::Record(Record::Verdict { tallies, .. }) => 64 * tallies.len(),
-                Self::Record(Record::Rewrite { copies, .. } | Record::Lost(copies) | Record::Whole(copies)) => {
-                    64 * copies.len()
-                }
-                Self::Record(_) => 0,
+                Self::Record(record) => frame::body_bytes(record),
             }
     }
 
@@ -69,9 +63,9 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn is_complete(&self) -> bool {
+    pub fn is_complete(&self, limits: &Limits) -> bool {
         // A block that followed this in its batch would open the same container again.
-        self.weight >= MAX_BATCH_BYTES || matches!(self.records.last(), Some(Record::CloseContainer))
+        self.weight >= limits.batch_bytes || matches!(self.records.last(), Some(Record::CloseContainer))
     }
 
     pub fn is_worthwhile(&self) -> bool {
@@ -136,5 +130,41 @@ impl Leader {
             Some((id, open)) if open.length < limit && open.blocks < MAX_CONTAINER_BLOCKS => (id, open.length),
             _ => (self.pins.new_container(self.supernode.term), 0),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridvault_api::{
+        Amendment, MAX_ADDRESSES, MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, RequestId, RootRequest, Version,
+    };
+    use gridvault_block::{MAX_DATA_BYTES, Packed};
+    use gridvault_protocol::{
+        limits::{BATCH_BYTES, MAX_PROPOSAL_BYTES},
+        map::Term,
+    };
+
+    use super::*;
+
+    #[test]
+    fn r19_an_amendment_weighs_no_less_than_it_adds_to_the_manifest() {
+        let metadata = bytes::Bytes::from(vec![7; MAX_METADATA_BYTES]);
+        let (version, was) = (Version(1), metadata.clone());
+        let amend = Some(Amendment { version, was, was_held_until_ms: None, metadata, held_until_ms: 0 });
+        let key = "k".repeat(MAX_KEY_BYTES).parse().unwrap();
+        let request = RootRequest { amend, ..RootRequest::blank(RequestId([0; 16]), Epoch(1), key) };
+        let record = Record::Root { request: request.into(), stamp: Default::default() };
+        assert!(frame::encode(&record).len() <= Item::Record(record).weight());
+    }
+
+    #[test]
+    fn r19_the_largest_write_and_the_largest_rewrite_are_never_refused() {
+        const { assert!(MAX_WRITE_BYTES + MAX_ADDRESSES * RECORD_WEIGHT <= MAX_PROPOSAL_BYTES) };
+        let into = ContainerId { term: Term(u64::MAX), number: u32::MAX };
+        let payload = Coded::new(&Packed::raw(vec![0; MAX_DATA_BYTES].into())).payload;
+        let copy = (Address([0; 32]), Location { container: into, offset: u32::MAX, payload, origin: Origin(0) });
+        // A container that is just short of its limit takes one more batch.
+        let blocks = MAX_CONTAINER_BLOCKS as usize + (BATCH_BYTES + MAX_PROPOSAL_BYTES) / RECORD_WEIGHT;
+        assert!(Item::Record(Record::Rewrite { into, copies: vec![copy; blocks] }).weight() <= MAX_PROPOSAL_BYTES);
     }
 }

@@ -7,6 +7,7 @@
 //! `sequencer`, which makes a `batch` of it and has `peers` store that. Beside all this runs the `reconciler`.
 
 mod access;
+mod backlog;
 mod batch;
 mod blocks;
 mod lateness;

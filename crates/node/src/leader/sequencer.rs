@@ -7,6 +7,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use gridvault_api::{Error, Pace};
 use gridvault_protocol::{
+    limits::MAX_PROPOSAL_BYTES,
     manifest::{Link, Location, Manifest, Record},
     map::Position,
     state::{Outcome, State},
@@ -23,7 +24,7 @@ use crate::context::within;
 
 /// Applying more than this takes milliseconds, for which the node's other work should not wait.
 const MAX_QUICK_RECORDS: usize = 512;
-const MAX_WAITING_BYTES: usize = 32 << 20;
+const MAX_WAITING_BYTES: usize = 2 * MAX_PROPOSAL_BYTES;
 const MAX_WAITING_PROPOSALS: usize = 4096;
 const PATIENCE: Duration = Duration::from_secs(20);
 /// A chain that falls idle for this long writes an empty batch, to put on record that the last was acknowledged.
@@ -91,7 +92,11 @@ impl Leader {
         if self.peers.is_broken() || !self.peers.laggards().is_empty() {
             return Err(not_writable());
         }
-        let weight = items.iter().map(Item::weight).sum::<usize>().min(MAX_WAITING_BYTES);
+        self.check_backlog(&items)?;
+        let weight = items.iter().map(Item::weight).sum::<usize>();
+        if weight > MAX_PROPOSAL_BYTES {
+            return Err(Fault::Malformed(format!("{weight} bytes are too much for one batch")));
+        }
         let propose = async {
             let room = self.sequencer.room.clone().acquire_many_owned(weight as u32).await.ok()?;
             let (reply, applied) = oneshot::channel();
@@ -116,8 +121,12 @@ impl Leader {
     }
 
     pub(super) async fn sequence(&self, mut state: Arc<State>, mut queue: Queue) -> Result<Infallible, Fault> {
-        let mut closing = self.sequencer.closing.subscribe();
+        let (mut closing, mut was_overdue) = (self.sequencer.closing.subscribe(), false);
         loop {
+            let is_overdue = self.is_checkpoint_overdue();
+            if !std::mem::replace(&mut was_overdue, is_overdue) && is_overdue {
+                self.reconciler.wake();
+            }
             let closing_at = *closing.borrow_and_update();
             if let Some(position) = closing_at {
                 // Those who are waiting go on to the next leader at once.
@@ -169,7 +178,7 @@ impl Leader {
             is_bulk &= pace == Pace::Bulk;
             due = due.filter(|_| is_bulk && !batch.is_worthwhile());
             next = match due {
-                _ if batch.is_complete() => None,
+                _ if batch.is_complete(&self.context.limits) => None,
                 Some(due) => tokio::time::timeout_at(due, queue.proposals.recv()).await.ok().flatten(),
                 None => queue.proposals.try_recv().ok(),
             };

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_protocol::{
-    checkpoint::{Checkpoint, Delta, Reader, Writer},
+    checkpoint::{Checkpoint, Delta, Reader, Weight, Writer},
     map::Position,
+    prefix::Prefix,
     state::State,
 };
 use gridvault_wire::{Fault, peer::Seat};
@@ -71,6 +72,13 @@ impl Peer {
             state.index.restore(self.unless_rotten(replica, seat, log, shards).await?);
         }
         Ok(state)
+    }
+
+    /// The length of a chain's log, and the weight of the checkpoint that it follows.
+    pub fn log_size(&self, chain: Prefix) -> (u64, Weight) {
+        let Ok(replica) = self.known_replica(chain) else { return Default::default() };
+        let log = &replica.notes.lock().log;
+        (log.bytes(), log.base.as_ref().map(Checkpoint::weight).unwrap_or_default())
     }
 
     pub async fn begin_checkpoint(&self, seat: Seat, state: State, thorough: bool) -> Result<NewRun, Fault> {

@@ -51,6 +51,7 @@ impl Peer {
             self.store.remove(file).await?;
             return Err(fault);
         }
+        gridvault_protocol::mark("a trimmed log");
         // Deleting a large file takes a while, and batches need not wait for that.
         replica.forget_finds();
         self.remove_other_runs(replica, None).await

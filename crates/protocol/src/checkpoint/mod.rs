@@ -17,11 +17,13 @@ pub use self::{
     run::{Checking, ReadAt, Run},
     writer::{Delta, Writer},
 };
-use crate::{map::Position, state::State};
+use crate::{limits::Limits, map::Position, state::State};
 
 pub const MAX_RUNS: usize = 12;
 /// A new leader replays the log, and a stand-in copies it, while writers wait. So it is kept to this part of the runs.
 const RUNS_PER_LOG: u64 = 128;
+/// More than a verdict adds to the log for one block.
+const VERDICT_BYTES_PER_ROW: u64 = 64;
 
 /// Names a state and its exact bytes. A log that has been trimmed begins with one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,8 +68,20 @@ impl Checkpoint {
 impl Weight {
     /// Nothing smaller than `least_bytes` is worth the trouble. `thorough` is for an operator who is waiting for space.
     pub fn is_due(&self, log_bytes: u64, state: &State, least_bytes: u64, thorough: bool) -> bool {
-        let tolerated = if thorough { self.bytes / 16 } else { (self.bytes / RUNS_PER_LOG).max(self.rest_bytes / 2) };
+        let tolerated = if thorough { self.bytes / 16 } else { self.tolerated_log_bytes() };
         log_bytes > tolerated.max(least_bytes) || (self.bytes > least_bytes && self.is_stale(state, thorough))
+    }
+
+    /// R19: how long the log that follows this checkpoint may get before clients are held back. It is over twice the
+    /// length at which the next is due, and has room for a verdict on every block, so that no round stalls a backup.
+    pub fn max_log_bytes(&self, least_bytes: u64, limits: &Limits) -> u64 {
+        let due_bytes = self.tolerated_log_bytes().max(least_bytes);
+        let verdict_bytes = self.rows.saturating_mul(VERDICT_BYTES_PER_ROW);
+        due_bytes.saturating_mul(2).saturating_add(verdict_bytes).saturating_add(limits.log_backlog_bytes)
+    }
+
+    fn tolerated_log_bytes(&self) -> u64 {
+        (self.bytes / RUNS_PER_LOG).max(self.rest_bytes / 2)
     }
 
     /// Whether too many of its rows are dead, have been superseded, or belong to the other child of a split.

@@ -65,6 +65,8 @@ pub struct Situation<'a> {
     pub reexamine: bool,
     /// An operator is waiting for space.
     pub thorough: bool,
+    /// The log is so long that clients will soon be held back, unless a checkpoint trims it (R19).
+    pub checkpoint_overdue: bool,
     /// Backups are coming in.
     pub busy: bool,
     /// Since this node last served a backup or a restore.
@@ -90,9 +92,11 @@ impl Situation<'_> {
         let checkpoint = (writable && self.wants_checkpoint()).then_some(Chore::Checkpoint { thorough: self.thorough });
         let (scrubbed, compacted) = (scrubbing.is_empty(), writable && rewrites.is_empty() && checkpoint.is_none());
 
+        // Repairs can take hours. Only those with no fragment to spare are worth holding the backups back for.
+        let least_urgent = if self.checkpoint_overdue { Urgency::Critical } else { Urgency::High };
         let (urgent, repairs): (Vec<_>, Vec<_>) = self
             .repairs(&rewrites)
-            .partition(|chore| matches!(chore, Chore::Fill { urgency, .. } if *urgency > Urgency::Normal));
+            .partition(|chore| matches!(chore, Chore::Fill { urgency, .. } if *urgency >= least_urgent));
         let reexaminations = self.reexaminations().filter(|_| writable && self.reexamine).collect();
         let logs = self.owners_where(|_, owner| owner.joined && owner.log_checked.is_none());
         // An owner that is still fetching the last checkpoint could not seal the next.

@@ -38,6 +38,7 @@ fn chores(fragments: &[usize], change: impl FnOnce(&mut Situation)) -> Chores {
         open: true,
         reexamine: false,
         thorough: false,
+        checkpoint_overdue: false,
         busy: false,
         quiet_for: Duration::ZERO,
     };

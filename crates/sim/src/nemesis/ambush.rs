@@ -3,12 +3,12 @@
 use gridvault_wire::{
     Request,
     leader::AskRelease,
-    peer::{Append, Compare, CopyFragments, Fill, Join, ReadLog, ReadRun, Sweep},
+    peer::{Append, Checkpointing, Compare, CopyFragments, Fill, Join, ReadLog, ReadRun, Sweep},
 };
 use tokio::time::sleep;
 
 use super::Nemesis;
-use crate::world::{Ailment, Blow, Step};
+use crate::world::{Ailment, Blow, Leg, Step};
 
 /// The steps of a split or a move, and of the rewrites and releases that follow.
 pub fn growth_steps() -> Vec<Step> {
@@ -50,6 +50,18 @@ impl Nemesis {
         if let Some(victim) = self.ambush_at(dice.several(1, growth_steps()), 4, blow).await {
             let everyone = blow == Blow::PowerOff && dice.chance(0.3);
             self.strike(&if everyone { grid.machines() } else { vec![victim] }, blow).await;
+        }
+    }
+
+    pub(super) async fn hold_checkpoints(&self) {
+        let (grid, dice) = (&self.grid, self.dice());
+        grid.world.wires.hold(Leg::Request, |_, request| request.get(1) == Some(&Checkpointing::KIND));
+        self.pause().await;
+        grid.world.wires.let_go();
+        let blow = if dice.chance(0.5) { Blow::Kill } else { Blow::PowerOff };
+        let step = if dice.chance(0.5) { Step::Mark("a trimmed log".into()) } else { Step::Disk("rename") };
+        if let Some(victim) = self.ambush_at(vec![step], 12, blow).await {
+            self.strike(&if dice.chance(0.5) { grid.machines() } else { vec![victim] }, blow).await;
         }
     }
 

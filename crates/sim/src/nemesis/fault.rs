@@ -28,6 +28,8 @@ pub enum Fault {
     TornSlab,
     /// Too many disks are slow for any one to be blamed, and perhaps the network is too.
     GeneralStall,
+    /// No checkpoint gets on for a while, so logs grow to their limit. Then the power may fail just after a trim.
+    HeldCheckpoints,
 }
 
 #[derive(Clone, Copy, Debug)]

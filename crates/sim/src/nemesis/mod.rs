@@ -59,6 +59,7 @@ impl Nemesis {
                 self.pause().await;
                 wires.let_go();
             }
+            Fault::HeldCheckpoints => self.hold_checkpoints().await,
             Fault::TornSlab => self.tear_slabs().await,
             Fault::GeneralStall => {
                 wires.congest(if dice.chance(0.5) { dice.scale(20..=600) } else { 0 });

@@ -219,6 +219,7 @@ impl Leader {
             open,
             reexamine,
             thorough,
+            checkpoint_overdue: self.is_checkpoint_overdue(),
             busy: self.context.budget.is_busy(),
             quiet_for: self.context.budget.quiet_for(),
         };
