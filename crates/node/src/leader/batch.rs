@@ -148,9 +148,9 @@ mod tests {
 
     #[test]
     fn r19_an_amendment_weighs_no_less_than_it_adds_to_the_manifest() {
-        let metadata = bytes::Bytes::from(vec![7; MAX_METADATA_BYTES]);
-        let (version, was) = (Version(1), metadata.clone());
-        let amend = Some(Amendment { version, was, was_held_until_ms: None, metadata, held_until_ms: 0 });
+        let annotation = bytes::Bytes::from(vec![7; MAX_METADATA_BYTES]);
+        let (version, was) = (Version(1), annotation.clone());
+        let amend = Some(Amendment { version, was, was_held_until_ms: None, annotation, held_until_ms: 0 });
         let key = "k".repeat(MAX_KEY_BYTES).parse().unwrap();
         let request = RootRequest { amend, ..RootRequest::blank(RequestId([0; 16]), Epoch(1), key) };
         let record = Record::Root { request: request.into(), stamp: Default::default() };

@@ -10,6 +10,10 @@ use crate::{
 
 /// For one full container for each of `fragments`, which so many owners hold. All span the same origins.
 fn chores(fragments: &[usize], change: impl FnOnce(&mut Situation)) -> Chores {
+    chores_with_log(fragments, 0, change)
+}
+
+fn chores_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut Situation)) -> Chores {
     let mut chain = Chain::new();
     for number in 0..2 * fragments.len() as u32 {
         let location = Location { origin: Origin(number % 2), ..at(container(1, number / 2), number % 2) };
@@ -20,7 +24,7 @@ fn chores(fragments: &[usize], change: impl FnOnce(&mut Situation)) -> Chores {
     let holdings = std::array::from_fn(|slot| {
         let held = state.index.containers().iter().filter(|(id, _)| slot < fragments[id.number as usize]);
         let containers = held.map(|(id, it)| (*id, Held { length: it.length, checked: Some(0), shared: false }));
-        let empty = Inventory { joined: true, log_checked: Some(0), ..Inventory::empty(Mount(0)) };
+        let empty = Inventory { joined: true, log_checked: Some(0), log_bytes, ..Inventory::empty(Mount(0)) };
         Holdings { owner: Some(Inventory { containers: containers.collect(), ..empty }), ..Holdings::default() }
     });
     let owner = Holder { node: NodeId(0), disk: DiskId(0) };
@@ -69,4 +73,14 @@ fn a_regrouping_that_waits_only_for_a_collection_to_end_is_due() {
     assert!(!chores(&[12; 4], |_| {}).rewriting);
     let waiting = chores(&[12; 4], |situation| (situation.quiet_for, situation.thorough) = (Duration::MAX, true));
     assert!(waiting.list.is_empty() && waiting.compacted && waiting.rewriting, "{waiting:?}");
+}
+
+#[test]
+fn r19_an_overdue_checkpoint_waits_only_for_containers_with_no_fragment_to_spare() {
+    let place = |overdue| {
+        let change = |situation: &mut Situation| situation.checkpoint_overdue = overdue;
+        let list = chores_with_log(&[10, 9, 10, 11], 1 << 30, change).list;
+        list.iter().position(|chore| matches!(chore, Chore::Checkpoint { .. }))
+    };
+    assert_eq!([false, true].map(place), [Some(3), Some(1)]);
 }
