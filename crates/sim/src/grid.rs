@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::Gateway;
+use gridvault_api::{Gate, Gateway, Grant, TokenKey};
 use gridvault_block::Epoch;
 use gridvault_coordinator::{Coordinator, CoordinatorConfig, MAP_KEY, decode_map};
 use gridvault_node::{Node, NodeConfig};
@@ -22,6 +22,9 @@ use crate::{
     transcript::Transcript,
     world::{Blow, Process, SimDisk, SimRegistry, World},
 };
+
+/// Every simulated grid asks for tokens, and signs them with this.
+pub const TOKEN_KEY: TokenKey = TokenKey([7; 32]);
 
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -78,14 +81,15 @@ struct Machine {
     /// A coordinator has none.
     disks: Vec<Arc<SimDisk>>,
     process: Arc<Process>,
-    gateway: Option<Arc<dyn Gateway>>,
+    node: Option<Arc<Node>>,
     /// It never runs again.
     scrapped: bool,
 }
 
 impl Grid {
     pub fn start(world: &Arc<World>, shape: Shape) -> Arc<Self> {
-        let (transcript, machines, known, oracle) = Default::default();
+        let (machines, known, oracle) = Default::default();
+        let transcript = Transcript::new(world);
         let grid = Arc::new_cyclic(|grid: &Weak<Self>| {
             let grid = grid.clone();
             let registry = SimRegistry::new(world, move |key, value| {
@@ -133,9 +137,19 @@ impl Grid {
     }
 
     /// `None` while the node is starting.
-    pub fn gateway(&self, name: &str) -> Option<(Arc<Process>, Arc<dyn Gateway>)> {
+    pub fn node(&self, name: &str) -> Option<(Arc<Process>, Arc<Node>)> {
         let machines = self.machines.lock();
-        machines.get(name).and_then(|machine| Some((machine.process.clone(), machine.gateway.clone()?)))
+        machines.get(name).and_then(|machine| Some((machine.process.clone(), machine.node.clone()?)))
+    }
+
+    /// The way into a node for clients, who have to show a token.
+    pub fn gate(&self, name: &str) -> Option<(Arc<Process>, Arc<dyn Gate>)> {
+        self.node(name).map(|(process, node)| (process, node.gate(Some(TOKEN_KEY))))
+    }
+
+    /// A node's gateway, for the first administrator.
+    pub fn gateway(&self, name: &str) -> Option<(Arc<Process>, Arc<dyn Gateway>)> {
+        self.gate(name).map(|(process, gate)| (process, gate.gateway(Grant::founder())))
     }
 
     /// The truth: what is in the registry, or was until it was lost.
@@ -223,7 +237,7 @@ impl Grid {
     fn install(self: &Arc<Self>, name: &str, disks: Vec<Arc<SimDisk>>) {
         tracing::info!("Start {name}");
         let process = Process::new(&self.world, name);
-        let machine = Machine { disks: disks.clone(), process: process.clone(), gateway: None, scrapped: false };
+        let machine = Machine { disks: disks.clone(), process: process.clone(), node: None, scrapped: false };
         let before = self.machines.lock().insert(name.to_owned(), machine);
         drop(before);
         if disks.is_empty() {
@@ -260,7 +274,7 @@ impl Grid {
         match Node::start(config, process.platform(), disks).await {
             Ok(_) if process.is_dead() => {}
             Ok(node) => {
-                self.machines.lock().entry(name.clone()).and_modify(|machine| machine.gateway = Some(node.gateway()));
+                self.machines.lock().entry(name.clone()).and_modify(|machine| machine.node = Some(node.clone()));
                 self.world.wires.listen(&process, node);
             }
             Err(error) => {

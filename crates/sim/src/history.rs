@@ -1,113 +1,295 @@
 //! P2: all that was asked and answered about one key must fit a single order of events that respects real time.
 //!
-//! The search is Wing and Gong's. A retirement names only versions that exist already, so the state of a key follows
-//! from the set of writes that have happened, in whatever order, and each set needs to be tried only once.
+//! The search is Wing and Gong's, over a model of one key that is written from `docs/security.md` and shares no code with
+//! the grid. So the same check covers conditions, locks, holds, amendments, and what each domain sees.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
-use gridvault_api::{Retire, Version};
+use bytes::Bytes;
+use gridvault_api::{Amendment, Condition, Grant, Retire, Role, Root, Version};
+use gridvault_block::Domain;
 
 /// Counts the calls and replies of a run, many of which fall in one instant of its clock.
 pub type Tick = u64;
 
 #[derive(Clone, Debug)]
 pub struct Operation {
+    pub by: Grant,
     pub began: Tick,
     /// `None` for a write that was never answered, which may happen at any later time or never.
-    pub ended: Option<Tick>,
+    pub ended: Option<Moment>,
     pub action: Action,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment {
+    pub tick: Tick,
+    /// The latest time that the grid may have believed it to be, in milliseconds since 1970.
+    pub latest_ms: u64,
 }
 
 #[derive(Clone, Debug)]
 pub enum Action {
     /// A root request, with all its retries. `made` is its version, if anybody ever saw it.
     Write {
+        change: Change,
         made: Option<Version>,
-        retire: Option<Retire>,
+    },
+    Refused {
+        change: Change,
+        why: Refusal,
     },
     LookUp {
         asked: Option<Version>,
-        found: Option<Version>,
+        found: Option<Root>,
     },
-    List(BTreeSet<Version>),
+    /// A lookup of the newest version was refused, because the caller sees the key in several domains.
+    Ambiguous,
+    List(Vec<Root>),
+}
+
+/// What a root request asks for.
+#[derive(Clone, Debug, Default)]
+pub struct Change {
+    pub retains: bool,
+    pub retire: Option<Retire>,
+    pub only_if: Option<Condition>,
+    /// The version, unless it is the new one, and when its lock may end. The grid's clocks decide the exact time.
+    pub lock: Option<(Option<Version>, RangeInclusive<u64>)>,
+    pub amend: Option<Amendment>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Refusal {
+    Conflict,
+    Denied,
+    NotFound,
+}
+
+/// The model of one key.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Model {
+    live: BTreeMap<Version, Live>,
+    highest: Version,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Live {
+    domain: Domain,
+    annotation: Bytes,
+    /// The earliest and the latest time at which its lock may end.
+    lock_ms: (u64, u64),
+    held_until_ms: u64,
+}
+
+struct Search<'a> {
+    history: &'a [Operation],
+    /// The versions that somebody saw, which a write whose version nobody saw cannot have made.
+    claimed: BTreeSet<Version>,
+    has_refusals: bool,
+    tried: BTreeSet<(Vec<bool>, Model)>,
 }
 
 pub fn is_linearizable(history: &[Operation]) -> bool {
-    explain(history, vec![false; history.len()], &mut BTreeSet::new())
+    let made = |operation: &Operation| if let Action::Write { made, .. } = operation.action { made } else { None };
+    let claimed = history.iter().filter_map(made).collect();
+    let has_refusals = history.iter().any(|operation| matches!(operation.action, Action::Refused { .. }));
+    let mut search = Search { history, claimed, has_refusals, tried: BTreeSet::new() };
+    search.explain(vec![false; history.len()], Model::default())
 }
 
-fn explain(history: &[Operation], mut done: Vec<bool>, tried: &mut BTreeSet<Vec<bool>>) -> bool {
-    let (live, newest) = state(history, &done);
-    // A read changes nothing, so it is never wrong to place it as early as it fits.
-    while let Some(read) = next(history, &done).into_iter().find(|index| history[*index].action.sees(&live)) {
-        done[read] = true;
+impl Search<'_> {
+    fn explain(&mut self, mut done: Vec<bool>, model: Model) -> bool {
+        let history = self.history;
+        // A read or a refusal changes nothing, so it is never wrong to place it as early as it fits.
+        while let Some(read) = self.next(&done).into_iter().find(|index| model.explains(&history[*index])) {
+            done[read] = true;
+        }
+        let Some(deadline) = self.first_end(&done) else { return true };
+        let mut candidates = self.next(&done);
+        candidates.sort_by_key(|index| history[*index].ended.is_none());
+        self.tried.insert((done.clone(), model.clone()))
+            && candidates.into_iter().any(|index| {
+                self.step(&model, &history[index], deadline.latest_ms).is_some_and(|model| {
+                    let mut done = done.clone();
+                    done[index] = true;
+                    self.explain(done, model)
+                })
+            })
     }
-    if history.iter().zip(&done).all(|(operation, done)| *done || operation.ended.is_none()) {
-        return true;
+
+    /// The model after a write, if that can come next and may help to explain anything.
+    fn step(&self, model: &Model, operation: &Operation, latest_ms: u64) -> Option<Model> {
+        let Action::Write { change, made } = &operation.action else { return None };
+        let mut after = model.changed(&operation.by, change, latest_ms)?;
+        let changes_others = after != *model;
+        if change.retains {
+            let unseen = Some(Version(model.highest.0 + 1)).filter(|version| !self.claimed.contains(version));
+            after.highest = made.or(unseen).filter(|version| *version > model.highest)?;
+            let lock_ms = change.lock.clone().map_or((0, 0), |(_, end)| end.into_inner());
+            let live = Live { domain: operation.by.domain, annotation: Bytes::new(), lock_ms, held_until_ms: 0 };
+            after.live.insert(after.highest, live);
+        }
+        // A version that nobody saw can explain nothing but a refusal.
+        let matters = changes_others || made.is_some() || (change.retains && self.has_refusals);
+        (operation.ended.is_some() || matters).then_some(after)
     }
-    tried.insert(done.clone())
-        && next(history, &done).into_iter().any(|index| {
-            let possible = match history[index].action {
-                Action::Write { made: None, retire } if history[index].ended.is_none() => {
-                    retire.is_some_and(|retire| live.iter().any(|version| retire.names(*version)))
-                }
-                Action::Write { made, .. } => made.is_none() || made > newest,
-                Action::LookUp { .. } | Action::List(_) => false,
-            };
-            possible && {
-                let mut done = done.clone();
-                done[index] = true;
-                explain(history, done, tried)
+
+    fn first_end(&self, done: &[bool]) -> Option<Moment> {
+        self.history.iter().zip(done).filter(|(_, done)| !**done).filter_map(|(operation, _)| operation.ended).min()
+    }
+
+    /// The operations that may come next: those that began before any of the remaining ones ended.
+    fn next(&self, done: &[bool]) -> Vec<usize> {
+        let first_end = self.first_end(done).map_or(Tick::MAX, |moment| moment.tick);
+        (0..done.len()).filter(|index| !done[*index] && self.history[*index].began < first_end).collect()
+    }
+}
+
+impl Model {
+    fn visible<'a>(&'a self, by: &'a Grant) -> impl DoubleEndedIterator<Item = (Version, &'a Live)> {
+        let sees = |live: &Live| by.role == Role::Admin || live.domain == by.domain;
+        self.live.iter().map(|(version, live)| (*version, live)).filter(move |(_, live)| sees(live))
+    }
+
+    fn version<'a>(&'a self, by: &'a Grant, version: Version) -> Option<&'a Live> {
+        self.visible(by).find_map(|(other, live)| (other == version).then_some(live))
+    }
+
+    fn is_ambiguous(&self, by: &Grant) -> bool {
+        self.visible(by).map(|(_, live)| live.domain).collect::<BTreeSet<_>>().len() > 1
+    }
+
+    /// An administrator's condition is about the key in its own domain, and failing that in any.
+    fn newest(&self, by: &Grant) -> Option<Version> {
+        let own = self.visible(by).rfind(|(_, live)| live.domain == by.domain);
+        own.or_else(|| self.visible(by).next_back()).map(|(version, _)| version)
+    }
+
+    /// One deletion never reaches into two domains.
+    fn named(&self, by: &Grant, retire: Option<Retire>) -> Vec<(Version, Live)> {
+        let Some(retire @ (Retire::Only(last) | Retire::Through(last))) = retire else { return Vec::new() };
+        let domain = self.version(by, last).map_or(by.domain, |live| live.domain);
+        let named = self.visible(by).filter(|(version, live)| retire.names(*version) && live.domain == domain);
+        named.map(|(version, live)| (version, live.clone())).collect()
+    }
+
+    fn conflicts(&self, by: &Grant, change: &Change) -> bool {
+        let is_stale = |amendment: &Amendment| {
+            self.version(by, amendment.version).is_none_or(|live| {
+                live.annotation != amendment.was
+                    || amendment.was_held_until_ms.is_some_and(|it| it != live.held_until_ms)
+            })
+        };
+        change.only_if.is_some_and(|condition| condition != Condition::still(self.newest(by)))
+            || change.amend.as_ref().is_some_and(is_stale)
+    }
+
+    /// What a change does to the versions that exist, unless it has to be refused.
+    fn changed(&self, by: &Grant, change: &Change, latest_ms: u64) -> Option<Self> {
+        if self.conflicts(by, change) {
+            return None;
+        }
+        let mut after = self.clone();
+        if let Some(amendment) = &change.amend {
+            let live = after.live.get_mut(&amendment.version)?;
+            (live.annotation, live.held_until_ms) = (amendment.annotation.clone(), amendment.held_until_ms);
+        }
+        if let Some((Some(version), end)) = &change.lock {
+            let (earliest, _) = self.version(by, *version).filter(|live| live.lock_ms.0 <= *end.end())?.lock_ms;
+            after.live.get_mut(version)?.lock_ms = (earliest.max(*end.start()), *end.end());
+        }
+        for (version, live) in self.named(by, change.retire) {
+            if live.lock_ms.0.max(live.held_until_ms) > latest_ms {
+                return None;
             }
-        })
-}
+            after.live.remove(&version);
+        }
+        Some(after)
+    }
 
-/// The operations that may come next: those that began before any of the remaining ones ended.
-fn next(history: &[Operation], done: &[bool]) -> Vec<usize> {
-    let remaining = || (0..history.len()).filter(|index| !done[*index]);
-    let first_end = remaining().filter_map(|index| history[index].ended).min().unwrap_or(Tick::MAX);
-    remaining().filter(|index| history[*index].began < first_end).collect()
-}
-
-/// The live versions, and the highest that was ever made.
-fn state(history: &[Operation], done: &[bool]) -> (BTreeSet<Version>, Option<Version>) {
-    let (mut live, mut retirements) = (BTreeSet::new(), Vec::new());
-    for (operation, _) in history.iter().zip(done).filter(|(_, done)| **done) {
-        if let Action::Write { made, retire } = operation.action {
-            live.extend(made);
-            retirements.extend(retire);
+    /// Whether the operation is a read or a refusal, and got what it should in this state.
+    fn explains(&self, Operation { by, action, .. }: &Operation) -> bool {
+        let is_as_seen = |root: &Root| {
+            self.version(by, root.version).is_some_and(|live| {
+                (live.domain, &live.annotation, live.held_until_ms)
+                    == (root.domain, &root.annotation, root.held_until_ms)
+                    && (live.lock_ms.0..=live.lock_ms.1).contains(&root.locked_until_ms)
+            })
+        };
+        match action {
+            Action::Write { .. } => false,
+            Action::Refused { change, why } => self.may_refuse(by, change, *why),
+            Action::Ambiguous => self.is_ambiguous(by),
+            Action::LookUp { asked: None, .. } if self.is_ambiguous(by) => false,
+            Action::LookUp { asked, found } => {
+                let version = asked.or_else(|| self.newest(by)).filter(|it| self.version(by, *it).is_some());
+                version == found.as_ref().map(|root| root.version) && found.iter().all(is_as_seen)
+            }
+            Action::List(roots) => {
+                self.visible(by).map(|(version, _)| version).eq(roots.iter().map(|root| root.version))
+                    && roots.iter().all(is_as_seen)
+            }
         }
     }
-    let newest = live.last().copied();
-    live.retain(|version| !retirements.iter().any(|retire| retire.names(*version)));
-    (live, newest)
-}
 
-impl Action {
-    fn sees(&self, live: &BTreeSet<Version>) -> bool {
-        match self {
-            Self::Write { .. } => false,
-            Self::LookUp { asked: None, found } => live.last() == found.as_ref(),
-            Self::LookUp { asked: Some(asked), found } => live.get(asked) == found.as_ref(),
-            Self::List(listed) => listed == live,
+    fn may_refuse(&self, by: &Grant, change: &Change, why: Refusal) -> bool {
+        let extension = change.lock.as_ref().and_then(|(version, end)| Some((self.version(by, (*version)?), end)));
+        match why {
+            Refusal::Conflict => self.conflicts(by, change),
+            Refusal::NotFound => extension.is_some_and(|(live, _)| live.is_none()),
+            // A lock that has run out may still stand in the way of one attempt. The end of a run checks that locks end.
+            Refusal::Denied => {
+                self.named(by, change.retire).iter().any(|(_, live)| live.lock_ms.1.max(live.held_until_ms) > 0)
+                    || extension.is_some_and(|(live, end)| live.is_some_and(|live| live.lock_ms.1 > *end.start()))
+            }
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use gridvault_block::Address;
+
     use super::*;
 
+    /// A tick lasts a millisecond.
+    fn operation(began: Tick, ended: Option<Tick>, action: Action) -> Operation {
+        Operation { by: Grant::founder(), began, ended: ended.map(|tick| Moment { tick, latest_ms: tick }), action }
+    }
+
+    fn put_as(change: Change, began: Tick, ended: Option<Tick>, version: u64) -> Operation {
+        let change = Change { retains: true, ..change };
+        operation(began, ended, Action::Write { change, made: Some(Version(version)) })
+    }
+
     fn put(began: Tick, ended: Option<Tick>, version: u64) -> Operation {
-        Operation { began, ended, action: Action::Write { made: Some(Version(version)), retire: None } }
+        put_as(Change::default(), began, ended, version)
     }
 
     fn remove(began: Tick, ended: Option<Tick>, version: u64) -> Operation {
-        Operation { began, ended, action: Action::Write { made: None, retire: Some(Retire::Only(Version(version))) } }
+        let change = Change { retire: Some(Retire::Only(Version(version))), ..Change::default() };
+        operation(began, ended, Action::Write { change, made: None })
     }
 
     fn get(began: Tick, found: Option<u64>) -> Operation {
-        Operation { began, ended: Some(began + 1), action: Action::LookUp { asked: None, found: found.map(Version) } }
+        let root = |version| Root {
+            key: crate::user::key("key"),
+            version: Version(version),
+            address: Address([0; 32]),
+            bytes: 0,
+            time_ms: 0,
+            metadata: Bytes::new(),
+            annotation: Bytes::new(),
+            domain: Domain::SHARED,
+            token: Grant::founder().serial,
+            locked_until_ms: 0,
+            held_until_ms: 0,
+        };
+        operation(began, Some(began + 1), Action::LookUp { asked: None, found: found.map(root) })
     }
 
     #[test]
@@ -127,5 +309,30 @@ mod tests {
     fn versions_follow_real_time() {
         assert!(is_linearizable(&[put(0, Some(3), 2), put(1, Some(2), 1)]));
         assert!(!is_linearizable(&[put(0, Some(1), 2), put(2, Some(3), 1)]));
+    }
+
+    #[test]
+    fn of_two_writes_on_one_condition_exactly_one_succeeds() {
+        let change = || Change { only_if: Some(Condition::Absent), ..Change::default() };
+        let refused = || operation(1, Some(8), Action::Refused { change: change(), why: Refusal::Conflict });
+        assert!(is_linearizable(&[put_as(change(), 0, Some(9), 1), refused()]));
+        assert!(!is_linearizable(&[put_as(change(), 0, Some(9), 1), put_as(change(), 1, Some(8), 2)]));
+        assert!(!is_linearizable(&[refused()]));
+    }
+
+    #[test]
+    fn a_version_that_goes_before_its_lock_ends_is_caught_even_if_the_deletion_was_never_answered() {
+        let locked = put_as(Change { lock: Some((None, 20..=21)), ..Change::default() }, 0, Some(1), 1);
+        assert!(is_linearizable(&[locked.clone(), remove(2, None, 1), get(30, None)]));
+        assert!(!is_linearizable(&[locked, remove(2, None, 1), get(10, None)]));
+    }
+
+    #[test]
+    fn nothing_is_seen_or_retired_across_domains() {
+        let by = Grant { role: Role::Write, domain: Domain(1), ..Grant::founder() };
+        let foreign = |operation| Operation { by: by.clone(), ..operation };
+        assert!(is_linearizable(&[put(0, Some(1), 1), foreign(remove(2, Some(3), 1)), get(4, Some(1))]));
+        assert!(!is_linearizable(&[put(0, Some(1), 1), foreign(remove(2, Some(3), 1)), get(4, None)]));
+        assert!(!is_linearizable(&[put(0, Some(1), 1), foreign(get(2, Some(1)))]));
     }
 }

@@ -3,8 +3,10 @@
 //! A seed decides everything, so a seed and a commit replay any failure. [`run_seed`] draws a grid, a workload and a
 //! set of faults, and checks the promises. [`SimGrid`] offers the same rig to short scripted stories.
 
+mod access;
 mod grid;
 mod history;
+mod hostile;
 mod inspector;
 mod large;
 mod link;
@@ -12,6 +14,7 @@ mod nemesis;
 mod oracle;
 mod plan;
 mod rig;
+mod rights;
 mod run;
 mod story;
 mod transcript;
@@ -22,6 +25,7 @@ pub mod world;
 pub use grid::Shape;
 pub use large::{Stage, run_large};
 pub use nemesis::growth_steps;
+pub use plan::Theme;
 pub use run::{Outcome, run_seed, run_seeds};
 pub use story::{Past, SimGrid};
 pub use world::{Ailment, Blow, Leg, Marks};

@@ -3,12 +3,15 @@
 //! Every call is checked and entered in the transcript at the gateway's end, where it takes the least time and where even
 //! a reply that will be lost can be seen.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, Answer, BlockApi, Error, Gateway, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Root,
-    RootRequest, Status, StoredBlock, Ticket, Version, Welcome,
+    AdminApi, Answer, BlockApi, Error, Gateway, Grant, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Role,
+    Root, RootRequest, Status, StoredBlock, Ticket, Token, Version, Welcome,
 };
 use gridvault_block::{Address, Domain, Epoch, Receipt};
 use tokio::time::sleep;
@@ -16,6 +19,8 @@ use tokio::time::sleep;
 use crate::{
     Check,
     grid::Grid,
+    history::Refusal,
+    rights::{self, Right},
     world::{Miss, Process},
 };
 
@@ -28,18 +33,75 @@ pub struct Link {
     pub grid: Arc<Grid>,
     pub client: Arc<Process>,
     pub node: String,
+    token: Arc<Token>,
+    /// What the token says that it allows.
+    grant: Arc<Grant>,
+    /// What the node has made of the token. As in gRPC, it is asked only once for each connection.
+    authenticated: Arc<OnceLock<Grant>>,
 }
 
 impl Link {
-    async fn call<T, F>(&self, work: impl FnOnce(Self, Arc<dyn Gateway>) -> F + Clone + Send + 'static) -> Result<T>
+    pub fn new(grid: &Arc<Grid>, client: &Arc<Process>, token: &Arc<Token>, node: &str) -> Self {
+        let (grant, authenticated) = (Arc::new(rights::grant_of(token)), Arc::default());
+        Self {
+            grid: grid.clone(),
+            client: client.clone(),
+            node: node.into(),
+            token: token.clone(),
+            grant,
+            authenticated,
+        }
+    }
+
+    /// Checks that the call is denied if the token has no `right` to it or the node knows it to be revoked, and that it
+    /// is not denied without a reason.
+    async fn call<T, F>(
+        &self,
+        right: Right,
+        work: impl FnOnce(Self, Arc<dyn Gateway>) -> F + Clone + Send + 'static,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send,
+    {
+        self.call_unchecked(move |link, gateway| async move {
+            let map = link.grid.node(&link.node).and_then(|(_, node)| node.map());
+            let is_revoked = map.is_some_and(|map| map.access.revoked.contains(&link.grant.serial));
+            let outcome = work(link.clone(), gateway).await;
+            let fair = match &outcome {
+                Err(Error::Denied(_)) => right != Right::Yes || link.grid.transcript.may_be_revoked(link.grant.serial),
+                Err(error) if error.is_retryable() => true,
+                _ => right != Right::No && !is_revoked,
+            };
+            let (grant, answer) = (&link.grant, outcome.as_ref().map(drop));
+            let unfair = || format!("{grant:?} got {answer:?} (its right: {right:?}; revoked: {is_revoked})");
+            link.expect(fair.then_some(()).ok_or_else(unfair));
+            outcome
+        })
+        .await
+    }
+
+    /// Goes through the network and the guard like any call, but `work` gets the gateway itself, so that nothing is
+    /// checked or entered in the transcript.
+    pub async fn call_unchecked<T, F>(
+        &self,
+        work: impl FnOnce(Self, Arc<dyn Gateway>) -> F + Clone + Send + 'static,
+    ) -> Result<T>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send,
     {
         let link = self.clone();
         let answer = move || {
-            let (process, gateway) = link.grid.gateway(&link.node)?;
-            Some((process, async move { work(link, gateway).await }))
+            let (process, gate) = link.grid.gate(&link.node)?;
+            Some((process, async move {
+                let grant = match link.authenticated.get() {
+                    Some(grant) => grant.clone(),
+                    None => gate.authenticate(Some(link.token.text().expose()))?,
+                };
+                link.authenticated.get_or_init(|| grant.clone());
+                work(link, gate.gateway(grant)).await
+            }))
         };
         let outcome = tokio::select! {
             biased;
@@ -78,50 +140,84 @@ impl Link {
             Error::Unavailable(_) | Error::Overloaded | Error::Full => true,
             Error::Expired => oldest.is_some_and(|oldest| !self.grid.epoch().honours(oldest)),
             Error::Lost(_) | Error::NotFound(_) => self.grid.transcript.is_beyond_the_promise(),
-            Error::Invalid(_) | Error::Denied(_) | Error::Conflict => false,
+            // Whether the token has the right to the call is checked for every call alike.
+            Error::Denied(_) => true,
+            Error::Invalid(_) | Error::Conflict => false,
         };
         self.expect(if fair { Ok(()) } else { Err(format!("P4: {call} failed for good: {error:?}")) });
         outcome
+    }
+
+    fn needs(&self, role: Role) -> Right {
+        Right::only_if(self.grant.role >= role)
+    }
+
+    /// The refusal, if no other attempt of the request can get another answer.
+    fn final_refusal(&self, request: &RootRequest, error: &Error) -> Option<Refusal> {
+        match error {
+            Error::Conflict => Some(Refusal::Conflict),
+            Error::NotFound(_) => Some(Refusal::NotFound),
+            Error::Denied(_) if self.grid.transcript.may_be_revoked(self.grant.serial) => None,
+            Error::Denied(_) if rights::may_exceed_a_limit(&self.grant, request) => None,
+            Error::Denied(_) => Some(Refusal::Denied),
+            _ => None,
+        }
     }
 }
 
 #[async_trait]
 impl BlockApi for Link {
     async fn hello(&self) -> Result<Welcome> {
-        self.call(|link, gateway| async move { link.judge("hello", None, gateway.hello().await) }).await
+        self.call(Right::Yes, |link, gateway| async move { link.judge("hello", None, gateway.hello().await) }).await
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
-        self.call(|link, gateway| async move { link.judge("query", None, gateway.query(addresses).await) }).await
+        self.call(self.needs(Role::Append), |link, gateway| async move {
+            link.judge("query", None, gateway.query(addresses).await)
+        })
+        .await
     }
 
     async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
-        self.call(|link, gateway| async move { link.judge("query", None, gateway.announce(addresses).await) }).await
+        self.call(self.needs(Role::Append), |link, gateway| async move {
+            link.judge("query", None, gateway.announce(addresses).await)
+        })
+        .await
     }
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
-        self.grid.transcript.blocks_sent(&blocks);
+        self.grid.transcript.blocks_sent(self.grant.domain, &blocks);
         let oldest = blocks.iter().flat_map(|block| &block.children).map(|child| child.epoch).min();
-        self.call(move |link, gateway| async move { link.judge("write", oldest, gateway.write(blocks, pace).await) })
-            .await
+        self.call(self.needs(Role::Append), move |link, gateway| async move {
+            link.judge("write", oldest, gateway.write(blocks, pace).await)
+        })
+        .await
     }
 
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
         let oldest = receipts.iter().map(|receipt| receipt.epoch).min();
-        self.call(move |link, gateway| async move { link.judge("renew", oldest, gateway.renew(receipts).await) }).await
+        self.call(self.needs(Role::Append), move |link, gateway| async move {
+            link.judge("renew", oldest, gateway.renew(receipts).await)
+        })
+        .await
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
-        self.call(move |link, gateway| async move { link.judge("postpone", None, gateway.postpone(oldest).await) })
-            .await
+        self.call(self.needs(Role::Append), move |link, gateway| async move {
+            link.judge("postpone", None, gateway.postpone(oldest).await)
+        })
+        .await
     }
 
     /// Whether a block may be missing depends on the root that it is read for, so that is for the reader to judge.
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
-        self.call(|link, gateway| async move {
+        self.call(self.needs(Role::Read), |link, gateway| async move {
             let blocks = gateway.read(addresses.clone()).await?;
             for (block, address) in blocks.iter().zip(addresses) {
-                let verified = block.clone().verify(Domain::SHARED, address);
+                let domain = link.grid.transcript.domain_of(&address).unwrap_or(Domain::SHARED);
+                let foreign = || format!("{:?} has read {address:?} of {domain:?}", link.grant);
+                link.expect(rights::sees(&link.grant, domain).then_some(()).ok_or_else(foreign));
+                let verified = block.clone().verify(domain, address);
                 link.expect(verified.map(drop).map_err(|bad| format!("P1: a read returned wrong bytes: {bad}")));
             }
             Ok(blocks)
@@ -131,23 +227,44 @@ impl BlockApi for Link {
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
         let oldest = request.retain.iter().map(|retention| retention.receipt.epoch).chain([request.epoch]).min();
-        self.call(move |link, gateway| async move {
-            link.grid.transcript.root_asked(&request);
-            let root = link.judge("write_root", oldest, gateway.write_root(request.clone()).await)?;
-            link.expect(link.grid.transcript.root_acknowledged(&request, root.as_ref()));
-            Ok(root)
+        let right = rights::to_write_root(&self.grant, &request);
+        self.call(right, move |link, gateway| async move {
+            // A forbidden request stays out of the history, where any effect that it had would then lack a cause.
+            if right == Right::No {
+                return gateway.write_root(request).await;
+            }
+            link.grid.transcript.root_asked(&link.grant, &request);
+            let outcome = gateway.write_root(request.clone()).await;
+            let answer = match &outcome {
+                Ok(root) => Ok(root.as_ref()),
+                Err(error) => match link.final_refusal(&request, error) {
+                    Some(refusal) => Err(refusal),
+                    None => return link.judge("write_root", oldest, outcome),
+                },
+            };
+            link.grid.world.trace(("write_root", answer.is_ok()));
+            if let Err(refusal) = answer {
+                link.grid.world.mark(&format!("a root request that is refused: {refusal:?}"));
+            }
+            link.expect(link.grid.transcript.root_answered(&link.grant, &request, answer));
+            outcome
         })
         .await
     }
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
-        self.call(move |link, gateway| async move {
+        let right = Right::only_if(self.grant.role >= Role::Read && rights::may_name(&self.grant, &key));
+        self.call(right, move |link, gateway| async move {
             let began = link.grid.transcript.tick();
             let outcome = gateway.look_up(key.clone(), version).await;
+            if let (None, Err(Error::Invalid(_))) = (version, &outcome) {
+                link.grid.transcript.found_ambiguous(&link.grant, began, &key);
+                return outcome;
+            }
             if !matches!(outcome, Ok(_) | Err(Error::NotFound(_))) {
                 return link.judge("look_up", None, outcome);
             }
-            link.expect(link.grid.transcript.looked_up(began, &key, version, outcome.as_ref().ok()));
+            link.expect(link.grid.transcript.looked_up(&link.grant, began, &key, version, outcome.as_ref().ok()));
             outcome
         })
         .await
@@ -155,11 +272,11 @@ impl BlockApi for Link {
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {
         let everything = request == ListRequest { all_versions: true, limit: request.limit, ..ListRequest::default() };
-        self.call(move |link, gateway| async move {
+        self.call(rights::to_list(&self.grant, &request.prefix), move |link, gateway| async move {
             let began = link.grid.transcript.tick();
             let listing = link.judge("list", None, gateway.list(request).await)?;
             if everything && !listing.more {
-                link.expect(link.grid.transcript.listed(began, &listing.roots));
+                link.expect(link.grid.transcript.listed(&link.grant, began, &listing.roots));
             }
             Ok(listing)
         })
@@ -170,11 +287,11 @@ impl BlockApi for Link {
 #[async_trait]
 impl AdminApi for Link {
     async fn status(&self) -> Result<Status> {
-        self.call(|_, gateway| async move { gateway.status().await }).await
+        self.call(rights::to_watch(&self.grant), |_, gateway| async move { gateway.status().await }).await
     }
 
     async fn view(&self) -> Result<Status> {
-        self.call(|link, gateway| async move {
+        self.call(rights::to_watch(&self.grant), |link, gateway| async move {
             let status = link.judge("status", None, gateway.view().await)?;
             link.expect(if status.collection.audit_failed { Err("P3: an audit failed".into()) } else { Ok(()) });
             Ok(status)
@@ -183,6 +300,6 @@ impl AdminApi for Link {
     }
 
     async fn order(&self, order: Order) -> Result<Ticket> {
-        self.call(|_, gateway| async move { gateway.order(order).await }).await
+        self.call(rights::to_order(&self.grant), |_, gateway| async move { gateway.order(order).await }).await
     }
 }

@@ -3,7 +3,7 @@
 use std::{num::NonZero, ops::Range, process::ExitCode, time::Instant};
 
 use clap::Parser;
-use gridvault_sim::{Outcome, run_large, run_seed, run_seeds};
+use gridvault_sim::{Outcome, Theme, run_large, run_seed, run_seeds};
 use tracing::level_filters::LevelFilter;
 
 /// Puts simulated grids through storms of faults, and checks that they keep their promises.
@@ -12,11 +12,14 @@ struct Args {
     /// Run these seeds, from A up to but not including B
     #[arg(long, value_name = "A..B", value_parser = parse_seeds, default_value = "0..1000")]
     seeds: Range<u64>,
+    /// Skip the seeds whose plans lack this theme
+    #[arg(long)]
+    theme: Option<Theme>,
     /// How many to run at once [default: one for each core]
     #[arg(long)]
     jobs: Option<NonZero<usize>>,
     /// Run only this seed
-    #[arg(long, conflicts_with_all = ["seeds", "jobs"])]
+    #[arg(long, conflicts_with_all = ["seeds", "theme", "jobs"])]
     seed: Option<u64>,
     /// Print what happens in that seed: info, debug or trace
     #[arg(long, value_name = "LEVEL", requires = "seed", num_args = 0..=1, default_missing_value = "debug")]
@@ -56,7 +59,7 @@ fn main() -> ExitCode {
     let jobs = args.jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     match args.seed {
         Some(seed) => tally(run_seed(seed, log)),
-        None => run_seeds(args.seeds, jobs, tally),
+        None => run_seeds(args.seeds, args.theme, jobs, tally),
     }
     if args.marks {
         marks.iter().for_each(|(mark, seeds)| println!("{seeds:>7}  {mark}"));

@@ -5,14 +5,22 @@
 
 use std::time::Duration;
 
+use gridvault_api::{NewToken, Role};
 use gridvault_protocol::{limits::Limits, map::Settings};
 
-use crate::{grid::Shape, nemesis::Fault, workload::Chore, world::Dice};
+use crate::{
+    access::{AccessChore, any_token},
+    grid::Shape,
+    hostile::Attack,
+    nemesis::Fault,
+    workload::Chore,
+    world::Dice,
+};
 
 /// A change to the ordinary plan that steers a run towards something that it would otherwise meet only by chance.
 ///
 /// Each theme is drawn on its own, so any range of seeds has every theme, alone and together with the others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Theme {
     /// Regrouping, torn slabs and general stalls.
     Strain,
@@ -20,18 +28,31 @@ pub enum Theme {
     Growth,
     /// Size limits so small that the run's data reaches them, and checkpoints so slow that logs run ahead of them.
     SmallLimits,
+    /// More users, whose tokens have all roles, prefixes and domains. Locks, holds, conditions and revocations.
+    Tenants,
+    /// More users, who attack the grid through the raw API.
+    Hostile,
 }
 
 impl Theme {
     /// Each theme with its share of the seeds. Where two set the same thing, the later one decides.
-    const ALL: [(Self, f64); 3] = [(Self::Strain, 0.17), (Self::Growth, 0.17), (Self::SmallLimits, 0.2)];
+    const ALL: &[(Self, f64)] = &[
+        (Self::Strain, 0.17),
+        (Self::Growth, 0.17),
+        (Self::SmallLimits, 0.2),
+        (Self::Tenants, 0.3),
+        (Self::Hostile, 0.2),
+    ];
 }
 
 #[derive(Debug)]
 pub struct Plan {
     pub themes: Vec<Theme>,
     pub shape: Shape,
+    /// They are administrators.
     pub users: usize,
+    /// Further users, each with a token of its own and its own chores.
+    pub tenants: Vec<(NewToken, Vec<Chore>)>,
     pub keys: usize,
     /// Drawn from with equal chances, so some are here more than once.
     pub chores: Vec<Chore>,
@@ -60,6 +81,8 @@ impl Plan {
                 Theme::Strain => plan.add_strain(&dice),
                 Theme::Growth => plan.add_growth(&dice),
                 Theme::SmallLimits => plan.add_small_limits(&dice),
+                Theme::Tenants => plan.add_tenants(&dice),
+                Theme::Hostile => plan.add_attackers(&dice),
             }
         }
         plan
@@ -106,6 +129,23 @@ impl Plan {
         self.chores.extend([Chore::BackUp; 3]);
     }
 
+    fn add_tenants(&mut self, dice: &Dice) {
+        self.chores.extend(swarm(dice, &AccessChore::ALL).into_iter().map(Chore::Access));
+        for number in 0..dice.within(2..=4) {
+            let mut chores = self.chores.clone();
+            chores.extend(swarm(dice, &AccessChore::ALL).into_iter().map(Chore::Access));
+            self.tenants.push((any_token(dice, format!("tenant{number}")), chores));
+        }
+    }
+
+    fn add_attackers(&mut self, dice: &Dice) {
+        for number in 0..dice.within(1..=2) {
+            let role = if dice.chance(0.5) { Role::Append } else { Role::Write };
+            let token = NewToken { role, ..any_token(dice, format!("attacker{number}")) };
+            self.tenants.push((token, swarm(dice, Attack::ALL).into_iter().map(Chore::Attack).collect()));
+        }
+    }
+
     fn draw(dice: &Dice) -> Self {
         let usual = Settings::default();
         let settings = Settings {
@@ -131,9 +171,10 @@ impl Plan {
         let mut chores = swarm(dice, &Chore::ALL);
         chores.extend([Chore::BackUp, Chore::Restore]);
         Self {
-            themes: Theme::ALL.into_iter().filter_map(|(theme, share)| dice.chance(share).then_some(theme)).collect(),
+            themes: Theme::ALL.iter().filter_map(|&(theme, share)| dice.chance(share).then_some(theme)).collect(),
             shape,
             users: dice.within(1..=4),
+            tenants: Vec::new(),
             keys: dice.scale(1..=8) as usize,
             chores,
             faults: swarm(dice, &Fault::ALL),
@@ -159,9 +200,9 @@ mod tests {
         for start in [0, 1_000_000, 2_000_000, u64::MAX - 2_000] {
             let plans: Vec<_> = (start..start + 2_000).map(Plan::of).collect();
             assert!(plans.iter().any(|plan| plan.themes.is_empty()));
-            for (one, _) in Theme::ALL {
+            for &(one, _) in Theme::ALL {
                 assert!(plans.iter().any(|plan| plan.themes == [one]), "{one:?} from {start}");
-                for (other, _) in Theme::ALL {
+                for &(other, _) in Theme::ALL {
                     assert!(plans.iter().any(|plan| plan.has(one) && plan.has(other)), "{one:?}, {other:?}");
                 }
             }

@@ -20,11 +20,11 @@ use tokio::{
 use tracing::level_filters::LevelFilter;
 
 use crate::{
-    Check,
+    Check, access,
     grid::{Grid, within},
     inspector,
     nemesis::{Fault, Nemesis},
-    plan::Plan,
+    plan::{Plan, Theme},
     rig::Rig,
     user::{HEALING_TIME, User, key},
     workload::Workload,
@@ -52,14 +52,15 @@ pub fn run_seed(seed: u64, log: LevelFilter) -> Outcome {
     Outcome { seed, verdict, marks: rig.grid.world.marks(), virtual_time, trace_hash }
 }
 
-/// Hands each outcome to `report` as it comes, on the calling thread.
-pub fn run_seeds(seeds: Range<u64>, threads: usize, report: impl FnMut(Outcome)) {
+/// Hands each outcome to `report` as it comes, on the calling thread. With a `theme`, skips the seeds that lack it.
+pub fn run_seeds(seeds: Range<u64>, theme: Option<Theme>, threads: usize, report: impl FnMut(Outcome)) {
     let next = AtomicU64::new(seeds.start);
     let (finished, outcomes) = std::sync::mpsc::sync_channel(threads);
     std::thread::scope(|scope| {
         for finished in vec![finished; threads] {
             let mine = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-            let mut mine = mine.take_while(|seed| *seed < seeds.end);
+            let mine = mine.take_while(|seed| *seed < seeds.end);
+            let mut mine = mine.filter(move |seed| theme.is_none_or(|theme| Plan::of(*seed).has(theme)));
             scope.spawn(move || mine.try_for_each(|seed| finished.send(run_seed(seed, LevelFilter::OFF)).ok()));
         }
         outcomes.into_iter().for_each(report);
@@ -71,6 +72,9 @@ async fn weather(grid: &Arc<Grid>, plan: &Plan) -> Check {
     plan.themes.iter().for_each(|theme| grid.world.mark(&format!("theme: {theme:?}")));
     User::new(grid, "checker", PATIENCE).wait_until("formed", |status| status.writable).await?;
     storm(grid, plan).await?;
+    if plan.has(Theme::Tenants) {
+        access::check_revocation(&User::new(grid, "checker", PATIENCE)).await?;
+    }
     if plan.disaster {
         disaster(grid).await?;
     }
@@ -80,13 +84,18 @@ async fn weather(grid: &Arc<Grid>, plan: &Plan) -> Check {
 
 async fn storm(grid: &Arc<Grid>, plan: &Plan) -> Check {
     let dice = &grid.world.dice;
-    let names: Vec<_> = (0..plan.users).map(|number| format!("user{number}")).collect();
-    let nemesis = Arc::new(Nemesis::new(grid, names.clone()));
+    let user = |name: &str| User::new(grid, name, dice.millis(2_000..=30_000));
+    let mut users: Vec<_> = (0..plan.users).map(|number| (user(&format!("user{number}")), &plan.chores)).collect();
+    for (token, chores) in &plan.tenants {
+        let issued = access::issue(&User::new(grid, "checker", PATIENCE), token.clone()).await;
+        let issued = issued.map_err(|error| format!("{token:?} was not issued: {error}"))?;
+        users.push((user(&token.name).with_token(issued), chores));
+    }
+    let nemesis = Arc::new(Nemesis::new(grid, users.iter().map(|(user, _)| user.process.name.clone()).collect()));
     let workload = Arc::new(Workload::new(dice, plan.keys));
     let mut tasks = JoinSet::new();
-    for name in names {
-        let user = User::new(grid, &name, dice.millis(2_000..=30_000));
-        let (workload, nemesis, chores) = (workload.clone(), nemesis.clone(), plan.chores.clone());
+    for (user, chores) in users {
+        let (workload, nemesis, chores) = (workload.clone(), nemesis.clone(), chores.clone());
         let work = user.process.clone().run(async move {
             let dice = &user.grid.world.dice;
             while let Some(chore) = dice.pick(&chores).filter(|_| !nemesis.spent.is_cancelled()) {
@@ -188,7 +197,9 @@ async fn disaster(grid: &Arc<Grid>) -> Check {
     user.wait_until("writable after a disaster", |status| status.writable).await?;
     for root in &roots {
         let mended = match grid.transcript.content_of(root) {
-            Some(content) => async { user.restore(&user.back_up(&root.key, &content).await?).await }.await,
+            Some(content) => {
+                async { user.restore(&user.in_domain(root.domain).back_up(&root.key, &content).await?).await }.await
+            }
             None => user.client.retire(&root.key, Retire::Only(root.version)).await.map(drop),
         };
         mended.map_err(|error| format!("R10: after a disaster, a new backup of {root:?} is not whole: {error}"))?;
@@ -210,6 +221,7 @@ async fn reckon(grid: &Arc<Grid>) -> Check {
     power_three_off(grid, Vec::new());
     let roots = user.restore_all().await?;
     grid.calm();
+    access::end_locks(&user, &roots).await?;
     let retirements = roots.iter().map(|root| user.client.retire(&root.key, Retire::Only(root.version)));
     try_join_all(retirements).await.map_err(|error| format!("P4: a backup could not be retired: {error}"))?;
     collect_exactly(&user).await

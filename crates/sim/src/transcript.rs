@@ -2,28 +2,38 @@
 //!
 //! Each backup bears a tag of its own as its root's metadata, by which a root that turns up anywhere is traced to it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use bytes::Bytes;
-use gridvault_api::{Key, NewBlock, RequestId, Root, RootRequest, Version};
-use gridvault_block::Address;
+use gridvault_api::{Grant, Key, NewBlock, RequestId, Root, RootRequest, Serial, Until, Version};
+use gridvault_block::{Address, Domain};
 use parking_lot::Mutex;
 
 use crate::{
     Check,
-    history::{Action, Operation, Tick, is_linearizable},
+    history::{Action, Change, Moment, Operation, Refusal, Tick, is_linearizable},
+    rights,
+    world::World,
 };
 
-#[derive(Default)]
+/// Locks keep their time while at most this many nodes have wrong clocks.
+const MAX_WRONG_CLOCKS: usize = 4;
+
 pub struct Transcript(Mutex<Books>);
 
-#[derive(Default)]
 struct Books {
+    world: Arc<World>,
     now: Tick,
     backups: BTreeMap<Bytes, Backup>,
-    requests: BTreeMap<RequestId, Asked>,
+    requests: BTreeMap<(Serial, RequestId), Asked>,
     reads: Vec<(Key, Operation)>,
-    children: BTreeMap<Address, Vec<Address>>,
+    blocks: BTreeMap<Address, (Domain, Vec<Address>)>,
+    /// The tokens whose revocation has been ordered, whatever came of that.
+    revoked: BTreeSet<Serial>,
     beyond_the_promise: bool,
 }
 
@@ -31,20 +41,31 @@ struct Books {
 struct Backup {
     /// `None` for a tree that was made block by block.
     content: Option<Bytes>,
-    request: Option<RequestId>,
-    /// Once anybody has seen it.
+    request: Option<(Serial, RequestId)>,
+    /// Once anybody has seen it, with the longest lock that it was seen with.
     root: Option<Root>,
     /// The client has told its user that there is no root.
     denied: bool,
 }
 
 struct Asked {
+    by: Grant,
     request: RootRequest,
     began: Tick,
-    ended: Option<Tick>,
+    ended: Option<(Moment, Result<(), Refusal>)>,
+    /// The true time of the first attempt.
+    began_ms: u64,
+    /// When the lock that it asked for ends, if it has been answered.
+    locked_until_ms: Option<u64>,
 }
 
 impl Transcript {
+    pub fn new(world: &Arc<World>) -> Self {
+        let (now, backups, requests, reads, blocks, revoked, beyond_the_promise) = Default::default();
+        let world = world.clone();
+        Self(Mutex::new(Books { world, now, backups, requests, reads, blocks, revoked, beyond_the_promise }))
+    }
+
     pub fn tick(&self) -> Tick {
         let mut books = self.0.lock();
         books.now += 1;
@@ -66,52 +87,95 @@ impl Transcript {
         self.0.lock().backups.get(&root.metadata)?.content.clone()
     }
 
-    pub fn blocks_sent(&self, blocks: &[NewBlock]) {
+    pub fn blocks_sent(&self, domain: Domain, blocks: &[NewBlock]) {
         let children = |block: &NewBlock| block.children.iter().map(|child| child.address).collect();
-        self.0.lock().children.extend(blocks.iter().map(|block| (block.address, children(block))));
+        self.0.lock().blocks.extend(blocks.iter().map(|block| (block.address, (domain, children(block)))));
     }
 
-    pub fn root_asked(&self, request: &RootRequest) {
+    pub fn domain_of(&self, address: &Address) -> Option<Domain> {
+        self.0.lock().blocks.get(address).map(|(domain, _)| *domain)
+    }
+
+    pub fn revocation_ordered(&self, token: Serial) {
+        self.0.lock().revoked.insert(token);
+    }
+
+    pub fn may_be_revoked(&self, token: Serial) -> bool {
+        self.0.lock().revoked.contains(&token)
+    }
+
+    pub fn root_asked(&self, by: &Grant, request: &RootRequest) {
         let began = self.tick();
         let books = &mut *self.0.lock();
-        books.requests.entry(request.id).or_insert_with(|| {
+        let (id, began_ms) = ((by.serial, request.id), books.world.wall_clock_ms());
+        books.requests.entry(id).or_insert_with(|| {
             if let Some(retention) = &request.retain {
-                books.backups.entry(retention.metadata.clone()).or_default().request = Some(request.id);
+                books.backups.entry(retention.metadata.clone()).or_default().request = Some(id);
             }
-            Asked { request: request.clone(), began, ended: None }
+            Asked { by: by.clone(), request: request.clone(), began, ended: None, began_ms, locked_until_ms: None }
         });
     }
 
-    pub fn root_acknowledged(&self, request: &RootRequest, root: Option<&Root>) -> Check {
-        if root.map(|root| &root.metadata) != request.retain.as_ref().map(|retention| &retention.metadata) {
-            return Err(format!("P2: {request:?} was answered with {root:?}"));
+    /// For an answer that is final: no other attempt of the request may get another.
+    pub fn root_answered(&self, by: &Grant, request: &RootRequest, answer: Result<Option<&Root>, Refusal>) -> Check {
+        if let Ok(root) = answer {
+            let named = request.lock.and_then(|lock| lock.version).or(request.amend.as_ref().map(|it| it.version));
+            let fits = match named {
+                Some(_) => root.map(|root| root.version) == named,
+                None => root.map(|root| &root.metadata) == request.retain.as_ref().map(|it| &it.metadata),
+            };
+            if !fits {
+                return Err(format!("P2: {request:?} was answered with {root:?}"));
+            }
+            root.map_or(Ok(()), |root| self.saw(by, &request.key, root))?;
         }
-        root.map_or(Ok(()), |root| self.saw(&request.key, root))?;
-        let now = self.tick();
-        self.0.lock().requests.entry(request.id).and_modify(|asked| asked.ended = asked.ended.or(Some(now)));
+        let now = self.moment();
+        let books = &mut *self.0.lock();
+        let clocks_are_right = books.clocks_are_right();
+        let Some(asked) = books.requests.get_mut(&(by.serial, request.id)) else { return Ok(()) };
+        let (_, first) = *asked.ended.get_or_insert((now, answer.map(drop)));
+        if first != answer.map(drop) {
+            return Err(format!("R2: {request:?} was answered with both {first:?} and {answer:?}"));
+        }
+        let (Ok(Some(root)), Some(lock)) = (answer, request.lock) else { return Ok(()) };
+        let longest_ms = by.longest_lock.map_or(u64::MAX, |longest| longest.as_millis() as u64);
+        let fair = lock_end(lock.until, if clocks_are_right { asked.began_ms } else { 0 }, now.latest_ms);
+        if !fair.contains(&root.locked_until_ms) || root.locked_until_ms > now.latest_ms.saturating_add(longest_ms) {
+            return Err(format!("{lock:?} of {by:?} should end within {fair:?}, and made {root:?}"));
+        }
+        asked.locked_until_ms = Some(root.locked_until_ms);
         Ok(())
     }
 
-    pub fn looked_up(&self, began: Tick, key: &Key, asked: Option<Version>, found: Option<&Root>) -> Check {
-        found.map_or(Ok(()), |root| self.saw(key, root))?;
-        self.read(began, key, Action::LookUp { asked, found: found.map(|root| root.version) });
+    pub fn looked_up(&self, by: &Grant, began: Tick, key: &Key, asked: Option<Version>, found: Option<&Root>) -> Check {
+        found.map_or(Ok(()), |root| self.saw(by, key, root))?;
+        self.read(by, began, key, Action::LookUp { asked, found: found.cloned() });
         Ok(())
     }
 
-    /// `roots` are all the live versions of all keys.
-    pub fn listed(&self, began: Tick, roots: &[Root]) -> Check {
-        roots.iter().try_for_each(|root| self.saw(&root.key, root))?;
-        for key in self.keys() {
-            let versions = roots.iter().filter(|root| root.key == key).map(|root| root.version).collect();
-            self.read(began, &key, Action::List(versions));
+    pub fn found_ambiguous(&self, by: &Grant, began: Tick, key: &Key) {
+        self.read(by, began, key, Action::Ambiguous);
+    }
+
+    /// `roots` are all the live versions of all keys that `by` may see.
+    pub fn listed(&self, by: &Grant, began: Tick, roots: &[Root]) -> Check {
+        roots.iter().try_for_each(|root| self.saw(by, &root.key, root))?;
+        for key in self.keys().iter().filter(|key| rights::may_name(by, key)) {
+            self.read(by, began, key, Action::List(roots.iter().filter(|root| root.key == *key).cloned().collect()));
         }
         Ok(())
     }
 
-    /// If so, its blocks may be gone.
+    /// If so, its blocks may be gone. Neither a locked version may be, nor one that only other domains have named.
     pub fn may_be_retired(&self, root: &Root) -> bool {
-        let retires = |request: &RootRequest| request.retire.is_some_and(|retire| retire.names(root.version));
-        self.0.lock().requests.values().any(|asked| asked.request.key == root.key && retires(&asked.request))
+        let books = self.0.lock();
+        let retires = |Asked { by, request, ended, .. }: &Asked| {
+            request.key == root.key
+                && request.retire.is_some_and(|retire| retire.names(root.version))
+                && rights::sees(by, root.domain)
+                && ended.is_none_or(|(_, answer)| answer.is_ok())
+        };
+        root.locked_until_ms <= books.latest_ms() && books.requests.values().any(retires)
     }
 
     pub fn certainly_live(&self) -> Vec<Root> {
@@ -134,7 +198,7 @@ impl Transcript {
         let (mut reached, mut edge) = (BTreeSet::new(), roots.iter().map(|root| root.address).collect::<Vec<_>>());
         while let Some(address) = edge.pop() {
             if reached.insert(address) {
-                edge.extend(books.children.get(&address).into_iter().flatten());
+                edge.extend(books.blocks.get(&address).into_iter().flat_map(|(_, children)| children));
             }
         }
         reached
@@ -160,39 +224,82 @@ impl Transcript {
         self.0.lock().requests.values().map(|asked| asked.request.key.clone()).collect()
     }
 
-    fn read(&self, began: Tick, key: &Key, action: Action) {
-        let ended = Some(self.tick());
-        self.0.lock().reads.push((key.clone(), Operation { began, ended, action }));
+    fn moment(&self) -> Moment {
+        let tick = self.tick();
+        Moment { tick, latest_ms: self.0.lock().latest_ms() }
     }
 
-    fn saw(&self, key: &Key, root: &Root) -> Check {
+    fn read(&self, by: &Grant, began: Tick, key: &Key, action: Action) {
+        let ended = Some(self.moment());
+        self.0.lock().reads.push((key.clone(), Operation { by: by.clone(), began, ended, action }));
+    }
+
+    /// Checks what never changes about a version. The rest is left to the key's history.
+    fn saw(&self, by: &Grant, key: &Key, root: &Root) -> Check {
+        if !rights::sees(by, root.domain) || !rights::may_name(by, &root.key) {
+            return Err(format!("{by:?} was shown {root:?}, which is not its own"));
+        }
         let books = &mut *self.0.lock();
         let unasked = || format!("P2: nobody asked for {root:?} under {key}");
         let backup = books.backups.get_mut(&root.metadata).ok_or_else(unasked)?;
-        let Asked { request, .. } = backup.request.and_then(|id| books.requests.get(&id)).ok_or_else(unasked)?;
+        let Asked { by: writer, request, .. } =
+            backup.request.and_then(|id| books.requests.get(&id)).ok_or_else(unasked)?;
         let address = request.retain.as_ref().map(|retention| retention.receipt.address);
-        if (&request.key, key, address) != (&root.key, &root.key, Some(root.address)) {
+        if (&request.key, key, address) != (&root.key, &root.key, Some(root.address))
+            || (writer.domain, writer.serial) != (root.domain, root.token)
+        {
             return Err(unasked());
         }
-        match backup.root.replace(root.clone()) {
-            Some(other) if other != *root => Err(format!("P2: one backup made both {other:?} and {root:?}")),
-            _ => Ok(()),
+        let root = Root { annotation: Bytes::new(), held_until_ms: 0, ..root.clone() };
+        let first = backup.root.get_or_insert_with(|| root.clone());
+        first.locked_until_ms = first.locked_until_ms.max(root.locked_until_ms);
+        match *first == (Root { locked_until_ms: first.locked_until_ms, ..root.clone() }) {
+            true => Ok(()),
+            false => Err(format!("P2: one backup made both {first:?} and {root:?}")),
         }
     }
 }
 
 impl Books {
+    fn clocks_are_right(&self) -> bool {
+        self.world.wrong_clocks().iter().filter(|name| name.starts_with("node")).count() <= MAX_WRONG_CLOCKS
+    }
+
+    /// The latest time that the grid may believe it to be. Even the wrongest clocks do not end a hold without an end.
+    fn latest_ms(&self) -> u64 {
+        if self.clocks_are_right() { self.world.wall_clock_ms() } else { u64::MAX - 1 }
+    }
+
     fn history(&self, key: &Key) -> Vec<Operation> {
-        let writes = self.requests.values().filter(|asked| asked.request.key == *key).map(|asked| {
-            let backup = asked.request.retain.as_ref().and_then(|retention| self.backups.get(&retention.metadata));
-            let made = backup.filter(|backup| backup.request == Some(asked.request.id));
-            let made = made.and_then(|backup| Some(backup.root.as_ref()?.version));
-            let action = Action::Write { made, retire: asked.request.retire };
-            Operation { began: asked.began, ended: asked.ended, action }
+        let writes = self.requests.iter().filter(|(_, asked)| asked.request.key == *key).map(|(id, asked)| {
+            let RootRequest { retain, retire, only_if, lock, amend, .. } = asked.request.clone();
+            let retain = retain.map(|retention| retention.metadata);
+            let backup = retain.as_ref().and_then(|tag| self.backups.get(tag)).filter(|it| it.request == Some(*id));
+            let made = backup.and_then(|backup| Some(backup.root.as_ref()?.version));
+            let earliest_ms = if self.clocks_are_right() { asked.began_ms } else { 0 };
+            let end = |until| asked.locked_until_ms.map_or(lock_end(until, earliest_ms, u64::MAX), |end| end..=end);
+            let lock = lock.map(|lock| (lock.version, end(lock.until)));
+            let change = Change { retains: retain.is_some(), retire, only_if, lock, amend };
+            let action = match asked.ended {
+                Some((_, Err(why))) => Action::Refused { change, why },
+                _ => Action::Write { change, made },
+            };
+            Operation { by: asked.by.clone(), began: asked.began, ended: asked.ended.map(|(at, _)| at), action }
         });
         let reads = self.reads.iter().filter(|(other, _)| other == key).map(|(_, read)| read.clone());
         let mut history: Vec<_> = writes.chain(reads).collect();
         history.sort_by_key(|operation| operation.began);
         history
+    }
+}
+
+/// When a lock may end that was set between these two times.
+fn lock_end(until: Until, earliest_ms: u64, latest_ms: u64) -> RangeInclusive<u64> {
+    match until {
+        Until::At { time_ms } => time_ms..=time_ms,
+        Until::After(length) => {
+            let after = |time_ms: u64| time_ms.saturating_add(length.as_millis() as u64);
+            after(earliest_ms)..=after(latest_ms)
+        }
     }
 }

@@ -1,11 +1,11 @@
 //! Somebody with the real client, who knows what each of its answers ought to be.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::Stream;
-use gridvault_api::{self as api, BlockApi, Gateway, Health, Key, Order, Root, Status, Ticket};
-use gridvault_block::Address;
+use gridvault_api::{self as api, BlockApi, Gateway, Grant, Health, Key, Order, Role, Root, Status, Ticket, Token};
+use gridvault_block::{Address, Domain};
 use gridvault_client::{Chunking, Client, Error, Options, PutOptions};
 use gridvault_protocol::{
     map::{Holder, Map, Slot, Standing, Supernode},
@@ -14,7 +14,13 @@ use gridvault_protocol::{
 use gridvault_wire::{ask, control::Probe};
 use tokio::time::{Instant, sleep};
 
-use crate::{Check, grid::Grid, link::Link, world::Process};
+use crate::{
+    Check,
+    grid::{Grid, TOKEN_KEY},
+    link::Link,
+    rights,
+    world::Process,
+};
 
 /// How long a grid without faults may take to heal, or to carry out an order.
 pub const HEALING_TIME: Duration = Duration::from_secs(300);
@@ -25,22 +31,43 @@ pub struct User {
     pub grid: Arc<Grid>,
     pub process: Arc<Process>,
     pub client: Client,
+    pub token: Arc<Token>,
+    pub grant: Grant,
     patience: Duration,
 }
 
 impl User {
+    /// With the first administrator's token.
     pub fn new(grid: &Arc<Grid>, name: &str, patience: Duration) -> Self {
-        let process = Process::new(&grid.world, name);
+        Self::on(grid, Process::new(&grid.world, name), TOKEN_KEY.sign(&Grant::founder()), patience)
+    }
+
+    /// The same process with another token.
+    pub fn with_token(&self, token: Token) -> Self {
+        Self::on(&self.grid, self.process.clone(), token, self.patience)
+    }
+
+    /// The same user, if it writes into that domain. Otherwise one that does, with a token that the authority has made.
+    pub fn in_domain(&self, domain: Domain) -> Self {
+        match self.grant.domain == domain {
+            true => self.clone(),
+            false => self.with_token(TOKEN_KEY.sign(&Grant { role: Role::Write, domain, ..Grant::authority() })),
+        }
+    }
+
+    fn on(grid: &Arc<Grid>, process: Arc<Process>, token: Token, patience: Duration) -> Self {
+        let (grant, token) = (rights::grant_of(&token), Arc::new(token));
         let options = Options { timeout: patience, chunking: Chunking::new(256, 4), ..Options::default() };
-        let link = Link { grid: grid.clone(), client: process.clone(), node: String::new() };
-        let connect =
-            move |node: &str| Ok(Arc::new(Link { node: node.to_owned(), ..link.clone() }) as Arc<dyn Gateway>);
+        let connect = {
+            let (grid, process, token) = (grid.clone(), process.clone(), token.clone());
+            move |node: &str| Ok(Arc::new(Link::new(&grid, &process, &token, node)) as Arc<dyn Gateway>)
+        };
         let client = Client::new(process.platform().host, grid.nodes(), connect, options);
-        Self { grid: grid.clone(), process, client, patience }
+        Self { grid: grid.clone(), process, client, token, grant, patience }
     }
 
     pub fn link(&self, node: &str) -> Link {
-        Link { grid: self.grid.clone(), client: self.process.clone(), node: node.to_owned() }
+        Link::new(&self.grid, &self.process, &self.token, node)
     }
 
     /// Makes a call of the block API, at one gateway after another for as long as that may help.
@@ -69,9 +96,20 @@ impl User {
         source: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
         replace: bool,
     ) -> Result<Root, Error> {
+        self.put(key, content, source, PutOptions { replace, ..PutOptions::default() }).await
+    }
+
+    /// The same with any options but the metadata, which is the backup's tag.
+    pub async fn put(
+        &self,
+        key: &Key,
+        content: &Bytes,
+        source: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+        options: PutOptions,
+    ) -> Result<Root, Error> {
         let tag = self.grid.transcript.begin_backup(Some(content.clone()));
-        tracing::debug!("put {key}: {tag:?}, {} bytes, replace: {replace}", content.len());
-        let options = PutOptions { replace, metadata: tag.clone(), ..PutOptions::default() };
+        tracing::debug!("put {key}: {tag:?}, {} bytes, replace: {}", content.len(), options.replace);
+        let options = PutOptions { metadata: tag.clone(), ..options };
         let outcome = self.client.put(key, source, options).await.map(|stored| stored.root);
         tracing::debug!("put {key}: {outcome:?}");
         match &outcome {
@@ -95,7 +133,8 @@ impl User {
         };
         tracing::debug!("get {} version {}: {outcome:?}", root.key, root.version);
         match &outcome {
-            Ok(()) | Err(Error::TimedOut(_)) => {}
+            // The link has checked that the token has no right to it.
+            Ok(()) | Err(Error::TimedOut(_) | Error::Refused(api::Error::Denied(_))) => {}
             Err(_) if transcript.may_be_retired(root) || transcript.is_beyond_the_promise() => {}
             Err(error) => world.fail(format!("P1, P3: part of {root:?} is gone: {error}")),
         }
@@ -189,14 +228,14 @@ impl User {
 
     /// The link checks each block against its address.
     async fn walk(&self, top: Address) -> Result<(), Error> {
-        let mut edge = vec![top];
+        let (mut edge, mut reached) = (vec![top], BTreeSet::new());
         while !edge.is_empty() {
             let asked = &edge;
             let blocks = self.call(|link| async move { link.read(asked.clone()).await }).await;
             let blocks = blocks
                 .map_err(|error| if error.is_retryable() { Error::TimedOut(error) } else { Error::Refused(error) })?;
             edge.drain(..blocks.len());
-            edge.extend(blocks.into_iter().flat_map(|block| block.children));
+            edge.extend(blocks.into_iter().flat_map(|block| block.children).filter(|child| reached.insert(*child)));
         }
         Ok(())
     }

@@ -4,12 +4,16 @@ use std::{io, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use gridvault_api::{self as api, BlockApi, Key, NewBlock, Order, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Block, Domain, Epoch, Origin, Packed, Receipt};
+use gridvault_api::{self as api, BlockApi, Grant, Key, NewBlock, Order, Pace, RequestId, Retention, RootRequest};
+use gridvault_block::{Block, Epoch, Origin, Packed, Receipt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
+    access::{AccessChore, PREFIXES},
+    grid::TOKEN_KEY,
+    hostile::Attack,
+    rights,
     user::{User, key},
     world::{Blow, Dice},
 };
@@ -36,6 +40,8 @@ pub enum Chore {
     BuildByHand,
     Collect,
     Scrub,
+    Access(AccessChore),
+    Attack(Attack),
 }
 
 impl Chore {
@@ -71,7 +77,9 @@ impl Workload {
     /// A chore may fail. Whether it failed in a way that is allowed is checked by `user` and its links.
     pub async fn perform(&self, user: &User, chore: Chore) {
         let dice = &user.grid.world.dice;
-        let key = key(&format!("key{}", dice.within(0..self.keys)));
+        let keys = (0..self.keys).map(|number| key(&format!("{}key{number}", PREFIXES[number % PREFIXES.len()])));
+        let own = dice.pick(keys.clone().filter(|key| rights::may_name(&user.grant, key)));
+        let Some(key) = own.filter(|_| dice.chance(0.9)).or_else(|| dice.pick(keys)) else { return };
         tracing::debug!("{chore:?} {key}");
         match chore {
             Chore::BackUp | Chore::Replace => {
@@ -125,6 +133,8 @@ impl Workload {
             Chore::BuildByHand => drop(build_by_hand(user, key).await),
             Chore::Collect => drop(user.client.order(Order::Collect { audit: dice.chance(0.5) }).await),
             Chore::Scrub => drop(user.client.order(Order::Scrub).await),
+            Chore::Access(chore) => drop(chore.perform(user, &key, self.content(dice)).await),
+            Chore::Attack(attack) => drop(attack.perform(user, key).await),
         }
     }
 
@@ -147,7 +157,7 @@ fn passage(dice: &Dice) -> Bytes {
 }
 
 /// The content in a few pieces, with a pause after each.
-fn trickle(dice: &Dice, content: &Bytes, longest_ms: u64) -> impl Stream<Item = io::Result<Bytes>> + use<> {
+pub fn trickle(dice: &Dice, content: &Bytes, longest_ms: u64) -> impl Stream<Item = io::Result<Bytes>> + use<> {
     let mut rest = content.clone();
     let mut pieces: Vec<_> = (0..2).map(|_| rest.split_to(dice.within(0..=rest.len()))).collect();
     pieces.extend([rest, Bytes::new()]);
@@ -181,21 +191,30 @@ async fn build_by_hand(user: &User, key: Key) -> api::Result<()> {
         receipts = vec![store(user, Bytes::new(), receipts).await?];
     }
     let receipt = dawdle(user, receipts).await?[0];
-    let id = RequestId(u128::from(dice.any()).to_le_bytes());
-    let epoch = user.call(|link| async move { link.hello().await }).await?.epoch;
+    retain(user, key, receipt).await.map(drop)
+}
+
+/// A request that asks for nothing yet, with a new id.
+pub async fn blank_request(user: &User, key: Key) -> api::Result<RootRequest> {
+    let id = RequestId(u128::from(user.grid.world.dice.any()).to_le_bytes());
+    Ok(RootRequest::blank(id, user.call(|link| async move { link.hello().await }).await?.epoch, key))
+}
+
+/// Gives a tree that was made block by block a root, and reads it back. Returns the request.
+pub async fn retain(user: &User, key: Key, receipt: Receipt) -> api::Result<RootRequest> {
     let retain = Some(Retention { receipt, metadata: user.grid.transcript.begin_backup(None) });
-    let request = &RootRequest { retain, ..RootRequest::blank(id, epoch, key) };
+    let request = &RootRequest { retain, ..blank_request(user, key).await? };
     if let Some(root) = user.call(|link| async move { link.write_root(request.clone()).await }).await? {
         drop(user.restore(&root).await);
     }
-    Ok(())
+    Ok(request.clone())
 }
 
-async fn store(user: &User, data: Bytes, children: Vec<Receipt>) -> api::Result<Receipt> {
+pub async fn store(user: &User, data: Bytes, children: Vec<Receipt>) -> api::Result<Receipt> {
     let dice = &user.grid.world.dice;
     let packed = if dice.chance(0.5) { Packed::new(&data) } else { Packed::raw(data.clone()) };
     let address =
-        Block { children: children.iter().map(|child| child.address).collect(), data }.address(Domain::SHARED);
+        Block { children: children.iter().map(|child| child.address).collect(), data }.address(user.grant.domain);
     if dice.chance(0.7)
         && let [Some(hit)] = user.call(|link| async move { link.query(vec![address]).await }).await?[..]
     {
@@ -217,11 +236,12 @@ async fn dawdle(user: &User, receipts: Vec<Receipt>) -> api::Result<Vec<Receipt>
     Ok(receipts)
 }
 
-async fn await_epoch(user: &User, epoch: Epoch) {
+pub async fn await_epoch(user: &User, epoch: Epoch) {
     let (dice, deadline) = (&user.grid.world.dice, Instant::now() + LONGEST_WAIT);
     let is_early = || user.grid.epoch() < epoch;
     if is_early() && (user.grid.shape.settings.epoch_every > LONGEST_WAIT / 4 || dice.chance(0.3)) {
-        drop(user.client.order(Order::Collect { audit: false }).await);
+        let administrator = user.with_token(TOKEN_KEY.sign(&Grant::founder()));
+        drop(administrator.client.order(Order::Collect { audit: false }).await);
     }
     while is_early() && Instant::now() < deadline {
         sleep(dice.millis(8..=250)).await;

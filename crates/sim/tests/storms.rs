@@ -28,12 +28,16 @@ const RACES: &[&str] = &[
     "a log that is trimmed in several pieces",
     "a write that spans frames of the journal",
     "a write that is held back for a checkpoint",
+    "a root request that is refused: Conflict",
+    "a root request that is refused: Denied",
+    "a token revoked during a backup",
+    "an attack with a stale receipt",
 ];
 
 #[test]
 fn the_promises_hold_through_storms_that_reach_the_races() {
     let (mut failures, mut reached) = (Vec::new(), Marks::new());
-    run_seeds(0..900, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
+    run_seeds(0..900, None, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
         failures.extend(outcome.verdict.err().map(|reason| (outcome.seed, reason)));
         reached.extend(outcome.marks);
     });

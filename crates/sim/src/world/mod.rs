@@ -32,6 +32,9 @@ use tokio::{
 };
 use xxhash_rust::xxh3::Xxh3;
 
+/// What a right clock reads when a run begins: the start of 2027.
+const DAWN_MS: u64 = 1_798_761_600_000;
+
 /// How often each mark was reached.
 pub type Marks = BTreeMap<String, u64>;
 
@@ -43,6 +46,14 @@ pub struct World {
     failure: watch::Sender<Option<String>>,
     marks: Mutex<Marks>,
     steps: Mutex<Steps>,
+    clocks: Mutex<Clocks>,
+}
+
+#[derive(Default)]
+struct Clocks {
+    /// The time that wall clocks have skipped, and timers have not.
+    skipped_ms: u64,
+    ever_wrong: BTreeSet<String>,
 }
 
 /// A point in a process's work at which it can be struck.
@@ -84,11 +95,28 @@ impl World {
             failure: watch::Sender::new(None),
             marks: Mutex::default(),
             steps: Mutex::default(),
+            clocks: Mutex::default(),
         })
     }
 
     pub fn now(&self) -> Duration {
         self.began.elapsed()
+    }
+
+    /// What a right clock reads, in milliseconds since 1970.
+    pub fn wall_clock_ms(&self) -> u64 {
+        DAWN_MS + self.now().as_millis() as u64 + self.clocks.lock().skipped_ms
+    }
+
+    /// Moves the true time, and every wall clock with it, forward to `time_ms` at once.
+    pub fn skip_to(&self, time_ms: u64) {
+        let ahead_ms = time_ms.saturating_sub(self.wall_clock_ms());
+        self.clocks.lock().skipped_ms += ahead_ms;
+    }
+
+    /// The processes whose clocks have been wrong at any time so far.
+    pub fn wrong_clocks(&self) -> BTreeSet<String> {
+        self.clocks.lock().ever_wrong.clone()
     }
 
     /// Adds an event and its time to the hash by which two runs are compared.

@@ -18,8 +18,6 @@ use tokio::time::sleep;
 
 use super::World;
 
-/// What a right clock reads when a run begins: the start of 2027.
-const DAWN_MS: u64 = 1_798_761_600_000;
 /// The clock moves only when every task waits, so a task that never does would hang the run.
 const MAX_POLLS_IN_ONE_INSTANT: u32 = 1_000_000;
 
@@ -96,6 +94,7 @@ impl Process {
 
     pub fn set_clock_error(&self, milliseconds: i64) {
         self.state.lock().clock_error_ms = milliseconds;
+        self.world.clocks.lock().ever_wrong.extend((milliseconds != 0).then(|| self.name.clone()));
     }
 
     pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
@@ -184,7 +183,7 @@ impl Host for Inside {
     }
 
     fn wall_clock_ms(&self) -> u64 {
-        (DAWN_MS + self.0.world.now().as_millis() as u64).saturating_add_signed(self.0.state.lock().clock_error_ms)
+        self.0.world.wall_clock_ms().saturating_add_signed(self.0.state.lock().clock_error_ms)
     }
 
     fn random(&self) -> u64 {

@@ -1,0 +1,176 @@
+//! What users do with tokens, locks, holds and conditions during a storm, and what the grid owes them afterwards.
+//!
+//! Anybody may try any of it. Its link checks that it is denied to those who have no right to it, and the key's history
+//! checks the rest.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{future::join, stream};
+use gridvault_api::{
+    self as api, Amendment, BlockApi, Condition, Key, NewToken, Order, Retention, Retire, Role, Root, Ticket, Token,
+    Until,
+};
+use gridvault_client::{Change, Error, PutOptions};
+use tokio::time::sleep;
+
+use crate::{
+    Check,
+    user::{User, key},
+    workload::{store, trickle},
+    world::Dice,
+};
+
+/// Every key of a storm begins with one of these.
+pub const PREFIXES: [&str; 2] = ["db/", "web/"];
+
+#[derive(Clone, Copy, Debug)]
+pub enum AccessChore {
+    BackUpLocked,
+    /// Locks a version, whether or not that would shorten its lock.
+    Lock,
+    /// Sets, changes or lifts a hold.
+    Hold,
+    Amend,
+    /// Two requests at once retain or retire, each only if the key's newest version is still the one that was seen.
+    RaceOnACondition,
+    /// Makes a token, and revokes it while a backup is using it.
+    Revoke,
+}
+
+impl AccessChore {
+    pub const ALL: [Self; 6] =
+        [Self::BackUpLocked, Self::Lock, Self::Hold, Self::Amend, Self::RaceOnACondition, Self::Revoke];
+
+    pub async fn perform(self, user: &User, key: &Key, content: Bytes) -> Result<(), Error> {
+        let dice = &user.grid.world.dice;
+        match self {
+            Self::BackUpLocked => {
+                let options =
+                    PutOptions { replace: dice.chance(0.3), lock: Some(any_end(user)), ..PutOptions::default() };
+                user.put(key, &content, stream::iter([Ok(content.clone())]), options).await?;
+            }
+            Self::Lock => {
+                let Some(root) = any_backup(user).await else { return Ok(()) };
+                user.client.lock(&root.key, root.version, any_end(user)).await?;
+            }
+            Self::Hold | Self::Amend => {
+                let Some(root) = any_backup(user).await else { return Ok(()) };
+                let mut amendment = Amendment::hold(&root, root.held_until_ms);
+                amendment.was_held_until_ms = dice.chance(0.5).then_some(root.held_until_ms);
+                if let Self::Amend = self {
+                    amendment.annotation = dice.bytes(dice.within(0..4)).into();
+                } else {
+                    let soon_ms = user.grid.world.wall_clock_ms() + dice.scale(100..=60_000);
+                    amendment.held_until_ms = dice.pick([0, soon_ms, u64::MAX]).unwrap_or_default();
+                }
+                user.client.change(&root.key, Change { amend: Some(amendment), ..Change::default() }).await?;
+            }
+            Self::RaceOnACondition => drop(join(change_if_unchanged(user, key), change_if_unchanged(user, key)).await),
+            Self::Revoke => {
+                let new = any_token(dice, format!("doomed{}", user.grid.transcript.tick()));
+                let bearer = user.with_token(issue(user, NewToken { role: Role::Write, ..new }).await?);
+                let backup = bearer.back_up_from(key, &content, trickle(dice, &content, 2_000), dice.chance(0.3));
+                let revocation = async {
+                    sleep(dice.millis(1..=2_000)).await;
+                    revoke(user, &bearer).await
+                };
+                if let (Err(Error::Refused(api::Error::Denied(_))), Ok(())) = join(backup, revocation).await {
+                    user.grid.world.mark("a token revoked during a backup");
+                }
+                bearer.client.remove(key, None).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Of any role but the administrator's. The domains are few, so that tokens meet in them.
+pub fn any_token(dice: &Dice, name: String) -> NewToken {
+    let roles = [Role::Watch, Role::Read, Role::Append, Role::Append, Role::Write, Role::Write, Role::Write];
+    let role = dice.pick(roles).unwrap_or(Role::Write);
+    let confined = |chance| role != Role::Watch && dice.chance(chance);
+    NewToken {
+        request: dice.any(),
+        name,
+        role,
+        prefix: dice.pick(PREFIXES).filter(|_| confined(0.3)).unwrap_or_default().into(),
+        domain: dice.pick(["acme", "globex"]).filter(|_| confined(0.7)).map(Into::into),
+        longest_lock: dice.chance(0.3).then(|| dice.millis(1_000..=100_000)),
+        room_bytes: None,
+    }
+}
+
+pub async fn issue(administrator: &User, token: NewToken) -> Result<Token, Error> {
+    match administrator.client.order(Order::CreateToken(token)).await? {
+        Ticket::Token(token) => Ok(token),
+        other => panic!("{other:?} is not a token"),
+    }
+}
+
+async fn revoke(administrator: &User, bearer: &User) -> Result<(), Error> {
+    let serial = bearer.grant.serial;
+    administrator.grid.transcript.revocation_ordered(serial);
+    let serial = administrator.grid.world.dice.chance(0.5).then_some(serial);
+    administrator.client.order(Order::RevokeToken { name: bearer.grant.name.clone(), serial }).await.map(drop)
+}
+
+/// On a grid without faults, every gateway refuses a token as soon as its revocation has been acknowledged.
+pub async fn check_revocation(administrator: &User) -> Check {
+    administrator.wait_until_settled().await?;
+    let (grid, failed) = (&administrator.grid, |error| format!("a token could not be made and revoked: {error}"));
+    let token = issue(administrator, any_token(&grid.world.dice, "last".into())).await.map_err(failed)?;
+    let bearer = administrator.with_token(token);
+    revoke(administrator, &bearer).await.map_err(failed)?;
+    let members = grid.map().into_iter().flat_map(|map| map.nodes.values().cloned().collect::<Vec<_>>());
+    for node in members.map(|member| member.card.name).filter(|node| grid.nodes().contains(node)) {
+        match bearer.link(&node).look_up(key("db/key0"), None).await {
+            Err(error) if error.is_retryable() || matches!(error, api::Error::Denied(_)) => {}
+            answer => return Err(format!("{node} has answered a revoked token: {answer:?}")),
+        }
+    }
+    Ok(())
+}
+
+/// Lifts all holds, and skips to the time at which the last lock ends, so that all of `roots` can be retired.
+pub async fn end_locks(administrator: &User, roots: &[Root]) -> Check {
+    let grid = &administrator.grid;
+    for root in roots.iter().filter(|root| root.held_until_ms > 0) {
+        let change = Change { amend: Some(Amendment::hold(root, 0)), ..Change::default() };
+        let lifted = administrator.client.change(&root.key, change).await;
+        lifted.map_err(|error| format!("the hold on {root:?} could not be lifted: {error}"))?;
+    }
+    if let Some(last_ms) = roots.iter().map(|root| root.locked_until_ms).max().filter(|end_ms| *end_ms > 0) {
+        grid.nodes().iter().for_each(|node| grid.process(node).set_clock_error(0));
+        grid.world.skip_to(last_ms);
+    }
+    Ok(())
+}
+
+/// Some locks end during the storm, and some outlast the run.
+fn any_end(user: &User) -> Until {
+    let world = &user.grid.world;
+    let length = Duration::from_millis(world.dice.scale(100..=1_000_000));
+    let time_ms = world.wall_clock_ms() + length.as_millis() as u64;
+    if world.dice.chance(0.5) { Until::After(length) } else { Until::At { time_ms } }
+}
+
+/// Never a tree that was made block by block: after a disaster those cannot be healed, and have to be retired.
+async fn any_backup(user: &User) -> Option<Root> {
+    let roots = user.roots().await.ok()?;
+    user.grid.world.dice.pick(roots.into_iter().filter(|root| user.grid.transcript.content_of(root).is_some()))
+}
+
+async fn change_if_unchanged(user: &User, key: &Key) -> Result<(), Error> {
+    let (dice, transcript) = (&user.grid.world.dice, &user.grid.transcript);
+    let receipt = store(user, vec![dice.within(0..4); 300].into(), Vec::new()).await.map_err(Error::Refused)?;
+    let newest = match user.client.look_up(key, None).await {
+        Err(error) if error.is_not_found() => None,
+        found => Some(found?.version),
+    };
+    let retire = newest.filter(|_| dice.chance(0.5)).map(Retire::Only);
+    let retain =
+        (retire.is_none() || dice.chance(0.5)).then(|| Retention { receipt, metadata: transcript.begin_backup(None) });
+    let change = Change { retain, retire, only_if: Some(Condition::still(newest)), ..Change::default() };
+    user.client.change(key, change).await.map(drop)
+}

@@ -1,0 +1,304 @@
+//! What a hostile client tries during a storm, with a genuine token and the raw API.
+//!
+//! To add an attack, give it a variant, a place in [`Attack::ALL`] and an arm in [`Attack::perform`]. What the grid may
+//! accept goes through `user.call`, which checks it and enters it in the transcript like an honest call. What it must
+//! refuse goes through [`must_refuse`], and anything else through [`unchecked`].
+//!
+//! The attacks' real check is the rest of the run: the honest users' backups stay correct beside them, and afterwards
+//! the grid heals, deletes and collects.
+
+use std::{fmt::Debug, sync::Arc};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use gridvault_api::{
+    AdminApi, Amendment, BlockApi, DELETE_MARKER, Error, Gateway, Grant, Key, ListRequest, Lock, MAX_ADDRESSES,
+    MAX_METADATA_BYTES, NewBlock, Order, Pace, Result, Retention, Retire, Role, RootRequest, Token, Until, Version,
+};
+use gridvault_block::{
+    Address, Block, Codec, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Origin, Packed, Receipt, Subtree,
+};
+
+use crate::{
+    grid::TOKEN_KEY,
+    user::{User, key},
+    workload::{await_epoch, blank_request, retain, store},
+};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Attack {
+    ForgedToken,
+    /// Tries what its role does not allow.
+    Overreach,
+    ForgedReceipt,
+    /// Uses a genuine receipt of another domain.
+    ForeignReceipt,
+    StaleReceipt,
+    /// Sends other bytes under the address of a live block.
+    WrongHash,
+    /// Builds the highest tree, or the largest, and then one more level.
+    WrongShape,
+    ExtremeSizes,
+    /// Asks for the blocks and the versions of other domains, and tries to retire and to lock those.
+    Snoop,
+    /// Sends the id of a request that has been answered again, with another request.
+    ReplayOwnId,
+    /// Many calls at once, which leave garbage, postpone epochs, and announce blocks that never come.
+    Flood,
+}
+
+impl Attack {
+    pub const ALL: &[Self] = &[
+        Self::ForgedToken,
+        Self::Overreach,
+        Self::ForgedReceipt,
+        Self::ForeignReceipt,
+        Self::StaleReceipt,
+        Self::WrongHash,
+        Self::WrongShape,
+        Self::ExtremeSizes,
+        Self::Snoop,
+        Self::ReplayOwnId,
+        Self::Flood,
+    ];
+
+    /// An error only means that the attack did not get far. A broken promise ends the run.
+    pub async fn perform(self, user: &User, key: Key) -> Result<()> {
+        user.grid.world.mark(&format!("attack: {self:?}"));
+        match self {
+            Self::ForgedToken => forge_token(user).await,
+            Self::Overreach => overreach(user, key).await,
+            Self::ForgedReceipt => misuse(user, key, forge(user, new_leaf(user).await?)).await,
+            Self::ForeignReceipt => {
+                let elsewhere = if user.grant.domain == Domain::SHARED { Domain(1) } else { Domain::SHARED };
+                misuse(user, key, new_leaf(&user.in_domain(elsewhere)).await?).await
+            }
+            Self::StaleReceipt => use_stale_receipt(user, key).await,
+            Self::WrongHash => send_wrong_bytes(user).await,
+            Self::WrongShape => build_tower(user, key).await,
+            Self::ExtremeSizes => send_extremes(user, key).await,
+            Self::Snoop => snoop(user).await,
+            Self::ReplayOwnId => replay_own_id(user, key).await,
+            Self::Flood => flood(user).await,
+        }
+    }
+}
+
+/// One call with `argument` at any gateway, which the transcript knows nothing of.
+async fn unchecked<A, T, F>(user: &User, argument: A, call: fn(Arc<dyn Gateway>, A) -> F) -> Result<T>
+where
+    A: Clone + Send + 'static,
+    T: Send + 'static,
+    F: Future<Output = Result<T>> + Send + 'static,
+{
+    let link = user.link(&user.grid.world.dice.pick(user.grid.nodes()).unwrap_or_default());
+    link.call_unchecked(move |_, gateway| call(gateway, argument)).await
+}
+
+/// Ends the run if the grid has accepted `what`.
+fn must_refuse<T: Debug>(user: &User, what: &str, outcome: Result<T>) {
+    if let Ok(answer) = outcome {
+        user.grid.world.fail(format!("{what} was accepted from {:?}: {answer:?}", user.grant));
+    }
+}
+
+async fn write(user: &User, block: NewBlock) -> Result<Vec<Receipt>> {
+    unchecked(user, block, |gateway, block| async move { gateway.write(vec![block], Pace::Prompt).await }).await
+}
+
+async fn write_root(user: &User, request: RootRequest) -> Result<Option<gridvault_api::Root>> {
+    unchecked(user, request, |gateway, request| async move { gateway.write_root(request).await }).await
+}
+
+fn block(user: &User, data: Bytes, children: Vec<Receipt>) -> NewBlock {
+    let addresses = children.iter().map(|child| child.address).collect();
+    let address = Block { children: addresses, data: data.clone() }.address(user.grant.domain);
+    NewBlock { address, children, packed: Packed::raw(data), origin: Origin::of_stream(address) }
+}
+
+async fn new_leaf(user: &User) -> Result<Receipt> {
+    store(user, user.grid.world.dice.bytes(20).into(), Vec::new()).await
+}
+
+async fn retention(user: &User, key: Key, receipt: Receipt, metadata: Bytes) -> Result<RootRequest> {
+    Ok(RootRequest { retain: Some(Retention { receipt, metadata }), ..blank_request(user, key).await? })
+}
+
+/// The blocks of backups that are certainly live, in all domains.
+fn live_blocks(user: &User, count: usize) -> Vec<Address> {
+    let transcript = &user.grid.transcript;
+    user.grid.world.dice.several(count, transcript.reachable_from(&transcript.certainly_live()))
+}
+
+async fn forge_token(user: &User) -> Result<()> {
+    let grant = Grant { role: Role::Admin, ..user.grant.clone() };
+    let forger = user.with_token(Token { secret: user.token.secret.clone(), ..TOKEN_KEY.sign(&grant) });
+    must_refuse(
+        user,
+        "a forged token",
+        unchecked(&forger, (), |gateway, ()| async move { gateway.hello().await }).await,
+    );
+    Ok(())
+}
+
+/// The link knows which of these calls the token has a right to.
+async fn overreach(user: &User, own_key: Key) -> Result<()> {
+    let (dice, receipt) = (&user.grid.world.dice, new_leaf(user).await?);
+    let mut requests = Vec::new();
+    if user.grant.role < Role::Write {
+        requests.push(retention(user, own_key, receipt, DELETE_MARKER.into()).await?);
+    }
+    requests.push(retention(user, key(".gridvault/s3"), receipt, Bytes::new()).await?);
+    if let Some(root) = dice.pick(user.grid.transcript.certainly_live()) {
+        requests.push(RootRequest {
+            amend: Some(Amendment::hold(&root, 0)),
+            ..blank_request(user, root.key.clone()).await?
+        });
+        let retire = Some(Retire::Only(root.version));
+        requests.push(RootRequest { retire, ..blank_request(user, root.key).await? });
+    }
+    let link = user.link(&dice.pick(user.grid.nodes()).unwrap_or_default());
+    join_all(requests.into_iter().map(|request| link.write_root(request))).await;
+    let revocation = Order::RevokeToken { name: Grant::founder().name, serial: Some(Grant::founder().serial) };
+    join_all([Order::Scrub, Order::ListTokens, revocation].map(|order| link.order(order))).await;
+    drop(link.list(ListRequest { prefix: "web/key".into(), ..ListRequest::default() }).await);
+    link.view().await.map(drop)
+}
+
+fn forge(user: &User, genuine: Receipt) -> Receipt {
+    let dice = &user.grid.world.dice;
+    let forgeries = [
+        Receipt { address: live_blocks(user, 1).pop().unwrap_or(Address([0; 32])), ..genuine },
+        Receipt { domain: Domain::ANY, ..genuine },
+        Receipt { subtree: Subtree { height: 1, ..genuine.subtree }, ..genuine },
+        Receipt { subtree: Subtree { bytes: u64::MAX, ..genuine.subtree }, ..genuine },
+        Receipt { epoch: genuine.epoch.next(), ..genuine },
+    ];
+    let guessed = Receipt { mac: [0; 16], ..genuine };
+    dice.pick(forgeries.into_iter().chain([guessed]).filter(|forged| *forged != genuine)).unwrap_or(guessed)
+}
+
+/// R1: a receipt that the grid has not given to this domain is good for no parent, no root and no renewal.
+async fn misuse(user: &User, key: Key, receipt: Receipt) -> Result<()> {
+    must_refuse(user, "a child's bad receipt", write(user, block(user, Bytes::new(), vec![receipt])).await);
+    let renewal = unchecked(user, receipt, |gateway, receipt| async move { gateway.renew(vec![receipt]).await });
+    must_refuse(user, "a bad receipt to renew", renewal.await);
+    let request = retention(user, key, receipt, Bytes::new()).await?;
+    must_refuse(user, "a root's bad receipt", write_root(user, request).await);
+    Ok(())
+}
+
+/// R14. Supernodes may be one epoch behind the grid, so only three epochs on is a receipt stale for all of them.
+async fn use_stale_receipt(user: &User, key: Key) -> Result<()> {
+    let receipt = new_leaf(user).await?;
+    let stale_from = Epoch(receipt.epoch.0 + 3);
+    await_epoch(user, stale_from).await;
+    if user.grid.epoch() < stale_from {
+        return Err(Error::Unavailable("the epochs stand still".into()));
+    }
+    user.grid.world.mark("an attack with a stale receipt");
+    must_refuse(user, "a child's stale receipt", write(user, block(user, Bytes::new(), vec![receipt])).await);
+    // A leader that has been deposed may still answer, but only with a receipt that is stale too.
+    let renewal = unchecked(user, receipt, |gateway, receipt| async move { gateway.renew(vec![receipt]).await }).await;
+    let renewal =
+        renewal.and_then(|new| new.into_iter().find(|it| it.epoch > receipt.epoch.next()).ok_or(Error::Expired));
+    must_refuse(user, "a stale receipt to renew", renewal);
+    let request = retention(user, key, receipt, Bytes::new()).await?;
+    must_refuse(user, "a root's stale receipt", write_root(user, request).await);
+    Ok(())
+}
+
+async fn send_wrong_bytes(user: &User) -> Result<()> {
+    let sound = block(user, user.grid.world.dice.bytes(300).into(), Vec::new());
+    let repacked = |packed| NewBlock { packed, ..sound.clone() };
+    let mut blocks = vec![
+        repacked(Packed { codec: Codec::Zstd, ..sound.packed.clone() }),
+        repacked(Packed { data_bytes: 299, ..sound.packed.clone() }),
+        NewBlock { children: vec![new_leaf(user).await?], ..sound.clone() },
+    ];
+    blocks.extend(live_blocks(user, 3).into_iter().map(|address| NewBlock { address, ..sound.clone() }));
+    for block in blocks {
+        must_refuse(user, "a block that is not what its address says", write(user, block).await);
+    }
+    Ok(())
+}
+
+/// Each level names the one below it once, so that the height reaches its limit, or 16 times, so that the size does.
+async fn build_tower(user: &User, key: Key) -> Result<()> {
+    let (width, mut top) = (if user.grid.world.dice.chance(0.5) { 1 } else { 16 }, new_leaf(user).await?);
+    while top.subtree.height < MAX_HEIGHT && top.subtree.bytes.checked_mul(width as u64).is_some() {
+        top = store(user, Bytes::new(), vec![top; width]).await?;
+    }
+    must_refuse(user, "a tree beyond the limits", write(user, block(user, Bytes::new(), vec![top; width])).await);
+    retain(user, key, top).await.map(drop)
+}
+
+async fn send_extremes(user: &User, key: Key) -> Result<()> {
+    let receipt = new_leaf(user).await?;
+    let blocks = [
+        block(user, vec![0; MAX_DATA_BYTES + 1].into(), Vec::new()),
+        block(user, Bytes::new(), vec![receipt; MAX_CHILDREN + 1]),
+    ];
+    for block in blocks {
+        must_refuse(user, "a block beyond the limits", write(user, block).await);
+    }
+    let addresses = vec![receipt.address; MAX_ADDRESSES + 1];
+    let query = unchecked(user, addresses, |gateway, addresses| async move { gateway.query(addresses).await });
+    must_refuse(user, "too long a query", query.await);
+
+    let sound = retention(user, key.clone(), receipt, Bytes::new()).await?;
+    let lock = Some(Lock { version: Some(Version(u64::MAX)), until: Until::At { time_ms: u64::MAX } });
+    for request in [
+        retention(user, key, receipt, vec![0; MAX_METADATA_BYTES + 1].into()).await?,
+        RootRequest { epoch: Epoch(u64::MAX), ..sound.clone() },
+        RootRequest { retain: None, ..sound.clone() },
+        RootRequest { lock, ..sound.clone() },
+        RootRequest { retain: None, lock, ..sound.clone() },
+    ] {
+        must_refuse(user, "a root request out of all bounds", write_root(user, request).await);
+    }
+    let page = ListRequest { after: Some((sound.key, Version(u64::MAX))), limit: u32::MAX, ..ListRequest::default() };
+    unchecked(user, page, |gateway, page| async move { gateway.list(page).await }).await?;
+    unchecked(user, Epoch(u64::MAX), |gateway, epoch| async move { gateway.postpone(epoch).await }).await.map(drop)
+}
+
+/// The link checks what is read and looked up, and the key's history checks that nothing was retired or locked.
+async fn snoop(user: &User) -> Result<()> {
+    let (dice, transcript) = (&user.grid.world.dice, &user.grid.transcript);
+    let link = user.link(&dice.pick(user.grid.nodes()).unwrap_or_default());
+    let mut addresses = live_blocks(user, 8);
+    addresses.retain(|address| transcript.domain_of(address) != Some(user.grant.domain));
+    join_all(addresses.iter().map(|address| link.read(vec![*address]))).await;
+    let hit = link.query(addresses).await?.into_iter().flatten().next();
+    must_refuse(user, "a query for another domain's block", hit.ok_or(Error::Expired));
+
+    let foreign = transcript.certainly_live().into_iter().filter(|root| root.domain != user.grant.domain);
+    let Some(root) = dice.pick(foreign) else { return Ok(()) };
+    drop(link.look_up(root.key.clone(), Some(root.version)).await);
+    drop(user.roots().await);
+    drop(user.client.lock(&root.key, root.version, Until::After(dice.millis(1..=1_000))).await);
+    drop(user.client.retire(&root.key, Retire::Through(root.version)).await);
+    Ok(())
+}
+
+/// R2: the second request must do nothing. The key's history would show it if it did.
+async fn replay_own_id(user: &User, key: Key) -> Result<()> {
+    let answered = retain(user, key, new_leaf(user).await?).await?;
+    write_root(user, RootRequest { retain: None, retire: Some(Retire::Through(Version(u64::MAX))), ..answered })
+        .await?;
+    Ok(())
+}
+
+async fn flood(user: &User) -> Result<()> {
+    let (dice, oldest) = (&user.grid.world.dice, Epoch(user.grid.epoch().0.saturating_sub(1)));
+    let link = user.link(&dice.pick(user.grid.nodes()).unwrap_or_default());
+    let call = async |_| match dice.within(0..4) {
+        0 => link.write(vec![block(user, dice.bytes(4).into(), Vec::new())], Pace::Bulk).await.map(drop),
+        // Honest users write these very blocks.
+        1 => link.announce(vec![block(user, vec![dice.within(0..4); 300].into(), Vec::new()).address]).await.map(drop),
+        2 => link.read(live_blocks(user, 4)).await.map(drop),
+        _ => link.postpone(oldest).await.map(drop),
+    };
+    join_all((0..dice.scale(16..=256)).map(call)).await;
+    Ok(())
+}

@@ -1,0 +1,67 @@
+//! What each token may do, written from `docs/security.md`. It shares no code with the guard that it is held against.
+
+use gridvault_api::{DELETE_MARKER, Grant, Key, NewToken, RESERVED_KEYS, Role, RootRequest, Token, Until};
+use gridvault_block::Domain;
+
+/// Whether a token has the right to a call.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Right {
+    Yes,
+    No,
+    /// The guard lets it through, and the grid's state may still deny it, as a lock does.
+    Depends,
+}
+
+impl Right {
+    pub fn only_if(allowed: bool) -> Self {
+        if allowed { Self::Yes } else { Self::No }
+    }
+}
+
+pub fn grant_of(token: &Token) -> Grant {
+    Token::stated_grant(&token.id).expect("even a forged token of the simulator states a grant")
+}
+
+pub fn sees(grant: &Grant, domain: Domain) -> bool {
+    grant.role == Role::Admin || grant.domain == domain
+}
+
+pub fn may_name(grant: &Grant, key: &Key) -> bool {
+    key.as_str().starts_with(&grant.prefix)
+}
+
+pub fn to_list(grant: &Grant, prefix: &str) -> Right {
+    Right::only_if(grant.role >= Role::Read && (prefix.starts_with(&grant.prefix) || grant.prefix.starts_with(prefix)))
+}
+
+pub fn to_watch(grant: &Grant) -> Right {
+    Right::only_if(grant.prefix.is_empty() && grant.domain == Domain::SHARED)
+}
+
+pub fn to_order(grant: &Grant) -> Right {
+    if grant.role == Role::Admin { Right::Depends } else { Right::No }
+}
+
+pub fn to_write_root(grant: &Grant, request: &RootRequest) -> Right {
+    let RootRequest { key, retain, retire, lock, amend, .. } = request;
+    let role = if amend.is_some() || (key.is_reserved() && !grant.prefix.starts_with(RESERVED_KEYS)) {
+        Role::Admin
+    } else if retire.is_some() || retain.as_ref().is_some_and(|it| it.metadata.starts_with(DELETE_MARKER)) {
+        Role::Write
+    } else {
+        Role::Append
+    };
+    if grant.role < role || !may_name(grant, key) {
+        Right::No
+    } else if retire.is_some() || lock.is_some() || amend.is_some() || may_exceed_a_limit(grant, request) {
+        Right::Depends
+    } else {
+        Right::Yes
+    }
+}
+
+/// Whether the request may be denied for the token's room or its longest lock, whatever the key's versions are.
+pub fn may_exceed_a_limit(grant: &Grant, request: &RootRequest) -> bool {
+    let too_long = |longest| request.lock.is_some_and(|it| !matches!(it.until, Until::After(time) if time <= longest));
+    grant.room_bytes.is_some_and(|room| room < NewToken::USUAL_ROOM_BYTES) || grant.longest_lock.is_some_and(too_long)
+}
