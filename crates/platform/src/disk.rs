@@ -1,9 +1,8 @@
 use std::{io, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
 
-use crate::{Job, host::outcome};
+use crate::{Job, host::completion};
 
 /// One disk, which fails and stalls on its own.
 pub trait Disk: Send + Sync + 'static {
@@ -19,10 +18,10 @@ pub trait Disk: Send + Sync + 'static {
 
 impl dyn Disk {
     pub async fn run<T: Send + 'static>(&self, job: impl FnOnce(&dyn Files) -> T + Send + 'static) -> T {
-        let (done, result) = oneshot::channel();
+        let (done, outcome) = completion();
         let files = self.files();
-        self.submit(Box::new(move || drop(done.send(job(&*files)))));
-        outcome(result).await
+        self.submit(Box::new(move || done.send(job(&*files))));
+        outcome.await
     }
 }
 

@@ -36,22 +36,45 @@ impl dyn Host {
         T: Send + 'static,
         F: Future<Output = T> + Send + 'static,
     {
-        let (done, result) = oneshot::channel();
-        self.spawn(async move { drop(done.send(task.await)) });
-        outcome(result)
+        let (done, outcome) = completion();
+        self.spawn(async move { done.send(task.await) });
+        outcome
     }
 
     pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let (done, result) = oneshot::channel();
-        self.compute_boxed(Box::new(move || drop(done.send(job()))));
-        outcome(result).await
+        let (done, outcome) = completion();
+        self.compute_boxed(Box::new(move || done.send(job())));
+        outcome.await
     }
 }
 
-/// Work is dropped unfinished only when its process is ending, and then whoever waits for it is about to go too.
-pub(crate) async fn outcome<T>(result: oneshot::Receiver<T>) -> T {
-    match result.await {
-        Ok(value) => value,
-        Err(_) => std::future::pending().await,
+/// Carries the result of a task or a job to whoever waits for it. If the work panics, so does the waiter.
+pub(crate) fn completion<T>() -> (Completion<T>, impl Future<Output = T>) {
+    let (sender, receiver) = oneshot::channel();
+    let outcome = async {
+        match receiver.await {
+            Ok(Some(value)) => value,
+            Ok(None) => panic!("the work that this task was waiting for has panicked"),
+            // Otherwise work is dropped unfinished only when its process is ending, and the waiter is about to go too.
+            Err(_) => std::future::pending().await,
+        }
+    };
+    (Completion(Some(sender)), outcome)
+}
+
+/// Sends `None` if it is dropped by a panic.
+pub(crate) struct Completion<T>(Option<oneshot::Sender<Option<T>>>);
+
+impl<T> Completion<T> {
+    pub fn send(mut self, value: T) {
+        drop(self.0.take().map(|sender| sender.send(Some(value))));
+    }
+}
+
+impl<T> Drop for Completion<T> {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            drop(self.0.take().map(|sender| sender.send(None)));
+        }
     }
 }

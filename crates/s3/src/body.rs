@@ -2,7 +2,6 @@
 
 use std::{io, time::Duration};
 
-use base64_simd::STANDARD as BASE64;
 use bytes::{Bytes, BytesMut};
 use futures::{
     FutureExt, StreamExt,
@@ -12,7 +11,7 @@ use futures::{
 use gridvault_api::{Key, Root};
 use gridvault_block::Receipt;
 use gridvault_client::Client;
-use hyper::{HeaderMap, StatusCode};
+use hyper::HeaderMap;
 use s3s::{
     S3Error, S3Request, S3Result, StdError, TrailingHeaders,
     crypto::{Checksum as _, Md5},
@@ -23,8 +22,8 @@ use tokio::{task::spawn_blocking, time::timeout};
 
 use crate::{
     caller::Caller,
-    checksum::{Algorithm, Checksum, Hasher},
-    errors::{InS3Terms, unlisted},
+    checksum::{Algorithm, Checksum, ContentMd5, Hasher},
+    errors::{InS3Terms, wrong_payload_hash},
     http::Backlog,
 };
 
@@ -46,7 +45,7 @@ pub struct Body {
     backlog: Backlog,
     headers: HeaderMap,
     trailers: Option<TrailingHeaders>,
-    md5: Option<[u8; 16]>,
+    md5: ContentMd5,
     pub algorithm: Option<Algorithm>,
 }
 
@@ -66,10 +65,6 @@ impl Body {
         if bytes > MAX_BYTES {
             return Err(s3_error!(EntityTooLarge, "over 5 GiB must be sent in parts"));
         }
-        let md5 = headers.get("content-md5").map(|text| {
-            let digest = BASE64.decode_to_vec(text).ok().and_then(|digest| digest.try_into().ok());
-            digest.ok_or_else(|| s3_error!(InvalidDigest, "Content-MD5 is not an MD5 in base64"))
-        });
         Ok(Self {
             frames: frames.unwrap_or_else(|| s3s::Body::empty().into()),
             bytes,
@@ -77,8 +72,8 @@ impl Body {
             rest: Bytes::new(),
             backlog: request.extensions.get().cloned().unwrap_or_default(),
             trailers: request.trailing_headers.clone(),
-            md5: md5.transpose()?,
-            algorithm: Algorithm::sent(&headers)?,
+            md5: ContentMd5::sent(&headers)?,
+            algorithm: Algorithm::requested(&headers)?,
             headers,
         })
     }
@@ -102,21 +97,21 @@ impl Body {
         let pieces = stream::iter(first.map(Ok)).chain(rest);
         let receipt = client.store(key, pieces).await.s3()?;
         let (md5, checksum) = digests.finish().await?;
-        if self.md5.is_some_and(|expected| expected != md5) {
-            return Err(s3_error!(BadDigest, "the body does not match its Content-MD5"));
-        }
-        checksum.iter().try_for_each(|checksum| self.check(checksum))?;
+        self.md5.check(md5)?;
+        self.check(checksum.as_ref())?;
         Ok(Received { receipt, md5, checksum })
     }
 
-    fn check(&self, checksum: &Checksum) -> S3Result<()> {
-        let name = checksum.algorithm.header();
+    /// Verifies the checksum in the headers and the one in the trailers. No other trailer is understood.
+    fn check(&self, checksum: Option<&Checksum>) -> S3Result<()> {
         let trailers = self.trailers.as_ref().and_then(TrailingHeaders::take).unwrap_or_default();
-        match self.headers.get(name).or(trailers.get(name)) {
-            Some(sent) if !checksum.is(sent.as_bytes()) => Err(s3_error!(BadDigest, "the body does not match {name}")),
-            None if self.headers.contains_key("x-amz-trailer") => Err(s3_error!(IncompleteBody, "{name} never came")),
-            _ => Ok(()),
+        if let Some(name) = trailers.keys().find(|name| checksum.is_none_or(|it| *name != it.algorithm.header())) {
+            return Err(s3_error!(InvalidRequest, "the trailer {name} was not announced"));
         }
+        if trailers.is_empty() && self.headers.contains_key("x-amz-trailer") {
+            return Err(s3_error!(IncompleteBody, "the trailer never came"));
+        }
+        checksum.map_or(Ok(()), |checksum| checksum.check(&self.headers).and(checksum.check(&trailers)))
     }
 
     async fn next_piece(&mut self, most_bytes: usize, digests: &mut Digests) -> S3Result<Option<Bytes>> {
@@ -155,9 +150,7 @@ impl Body {
 fn bad_body(error: StdError) -> S3Error {
     match error.to_string() {
         why if why.contains("SignatureMismatch") => s3_error!(SignatureDoesNotMatch, "a chunk's signature is wrong"),
-        why if why.contains("Sha256Mismatch") => {
-            unlisted("XAmzContentSHA256Mismatch", StatusCode::BAD_REQUEST, "the body is not the one that was signed")
-        }
+        why if why.contains("Sha256Mismatch") => wrong_payload_hash(),
         why => s3_error!(IncompleteBody, "{why}"),
     }
 }

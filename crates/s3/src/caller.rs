@@ -6,7 +6,10 @@ use async_trait::async_trait;
 use futures::stream;
 use gridvault_api::{Grant, Key, RESERVED_KEYS, Retention, Role, Token, TokenKey};
 use gridvault_client::{Change, Client};
-use hyper::header::CONTENT_LENGTH;
+use hyper::{
+    HeaderMap,
+    header::{CONTENT_LENGTH, HeaderValue},
+};
 use parking_lot::Mutex;
 use s3s::{
     S3Result,
@@ -19,7 +22,7 @@ use s3s::{
 use crate::{
     Connect, MAX_XML_BYTES,
     errors::InS3Terms,
-    http::{Seat, check_signed_headers},
+    http::{Seat, SharedBody, check_document, check_head},
     memory::Memory,
     names,
     record::Record,
@@ -77,6 +80,15 @@ impl Caller {
         Owner { id: Some(format!("{:064x}", self.grant.domain.0)), display_name: Some(self.grant.name.clone()) }
     }
 
+    fn check_expected_owner(&self, headers: &HeaderMap) -> S3Result<()> {
+        let names = ["x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner"];
+        let is_owner = |expected: &HeaderValue| self.owner().id.is_some_and(|id| *expected == id);
+        match names.into_iter().filter_map(|name| headers.get(name)).all(is_owner) {
+            true => Ok(()),
+            false => Err(s3_error!(AccessDenied, "the bucket's owner is not the expected one")),
+        }
+    }
+
     /// A change that keeps a record in a root of the empty stream.
     pub async fn note(&self, key: &Key, record: &(impl Record + Sync)) -> S3Result<Change> {
         let (metadata, receipt) = (record.encode()?, self.clerk.store(key, stream::empty()).await.s3()?);
@@ -128,12 +140,13 @@ impl Callers {
 impl S3Access for Callers {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result<()> {
         let credentials = request.credentials().ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))?;
-        let operation = request.s3_op().name();
-        check_signed_headers(operation, request.uri(), request.headers())?;
+        let operation = &*request.s3_op().name().to_owned();
+        let body_kind = check_head(operation, request.uri(), request.headers())?;
         let caller = self.caller(&credentials.access_key)?;
         caller.grant.require(Role::Read, "use S3").map_err(|why| s3_error!(AccessDenied, "{why}"))?;
+        caller.check_expected_owner(request.headers())?;
 
-        // These take room as they need it. For the others `s3s` reads any body, and parses it, before they are called.
+        // These take room as they need it. For the others any body is read whole, and parsed, before they are called.
         let is_streamed = matches!(operation, "GetObject" | "HeadObject" | "PutObject" | "UploadPart");
         let length = request.headers().get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
         let unknown = if request.headers().contains_key("transfer-encoding") { u64::MAX } else { 0 };
@@ -150,6 +163,7 @@ impl S3Access for Callers {
             extensions.insert(Arc::new(caller.memory.room(REQUEST_BYTES + 4 * document_bytes).await?));
         }
         extensions.insert(caller);
-        Ok(())
+        let body = extensions.remove::<SharedBody>().ok_or_else(|| s3_error!(InternalError))?;
+        check_document(operation, body_kind, request.headers(), &body).await
     }
 }

@@ -44,7 +44,7 @@ impl Algorithm {
 
     /// The one for which a request brings a value, in a header or in a trailer.
     pub fn sent(headers: &HeaderMap) -> S3Result<Option<Self>> {
-        let trailer = headers.get("x-amz-trailer").and_then(|name| name.to_str().ok());
+        let trailer = headers.get("x-amz-trailer").map(|name| String::from_utf8_lossy(name.as_bytes()));
         let trailer = trailer.map(|name| Self::named(name.to_ascii_lowercase().trim_start_matches("x-amz-checksum-")));
         let trailer = trailer.transpose()?;
         let mut sent = Self::ALL.into_iter().filter(|&it| headers.contains_key(it.header()) || trailer == Some(it));
@@ -52,6 +52,15 @@ impl Algorithm {
             (only, None) => Ok(only),
             _ => Err(s3_error!(InvalidRequest, "a request may have only one checksum")),
         }
+    }
+
+    /// The one for which a request brings a value, or else the one that it names for the endpoint to compute.
+    pub fn requested(headers: &HeaderMap) -> S3Result<Option<Self>> {
+        let named = |header: &str| {
+            let name = headers.get(header).filter(|name| !name.is_empty());
+            name.map(|name| Self::named(&String::from_utf8_lossy(name.as_bytes()))).transpose()
+        };
+        Ok(Self::sent(headers)?.or(named("x-amz-checksum-algorithm")?).or(named("x-amz-sdk-checksum-algorithm")?))
     }
 
     /// Only these can be had for a whole object from those of its parts.
@@ -62,6 +71,36 @@ impl Algorithm {
             Self::Crc64Nvme => Some(CrcAlgorithm::Crc64Nvme),
             Self::Sha1 | Self::Sha256 => None,
         }
+    }
+}
+
+/// What a request says that its body's MD5 is, if it says.
+pub struct ContentMd5(Option<[u8; 16]>);
+
+impl ContentMd5 {
+    pub fn sent(headers: &HeaderMap) -> S3Result<Self> {
+        let md5 = headers.get("content-md5").map(|text| {
+            let digest = BASE64.decode_to_vec(text).ok().and_then(|digest| digest.try_into().ok());
+            digest.ok_or_else(|| s3_error!(InvalidDigest, "Content-MD5 is not an MD5 in base64"))
+        });
+        md5.transpose().map(Self)
+    }
+
+    pub fn check(&self, md5: [u8; 16]) -> S3Result<()> {
+        match self.0 {
+            Some(sent) if sent != md5 => Err(s3_error!(BadDigest, "the body does not match its Content-MD5")),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Refuses a request that names another type of checksum than the one that its object gets.
+pub fn check_type(headers: &HeaderMap, actual: Option<ChecksumType>) -> S3Result<()> {
+    match headers.get("x-amz-checksum-type").filter(|named| !named.is_empty()) {
+        Some(named) if actual.is_none_or(|actual| named != actual.as_str()) => {
+            Err(s3_error!(InvalidRequest, "the object would not have that type of checksum"))
+        }
+        _ => Ok(()),
     }
 }
 
@@ -140,6 +179,15 @@ impl Checksum {
     /// Whether a client's value is this one. It may leave out the number of parts.
     pub fn is(&self, text: &[u8]) -> bool {
         text == self.text().as_bytes() || BASE64.decode_to_vec(text).is_ok_and(|digest| digest == self.digest)
+    }
+
+    /// Verifies every value for its algorithm in these headers or trailers.
+    pub fn check(&self, sent: &HeaderMap) -> S3Result<()> {
+        let name = self.algorithm.header();
+        match sent.get_all(name).iter().all(|value| self.is(value.as_bytes())) {
+            true => Ok(()),
+            false => Err(s3_error!(BadDigest, "the data does not match {name}")),
+        }
     }
 
     pub fn kind(&self) -> ChecksumType {

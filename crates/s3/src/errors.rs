@@ -36,6 +36,10 @@ pub fn conflict() -> S3Error {
     unlisted("ConditionalRequestConflict", StatusCode::CONFLICT, "others keep changing this key; try again")
 }
 
+pub fn wrong_payload_hash() -> S3Error {
+    unlisted("XAmzContentSHA256Mismatch", StatusCode::BAD_REQUEST, "the body is not the one that was signed")
+}
+
 /// One that `s3s` has no name for.
 pub fn unlisted(code: &'static str, status: StatusCode, why: impl Into<String>) -> S3Error {
     let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), why.into());

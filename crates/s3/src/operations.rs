@@ -1,4 +1,4 @@
-//! Which function serves which of S3's operations. Any that is not named here is answered with `NotImplemented`.
+//! Which function serves which of S3's operations. Each must also be in the allow-list, `http/allowed.rs`.
 
 use std::sync::Arc;
 

@@ -90,7 +90,7 @@ pub fn environment(token: Option<Token>) -> String {
 }
 
 async fn serve(options: Options) -> anyhow::Result<()> {
-    // Unlike a node it has no state that a panic could leave wrong, so one ends only its connection.
+    // Unlike a node it has no state that a panic could leave wrong, so one fails only its request.
     drop(std::panic::take_hook());
     let security = options.security.load()?;
     let trust = security.0.as_ref().map(|credentials| gridvault_tls::client_config(credentials.authority(), &["h2"]));

@@ -6,20 +6,26 @@ use std::{
     net::{TcpListener, TcpStream},
     path::Path,
     process::{Child, Command},
-    sync::{Arc, Barrier, Once},
+    sync::{
+        Arc, Barrier, Once,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     thread,
     time::Duration,
 };
 
+use futures::future::BoxFuture;
 use gridvault_api::{Role, Token};
 use gridvault_client::{Client, Options};
 use gridvault_grpc::{ClientConfig, Remote};
 use gridvault_os::OsHost;
+use gridvault_platform::{Host, Job, ProcessUsage};
 use gridvault_tls::{Acceptor, Credentials};
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
+use tokio::runtime::Runtime;
 
 use crate::harness::{Grid, MIB, data, recipe, wait_until};
 
@@ -96,6 +102,22 @@ impl Drop for Second {
         let _ = kill(Pid::from_raw(self.0.id() as i32), Signal::SIGTERM);
         let _ = self.0.wait();
     }
+}
+
+/// An endpoint in the test's own process, whose clients the test makes.
+fn serve_in_process<'a>(grid: &'a Grid, runtime: &Runtime, connect: gridvault_s3::Connect) -> Shell<'a> {
+    let endpoint = gridvault_s3::Endpoint {
+        token_key: Credentials::load(&grid.path("grid/config/node-01")).unwrap().token_key().clone(),
+        connect,
+        tls: Acceptor::default(),
+        memory_bytes: 64 * MIB,
+        abandon_after: Duration::from_secs(3600),
+        dns_name: None,
+    };
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let shell = Shell::new(grid).with("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
+    runtime.spawn(endpoint.serve(listener));
+    shell
 }
 
 #[test]
@@ -211,7 +233,7 @@ fn an_endpoint_whose_clock_is_fast_lifts_no_governance() {
 
 #[test]
 fn a_delete_that_began_before_versioning_retires_nothing_that_it_keeps() {
-    let (grid, runtime) = (Grid::up(""), tokio::runtime::Runtime::new().unwrap());
+    let (grid, runtime) = (Grid::up(""), Runtime::new().unwrap());
     let shell = Shell::new(&grid);
     shell.run("aws s3 mb s3://race");
 
@@ -232,17 +254,7 @@ fn a_delete_that_began_before_versioning_retires_nothing_that_it_keeps() {
         };
         Client::new(host.clone(), config.gateways.clone(), remote, Options::default())
     };
-    let endpoint = gridvault_s3::Endpoint {
-        token_key: Credentials::load(&grid.path("grid/config/node-01")).unwrap().token_key().clone(),
-        connect: Box::new(connect),
-        tls: Acceptor::default(),
-        memory_bytes: 64 * MIB,
-        abandon_after: Duration::from_secs(3600),
-        dns_name: None,
-    };
-    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
-    let slow = shell.clone().with("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
-    runtime.spawn(endpoint.serve(listener));
+    let slow = serve_in_process(&grid, &runtime, Box::new(connect));
 
     let kept = thread::scope(|scope| {
         // It may be told to try again.
@@ -279,4 +291,57 @@ fn tags_and_holds_leave_a_locked_version_restorable_and_are_logged() {
         "#,
     );
     assert!(log.contains("changed the annotation of web/object") && log.contains("held web/object"), "{log}");
+}
+
+/// A real host, on which every job panics while `is_broken` is set.
+struct PanickingJobs {
+    host: Arc<dyn Host>,
+    is_broken: AtomicBool,
+}
+
+impl Host for PanickingJobs {
+    fn spawn_boxed(&self, task: BoxFuture<'static, ()>) {
+        self.host.spawn_boxed(task);
+    }
+
+    fn compute_boxed(&self, job: Job) {
+        let is_broken = self.is_broken.load(SeqCst);
+        self.host.compute_boxed(Box::new(move || if is_broken { panic!("on purpose") } else { job() }));
+    }
+
+    fn wall_clock_ms(&self) -> u64 {
+        self.host.wall_clock_ms()
+    }
+
+    fn random(&self) -> u64 {
+        self.host.random()
+    }
+
+    fn usage(&self) -> ProcessUsage {
+        self.host.usage()
+    }
+}
+
+#[test]
+fn a_job_that_panics_fails_its_request_and_no_other() {
+    let (grid, runtime) = (Grid::up(""), Runtime::new().unwrap());
+    let host = Arc::new(PanickingJobs { host: runtime.block_on(async { OsHost::current() }), is_broken: false.into() });
+    let (of_clients, config) = (host.clone(), ClientConfig::read(&grid.path("grid/client.toml")).unwrap());
+    let connect = move |token| {
+        let pass = ClientConfig { token: Some(token), ..config.clone() }.pass().unwrap();
+        let remote = move |to: &str| Ok(Arc::new(Remote::new(to, &pass, Arc::default())?) as _);
+        Client::new(of_clients.clone(), config.gateways.clone(), remote, Options::default())
+    };
+    let shell = serve_in_process(&grid, &runtime, Box::new(connect)).with("AWS_MAX_ATTEMPTS", "1");
+    fs::write(grid.path("a"), data(recipe(1, 2 * MIB))).unwrap();
+    shell.run("aws s3 mb s3://panics && aws s3 cp a s3://panics/before");
+
+    host.is_broken.store(true, SeqCst);
+    shell.run(
+        "grep '(InternalError)' <(aws s3api put-object --bucket panics --key a --body a 2>&1)
+         grep 'An error occurred' <(aws s3api get-object --bucket panics --key before got 2>&1)",
+    );
+    grid.run("get panics/a").exits(3);
+    host.is_broken.store(false, SeqCst);
+    shell.run("aws s3 cp a s3://panics/a && gridvault get panics/a | cmp - a");
 }

@@ -64,6 +64,17 @@ class Multipart(Case):
             self.assertEqual(self.complete("a", upload, parts)["ChecksumCRC32"], expected)
             self.assertEqual(self.get("a", ChecksumMode="ENABLED"), b"".join(pieces))
 
+    def test_all_that_a_completion_claims_is_verified(self):
+        upload = self.begin("a")
+        parts = [self.send("a", upload, 1, b"text", ChecksumAlgorithm="CRC32")]
+        with self.refused("InvalidPart"):
+            self.complete("a", upload, [{**parts[0], "ChecksumSHA1": base64.b64encode(bytes(20)).decode()}])
+        with self.refused("InvalidRequest"):
+            self.complete("a", upload, parts, Headers={"x-amz-checksum-type": "COMPOSITE"})
+        self.complete("a", upload, parts, ChecksumCRC32="O4unxw==")
+        with self.refused("NoSuchUpload"):
+            self.complete("a", upload, parts, ChecksumCRC32="AAAAAA==")
+
     def test_a_copied_part_has_at_most_5_gib(self):
         def copy(source, key, upload, number=1, **more):
             source = {"Bucket": self.bucket, "Key": source}

@@ -109,6 +109,15 @@ class Locks(Case):
         self.call("delete_object", "a", VersionId=version, BypassGovernanceRetention=True)
         self.assertEqual(roots(self.bucket), [])
 
+    def test_governance_becomes_compliance_only_by_a_bypass(self):
+        self.put("a", ObjectLockMode="GOVERNANCE", ObjectLockRetainUntilDate=in_days(1))
+        for more in [{}, {"by": connect(new_token("--role", "write")[2]), "BypassGovernanceRetention": True}]:
+            with self.refused("AccessDenied"):
+                self.retain("COMPLIANCE", 2, **more)
+        self.assertEqual(self.call("get_object_retention", "a")["Retention"]["Mode"], "GOVERNANCE")
+        self.retain("COMPLIANCE", 2, BypassGovernanceRetention=True)
+        self.assertEqual(self.call("get_object_retention", "a")["Retention"]["Mode"], "COMPLIANCE")
+
     def test_a_hold_in_another_domain_can_be_released(self):
         tenant, key = connect(new_token("--role", "append", "--domain", self.bucket)[2]), f"{self.bucket}/a"
         self.call("create_bucket", by=tenant, **self.bucket_options)

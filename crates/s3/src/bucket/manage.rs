@@ -84,7 +84,7 @@ pub async fn list(caller: &Caller, input: ListBucketsInput) -> S3Result<ListBuck
 
 pub async fn set_versioning(caller: &Caller, input: PutBucketVersioningInput) -> S3Result<()> {
     let VersioningConfiguration { status, mfa_delete } = input.versioning_configuration;
-    if mfa_delete.is_some_and(|it| it.as_str() == MFADelete::ENABLED) {
+    if mfa_delete.is_some_and(|it| it.as_str() != MFADelete::DISABLED) {
         return Err(s3_error!(NotImplemented, "MFA delete is not supported; use Object Lock"));
     }
     let versioning = match status.as_ref().map(BucketVersioningStatus::as_str) {

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use hyper::{
     HeaderMap,
     body::{Body, Frame, Incoming, SizeHint},
@@ -52,6 +52,8 @@ struct State {
     /// The client sends nothing until the body is first asked for.
     is_held_back: bool,
     has_ended: bool,
+    /// The whole body, if the endpoint has read it and `s3s` has yet to.
+    read_ahead: Option<Bytes>,
 }
 
 impl Shared {
@@ -66,11 +68,26 @@ impl Shared {
             deadline: None,
             is_held_back,
             has_ended,
+            read_ahead: None,
         })))
     }
 
     pub fn backlog(&self) -> Backlog {
         self.0.lock().backlog.clone()
+    }
+
+    /// Reads the whole body, and keeps it for `s3s` to read again. `None` if it is longer than `most_bytes`.
+    pub async fn read_ahead(&self, most_bytes: usize) -> io::Result<Option<Bytes>> {
+        let (mut body, mut all) = (self.clone(), BytesMut::new());
+        while let Some(frame) = poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await {
+            all.extend_from_slice(&frame?.into_data().unwrap_or_default());
+            if all.len() > most_bytes {
+                return Ok(None);
+            }
+        }
+        let all = all.freeze();
+        self.0.lock().read_ahead = Some(all.clone());
+        Ok(Some(all))
     }
 
     /// Whether the connection can take another request.
@@ -103,7 +120,7 @@ impl Body for Shared {
     fn poll_frame(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         let state = &mut *self.0.lock();
         if state.has_ended {
-            return Poll::Ready(None);
+            return Poll::Ready(state.read_ahead.take().map(Frame::data).map(Ok));
         }
         state.is_held_back = false;
         let deadline = state.deadline.get_or_insert_with(|| Box::pin(sleep(BACKLOG_PATIENCE)));
@@ -120,7 +137,9 @@ impl Body for Shared {
                 return Poll::Ready(None);
             }
         };
-        let bytes = FRAME_BYTES + frame.data_ref().map_or(0, Bytes::len);
+        // `s3s` reads only the trailers within an `aws-chunked` body, and would drop a checksum in HTTP's own.
+        let data = frame.data_ref().ok_or_else(|| io::Error::other("HTTP trailers are not supported"))?;
+        let bytes = FRAME_BYTES + data.len();
         Poll::Ready(Some(match state.backlog.0.fetch_add(bytes, Relaxed) < state.most_backlog_bytes {
             true => Ok(frame),
             false => Err(io::Error::other("a chunk is longer than the body, or than the limit of 8 MiB")),
@@ -128,10 +147,12 @@ impl Body for Shared {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.0.lock().has_ended
+        let state = self.0.lock();
+        state.has_ended && state.read_ahead.is_none()
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.0.lock().body.size_hint()
+        let state = self.0.lock();
+        state.read_ahead.as_ref().map_or_else(|| state.body.size_hint(), |all| SizeHint::with_exact(all.len() as u64))
     }
 }

@@ -1,10 +1,12 @@
 //! HTTP, and all that must hold before a request is known to be anybody's.
 
+mod allowed;
 mod connections;
+mod document;
 mod incoming;
 mod screen;
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use gridvault_tls::{Acceptor, Lobby};
@@ -19,6 +21,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use s3s::{
     Body, S3Result,
     host::{S3Host, VirtualHost},
+    s3_error,
     service::S3Service,
 };
 use tokio::{
@@ -28,7 +31,12 @@ use tokio::{
 use tokio_io_timeout::TimeoutWriter;
 
 use self::connections::Connections;
-pub use self::{connections::Seat, incoming::Backlog, screen::check_signed_headers};
+pub use self::{
+    connections::Seat,
+    document::check_document,
+    incoming::{Backlog, Shared as SharedBody},
+    screen::check_head,
+};
 
 /// For a request's head to arrive, and so also how long an idle connection is kept.
 const HEAD_PATIENCE: Duration = Duration::from_secs(60);
@@ -78,11 +86,19 @@ async fn answer(
     seat: Arc<Seat>,
 ) -> Result<Response<Body>, Infallible> {
     let (mut head, body) = request.into_parts();
+    let prepared = screen::prepare(&mut head);
     let body = incoming::Shared::new(&head.headers, body);
     head.extensions.insert(seat);
     head.extensions.insert(body.backlog());
-    let response = match screen::check_supported(&head) {
-        Ok(()) => service.call(Request::from_parts(head, Body::http_body(body.clone()))).await.ok(),
+    head.extensions.insert(body.clone());
+    let response = match prepared {
+        Ok(()) => {
+            let call = service.call(Request::from_parts(head, Body::http_body(body.clone())));
+            match AssertUnwindSafe(call).catch_unwind().await {
+                Ok(response) => response.ok(),
+                Err(_) => s3_error!(InternalError, "the endpoint has a bug; see its log").to_http_response().ok(),
+            }
+        }
         Err(refusal) => refusal.to_http_response().ok(),
     };
     let mut response = response.unwrap_or_else(|| {

@@ -1,65 +1,186 @@
-//! Refuses what `s3s` would let through, but the endpoint could not honour.
+//! Checks a request's head: before `s3s` sees it, and again once `s3s` has checked its signature and named its operation.
+
+use std::collections::BTreeMap;
 
 use hyper::{
     HeaderMap, Method, Uri,
-    header::{AUTHORIZATION, CONTENT_TYPE},
+    header::{AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue},
     http::request::Parts,
 };
 use s3s::{S3Result, s3_error};
 
-/// To ignore one of these would leave a client believing something false about its data.
-const UNSUPPORTED_HEADERS: [(&str, &str); 4] = [
-    ("x-amz-server-side-encryption", "server-side encryption"),
-    ("x-amz-copy-source-server-side-encryption", "server-side encryption"),
-    ("x-amz-grant-", "access control lists"),
-    ("x-amz-write-offset-bytes", "appending"),
-];
-const PRIVATE_ACLS: [&str; 4] = ["", "private", "bucket-owner-full-control", "bucket-owner-read"];
-/// A signature of version 2 does not cover every parameter that chooses an operation.
-const OPERATIONS_OF_OLD_URLS: [&str; 5] = ["GetObject", "HeadObject", "PutObject", "DeleteObject", "UploadPart"];
+use super::allowed::{Allowed, Body, is_allowed_value, is_screened_header, lists};
 
-pub fn check_supported(head: &Parts) -> S3Result<()> {
-    let text = |name: &str| head.headers.get(name).map(|value| String::from_utf8_lossy(value.as_bytes()));
-    for name in head.headers.keys() {
-        if let Some((_, what)) = UNSUPPORTED_HEADERS.iter().find(|(start, _)| name.as_str().starts_with(start)) {
-            return Err(s3_error!(NotImplemented, "{what} is not supported"));
+pub const PAYLOAD_HASH: &str = "x-amz-content-sha256";
+pub const UNSIGNED_PAYLOAD: &str = "UNSIGNED-PAYLOAD";
+const V2_PARAMETERS: &str = "AWSAccessKeyId Expires Signature";
+const V4_PARAMETERS: &str =
+    "X-Amz-Algorithm X-Amz-Credential X-Amz-Date X-Amz-Expires X-Amz-SignedHeaders X-Amz-Signature";
+/// A signature of version 2 does not cover every parameter that chooses an operation.
+const V2_OPERATIONS: &str = "GetObject HeadObject PutObject DeleteObject UploadPart";
+/// The headers that presigners move into the query.
+const HEADERS_IN_QUERY: &str = "x-amz-* content-type content-md5";
+/// `s3s` takes an empty header for an absent one. For these, that would make the request do more than was asked.
+const NEVER_EMPTY: &str = "if-* x-amz-copy-source*";
+
+#[derive(Clone, Copy, PartialEq)]
+enum Signature {
+    V2InQuery,
+    V4InQuery,
+    InHeader,
+}
+
+struct Query {
+    parameters: BTreeMap<String, String>,
+    /// The parameters that stand for headers, with their names in lower case.
+    headers: BTreeMap<String, String>,
+}
+
+impl Query {
+    fn parse(uri: &Uri) -> S3Result<Self> {
+        let pairs: Vec<(String, String)> =
+            serde_urlencoded::from_str(uri.query().unwrap_or_default()).map_err(|_| s3_error!(InvalidURI))?;
+        let mut query = Self { parameters: BTreeMap::new(), headers: BTreeMap::new() };
+        for (name, value) in pairs {
+            let header = name.to_ascii_lowercase();
+            let earlier = match lists(HEADERS_IN_QUERY, &header) && !lists(V4_PARAMETERS, &name) {
+                true => query.headers.insert(header, value),
+                false => query.parameters.insert(name.clone(), value),
+            };
+            if earlier.is_some() {
+                return Err(s3_error!(InvalidArgument, "the parameter {name:?} is given twice"));
+            }
+        }
+        Ok(query)
+    }
+
+    /// Looks in the same order as `s3s`.
+    fn signature(&self) -> Signature {
+        if self.parameters.contains_key("Signature") {
+            Signature::V2InQuery
+        } else if self.parameters.contains_key("X-Amz-Signature") {
+            Signature::V4InQuery
+        } else {
+            Signature::InHeader
         }
     }
-    if text("x-amz-acl").is_some_and(|acl| !PRIVATE_ACLS.contains(&&*acl)) {
-        return Err(s3_error!(NotImplemented, "access control lists are not supported; use tokens"));
+}
+
+/// Refuses what `s3s` must not be given, and copies the headers in the query to where all later code looks for them.
+///
+/// The signature covers those too: version 4 signs the whole query, and version 2 signs them as headers.
+pub fn prepare(head: &mut Parts) -> S3Result<()> {
+    for (name, value) in Query::parse(&head.uri)?.headers {
+        let (Ok(header), Ok(value)) = (HeaderName::try_from(&name), HeaderValue::try_from(value.trim())) else {
+            return Err(s3_error!(InvalidArgument, "the parameter {name:?} is not a valid header"));
+        };
+        if head.headers.get_all(&header).iter().any(|sent| *sent != value) {
+            return Err(s3_error!(InvalidArgument, "{name} has one value in the query and another in a header"));
+        }
+        head.headers.try_insert(header, value).map_err(|_| s3_error!(InvalidArgument, "there are too many headers"))?;
     }
+    let text = |name: &str| head.headers.get(name).map(|value| String::from_utf8_lossy(value.as_bytes()));
     // `s3s` would gather the whole file in memory, before it has looked at the signature.
     let is_form = |kind: &str| kind.to_ascii_lowercase().contains("multipart/form-data");
     if head.method == Method::POST && text(CONTENT_TYPE.as_str()).is_some_and(|kind| is_form(&kind)) {
         return Err(s3_error!(NotImplemented, "uploads from forms are not supported; use a presigned PUT"));
     }
-    // Such a request could be replayed for ever.
-    if text(AUTHORIZATION.as_str()).is_some_and(|scheme| !scheme.starts_with("AWS4-")) {
-        return Err(s3_error!(InvalidRequest, "this way of signing is not supported; use AWS4-HMAC-SHA256"));
+    match text(AUTHORIZATION.as_str()) {
+        // Such a request could be replayed for ever.
+        Some(scheme) if !scheme.starts_with("AWS4-") => {
+            Err(s3_error!(InvalidRequest, "this way of signing is not supported; use AWS4-HMAC-SHA256"))
+        }
+        // If it is signed for STS, `s3s` would take its body before the endpoint could check that.
+        Some(_) if text(PAYLOAD_HASH).is_none() => Err(s3_error!(InvalidRequest, "{PAYLOAD_HASH} is missing")),
+        _ => Ok(()),
+    }
+}
+
+/// Holds a signed request to the allow-list, and returns the kind of body that it may have.
+pub fn check_head(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Result<Body> {
+    let query = Query::parse(uri)?;
+    check_headers_are_signed(operation, &query, headers)?;
+    let allowed =
+        Allowed::for_operation(operation).ok_or_else(|| s3_error!(NotImplemented, "{operation} is not supported"))?;
+    check_parameters(operation, &allowed, &query)?;
+    check_headers(operation, &allowed, headers)?;
+    check_framing(allowed.body, query.signature(), headers)?;
+    Ok(allowed.body)
+}
+
+/// Otherwise whoever is given a URL to upload to could add `x-amz-copy-source`, or a lock for a hundred years.
+fn check_headers_are_signed(operation: &str, query: &Query, headers: &HeaderMap) -> S3Result<()> {
+    let signed = match query.signature() {
+        Signature::V2InQuery if lists(V2_OPERATIONS, operation) => return Ok(()),
+        Signature::V2InQuery => return Err(s3_error!(InvalidRequest, "sign {operation} with AWS4-HMAC-SHA256")),
+        Signature::V4InQuery => query.parameters.get("X-Amz-SignedHeaders").map(String::as_str),
+        Signature::InHeader => {
+            let authorization = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+            authorization.and_then(|text| text.rsplit_once("SignedHeaders=")?.1.split(',').next())
+        }
+    };
+    let is_signed =
+        |name: &str| query.headers.contains_key(name) || signed.unwrap_or_default().split(';').any(|it| it == name);
+    let mut names = headers.keys().map(|name| name.as_str());
+    match names.find(|name| name.starts_with("x-amz-") && *name != PAYLOAD_HASH && !is_signed(name)) {
+        Some(name) => Err(s3_error!(AccessDenied, "the header {name} is not signed")),
+        None => Ok(()),
+    }
+}
+
+fn check_parameters(operation: &str, allowed: &Allowed, query: &Query) -> S3Result<()> {
+    let of_signature = match query.signature() {
+        Signature::V2InQuery => V2_PARAMETERS,
+        Signature::V4InQuery => V4_PARAMETERS,
+        Signature::InHeader => "",
+    };
+    for (name, value) in query.parameters.iter().filter(|(name, _)| !lists(of_signature, name)) {
+        let is_allowed = match name.as_str() {
+            // Some SDKs name the operation that they mean.
+            "x-id" => value == operation,
+            _ => allowed.has_parameter(name) && is_allowed_value(name, value),
+        };
+        if !is_allowed {
+            return Err(s3_error!(NotImplemented, "the parameter {name:?} of this request is not supported"));
+        }
     }
     Ok(())
 }
 
-/// Otherwise whoever is given a URL to upload to could add `x-amz-copy-source`, or a lock for a hundred years.
-pub fn check_signed_headers(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
-    let query: Vec<(String, String)> = serde_urlencoded::from_str(uri.query().unwrap_or_default()).unwrap_or_default();
-    let parameter = |name: &str| query.iter().find(|(given, _)| given == name).map(|(_, value)| value.as_str());
-    // In the order in which `s3s` looks for a signature.
-    let signed = if parameter("Signature").is_some() {
-        return match OPERATIONS_OF_OLD_URLS.contains(&operation) {
-            true => Ok(()),
-            false => Err(s3_error!(InvalidRequest, "sign {operation} with AWS4-HMAC-SHA256")),
-        };
-    } else if parameter("X-Amz-Signature").is_some() {
-        parameter("X-Amz-SignedHeaders")
-    } else {
-        let authorization = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-        authorization.and_then(|text| text.rsplit_once("SignedHeaders=")?.1.split(',').next())
-    };
-    let is_signed = |name: &str| signed.unwrap_or_default().split(';').any(|signed| signed == name);
-    let mut names = headers.keys().map(|name| name.as_str());
-    match names.find(|name| name.starts_with("x-amz-") && *name != "x-amz-content-sha256" && !is_signed(name)) {
-        Some(name) => Err(s3_error!(AccessDenied, "the header {name} is not signed")),
-        None => Ok(()),
+fn check_headers(operation: &str, allowed: &Allowed, headers: &HeaderMap) -> S3Result<()> {
+    for (name, value) in headers.iter().filter(|(name, _)| is_screened_header(name.as_str())) {
+        let name = name.as_str();
+        if !allowed.has_header(name) {
+            return Err(s3_error!(NotImplemented, "the header {name} is not supported in {operation}"));
+        }
+        // `s3s` leaves a value that is not UTF-8 out of the signature.
+        let value = str::from_utf8(value.as_bytes()).map_err(|_| s3_error!(InvalidArgument, "{name} is not UTF-8"))?;
+        if !is_allowed_value(name, value) {
+            return Err(s3_error!(NotImplemented, "{value:?} is not supported as {name}"));
+        }
+        if value.is_empty() && lists(NEVER_EMPTY, name) {
+            return Err(s3_error!(InvalidArgument, "{name} is empty"));
+        }
+        // Only one value would be heeded. The exception is a list, which some SDKs send as a header for each item.
+        if name != "x-amz-object-attributes" && headers.get_all(name).iter().nth(1).is_some() {
+            return Err(s3_error!(InvalidArgument, "{name} is given twice"));
+        }
     }
+    Ok(())
+}
+
+/// Refuses a body whose hash `s3s` would not verify, or whose `aws-chunked` framing it would pass on as data.
+fn check_framing(body: Body, signature: Signature, headers: &HeaderMap) -> S3Result<()> {
+    let payload = headers.get(PAYLOAD_HASH).map_or(UNSIGNED_PAYLOAD.as_bytes(), HeaderValue::as_bytes);
+    if signature == Signature::V2InQuery && payload != UNSIGNED_PAYLOAD.as_bytes() {
+        return Err(s3_error!(InvalidRequest, "sign with AWS4-HMAC-SHA256 to send {PAYLOAD_HASH}"));
+    }
+    let is_chunked = payload.starts_with(b"STREAMING-");
+    if is_chunked && body != Body::Data {
+        return Err(s3_error!(NotImplemented, "only an object's data can be sent as aws-chunked"));
+    }
+    if !is_chunked && ["x-amz-decoded-content-length", "x-amz-trailer"].iter().any(|it| headers.contains_key(*it)) {
+        return Err(s3_error!(InvalidRequest, "an aws-chunked body needs a STREAMING value in {PAYLOAD_HASH}"));
+    }
+    Ok(())
 }

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     bucket,
     caller::Caller,
-    checksum::{Algorithm, Checksum, with_checksum},
+    checksum::{Algorithm, Checksum, check_type, with_checksum},
     errors::InS3Terms,
     names::UploadName,
     object::{
@@ -68,8 +68,11 @@ async fn join(caller: &Caller, input: &CompleteMultipartUploadInput, headers: &H
     let chosen = input.multipart_upload.as_ref().and_then(|upload| upload.parts.as_deref()).unwrap_or_default();
     let etag = etag_of(chosen);
     // The upload may also have been completed from other parts than these.
-    let is_it =
-        |Object { description, .. }: &Object| description.upload.as_ref() == Some(&name.id) && description.etag == etag;
+    let is_it = |Object { description, root }: &Object| {
+        description.upload.as_ref() == Some(&name.id)
+            && description.etag == etag
+            && check_claims(input, headers, root.bytes, description.checksum.as_ref()).is_ok()
+    };
     let made = || async { Ok::<_, S3Error>(Object::look_up(caller, &name.object, None).await?.filter(is_it)) };
     let Some((upload, record)) = upload else { return made().await?.ok_or_else(|| s3_error!(NoSuchUpload)) };
     let joining = async {
@@ -78,10 +81,8 @@ async fn join(caller: &Caller, input: &CompleteMultipartUploadInput, headers: &H
         let sizes: Vec<u64> = parts.iter().map(|(_, root)| root.bytes).collect();
         let bytes = sizes.iter().try_fold(0u64, |sum, &bytes| sum.checked_add(bytes));
         let bytes = bytes.ok_or_else(|| s3_error!(EntityTooLarge))?;
-        if input.mpu_object_size.is_some_and(|said| said != length(bytes)) {
-            return Err(s3_error!(InvalidRequest, "the parts add up to {bytes} bytes"));
-        }
         let checksum = checksum(&upload, &parts, headers)?;
+        check_claims(input, headers, bytes, checksum.as_ref())?;
         let mut description = upload.description.clone();
         (description.etag, description.checksum, description.upload) = (etag, checksum, Some(name.id.clone()));
         description.set_parts(&sizes);
@@ -141,23 +142,25 @@ async fn choose(caller: &Caller, name: &UploadName, chosen: &[CompletedPart]) ->
     }
 }
 
+/// A checksum that the part was not stored with cannot be verified, so it counts as wrong.
 fn is_described(part: &Part, wanted: &CompletedPart) -> bool {
-    let agrees = |checksum: &Checksum| {
-        let said = match checksum.algorithm {
-            Algorithm::Crc32 => &wanted.checksum_crc32,
-            Algorithm::Crc32c => &wanted.checksum_crc32c,
-            Algorithm::Crc64Nvme => &wanted.checksum_crc64nvme,
-            Algorithm::Sha1 => &wanted.checksum_sha1,
-            Algorithm::Sha256 => &wanted.checksum_sha256,
-        };
-        said.as_ref().is_none_or(|said| checksum.is(said.as_bytes()))
+    let checksums = [
+        (Algorithm::Crc32, &wanted.checksum_crc32),
+        (Algorithm::Crc32c, &wanted.checksum_crc32c),
+        (Algorithm::Crc64Nvme, &wanted.checksum_crc64nvme),
+        (Algorithm::Sha1, &wanted.checksum_sha1),
+        (Algorithm::Sha256, &wanted.checksum_sha256),
+    ];
+    let agrees = |(algorithm, said): (Algorithm, &Option<String>)| match said.as_deref() {
+        None | Some("") => true,
+        Some(said) => part.checksum.as_ref().is_some_and(|it| it.algorithm == algorithm && it.is(said.as_bytes())),
     };
-    wanted.e_tag.as_ref().is_some_and(|etag| etag.weak_cmp(&part.etag())) && part.checksum.as_ref().is_none_or(agrees)
+    wanted.e_tag.as_ref().is_some_and(|etag| etag.weak_cmp(&part.etag())) && checksums.into_iter().all(agrees)
 }
 
+/// The object's checksum, by the algorithm that the upload began with or else by that of the completion's.
 fn checksum(upload: &Upload, parts: &[(Part, Root)], headers: &HeaderMap) -> S3Result<Option<Checksum>> {
-    let sent = Algorithm::sent(headers)?;
-    let Some(algorithm) = upload.algorithm.or(sent) else { return Ok(None) };
+    let Some(algorithm) = upload.algorithm.or(Algorithm::sent(headers)?) else { return Ok(None) };
     let of_part = |(part, root): &(Part, Root)| {
         Some((part.checksum.clone().filter(|checksum| checksum.algorithm == algorithm)?, root.bytes))
     };
@@ -166,11 +169,25 @@ fn checksum(upload: &Upload, parts: &[(Part, Root)], headers: &HeaderMap) -> S3R
         true => Some(Checksum::composite(algorithm, &checksums)),
         false => Checksum::combined(algorithm, &checksums),
     });
-    let Some(checksum) = checksum.filter(|_| sent.is_none_or(|sent| sent == algorithm)) else {
-        return Err(s3_error!(InvalidRequest, "the upload was not begun with that checksum algorithm"));
-    };
-    match headers.get(algorithm.header()) {
-        Some(said) if !checksum.is(said.as_bytes()) => Err(s3_error!(BadDigest, "the parts have another checksum")),
-        _ => Ok(Some(checksum)),
+    checksum.map(Some).ok_or_else(another_algorithm)
+}
+
+/// Verifies what a completion says of the whole object: its size, its checksum, and that checksum's type.
+fn check_claims(
+    input: &CompleteMultipartUploadInput,
+    headers: &HeaderMap,
+    bytes: u64,
+    checksum: Option<&Checksum>,
+) -> S3Result<()> {
+    if input.mpu_object_size.is_some_and(|said| said != length(bytes)) {
+        return Err(s3_error!(InvalidRequest, "the parts add up to {bytes} bytes"));
     }
+    if let Some(sent) = Algorithm::sent(headers)? {
+        checksum.filter(|it| it.algorithm == sent).ok_or_else(another_algorithm)?.check(headers)?;
+    }
+    check_type(headers, checksum.map(Checksum::kind))
+}
+
+fn another_algorithm() -> S3Error {
+    s3_error!(InvalidRequest, "the upload was not begun with that checksum algorithm")
 }

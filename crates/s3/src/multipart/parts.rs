@@ -17,7 +17,7 @@ use super::Upload;
 use crate::{
     body::{Body, MAX_BYTES, digests_of},
     caller::Caller,
-    checksum::{Checksum, with_checksum},
+    checksum::{Checksum, check_type, with_checksum},
     errors::InS3Terms,
     names::UploadName,
     object::{copy::source_of, description::Digest},
@@ -64,6 +64,7 @@ pub async fn upload(
     let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
     let (key, mut body) = (key_of(&name, input.part_number)?, Body::of(&request, frames, input.content_length)?);
     let (upload, _) = Upload::find(caller, &name).await?;
+    check_type(&request.headers, upload.checksum_type())?;
     body.algorithm = match (upload.algorithm, body.algorithm) {
         (Some(wanted), Some(sent)) if wanted != sent => {
             return Err(s3_error!(InvalidRequest, "the upload was begun with another checksum algorithm"));

@@ -30,9 +30,6 @@ struct Deletion {
 }
 
 pub async fn one(caller: &Caller, input: DeleteObjectInput) -> S3Result<DeleteObjectOutput> {
-    if input.if_match_size.is_some() || input.if_match_last_modified_time.is_some() {
-        return Err(s3_error!(NotImplemented, "a deletion can depend only on the ETag"));
-    }
     let settings = bucket::settings(caller, &input.bucket).await?;
     let deletion = Deletion {
         name: input.key,
@@ -49,9 +46,6 @@ pub async fn batch(caller: &Caller, input: DeleteObjectsInput) -> S3Result<Delet
     let DeleteObjectsInput { bucket, delete: Delete { objects, quiet }, bypass_governance_retention, .. } = input;
     if objects.len() > MAX_IN_A_BATCH {
         return Err(s3_error!(MalformedXML, "a batch has at most {MAX_IN_A_BATCH} objects"));
-    }
-    if objects.iter().any(|object| object.size.is_some() || object.last_modified_time.is_some()) {
-        return Err(s3_error!(NotImplemented, "a deletion can depend only on the ETag"));
     }
     let (bucket, settings) = (&bucket, &bucket::settings(caller, &bucket).await?);
     let deletions = stream::iter(objects).map(|ObjectIdentifier { key, version_id, e_tag, .. }| async move {

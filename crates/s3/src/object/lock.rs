@@ -120,6 +120,9 @@ pub async fn set_retention(caller: &Caller, input: PutObjectRetentionInput) -> S
         if holds.governed_until_ms > until_ms && !bypasses {
             return Err(s3_error!(AccessDenied, "only an administrator who bypasses governance can shorten it"));
         }
+        if mode == Mode::Compliance && holds.governed_until_ms > now_ms().max(locked_until_ms) && !bypasses {
+            return Err(s3_error!(AccessDenied, "only an administrator who bypasses governance can change its mode"));
+        }
         // The hold makes way only for a lock that lasts as long.
         let governed_until_ms = if mode == Mode::Governance { until_ms } else { 0 };
         Ok(Description { holds: Holds { governed_until_ms, ..holds }, ..object.description.clone() })

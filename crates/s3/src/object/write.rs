@@ -17,6 +17,7 @@ use crate::{
     body::Body,
     bucket::{self, Settings, Versioning},
     caller::Caller,
+    checksum::check_type,
     errors::{InS3Terms, MAX_ATTEMPTS, conflict},
     names,
     record::Record,
@@ -121,6 +122,7 @@ pub async fn put(caller: &Caller, mut request: S3Request<PutObjectInput>) -> S3R
     let input = &request.input;
     let mut draft = Draft::given(caller, &input.bucket, &input.key, &request.headers)?;
     let body = Body::of(&request, frames, input.content_length)?;
+    check_type(&request.headers, Some(ChecksumType::from_static(ChecksumType::FULL_OBJECT)))?;
     let (bytes, is_large) = (body.bytes, body.is_large());
 
     let bucket = async {
