@@ -49,7 +49,7 @@ impl dyn Host {
 }
 
 /// Carries the result of a task or a job to whoever waits for it. If the work panics, so does the waiter.
-pub(crate) fn completion<T>() -> (Completion<T>, impl Future<Output = T>) {
+pub fn completion<T>() -> (Completion<T>, impl Future<Output = T>) {
     let (sender, receiver) = oneshot::channel();
     let outcome = async {
         match receiver.await {
@@ -62,10 +62,14 @@ pub(crate) fn completion<T>() -> (Completion<T>, impl Future<Output = T>) {
     (Completion(Some(sender)), outcome)
 }
 
-/// Sends `None` if it is dropped by a panic.
-pub(crate) struct Completion<T>(Option<oneshot::Sender<Option<T>>>);
+/// The sending half of a [`completion`]. It sends `None` if a panic drops it.
+pub struct Completion<T>(Option<oneshot::Sender<Option<T>>>);
 
 impl<T> Completion<T> {
+    pub fn is_awaited(&self) -> bool {
+        self.0.as_ref().is_some_and(|sender| !sender.is_closed())
+    }
+
     pub fn send(mut self, value: T) {
         drop(self.0.take().map(|sender| sender.send(Some(value))));
     }

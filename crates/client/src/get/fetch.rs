@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use gridvault_api::{self as api, StoredBlock};
 use gridvault_block::{Address, Block, Codec, Domain};
-use tokio::sync::oneshot;
+use gridvault_platform::completion;
 
 use crate::{
     Error, Result,
@@ -37,7 +38,7 @@ pub(crate) struct Fetched {
 /// Blocks that are being unpacked and hashed.
 pub(crate) struct Checking {
     turn: Turn,
-    outcome: oneshot::Receiver<Result<Vec<Block>>>,
+    outcome: BoxFuture<'static, Result<Vec<Block>>>,
 }
 
 /// Reads and checks one block for each that is wanted.
@@ -83,9 +84,9 @@ impl Fetched {
     /// Starts to check some of the blocks, on another core.
     pub fn check(&self, session: &Session, domain: Domain, wanted: &[Wanted]) -> Checking {
         let stored: Vec<_> = wanted.iter().map(|wanted| (*wanted, self.blocks.get(&wanted.0).cloned())).collect();
-        let (done, outcome) = oneshot::channel();
-        session.client.host.compute_boxed(Box::new(move || drop(done.send(check(domain, stored)))));
-        Checking { turn: self.turn, outcome }
+        let (done, outcome) = completion();
+        session.client.host.compute_boxed(Box::new(move || done.send(check(domain, stored))));
+        Checking { turn: self.turn, outcome: Box::pin(outcome) }
     }
 }
 
@@ -94,9 +95,7 @@ impl Checking {
     pub async fn or_read_again(mut self, session: &Session, domain: Domain, wanted: &[Wanted]) -> Result<Vec<Block>> {
         let mut wrong_replies = 0;
         loop {
-            // A job is dropped only when the process is ending.
-            let Ok(outcome) = self.outcome.await else { return std::future::pending().await };
-            match outcome {
+            match self.outcome.await {
                 Err(error) if wrong_replies + 1 < MAX_WRONG_REPLIES => {
                     tracing::warn!(%error, "asking another gateway");
                     session.client.gateways.failed(self.turn);

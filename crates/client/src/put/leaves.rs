@@ -6,7 +6,6 @@
 
 use std::{
     collections::BTreeMap,
-    io,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -16,12 +15,11 @@ use std::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use gridvault_block::{Address, Domain, Subtree};
-use gridvault_platform::Host;
+use gridvault_platform::{Completion, Host, completion};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 
 use super::source::{Fetch, Piece, Portion, Source};
-use crate::{Client, Error, Options, Result, chunking::Cutter, tree::Child};
+use crate::{Client, Options, Result, chunking::Cutter, tree::Child};
 
 /// Enough cores to hash as fast as one can read.
 const MAX_JOBS: usize = 3;
@@ -54,13 +52,12 @@ pub(super) fn leaves<'a>(
             Some(first) => Box::new(|| Ok(first)),
             None => source.next().await?,
         };
-        let (finish, finished) = oneshot::channel();
+        let (finish, finished) = completion();
         match reads_ahead {
             true => line.read_and_join(number, Turn { fetch, finish }),
             false => line.join(number, Turn { fetch, finish }),
         }
-        let abandoned = |_| Err(Error::Input(io::Error::other("the process is ending")));
-        Some((async move { finished.await.unwrap_or_else(abandoned) }, (line, number + 1, None, source)))
+        Some((finished, (line, number + 1, None, source)))
     });
     jobs.buffered((client.options.window_bytes / 3 / client.options.job_bytes()).clamp(1, MAX_JOBS))
 }
@@ -105,7 +102,7 @@ impl Turns {
 
 struct Turn {
     fetch: Fetch,
-    finish: oneshot::Sender<Result<Vec<Leaf>>>,
+    finish: Completion<Result<Vec<Leaf>>>,
 }
 
 impl Line {
@@ -140,7 +137,7 @@ impl Line {
     }
 
     fn take(self: &Arc<Self>, Turn { fetch, finish }: Turn, mut cutter: Cutter) {
-        if finish.is_closed() {
+        if !finish.is_awaited() {
             return;
         }
         let cut = fetch().map(|portion| match self.has_ended.fetch_or(portion.is_last, Relaxed) {
@@ -148,7 +145,7 @@ impl Line {
             false => cut(&mut cutter, portion),
         });
         self.start(self.change(|turns| turns.idle = Some(cutter)));
-        drop(finish.send(cut.map(|cut| hash(self.domain, cut))));
+        finish.send(cut.map(|cut| hash(self.domain, cut)));
     }
 }
 

@@ -15,7 +15,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use gridvault_api::{Role, Token};
+use gridvault_api::{Amendment, BlockApi, Key, RequestId, Role, RootRequest, Token};
 use gridvault_client::{Client, Options};
 use gridvault_grpc::{ClientConfig, Remote};
 use gridvault_os::OsHost;
@@ -291,6 +291,28 @@ fn tags_and_holds_leave_a_locked_version_restorable_and_are_logged() {
         "#,
     );
     assert!(log.contains("changed the annotation of web/object") && log.contains("held web/object"), "{log}");
+}
+
+#[test]
+fn what_another_program_said_of_a_backup_is_never_replaced_or_lost() {
+    let (grid, runtime) = (Grid::up(""), Runtime::new().unwrap());
+    let shell = Shell::new(&grid);
+    shell.run("mkdir home; echo precious >home/file; gridvault backup web/home home");
+    shell.run("aws s3api put-object-tagging --bucket web --key home --tagging 'TagSet=[{Key=a,Value=b}]'");
+    runtime.block_on(async {
+        let (gateway, key) = (grid.gateway(), "web/home".parse::<Key>().unwrap());
+        let root = gateway.look_up(key.clone(), None).await.unwrap();
+        let amend = Some(Amendment { annotation: "another's".into(), ..Amendment::hold(&root, 0) });
+        let blank = RootRequest::blank(RequestId([1; 16]), gateway.hello().await.unwrap().epoch, key);
+        gateway.write_root(RootRequest { amend, ..blank }).await.unwrap();
+    });
+    shell.run(
+        r#"refused() { grep InvalidObjectState <(aws "$@" 2>&1); }
+           refused s3api copy-object --bucket web --key home --copy-source web/home --metadata-directive REPLACE
+           refused s3 mv s3://web/home s3://web/moved
+           refused s3api put-object-tagging --bucket web --key home --tagging 'TagSet=[{Key=c,Value=d}]'
+           gridvault restore web/home restored; cmp home/file restored/file"#,
+    );
 }
 
 /// A real host, on which every job panics while `is_broken` is set.

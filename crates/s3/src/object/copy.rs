@@ -2,14 +2,19 @@
 
 use s3s::{S3ErrorCode, S3Request, S3Result, dto::*, s3_error};
 
-use super::{Object, description::Digest, read::Preconditions, write::Draft};
+use super::{
+    Object,
+    description::{Description, Digest},
+    read::Preconditions,
+    write::Draft,
+};
 use crate::{
     body::digests_of,
     bucket,
     caller::Caller,
     checksum::{Algorithm, with_checksum},
     errors::InS3Terms,
-    record::modified,
+    record::{Record, modified},
 };
 
 /// `CopyObject` and `UploadPartCopy` name their source by the same fields, in types of their own.
@@ -35,6 +40,13 @@ pub async fn source(caller: &Caller, source: &CopySource, preconditions: Precond
             S3ErrorCode::MethodNotAllowed => s3_error!(InvalidRequest, "a delete marker cannot be copied"),
             _ => error,
         })?;
+    // Such as a directory backup, which cannot be restored without its metadata. A move would then delete the original.
+    if !object.root.metadata.is_empty() && Description::of(&object.root).is_none() {
+        return Err(s3_error!(
+            InvalidObjectState,
+            "a copy would lose the metadata that another program gave the source"
+        ));
+    }
     preconditions.check(&object).map_err(|_| s3_error!(PreconditionFailed))?;
     Ok(object)
 }

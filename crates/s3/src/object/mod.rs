@@ -117,6 +117,12 @@ impl Object {
             if description == self.description {
                 return Ok(self);
             }
+            if !annotation.is_empty() && Annotation::of(&self.root).is_none() {
+                return Err(s3_error!(
+                    InvalidObjectState,
+                    "this would replace an annotation that another program made"
+                ));
+            }
             // A hold that was set through the block API is not S3's to lift.
             let foreign = Some(self.root.held_until_ms).filter(|&until| until > self.description.holds.until_ms());
             let amendment = Amendment {
