@@ -36,9 +36,12 @@ pub enum Order {
     Drain {
         node: String,
     },
-    /// Give up a dead node, or the missing disks of a live one.
+    /// Give up a dead node, or the missing disks of a live one. Nothing is deleted, and the disks may still come back.
     Forget {
         node: String,
+        /// Without this, the order is refused if the nodes that are up have under 9 fragments of some block.
+        #[serde(default)]
+        accept_data_loss: bool,
     },
     /// How fast each node may do background work.
     SetBudget {
@@ -72,6 +75,7 @@ pub enum Ticket {
     Collected { epoch: Epoch },
     Scrubbed { pass: u64 },
     Drained { node: String },
+    Forgotten(ForgetCost),
     Previewed(Preview),
     Token(Token),
     Tokens(Vec<Issued>),
@@ -88,10 +92,26 @@ pub struct Preview {
     pub stranded_slots: u32,
 }
 
+/// What it costs to give some disks up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForgetCost {
+    /// The supernodes that still count on those disks.
+    pub supernodes: u32,
+    /// Those of them that have blocks with under 9 fragments on the disks that are up.
+    pub unreadable_supernodes: u32,
+    /// The fewest fragments that any of their blocks has on the disks that are up.
+    pub fewest_fragments: u32,
+}
+
 impl Ticket {
     pub fn is_done(&self, status: &Status) -> bool {
         match self {
-            Self::Done | Self::Previewed(_) | Self::Token(_) | Self::Tokens(_) | Self::Deeds(_) => true,
+            Self::Done
+            | Self::Forgotten(_)
+            | Self::Previewed(_)
+            | Self::Token(_)
+            | Self::Tokens(_)
+            | Self::Deeds(_) => true,
             Self::Domains(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,

@@ -13,7 +13,7 @@ mod status;
 mod token;
 
 pub use access::{DEFAULT_DOMAIN, Gate, Grant, OpenGate, Role, Serial};
-pub use admin::{AdminApi, Order, Preview, Ticket};
+pub use admin::{AdminApi, ForgetCost, Order, Preview, Ticket};
 pub use blocks::{
     Answer, BlockApi, MAX_ADDRESSES, MAX_READ_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, StoredBlock, TRANSFER_PATIENCE,
     Welcome,

@@ -18,6 +18,9 @@ pub struct Status {
     /// Blocks that cannot be checked or repaired, because nodes that are up do not reach each other. They are not lost,
     /// as far as anybody knows.
     pub doubtful_blocks: u64,
+    /// Blocks whose write a failure interrupted, and that cannot be read. Unless more than three of their holders have
+    /// failed, they were never acknowledged. Their fragments are kept until they are sent again or collected.
+    pub unconfirmed_blocks: u64,
     /// The size of all live backups, as their owners see them.
     pub logical_bytes: u64,
     /// The size of all blocks after deduplication and compression, before coding.

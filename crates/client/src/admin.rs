@@ -75,7 +75,12 @@ impl Client {
 fn marks(ticket: &Ticket, status: &Status) -> Vec<u64> {
     let collection = &status.collection;
     match ticket {
-        Ticket::Done | Ticket::Previewed(_) | Ticket::Token(_) | Ticket::Tokens(_) | Ticket::Deeds(_) => Vec::new(),
+        Ticket::Done
+        | Ticket::Forgotten(_)
+        | Ticket::Previewed(_)
+        | Ticket::Token(_)
+        | Ticket::Tokens(_)
+        | Ticket::Deeds(_) => Vec::new(),
         Ticket::Domains(_) => Vec::new(),
         Ticket::Collected { epoch } if status.epoch <= *epoch => {
             vec![status.epoch.0, collection.verdicts.into(), collection.garbage_bytes, status.pending_bytes]

@@ -229,7 +229,9 @@ impl Active {
         let budget_bytes_per_second = map.settings.budget_bytes_per_second;
         map.settings = Settings { budget_bytes_per_second, ..coordinator.config.settings.clone() };
 
-        steering::refresh(&mut map, &watch.reports);
+        for refusal in steering::refresh(&mut map, &watch.reports) {
+            coordinator.warn(refusal.to_string());
+        }
         for report in coordinator.registrations.take() {
             if let Err(refusal) = steering::admit(&mut map, &report, |node| !watch.is_down(node)) {
                 coordinator.warn(refusal.to_string());

@@ -24,7 +24,8 @@ use crate::{
 const MAX_WAITING: usize = 1024;
 /// Time for some heartbeats, and well within what a gateway waits.
 const SPREAD_PATIENCE: Duration = Duration::from_secs(2);
-/// Longer than it takes to find a node down, since the order may come right after it was stopped.
+/// An order to forget a node may come right after it was stopped, or others were started. It is tried for this long,
+/// which is longer than it takes to notice that.
 const FORGET_WAITS: Duration = Duration::from_millis(1500);
 
 pub type Answer = Result<Ticket, Error>;
@@ -57,7 +58,9 @@ impl Orders {
                     }
                     answers.push((reply, Ok(ticket)));
                 }
-                Err(Refusal::StillUp(_)) if at.elapsed() < FORGET_WAITS => self.0.push((at, submitted, reply)),
+                Err(Refusal::StillUp(_) | Refusal::WouldLoseData { .. }) if at.elapsed() < FORGET_WAITS => {
+                    self.0.push((at, submitted, reply))
+                }
                 Err(refusal) => answers.push((reply, Err(invalid(refusal)))),
             }
         }
@@ -99,9 +102,8 @@ fn obey(map: &mut Map, watch: &Watch, now_ms: u64, order: &Order) -> Result<Tick
             steering::drain(map, node)?;
             Ticket::Drained { node: node.clone() }
         }
-        Order::Forget { node } => {
-            steering::forget(map, &watch.outlook(map), node)?;
-            Ticket::Done
+        Order::Forget { node, accept_data_loss } => {
+            Ticket::Forgotten(steering::forget(map, &watch.outlook(map), node, *accept_data_loss)?)
         }
         Order::RevokeToken { serial, .. } => {
             Arc::make_mut(&mut map.access).revoked.extend(*serial);

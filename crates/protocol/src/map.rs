@@ -164,6 +164,11 @@ impl Map {
         self.nodes.get(&node).map(|member| member.card.peer_endpoint.as_str())
     }
 
+    /// The disk with the member that has it, unless it has been given up.
+    pub fn holder_of(&self, disk: DiskId) -> Option<Holder> {
+        self.nodes.iter().find(|(_, member)| member.disks.contains_key(&disk)).map(|(&node, _)| Holder { node, disk })
+    }
+
     /// Whether an operator has given this disk up.
     pub fn is_forgotten(&self, holder: Holder) -> bool {
         self.nodes.get(&holder.node).is_none_or(|member| !member.disks.contains_key(&holder.disk))
@@ -265,6 +270,11 @@ impl Slot {
     /// The owner, then the formers from the newest back.
     pub fn holders(&self) -> impl Iterator<Item = Holder> {
         std::iter::once(self.owner).chain(self.formers.iter().rev().copied())
+    }
+
+    /// Whether `disk` is the owner or a former, under whichever node: a disk may have moved since a map was made.
+    pub fn names(&self, disk: DiskId) -> bool {
+        self.holders().any(|holder| holder.disk == disk)
     }
 }
 

@@ -1,6 +1,6 @@
-//! R11: whether a holder may delete one of its files, as far as one supernode is concerned.
+//! R11 and R19: whether a holder may delete one of its files, as far as one supernode is concerned.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     SLOTS,
@@ -15,6 +15,8 @@ pub enum Ruling {
     Delete,
     /// Keep it until the slot's owner has caught up.
     AskAgain,
+    /// Keep it, and make the disk a former again: it may have the last copy of a fragment of a damaged block.
+    LastCopy,
 }
 
 /// What a leader goes by.
@@ -26,6 +28,11 @@ pub struct Releaser<'a> {
     pub state: &'a State,
     /// The slots whose owners this leader has seen with verified copies of all that they should have.
     pub caught_up: [bool; SLOTS],
+    /// The containers that have damaged blocks. With each are the disks, and their slots, from which the slot's owner
+    /// has copied all that it lacked. `caught_up` says nothing of damaged blocks.
+    pub damaged: &'a BTreeMap<ContainerId, BTreeSet<(u8, Holder)>>,
+    /// Some block has under 9 fragments in the leader's reach.
+    pub has_lost_blocks: bool,
 }
 
 impl Releaser<'_> {
@@ -37,8 +44,12 @@ impl Releaser<'_> {
         if !self.state.index.containers().contains_key(&container) {
             return Ruling::Delete;
         }
-        if holders.holders().any(|counted_on| counted_on == holder) {
+        if holders.names(holder.disk) {
             return Ruling::Keep;
+        }
+        if self.has_lost_blocks || self.damaged.get(&container).is_some_and(|copied| !copied.contains(&(slot, holder)))
+        {
+            return Ruling::LastCopy;
         }
         // That the map has dropped this holder is not enough: this leader must have seen the owner's copy.
         if self.caught_up[usize::from(slot)] { Ruling::Delete } else { Ruling::AskAgain }
@@ -55,18 +66,25 @@ mod tests {
 
     #[test]
     fn r11_a_file_goes_only_if_the_state_has_done_with_it_or_the_owner_was_seen_to_have_it() {
-        let [owner, former, dropped] = [0, 1, 2].map(|node| Holder { node: NodeId(node), disk: DiskId(0) });
+        let [owner, former, dropped] = [0, 1, 2].map(|node| Holder { node: NodeId(node), disk: DiskId(node.into()) });
         let [live, emptied, pinned, later] = [container(1, 0), container(1, 1), container(2, 0), container(3, 0)];
         let mut chain = Chain::new();
         chain.append([leaf(0, at(live, 0))]);
         let (state, prefix, start) = (&chain.state, chain.state.prefix, chain.state.position);
         let slots = std::array::from_fn(|_| Slot { owner, mount: None, formers: vec![former], home: None });
         let supernode = &Supernode { predecessor: None, prefix, term: Term(2), start, leader: 0, slots };
+        let (caught_up, damaged) = (std::array::from_fn(|slot| slot == 1), &BTreeMap::new());
         let releaser =
-            Releaser { supernode, pinned: &[pinned].into(), state, caught_up: std::array::from_fn(|slot| slot == 1) };
+            Releaser { supernode, pinned: &[pinned].into(), state, caught_up, damaged, has_lost_blocks: false };
 
         assert_eq!([live, emptied, pinned, later].map(|id| releaser.rule(owner, id, 1)), [Keep, Delete, Keep, Keep]);
         assert_eq!([owner, former, dropped].map(|holder| releaser.rule(holder, live, 1)), [Keep, Keep, Delete]);
         assert_eq!([0, 12].map(|slot| releaser.rule(dropped, live, slot)), [AskAgain, Keep]);
+        assert_eq!(releaser.rule(Holder { node: NodeId(9), ..owner }, live, 1), Keep, "the owner's disk has moved");
+
+        let [uncopied, copied] = [[].into(), [(1, dropped)].into()].map(|copied| BTreeMap::from([(live, copied)]));
+        assert_eq!(Releaser { damaged: &uncopied, ..releaser }.rule(dropped, live, 1), LastCopy);
+        assert_eq!(Releaser { damaged: &copied, ..releaser }.rule(dropped, live, 1), Delete);
+        assert_eq!(Releaser { damaged: &copied, has_lost_blocks: true, ..releaser }.rule(dropped, live, 1), LastCopy);
     }
 }

@@ -142,6 +142,10 @@ pub struct Survey {
     pub lost_blocks: u64,
     /// Those of them that may only be cut off from it. Nothing but a status goes by this.
     pub doubts: Vec<Doubt>,
+    /// Blocks of a term's last batch that have been looked at, and cannot be read. R10 goes by this too.
+    pub unconfirmed_blocks: u64,
+    /// Disks that the map does not name, and that have fragments of damaged blocks, each with their slot (R19).
+    pub strays: Vec<(u8, Holder)>,
     /// Holders that have not told the leader what they have, each with its slot.
     pub unheard: Vec<(u8, Holder)>,
     /// Blocks adopted at the end of a term, or fragments that a reader found bad, are still to be looked at.
@@ -154,6 +158,13 @@ pub struct Survey {
     pub compacted: Epoch,
     /// The last scrub pass that is complete.
     pub scrubbed: u64,
+}
+
+impl Survey {
+    /// R10: whether some block cannot be read that a client may have been told is stored.
+    pub fn suspects_a_loss(&self) -> bool {
+        self.lost_blocks > 0 || self.unconfirmed_blocks > 0
+    }
 }
 
 /// Blocks that count as lost, and that may not be if the holders of enough of these slots are alive.

@@ -200,6 +200,14 @@ impl Grid {
         self.install(into, [self.disks(into), self.disks(from)].concat());
     }
 
+    /// Two nodes restart, each with the other's disks.
+    pub fn swap_disks(self: &Arc<Self>, one: &str, other: &str) {
+        let (ones, others) = (self.disks(one), self.disks(other));
+        [one, other].iter().for_each(|node| self.strike(node, Blow::PowerOff));
+        self.install(one, others);
+        self.install(other, ones);
+    }
+
     /// Resumes or restarts a machine's process, if it needs that.
     pub fn revive(self: &Arc<Self>, name: &str) {
         let process = self.process(name);

@@ -12,6 +12,7 @@ mod large;
 mod link;
 mod nemesis;
 mod oracle;
+mod outage;
 mod plan;
 mod rig;
 mod rights;

@@ -32,6 +32,8 @@ pub enum Theme {
     Tenants,
     /// More users, who attack the grid through the raw API.
     Hostile,
+    /// After the storm, more than three peers fail at once, and then come back.
+    Outage,
 }
 
 impl Theme {
@@ -42,6 +44,7 @@ impl Theme {
         (Self::SmallLimits, 0.2),
         (Self::Tenants, 0.3),
         (Self::Hostile, 0.2),
+        (Self::Outage, 0.12),
     ];
 }
 
@@ -83,6 +86,7 @@ impl Plan {
                 Theme::SmallLimits => plan.add_small_limits(&dice),
                 Theme::Tenants => plan.add_tenants(&dice),
                 Theme::Hostile => plan.add_attackers(&dice),
+                Theme::Outage => {}
             }
         }
         plan

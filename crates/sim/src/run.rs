@@ -24,6 +24,7 @@ use crate::{
     grid::{Grid, within},
     inspector,
     nemesis::{Fault, Nemesis},
+    outage::outage,
     plan::{Plan, Theme},
     rig::Rig,
     user::{HEALING_TIME, User, key},
@@ -74,6 +75,9 @@ async fn weather(grid: &Arc<Grid>, plan: &Plan) -> Check {
     storm(grid, plan).await?;
     if plan.has(Theme::Tenants) {
         access::check_revocation(&User::new(grid, "checker", PATIENCE)).await?;
+    }
+    if plan.has(Theme::Outage) {
+        outage(grid, &User::new(grid, "checker", PATIENCE)).await?;
     }
     if plan.disaster {
         disaster(grid).await?;
@@ -189,7 +193,7 @@ async fn disaster(grid: &Arc<Grid>) -> Check {
     join_all(roots.iter().map(|root| hasty.restore(root))).await;
     for node in lost {
         // A node that is up, and whose old disks the grid has done with, has nothing to forget.
-        match user.client.order(Order::Forget { node }).await {
+        match user.client.order(Order::Forget { node, accept_data_loss: true }).await {
             Ok(_) | Err(gridvault_client::Error::Refused(_)) => {}
             Err(error) => return Err(format!("a node could not be forgotten: {error}")),
         }

@@ -254,7 +254,7 @@ fn knows_of(map: &Map, ticket: &Ticket) -> bool {
             map.nodes.values().any(|member| member.card.name == *node && member.standing != Standing::Active)
         }
         Ticket::Done | Ticket::Previewed(_) | Ticket::Token(_) | Ticket::Tokens(_) | Ticket::Deeds(_) => false,
-        Ticket::Domains(_) => false,
+        Ticket::Domains(_) | Ticket::Forgotten(_) => false,
     }
 }
 

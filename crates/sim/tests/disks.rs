@@ -19,7 +19,7 @@ fn a_disk_that_is_moved_to_another_node_deletes_nothing_that_is_counted_on() {
     grid.wait(A_WHILE);
     grid.watch_fragments(A_WHILE / 3);
 
-    grid.order(Order::Forget { node: nodes[0].clone() });
+    grid.forget(&nodes[..1]);
     grid.wait_for_map(|map| map.nodes.values().any(|member| member.disks.len() == 2));
     grid.settle();
     grid.watch_fragments(A_WHILE / 10);
@@ -65,4 +65,36 @@ fn reads_that_fail_on_every_disk_leave_enough_checkpoints_for_three_more_failure
 
 fn has_blocks(state: State) -> bool {
     !state.index.is_empty()
+}
+
+#[test]
+fn disks_that_change_places_in_a_grid_of_twelve_keep_their_slots() {
+    for swaps in [1, 6] {
+        let mut shape = Shape { nodes: 12, ..Shape::default() };
+        shape.settings.slots_per_node = 4;
+        let grid = SimGrid::new(7, shape);
+        let (nodes, ledger) = (grid.nodes(), grid.data(40_000));
+        grid.back_up("monday", &ledger);
+        nodes.chunks(2).take(swaps).for_each(|pair| grid.swap_disks(&pair[0], &pair[1]));
+        grid.back_up("tuesday", &grid.data(4_000));
+        grid.settle();
+        grid.watch_fragments(A_WHILE / 10);
+        assert_eq!(grid.restore("monday"), Ok(ledger));
+    }
+}
+
+#[test]
+fn r12_a_node_that_gets_the_disk_of_another_peer_does_not_serve_two_slots() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let (nodes, ledger) = (grid.nodes(), grid.data(40_000));
+    grid.back_up("monday", &ledger);
+    grid.salvage(&nodes[0], &nodes[1]);
+    grid.wait(A_WHILE);
+    assert!(grid.try_back_up("tuesday", &grid.data(4_000)).is_err(), "R4: there are only 11 nodes");
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+
+    grid.add_node();
+    grid.back_up("wednesday", &grid.data(4_000));
+    grid.settle();
+    grid.watch_fragments(A_WHILE / 10);
 }

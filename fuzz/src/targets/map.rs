@@ -71,8 +71,8 @@ pub fn coordinate(map: Option<&[u8]>, reports: Vec<NodeReport>, settings: Settin
         }
         sleep(Duration::from_millis(500)).await;
         let (preview, drain) = (Order::Preview { add: 1, drain: Vec::new() }, Order::Drain { node: "n2".into() });
-        for order in [preview, Order::Collect { audit: true }, Order::Scrub, drain, Order::Forget { node: "n1".into() }]
-        {
+        let forget = Order::Forget { node: "n1".into(), accept_data_loss: true };
+        for order in [preview, Order::Collect { audit: true }, Order::Scrub, drain, forget] {
             _ = ask(&*network, COORDINATOR, &Submit { order, deed: None }, patience).await;
         }
         sleep(Duration::from_millis(500)).await;

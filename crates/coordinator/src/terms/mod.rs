@@ -38,6 +38,7 @@ impl Terms {
         steering::finish_handovers(map, outlook);
         let mut layout = Layout::new(map, outlook);
         self.drop_formers(map, outlook, &layout, watch);
+        steering::reinstate_formers(map, outlook);
         if self.cases.values().any(|case| matches!(case.stage, Stage::Ended(_) | Stage::HandOver)) {
             layout = Layout::new(map, outlook);
         }

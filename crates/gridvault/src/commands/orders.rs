@@ -1,7 +1,7 @@
 //! Commands that give the grid an order. It is carried out even if the command is interrupted.
 
 use anyhow::{Context, ensure};
-use gridvault_api::{Order, Planned, Status, Ticket};
+use gridvault_api::{ForgetCost, Order, Planned, Status, Ticket};
 use gridvault_client::Client;
 
 use super::console::{self, count, note, print, size};
@@ -72,7 +72,14 @@ pub enum NodeOrder {
         no_wait: bool,
     },
     /// Give up a dead node, or the failed disks of a live one, and rebuild what they held elsewhere
-    Forget { name: String },
+    ///
+    /// Nothing on those disks is deleted. If they come back, in any node, the grid uses what they hold.
+    Forget {
+        name: String,
+        /// Go ahead even if the nodes that are up have too few fragments of some blocks to rebuild them
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
     /// Restart nodes one at a time, each only once the grid is whole again
     Roll(super::roll::Args),
     /// Show what adding or draining nodes would move, and change nothing
@@ -116,15 +123,34 @@ impl NodeOrder {
                     count(preview.stranded_slots as usize, "slot")
                 );
             }
-            Self::Forget { name } => {
-                order_by_name(client, Order::Forget { node: name.clone() }).await?;
-                let is_up = client.status().await.is_ok_and(|now| now.nodes.iter().any(|it| it.name == name && it.up));
-                let what = if is_up { format!("the failed disks of {name}") } else { name };
-                note(format_args!("Gave up {what}. `gridvault status --wait 1h` returns once the data is rebuilt."));
-            }
+            Self::Forget { name, accept_data_loss } => forget(client, name, accept_data_loss).await?,
         }
         Ok(())
     }
+}
+
+async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow::Result<()> {
+    let Ticket::Forgotten(cost) = order_by_name(client, Order::Forget { node: name.clone(), accept_data_loss }).await?
+    else {
+        anyhow::bail!("the grid did not say what it gave up");
+    };
+    let is_up = client.status().await.is_ok_and(|now| now.nodes.iter().any(|it| it.name == name && it.up));
+    let what = if is_up { format!("the failed disks of {name}") } else { name };
+    let supernodes = |number: u32| count(number as usize, "supernode");
+    match cost {
+        ForgetCost { supernodes: 0, .. } => note(format_args!("Gave up {what}. There is nothing to rebuild.")),
+        ForgetCost { unreadable_supernodes: 0, fewest_fragments, .. } => note(format_args!(
+            "Gave up {what}. Every block still has {fewest_fragments} or more of its 12 fragments, and needs 9. \
+             `gridvault status --wait 1h` returns once the rest are rebuilt, in {}.",
+            supernodes(cost.supernodes)
+        )),
+        ForgetCost { unreadable_supernodes, .. } => note(format_args!(
+            "Gave up {what}. Some blocks of {} cannot be read; `gridvault verify` names the backups affected. \
+             Keep the disks: if they ever work again, in any node, the grid mends those blocks from them.",
+            supernodes(unreadable_supernodes)
+        )),
+    }
+    Ok(())
 }
 
 /// Exit code 3 is for keys and versions, not for the names of nodes or tokens.

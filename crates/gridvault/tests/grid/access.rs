@@ -126,7 +126,7 @@ async fn try_everything(gateway: &Remote, leaf: Receipt, name: &str) -> Vec<(&'s
     for order in [
         Order::Scrub,
         Order::Drain { node: node() },
-        Order::Forget { node: node() },
+        Order::Forget { node: node(), accept_data_loss: true },
         Order::SetBudget { bytes_per_second: 100 << 20 },
         Order::Preview { add: 1, drain: Vec::new() },
         Order::CreateToken(token),

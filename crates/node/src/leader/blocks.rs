@@ -28,7 +28,7 @@ const DISK_PATIENCE: Duration = Duration::from_millis(700);
 impl Leader {
     pub async fn query(self: Arc<Self>, Query { domain, addresses, .. }: Query) -> Result<Vec<Option<Receipt>>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
-        let loss_suspected = map.loss_suspected || self.reconciler.has_lost_blocks();
+        let loss_suspected = map.loss_suspected || self.reconciler.suspects_a_loss();
         let mut receipts = vec![None; addresses.len()];
         let mut condemned = Vec::new();
         for (index, address) in addresses.iter().enumerate() {

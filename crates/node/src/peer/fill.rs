@@ -158,9 +158,10 @@ impl Peer {
         let mut unreadable = Vec::new();
         let mut formers: Vec<_> =
             Seat::all_of(&supernode).filter(|other| other.slot == seat.slot && *other != seat).collect();
+        let mut exhausted = formers.iter().map(|former| former.holder).collect();
         while !image.missing.is_empty() {
             let step = image.step();
-            let step = self.copy_from_formers(&mut image, step, &mut formers, urgency).await;
+            let step = self.copy_from_formers(&mut image, step, &mut formers, &mut exhausted, urgency).await;
             unreadable.extend(self.decode(&mut image, &step, &seat, urgency).await?);
         }
 
@@ -182,25 +183,35 @@ impl Peer {
             was_rotten,
             in_doubt: image.in_doubt,
             silent: image.silent,
+            exhausted,
         })
     }
 
-    /// Returns what is still missing. A former that fails to answer is not asked again.
+    /// Returns what is still missing. A former that fails to answer is not asked again, and one that is passed over
+    /// is taken out of `exhausted`.
     async fn copy_from_formers(
         &self,
         image: &mut Image,
         mut missing: Vec<usize>,
         formers: &mut Vec<Seat>,
+        exhausted: &mut BTreeSet<Holder>,
         urgency: Urgency,
     ) -> Vec<usize> {
         for former in formers.clone() {
-            if missing.is_empty() || self.context.shunned.contains(former.holder.node) {
+            if missing.is_empty() {
+                break;
+            }
+            if self.context.shunned.contains(former.holder.node) {
+                exhausted.remove(&former.holder);
                 continue;
             }
             let locations = missing.iter().map(|&index| image.wanted[index].from).collect();
             match gather::copy_or_shun(&self.context, former, locations, urgency).await {
                 Some(fragments) => missing = image.take(&missing, fragments),
-                None => formers.retain(|other| *other != former),
+                None => {
+                    formers.retain(|other| *other != former);
+                    exhausted.remove(&former.holder);
+                }
             }
         }
         missing

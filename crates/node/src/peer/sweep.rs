@@ -73,8 +73,7 @@ impl Peer {
                 map.heirs(*chain).eq(heirs.iter()) && !nudges.iter().any(|nudge| nudge.overlaps(*chain))
             });
             // A disk that has been forgotten keeps all that it has, until it is let in again.
-            let node = map.nodes.iter().find(|(_, member)| member.disks.contains_key(&self.store.id));
-            let holder = node.map(|(&node, _)| Holder { node, disk: self.store.id });
+            let holder = map.holder_of(self.store.id);
             let due: Vec<_> =
                 self.store.volume.chains().into_iter().filter(|chain| !swept.contains_key(chain)).collect();
             let outcomes = join_all(due.iter().filter_map(|chain| Some(self.sweep(&map, holder?, *chain)))).await;

@@ -34,8 +34,9 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
     let nodes = node_statuses(map, &outlook, &reports);
     let health = supernodes.iter().map(|supernode| supernode.health).min().unwrap_or_default();
     let plan = plan(map, &outlook);
+    let unconfirmed_blocks = total(surveys().flatten().map(|survey| survey.unconfirmed_blocks));
     let settled = health == Health::Healthy
-        && !map.loss_suspected
+        && map.loss_suspected == (unconfirmed_blocks > 0)
         && supernodes.iter().all(|supernode| supernode.moving_slots == 0 && !supernode.splitting)
         && surveys().flatten().all(|survey| !survey.rewriting)
         && nodes.iter().all(|node| node.drained || !node.draining)
@@ -52,6 +53,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
         blocks: sum(|contents| contents.blocks),
         lost_blocks: total(surveys().flatten().map(|survey| lost_blocks(survey, &outlook))),
         doubtful_blocks: total(surveys().flatten().map(|it| doubtful_blocks(it, &outlook))),
+        unconfirmed_blocks,
         logical_bytes: sum(|contents| contents.logical_bytes),
         packed_bytes: sum(|contents| contents.packed_bytes),
         stored_bytes: total(nodes.iter().map(|node| node.used_bytes)),

@@ -22,10 +22,12 @@ impl Losses {
     pub fn review(&mut self, map: &Map, outlook: &Outlook) -> bool {
         let suspected = map.supernodes.values().filter(|supernode| {
             let exposed = supernode.slots.iter().filter(|slot| outlook.is_behind(slot)).count() > SLOTS - QUORUM;
+            let was_suspected = || supernode.prefix.lineage().any(|prefix| self.suspected.contains(&prefix));
             match outlook.survey(supernode) {
+                Some(survey) if survey.suspects_a_loss() || (survey.undecided && was_suspected()) => true,
                 // A survey may be older than the latest failure, but it says who holds what.
-                Some(survey) => survey.lost_blocks > 0 || (exposed && outlook.fragments(survey) < QUORUM),
-                None => exposed || supernode.prefix.lineage().any(|prefix| self.suspected.contains(&prefix)),
+                Some(survey) => exposed && outlook.fragments(survey) < QUORUM,
+                None => exposed || was_suspected(),
             }
         });
         self.suspected = suspected.map(|supernode| supernode.prefix).collect();

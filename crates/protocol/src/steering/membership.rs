@@ -1,26 +1,31 @@
-//! How nodes and disks join and leave a grid. A node is known by its name.
+//! How nodes and disks join and leave a grid. A node is known by its name, and a disk by its id, whichever node has it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use gridvault_api::ForgetCost;
+
 use super::Outlook;
 use crate::{
-    SLOTS,
-    map::{DiskId, Holder, Map, Member, NodeId, Slot, Standing},
+    QUORUM, SLOTS,
+    map::{Holder, Map, Member, NodeId, Slot, Standing, Supernode},
     report::NodeReport,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    #[error("{0} belongs to another grid; empty its disks if it is to join this one")]
+    #[error("{0} has the disks of another grid; check which coordinators it is given, and which registry they use")]
     OtherGrid(String),
     #[error("a node named {0} is already running; give the second one another name")]
     NameInUse(String),
-    #[error("{name} has a disk that belongs to {owner}; run it under that name, or forget {owner} first")]
+    #[error("{name} has a copy of a disk that {owner} is using, so the copy is not used")]
     DiskInUse { name: String, owner: String },
     #[error(
-        "{0} was forgotten, and may hold fragments of lost blocks, which joining would delete; empty it to let it in"
+        "that could lose data: in {} of the {} supernodes that count on {name}, the disks that are up have under 9 \
+         fragments of some blocks (at worst only {} of 12). Start the nodes that are down, or put their disks into \
+         other nodes. If those disks are destroyed, pass --accept-data-loss",
+        cost.unreadable_supernodes, cost.supernodes, cost.fewest_fragments
     )]
-    MayHoldLostBlocks(String),
+    WouldLoseData { name: String, cost: ForgetCost },
     #[error("there is no node named {0}")]
     NoSuchNode(String),
     #[error("{0} is up with all its disks; drain it and stop it before forgetting it")]
@@ -31,46 +36,34 @@ pub enum Refusal {
     TooManyAdded(u32),
 }
 
-/// Takes in a node that has registered: a new one, or a known one at a new address.
+/// Takes in a node that has registered: a new one, a known one at a new address, or one that had been given up.
+///
+/// A disk that another member has is left to [`refresh`], which knows whether that member still uses it.
 pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool) -> Result<NodeId, Refusal> {
     let name = &report.card.name;
     if report.map.is_some_and(|(grid, _)| grid != map.grid) {
         return Err(Refusal::OtherGrid(name.clone()));
     }
-    let mut others = map.nodes.values().filter(|member| member.card.name != *name);
-    if let Some(owner) = others.find(|member| report.disks.iter().any(|disk| member.disks.contains_key(&disk.id))) {
-        return Err(Refusal::DiskInUse { name: name.clone(), owner: owner.card.name.clone() });
-    }
     let node = named(map, name).unwrap_or(NodeId(map.nodes.get_max().map_or(0, |(last, _)| last.0.saturating_add(1))));
     let card = report.card.clone();
     let member = map.nodes.entry(node).or_insert(Member { card, disks: BTreeMap::new(), standing: Standing::Active });
     if member.standing == Standing::Forgotten {
-        if report.map.is_some() && map.loss_suspected {
-            return Err(Refusal::MayHoldLostBlocks(name.clone()));
-        }
         member.standing = Standing::Active;
     } else if member.card.peer_endpoint != report.card.peer_endpoint && is_up(node) {
         return Err(Refusal::NameInUse(name.clone()));
     }
-    describe(member, report);
+    describe(map, node, report, |_| true);
     Ok(node)
 }
 
-/// Brings the members up to date with what those that are up say of themselves.
-pub fn refresh<'a>(map: &mut Map, reports: impl IntoIterator<Item = (&'a NodeId, &'a NodeReport)>) {
-    let mut missing = BTreeSet::new();
+/// Brings the members up to date with what those that are up say of themselves. Returns the disks that were refused.
+pub fn refresh(map: &mut Map, reports: &BTreeMap<NodeId, NodeReport>) -> Vec<Refusal> {
+    let is_in_use = |holder: Holder| reports.get(&holder.node).is_some_and(|report| has(report, holder));
+    let (mut missing, mut refusals) = (BTreeSet::new(), Vec::new());
     for (&node, report) in reports {
-        let Some(known) = map.nodes.get(&node).filter(|member| member.standing != Standing::Forgotten) else {
-            continue;
-        };
-        let mut member = known.clone();
-        describe(&mut member, report);
-        // A disk asks for releases as its node's. With two nodes, it would delete for one what it holds for the other.
-        let is_taken = |disk: &DiskId| map.nodes.values().any(|other| other.disks.contains_key(disk));
-        member.disks.retain(|disk, _| known.disks.contains_key(disk) || !is_taken(disk));
-        missing.extend(member.disks.keys().map(|&disk| Holder { node, disk }).filter(|holder| !has(report, *holder)));
-        if member != *known {
-            map.nodes.insert(node, member);
+        if map.nodes.get(&node).is_some_and(|member| member.standing != Standing::Forgotten) {
+            refusals.extend(describe(map, node, report, is_in_use));
+            missing.extend(disks_of(map, node).filter(|holder| !has(report, *holder)));
         }
     }
     if !missing.is_empty() {
@@ -78,20 +71,64 @@ pub fn refresh<'a>(map: &mut Map, reports: impl IntoIterator<Item = (&'a NodeId,
             missing.remove(&holder);
         }
     }
-    for holder in missing {
-        _ = map.nodes.entry(holder.node).and_modify(|member| _ = member.disks.remove(&holder.disk));
-    }
+    missing.into_iter().for_each(|holder| remove_disk(map, holder));
+    refusals
 }
 
-fn describe(member: &mut Member, report: &NodeReport) {
+/// Makes a member's entry match its report. It takes over the disks that other members no longer have in use.
+fn describe(map: &mut Map, node: NodeId, report: &NodeReport, is_in_use: impl Fn(Holder) -> bool) -> Vec<Refusal> {
+    let (mut member, mut refusals) = (map.nodes[&node].clone(), Vec::new());
     member.card.clone_from(&report.card);
     for disk in report.disks.iter().filter(|disk| !disk.failed) {
+        if !member.disks.contains_key(&disk.id) {
+            match map.holder_of(disk.id) {
+                Some(before) if is_in_use(before) => {
+                    let owner = map.nodes[&before.node].card.name.clone();
+                    refusals.push(Refusal::DiskInUse { name: report.card.name.clone(), owner });
+                    continue;
+                }
+                Some(before) => remove_disk(map, before),
+                None => {}
+            }
+            follow_disk(map, Holder { node, disk: disk.id });
+        }
         let capacity = member.disks.entry(disk.id).or_insert(disk.capacity_bytes);
         // Some file systems' size wavers, and every change of the map is sent to every node.
         if capacity.abs_diff(disk.capacity_bytes) > *capacity / 50 {
             *capacity = disk.capacity_bytes;
         }
     }
+    if map.nodes.get(&node) != Some(&member) {
+        map.nodes.insert(node, member);
+    }
+    refusals
+}
+
+/// A disk that has moved to another node keeps its place in every slot. It has a new mount there, so it serves only
+/// from the next term on, and that term is where R12 is enforced.
+fn follow_disk(map: &mut Map, now: Holder) {
+    let is_outdated = |holder: &Holder| holder.disk == now.disk && *holder != now;
+    let names_it = |supernode: &&Supernode| {
+        let before = supernode.predecessor.iter().flat_map(|before| &before.slots);
+        supernode.slots.iter().chain(before).flat_map(Slot::holders).any(|holder| is_outdated(&holder))
+    };
+    let affected: Vec<_> = map.supernodes.values().filter(names_it).cloned().collect();
+    for mut supernode in affected {
+        let before = supernode.predecessor.iter_mut().flat_map(|before| &mut before.slots);
+        for Slot { owner, formers, home, .. } in supernode.slots.iter_mut().chain(before) {
+            let holders = [owner].into_iter().chain(formers).chain(home);
+            holders.filter(|holder| is_outdated(holder)).for_each(|holder| *holder = now);
+        }
+        map.supernodes.insert(supernode.prefix, supernode);
+    }
+}
+
+fn disks_of(map: &Map, node: NodeId) -> impl Iterator<Item = Holder> {
+    map.nodes.get(&node).into_iter().flat_map(move |member| member.disks.keys().map(move |&disk| Holder { node, disk }))
+}
+
+fn remove_disk(map: &mut Map, Holder { node, disk }: Holder) {
+    _ = map.nodes.entry(node).and_modify(|member| _ = member.disks.remove(&disk));
 }
 
 fn has(report: &NodeReport, holder: Holder) -> bool {
@@ -116,15 +153,36 @@ pub fn drain(map: &mut Map, name: &str) -> Result<(), Refusal> {
 }
 
 /// Gives up a node that is down, or the missing and failed disks of one that is up.
-pub fn forget(map: &mut Map, outlook: &Outlook, name: &str) -> Result<(), Refusal> {
+pub fn forget(map: &mut Map, outlook: &Outlook, name: &str, accept_data_loss: bool) -> Result<ForgetCost, Refusal> {
     let node = named(map, name)?;
-    let Some(member) = map.nodes.get_mut(&node) else { return Ok(()) };
-    let before = member.disks.len();
-    member.disks.retain(|&disk, _| outlook.disk(Holder { node, disk }).is_some());
-    if !outlook.is_up(node) {
-        member.standing = Standing::Forgotten;
-    } else if member.disks.len() == before {
+    let disks: Vec<_> = disks_of(map, node).filter(|holder| outlook.disk(*holder).is_none()).collect();
+    if outlook.is_up(node) && disks.is_empty() {
         return Err(Refusal::StillUp(name.into()));
     }
-    Ok(())
+    let cost = cost_of_forgetting(map, outlook, &disks);
+    if cost.unreadable_supernodes > 0 && !accept_data_loss {
+        return Err(Refusal::WouldLoseData { name: name.into(), cost });
+    }
+    disks.into_iter().for_each(|holder| remove_disk(map, holder));
+    if !outlook.is_up(node) {
+        _ = map.nodes.entry(node).and_modify(|member| member.standing = Standing::Forgotten);
+    }
+    Ok(cost)
+}
+
+/// Other disks that are down are not counted on, since nobody knows that they will return.
+fn cost_of_forgetting(map: &Map, outlook: &Outlook, disks: &[Holder]) -> ForgetCost {
+    let counts_on_them = |it: &&Supernode| it.slots.iter().flat_map(Slot::holders).any(|it| disks.contains(&it));
+    let fragments_left = |supernode: &Supernode| match outlook.survey(supernode) {
+        Some(survey) if survey.lost_blocks > 0 => outlook.fragments(survey).min(QUORUM - 1),
+        Some(survey) => outlook.fragments(survey),
+        // No leader has looked, so any holder of a slot may be the one that has a fragment.
+        None => supernode.slots.iter().filter(|slot| slot.holders().all(|it| outlook.disk(it).is_some())).count(),
+    };
+    let left: Vec<_> = map.supernodes.values().filter(counts_on_them).map(fragments_left).collect();
+    ForgetCost {
+        supernodes: left.len() as u32,
+        unreadable_supernodes: left.iter().filter(|fragments| **fragments < QUORUM).count() as u32,
+        fewest_fragments: left.into_iter().min().unwrap_or(SLOTS) as u32,
+    }
 }

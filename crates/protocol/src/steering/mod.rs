@@ -26,4 +26,4 @@ pub use membership::{Refusal, admit, drain, forget, refresh};
 pub use outlook::Outlook;
 pub use preview::preview;
 pub(crate) use succession::ROOMY;
-pub use succession::{Cause, Wish, drop_formers, end_term, successor};
+pub use succession::{Cause, Wish, drop_formers, end_term, reinstate_formers, successor};

@@ -45,8 +45,9 @@ pub fn successor(map: &Map, outlook: &Outlook, layout: &Layout, supernode: &Supe
     if draft.next == *supernode && outlook.all_serve(&supernode.slots) {
         draft.grant_wish();
     }
-    for slot in &mut draft.next.slots {
-        slot.mount = outlook.mount(slot.owner);
+    let displaced: [bool; SLOTS] = std::array::from_fn(|index| draft.is_displaced(index));
+    for (slot, is_displaced) in draft.next.slots.iter_mut().zip(displaced) {
+        slot.mount = outlook.mount(slot.owner).filter(|_| !is_displaced);
     }
     draft.choose_leader(supernode);
     draft.next
@@ -113,6 +114,21 @@ pub fn drop_formers(map: &mut Map, outlook: &Outlook, layout: &Layout, overdue: 
     }
 }
 
+/// R19: disks that have turned up with fragments of damaged blocks become formers again, so that reads and repairs
+/// use them. This comes after [`drop_formers`], so they stay for as long as their leader asks for them.
+pub fn reinstate_formers(map: &mut Map, outlook: &Outlook) {
+    let mut strays = Vec::new();
+    for supernode in map.supernodes.values() {
+        strays.extend(outlook.survey(supernode).iter().flat_map(|it| &it.strays).map(|it| (supernode.prefix, *it)));
+    }
+    for (prefix, (index, holder)) in strays {
+        let slot = map.supernodes.get_mut(&prefix).and_then(|supernode| supernode.slots.get_mut(usize::from(index)));
+        if let Some(slot) = slot.filter(|slot| !slot.names(holder.disk)) {
+            slot.formers.insert(0, holder);
+        }
+    }
+}
+
 /// The disk that has taken the place of a lost one in the same node, known by having less than its share.
 fn new_disk_for(lost: Holder, outlook: &Outlook, layout: &Layout) -> Option<Holder> {
     let mean = layout.mean_load();
@@ -156,6 +172,14 @@ impl Draft<'_> {
         self.cause.slow.contains(&(index as u8)) && current == Some(self.next.slots[index].owner)
     }
 
+    /// R12: disks that were moved can leave one node with two slots. One of them serves, and the other is displaced.
+    fn is_displaced(&self, index: usize) -> bool {
+        let (slots, node) = (&self.next.slots, self.next.slots[index].owner.node);
+        let working =
+            (0..SLOTS).filter(|&it| slots[it].owner.node == node && self.outlook.disk(slots[it].owner).is_some());
+        working.min_by_key(|&it| !self.outlook.serves(&slots[it])).is_some_and(|keeper| keeper != index)
+    }
+
     fn hand_back(&mut self, index: usize) {
         let Some(home) = self.next.slots[index].home else { return };
         let gone = self.outlook.is_gone(self.map, home);
@@ -176,10 +200,10 @@ impl Draft<'_> {
 
     fn replace_if_down(&mut self, index: usize) {
         let slot = &self.next.slots[index];
-        if self.outlook.disk(slot.owner).is_some() {
+        if self.outlook.disk(slot.owner).is_some() && !self.is_displaced(index) {
             return;
         }
-        let gone = self.outlook.is_gone(self.map, slot.owner);
+        let gone = self.outlook.is_gone(self.map, slot.owner) || self.is_displaced(index);
         let heir = gone.then(|| new_disk_for(slot.owner, self.outlook, self.layout)).flatten();
         let bytes = self.outlook.slot_bytes(self.next.prefix);
         // Any live disk is better than none: even a full one lets the supernode delete and collect.

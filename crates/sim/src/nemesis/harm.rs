@@ -125,7 +125,8 @@ impl Nemesis {
             Harm::Forsake => {
                 self.books.lock().forsaken.insert(node.clone());
                 grid.strike(&node, self.any_blow());
-                self.calm.run_until_cancelled(self.operator.client.order(Order::Forget { node: node.clone() })).await;
+                let forget = Order::Forget { node: node.clone(), accept_data_loss: true };
+                self.calm.run_until_cancelled(self.operator.client.order(forget)).await;
                 self.strike(&[node], Blow::Freeze).await;
             }
             Harm::Scrap => {
@@ -133,7 +134,7 @@ impl Nemesis {
                 grid.scrap(&node);
                 if dice.chance(0.5) {
                     self.pause().await;
-                    drop(self.operator.client.order(Order::Forget { node }).await);
+                    drop(self.operator.client.order(Order::Forget { node, accept_data_loss: true }).await);
                 }
             }
         }

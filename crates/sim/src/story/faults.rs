@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use gridvault_api::Order;
 use gridvault_coordinator::{MAP_KEY, RebuildError, encode_map, rebuild};
 use gridvault_protocol::map::Map;
 use tokio::{task::JoinHandle, time::sleep};
@@ -79,6 +80,17 @@ impl SimGrid {
     /// Scraps one node, and restarts another with that one's disks beside its own.
     pub fn salvage(&self, from: &str, into: &str) {
         self.act(|grid| grid.salvage(from, into));
+    }
+
+    /// Two nodes restart, each with the other's disks.
+    pub fn swap_disks(&self, one: &str, other: &str) {
+        self.act(|grid| grid.swap_disks(one, other));
+    }
+
+    /// Gives these nodes up, or their failed disks, whatever that costs.
+    #[track_caller]
+    pub fn forget(&self, nodes: &[String]) {
+        nodes.iter().for_each(|node| self.order(Order::Forget { node: node.clone(), accept_data_loss: true }));
     }
 
     pub fn revive(&self, machines: &[String]) {

@@ -160,7 +160,7 @@ fn twelve_nodes_take_backups_after_a_loss_though_one_is_a_former() {
     grid.scrap(&peers[1..5]);
     grid.calm();
     grid.wait(Duration::from_secs(5));
-    peers[1..5].iter().for_each(|node| grid.order(Order::Forget { node: node.clone() }));
+    grid.forget(&peers[1..5]);
     (0..3).for_each(|_| grid.add_node());
     grid.back_up("tuesday", &ledger);
     grid.settle();

@@ -6,6 +6,7 @@ mod copying;
 mod doubt;
 mod ending;
 mod first_look;
+mod last_copies;
 mod rebuilding;
 mod returning;
 

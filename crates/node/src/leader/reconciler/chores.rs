@@ -33,6 +33,7 @@ struct Filling {
     rotten_slots: Vec<u8>,
     in_doubt: bool,
     silent: BTreeSet<Holder>,
+    exhausted: BTreeSet<(u8, Holder)>,
 }
 
 impl Leader {
@@ -96,7 +97,8 @@ impl Leader {
         if filling.in_doubt {
             return Err(Fault::NotNow("too few of the owners answered each other".into()));
         }
-        // Otherwise too few fragments show that its batch was never acknowledged, and nobody has a receipt for it.
+        // Otherwise too few fragments suggest that its batch was never acknowledged. It stays unconfirmed, which raises
+        // no alarm, but keeps its fragments (R19) and its parents from being offered (R10).
         let follows_a_loss = self.follows_a_loss()?;
         let may_have_been_whole =
             |address: &Address| follows_a_loss || state.index.get(address).is_some_and(|entry| entry.tally.count > 0);
@@ -117,7 +119,10 @@ impl Leader {
         if !lost.is_empty() {
             self.record(Record::Lost(lost)).await?;
         }
-        self.reconciler.missed.lock().insert(container, filling.silent);
+        let mut examined = self.reconciler.examined.lock();
+        let examination = examined.entry(container).or_default();
+        examination.missed = filling.silent;
+        examination.exhausted.extend(filling.exhausted);
         Ok(filling.rotten_slots)
     }
 
@@ -167,6 +172,7 @@ impl Leader {
             filling.unreadable.extend(filled.unreadable.iter().map(|index| *index as usize));
             filling.in_doubt |= filled.in_doubt;
             filling.silent.extend(filled.silent);
+            filling.exhausted.extend(filled.exhausted.into_iter().map(|former| (*slot, former)));
             filling.rotten_slots.extend(filled.was_rotten.then_some(*slot));
         }
         Ok(filling)
@@ -185,7 +191,7 @@ impl Leader {
             return Ok(());
         }
         let fault = Fault::NotNow(format!("{} blocks could not be read", lost.len()));
-        self.reconciler.missed.lock().retain(|id, _| lost.iter().all(|(_, location)| location.container != *id));
+        self.reconciler.examined.lock().retain(|id, _| lost.iter().all(|(_, location)| location.container != *id));
         self.record(Record::Lost(lost)).await?;
         Err(fault)
     }

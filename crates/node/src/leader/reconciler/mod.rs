@@ -53,11 +53,22 @@ pub struct Reconciler {
     out_of_reach: watch::Sender<Option<BTreeSet<ContainerId>>>,
     /// Files in which a reader has found a bad fragment.
     suspects: Mutex<BTreeSet<(ContainerId, u8)>>,
-    /// For each container that has been reexamined since its last loss, the holders that some owner did not reach.
-    missed: Mutex<BTreeMap<ContainerId, BTreeSet<Holder>>>,
+    /// The containers whose damaged blocks have been looked at since their last loss.
+    examined: Mutex<BTreeMap<ContainerId, Examination>>,
+    /// See [`Survey::strays`]. A disk leaves this set once a survey has had it among the formers.
+    strays: Mutex<BTreeSet<(u8, Holder)>>,
     /// All 12 owners have been seen with this term's log, and all of the checkpoint that it follows.
     logs_whole: AtomicBool,
     woken: Notify,
+}
+
+/// What came of looking for the fragments of one container's damaged blocks.
+#[derive(Default)]
+struct Examination {
+    /// The holders that some owner did not reach the last time.
+    missed: BTreeSet<Holder>,
+    /// Formers, each with its slot, from which the slot's owner has copied all that it lacked.
+    exhausted: BTreeSet<(u8, Holder)>,
 }
 
 impl Reconciler {
@@ -66,8 +77,9 @@ impl Reconciler {
     }
 
     pub fn survey(&self) -> Option<Survey> {
-        let suspicious = !self.suspects.lock().is_empty();
-        self.survey.lock().clone().map(|survey| Survey { mending: survey.mending || suspicious, ..survey })
+        let strays = Vec::from_iter(self.strays.lock().iter().copied());
+        let has_leads = !strays.is_empty() || !self.suspects.lock().is_empty();
+        self.survey.lock().clone().map(|survey| Survey { mending: survey.mending || has_leads, strays, ..survey })
     }
 
     pub async fn first_look(&self) {
@@ -78,17 +90,32 @@ impl Reconciler {
         self.out_of_reach.borrow().as_ref().is_some_and(|containers| containers.contains(&container))
     }
 
-    pub fn has_lost_blocks(&self) -> bool {
-        self.survey.lock().as_ref().is_some_and(|survey| survey.lost_blocks > 0)
+    pub fn suspects_a_loss(&self) -> bool {
+        self.survey.lock().as_ref().is_some_and(Survey::suspects_a_loss)
+    }
+
+    /// See [`Releaser::damaged`](gridvault_protocol::release::Releaser::damaged).
+    fn damaged_containers(&self, state: &State) -> BTreeMap<ContainerId, BTreeSet<(u8, Holder)>> {
+        let containers: BTreeSet<_> = state.index.damaged().map(|(_, _, entry)| entry.location.container).collect();
+        let examined = self.examined.lock();
+        let exhausted = |id| examined.get(&id).map(|it| it.exhausted.clone()).unwrap_or_default();
+        containers.into_iter().map(|id| (id, exhausted(id))).collect()
+    }
+
+    /// See [`Survey::unconfirmed_blocks`].
+    fn unconfirmed_blocks(&self, state: &State) -> u64 {
+        let examined = self.examined.lock();
+        let unconfirmed = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Unconfirmed);
+        unconfirmed.filter(|(_, _, entry)| examined.contains_key(&entry.location.container)).count() as u64
     }
 
     /// A loss is recorded even if formers were silent (R6), so it is in doubt unless a repair has heard all of them.
     fn doubts_of_records(&self, state: &State, supernode: &Supernode) -> Vec<Doubt> {
-        let mut missed = self.missed.lock();
-        missed.retain(|id, _| state.index.containers().contains_key(id));
+        let mut examined = self.examined.lock();
+        examined.retain(|id, _| state.index.containers().contains_key(id));
         let mut blocks = BTreeMap::<_, u64>::new();
         for (_, _, entry) in state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost) {
-            *blocks.entry(missed.get(&entry.location.container)).or_default() += 1;
+            *blocks.entry(examined.get(&entry.location.container).map(|it| &it.missed)).or_default() += 1;
         }
         let doubt = |(missed, blocks): (Option<&BTreeSet<Holder>>, u64)| {
             let formers = Seat::all_of(supernode).filter(|seat| !seat.is_owners(supernode));
@@ -228,6 +255,7 @@ impl Leader {
         let unswept = self.nudge_holders(&state, supernode, holdings).await;
         let mut survey = summarize(&state, supernode, holdings, &findings);
         survey.doubts.extend(self.reconciler.doubts_of_records(&state, supernode));
+        survey.unconfirmed_blocks = self.reconciler.unconfirmed_blocks(&state);
         let out_of_reach = |id| self.reconciler.is_out_of_reach(id);
         let damage_in_reach = state.index.damaged().any(|(_, _, entry)| !out_of_reach(entry.location.container));
         survey.mending = memory.reexamined.is_none() && damage_in_reach;
@@ -239,6 +267,7 @@ impl Leader {
         let amiss = unswept || survey.mending || self.peers.any_full() || holdings.iter().any(|slot| slot.silent);
         let waiting = !survey.unreached_homes.is_empty() || !open || (thorough && !compacted) || survey.inherits;
         *self.reconciler.survey.lock() = Some(survey);
+        self.reconciler.strays.lock().retain(|(slot, holder)| !supernode.slots[usize::from(*slot)].names(holder.disk));
 
         match chores.list[..] {
             [_, ..] => Next::Work(state, chores.list),

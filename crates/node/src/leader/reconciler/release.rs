@@ -35,22 +35,27 @@ impl Leader {
         // In this order: a container is unpinned only after the state that names it has been published.
         let pinned = self.pins.pinned();
         let Chain { state, open } = within(OPENING_PATIENCE, "the leader", self.chain_where(|_| true)).await?;
-        let caught_up = self.reconciler.survey().filter(|survey| !survey.mending).map(|survey| survey.caught_up);
+        let survey = self.reconciler.survey().unwrap_or_default();
         let releaser = Releaser {
             supernode: &supernode,
             pinned: &pinned,
             state: &state,
-            caught_up: caught_up.unwrap_or_default(),
+            caught_up: survey.caught_up.map(|caught_up| caught_up && !survey.mending),
+            damaged: &self.reconciler.damaged_containers(&state),
+            has_lost_blocks: survey.lost_blocks > 0,
         };
         let rulings: Vec<_> = files.iter().map(|&(id, slot)| releaser.rule(holder, id, slot)).collect();
+        let last_copies = files.iter().zip(&rulings).filter(|(_, ruling)| **ruling == Ruling::LastCopy);
+        self.reconciler.strays.lock().extend(last_copies.map(|((_, slot), _)| (*slot, holder)));
 
         // Once the term is open all 12 owners have the log, under this very prefix, but perhaps not its checkpoint.
         let safe = open && self.reconciler.logs_whole.load(Relaxed);
-        let spare_log = chain != supernode.prefix || supernode.slots.iter().all(|slot| slot.owner != holder);
+        let spare_log = chain != supernode.prefix || supernode.slots.iter().all(|slot| slot.owner.disk != holder.disk);
         Ok(Release {
             files: rulings.iter().map(|ruling| *ruling == Ruling::Delete).collect(),
             log: spare_log && safe,
-            ask_again: rulings.contains(&Ruling::AskAgain) || (spare_log && !safe),
+            ask_again: rulings.iter().any(|it| matches!(it, Ruling::AskAgain | Ruling::LastCopy))
+                || (spare_log && !safe),
         })
     }
 

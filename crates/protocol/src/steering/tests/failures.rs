@@ -134,7 +134,7 @@ fn a_loss_is_suspected_before_any_leader_has_looked_and_by_the_next_coordinator_
         let name = grid.kill(node).card.name;
         assert_eq!(losses.review(&grid.map, &grid.outlook()), lost == 4);
         let outlook = grid.outlook();
-        forget(&mut grid.map, &outlook, &name).unwrap();
+        forget(&mut grid.map, &outlook, &name, true).unwrap();
     }
     grid.fail_over();
     grid.release(false);
@@ -219,11 +219,14 @@ fn strangers_and_doubles_are_refused_and_a_live_node_is_not_forgotten() {
     assert!(matches!(admit(&mut grid.map, &double, |_| true), Err(Refusal::NameInUse(_))));
     assert_eq!(admit(&mut grid.map, &double, |_| false), Ok(NodeId(3)));
     double.card.name = "renamed".into();
-    assert!(matches!(admit(&mut grid.map, &double, |_| false), Err(Refusal::DiskInUse { .. })));
+    let copy = admit(&mut grid.map, &double, |_| false).unwrap();
+    grid.up.insert(copy, double);
+    assert!(matches!(refresh(&mut grid.map, &grid.up)[..], [Refusal::DiskInUse { .. }]));
+    assert!(grid.map.nodes[&copy].disks.is_empty());
     let stranger = NodeReport { map: Some((GridId(2), 1)), ..node(99, 0, TB) };
     assert!(matches!(admit(&mut grid.map, &stranger, |_| false), Err(Refusal::OtherGrid(_))));
     let outlook = grid.outlook();
-    assert!(matches!(forget(&mut grid.map, &outlook, "n1"), Err(Refusal::StillUp(_))));
+    assert!(matches!(forget(&mut grid.map, &outlook, "n1", true), Err(Refusal::StillUp(_))));
 }
 
 #[test]

@@ -1,0 +1,141 @@
+//! R19: a disk that comes back keeps the fragments of damaged blocks, and the grid makes those blocks whole from them.
+
+use std::time::Duration;
+
+use gridvault_api::{Health, Order, Pace};
+use gridvault_block::{Address, Domain, Packed};
+use gridvault_sim::{Ailment, Blow, Shape, SimGrid};
+
+use crate::{is_offered, leaf, parent_of, read, write};
+
+const A_MINUTE: Duration = Duration::from_secs(60);
+
+fn sixteen_nodes() -> SimGrid {
+    let mut shape = Shape { nodes: 16, ..Shape::default() };
+    (shape.settings.rebuild_after, shape.settings.slots_per_node) = (Duration::from_secs(2), 1);
+    SimGrid::new(7, shape)
+}
+
+#[test]
+fn r19_a_last_batch_survives_three_holders_that_are_away_and_a_fourth_that_is_rolled_back() {
+    let grid = sixteen_nodes();
+    let (peers, prefix) = (grid.peers(), grid.supernode().prefix);
+    // The parent's leader must not be the one that sees the damage.
+    let fits = |child| prefix.contains(&child) && !prefix.contains(&Address::of(Domain::SHARED, &[child], &[]));
+    let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| (leaf(&data, Packed::raw(data.clone())), data));
+    let (child, data) = leaves.find(|(child, _)| fits(child.address)).unwrap();
+    let (past, gateway) = (grid.snapshot(&peers[3..4]), &peers[11]);
+    let receipt = grid.call(gateway, async |it| it.write(vec![child.clone()], Pace::Prompt).await).unwrap()[0];
+    grid.strike(&peers[..3], Blow::PowerOff);
+    grid.roll_back(past);
+    grid.revive(&peers[3..4]);
+    grid.wait(A_MINUTE);
+
+    let parent = parent_of(receipt);
+    write(&grid, gateway, &parent).unwrap();
+    assert!(!is_offered(&grid, gateway, parent.address), "R10: its child cannot be read");
+
+    grid.calm();
+    grid.wait(A_MINUTE);
+    grid.settle();
+    assert_eq!(read(&grid, gateway, child.address), Ok(data));
+    assert_eq!(grid.holders_of(child.address).len(), 12);
+    assert!(is_offered(&grid, gateway, parent.address));
+}
+
+#[test]
+fn r19_failed_disks_that_were_given_up_make_a_lost_block_whole_when_they_work_again() {
+    let grid = sixteen_nodes();
+    let (peers, prefix) = (grid.peers(), grid.supernode().prefix);
+    let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| (leaf(&data, Packed::raw(data.clone())), data));
+    let (block, data) = leaves.find(|(block, _)| prefix.contains(&block.address)).unwrap();
+    write(&grid, &peers[0], &block).unwrap();
+    grid.rot_containers(&peers[4..5]);
+    grid.ail(&peers[1..4], Ailment::Dead);
+    grid.back_up("something else", &grid.data(10));
+    grid.wait(Duration::from_secs(5));
+    grid.forget(&peers[1..4]);
+    grid.wait(A_MINUTE);
+    assert_eq!((grid.status().lost_blocks, grid.holders_of(block.address).len()), (1, 11));
+
+    grid.strike(&peers[1..4], Blow::PowerOff);
+    grid.calm();
+    grid.wait(A_MINUTE);
+    assert_eq!(grid.settle().lost_blocks, 0);
+    assert_eq!(read(&grid, &peers[0], block.address), Ok(data));
+    assert_eq!(grid.holders_of(block.address).len(), 12);
+}
+
+#[test]
+fn r19_nodes_that_were_given_up_bring_a_lost_backup_back_one_after_another() {
+    let grid = sixteen_nodes();
+    let ledger = grid.data(20_000);
+    grid.back_up("monday", &ledger);
+    (0..2).for_each(|_| grid.add_node());
+    grid.settle();
+    let peers = grid.peers();
+    grid.strike(&peers[..5], Blow::PowerOff);
+    grid.forget(&peers[..5]);
+    grid.wait(A_MINUTE);
+    assert!(grid.restore("monday").is_err());
+
+    // One is not enough, and it must keep its fragments until the second has come.
+    grid.revive(&peers[..1]);
+    grid.wait(A_MINUTE);
+    assert_eq!(grid.status().health, Health::Unavailable);
+    grid.revive(&peers[1..2]);
+    grid.scrap(&peers[2..5]);
+    assert_eq!(grid.settle().lost_blocks, 0);
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+    grid.collect();
+}
+
+#[test]
+fn r19_a_disk_that_was_replaced_long_ago_mends_a_later_loss() {
+    let grid = sixteen_nodes();
+    let ledger = grid.data(20_000);
+    grid.back_up("monday", &ledger);
+    let first = grid.peers()[..1].to_vec();
+    let slot = usize::from(grid.supernode().leader);
+    grid.strike(&first, Blow::PowerOff);
+    grid.forget(&first);
+    grid.settle();
+
+    // Its successor dies with three others, so only the old disk has a ninth fragment.
+    let (map, mut slots) = (grid.map(), grid.supernode().slots);
+    slots.rotate_left(slot);
+    let dead: Vec<_> = slots[..4].iter().map(|slot| map.nodes[&slot.owner.node].card.name.clone()).collect();
+    grid.scrap(&dead);
+    grid.forget(&dead);
+    grid.add_node();
+    grid.wait(A_MINUTE);
+    assert!(grid.status().lost_blocks > 0);
+    let lost_here = || grid.status().supernodes[0].health == Health::Unavailable;
+    assert!(lost_here());
+
+    grid.revive(&first);
+    grid.wait(A_MINUTE);
+    assert!(!lost_here());
+}
+
+#[test]
+fn giving_a_node_up_is_refused_while_that_would_leave_a_block_with_under_nine_fragments() {
+    let grid = sixteen_nodes();
+    let (peers, ledger) = (grid.peers(), grid.data(20_000));
+    grid.back_up("monday", &ledger);
+    let forget = |node: &String| {
+        let order = Order::Forget { node: node.clone(), accept_data_loss: false };
+        grid.call(&peers[11], async |gateway| gateway.order(order).await).map(drop).map_err(|error| error.to_string())
+    };
+    grid.strike(&peers[..5], Blow::PowerOff);
+    grid.wait(Duration::from_secs(5));
+    for node in &peers[..5] {
+        assert!(forget(node).is_err_and(|why| why.contains("only 7 of") && why.contains("--accept-data-loss")));
+    }
+
+    grid.revive(&peers[3..5]);
+    grid.wait(A_MINUTE);
+    peers[..3].iter().for_each(|node| assert_eq!(forget(node), Ok(())));
+    grid.settle();
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
