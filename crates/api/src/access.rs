@@ -5,7 +5,7 @@ use std::{fmt, pin::Pin, str::FromStr, sync::Arc, time::Duration};
 use gridvault_block::Domain;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Gateway, Key, RESERVED_KEYS, Result};
+use crate::{Error, Gateway, Key, RESERVED_KEYS, Result, is_under};
 
 /// The name of [`Domain::SHARED`], which holds every token that was not given another domain.
 pub const DEFAULT_DOMAIN: &str = "default";
@@ -66,7 +66,7 @@ pub struct Grant {
     pub serial: Serial,
     pub name: String,
     pub role: Role,
-    /// Only keys that begin with this.
+    /// Only keys under this, as [`is_under`] has it.
     pub prefix: String,
     pub domain: Domain,
     /// How far ahead it may lock a version, if there is a limit.
@@ -123,7 +123,7 @@ impl Grant {
 
     /// For a key, or the beginning of one.
     pub fn may_name(&self, key: &str) -> Result<()> {
-        match key.starts_with(&self.prefix) {
+        match is_under(key, &self.prefix) {
             true => Ok(()),
             false => Err(Error::Denied(format!("the token {} is only for keys under {:?}", self.name, self.prefix))),
         }

@@ -21,8 +21,9 @@ pub use blocks::{
 pub use deed::{Act, Deed, DeedId, MAX_DEEDS};
 pub use error::{Error, Result};
 pub use root::{
-    Amendment, Condition, DELETE_MARKER, Key, LAST_TIME_MS, ListRequest, Listing, Lock, MAX_KEY_BYTES, MAX_LISTED,
-    MAX_METADATA_BYTES, RESERVED_KEYS, RequestId, Retention, Retire, Root, RootRequest, Until, Version, rfc3339,
+    Amendment, Condition, DELETE_MARKER, INCOMPLETE_MARKER, Key, LAST_TIME_MS, ListRequest, Listing, Lock,
+    MAX_KEY_BYTES, MAX_LISTED, MAX_METADATA_BYTES, RESERVED_KEYS, RequestId, Retention, Retire, Root, RootRequest,
+    Until, Version, is_under, rfc3339,
 };
 pub use status::{CollectionStatus, Health, Margin, NodeStatus, Obstacle, Planned, Status, SupernodeStatus, Usage};
 pub use token::{Issued, NewToken, Secret, Token, TokenKey};

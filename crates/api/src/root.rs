@@ -24,6 +24,10 @@ pub const RESERVED_KEYS: &str = ".gridvault/";
 /// do. It hides the versions before it, so it takes the right to retire them.
 pub const DELETE_MARKER: &[u8] = b"gvo\x01\x01";
 
+/// A version whose metadata begins with this lacks something that its writer could not read. Retention never lets such
+/// a version take the place of a complete one.
+pub const INCOMPLETE_MARKER: &[u8] = b"incomplete ";
+
 /// The name of a backup: 1 to [`MAX_KEY_BYTES`] bytes of UTF-8, without NUL.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
@@ -77,6 +81,13 @@ impl fmt::Display for Key {
     }
 }
 
+/// Whether a prefix reaches a key, where that gives a right or retires a backup. A prefix that ends in a letter or a
+/// digit is a whole name: `web1` reaches `web1` and `web1/etc`, but not `web10`. Any other reaches all that begin so.
+pub fn is_under(key: &str, prefix: &str) -> bool {
+    let is_whole_name = prefix.ends_with(char::is_alphanumeric);
+    key.strip_prefix(prefix).is_some_and(|rest| !is_whole_name || rest.is_empty() || rest.starts_with('/'))
+}
+
 /// Rises with each retention root of a key, and is never used for that key again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -113,6 +124,11 @@ pub struct Root {
 }
 
 impl Root {
+    /// See [`INCOMPLETE_MARKER`].
+    pub fn is_incomplete(&self) -> bool {
+        self.metadata.starts_with(INCOMPLETE_MARKER)
+    }
+
     pub fn is_locked(&self, now_ms: u64) -> bool {
         now_ms < self.locked_until_ms.max(self.held_until_ms)
     }

@@ -7,6 +7,9 @@ use time::{Date, UtcDateTime};
 
 /// Each rule keeps the newest backup in each of so many periods. Periods without a backup are not counted, so a series
 /// that has stopped does not dwindle. Days begin at midnight UTC, and weeks on Monday.
+///
+/// An incomplete backup never takes the place of a complete one: the complete ones are judged as if they were alone. An
+/// incomplete one is kept besides, while it is the newest of a period, since it may be the only copy of what it has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Policy {
     pub last: usize,
@@ -28,10 +31,14 @@ impl Policy {
         ];
         let mut reasons = vec![Vec::new(); series.len()];
         for (name, count, period) in rules {
-            let mut periods = BTreeSet::new();
+            let (mut with_any, mut with_complete) = (BTreeSet::new(), BTreeSet::new());
             // By their order and not by their times, so that a wrong clock cannot expire the newest.
             for (place, root) in series.iter().enumerate().rev() {
-                if periods.len() < count && periods.insert(period(place, date(root))) {
+                let period = period(place, date(root));
+                let takes_a_place = |periods: &mut BTreeSet<i64>| periods.len() < count && periods.insert(period);
+                let is_among_newest = takes_a_place(&mut with_any);
+                let is_kept = if root.is_incomplete() { is_among_newest } else { takes_a_place(&mut with_complete) };
+                if is_kept {
                     reasons[place].push(name);
                 }
             }
@@ -46,7 +53,7 @@ fn date(root: &Root) -> Date {
 
 #[cfg(test)]
 mod tests {
-    use gridvault_api::Version;
+    use gridvault_api::{INCOMPLETE_MARKER, Version};
     use gridvault_block::Address;
 
     use super::*;
@@ -56,6 +63,10 @@ mod tests {
 
     /// Of backups made so many hours after the start, those that are kept.
     fn kept(policy: Policy, hours: impl IntoIterator<Item = u64>) -> Vec<u64> {
+        kept_if_incomplete(policy, hours, &[])
+    }
+
+    fn kept_if_incomplete(policy: Policy, hours: impl IntoIterator<Item = u64>, incomplete: &[u64]) -> Vec<u64> {
         let root = |hour| Root {
             domain: Default::default(),
             token: Default::default(),
@@ -67,7 +78,7 @@ mod tests {
             address: Address([0; 32]),
             bytes: 0,
             time_ms: START_MS.saturating_add(hour.saturating_mul(3_600_000)),
-            metadata: Default::default(),
+            metadata: if incomplete.contains(&hour) { INCOMPLETE_MARKER.into() } else { Default::default() },
         };
         let series: Vec<_> = hours.into_iter().map(root).collect();
         let judged = series.iter().zip(policy.reasons(&series));
@@ -86,6 +97,15 @@ mod tests {
     #[test]
     fn a_backup_is_kept_if_any_rule_keeps_it() {
         assert_eq!(kept(Policy { last: 2, daily: 2, weekly: 2, monthly: 0 }, 0..200), [167, 191, 198, 199]);
+    }
+
+    #[test]
+    fn an_incomplete_backup_never_takes_the_place_of_a_complete_one() {
+        let none = Policy::default();
+        assert_eq!(kept_if_incomplete(Policy { last: 2, ..none }, 0..6, &[2, 3, 4, 5]), [0, 1, 4, 5]);
+        assert_eq!(kept_if_incomplete(Policy { last: 1, ..none }, 0..3, &[1]), [2]);
+        assert_eq!(kept_if_incomplete(Policy { daily: 1, ..none }, [1, 2, 3, 30], &[3, 30]), [2, 30]);
+        assert_eq!(kept_if_incomplete(Policy { last: 1, ..none }, 0..3, &[0, 1, 2]), [2]);
     }
 
     #[test]

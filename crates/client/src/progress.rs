@@ -1,4 +1,4 @@
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// The counters of one put or verification, for others to watch while it runs.
 #[derive(Debug, Default)]
@@ -7,6 +7,8 @@ pub struct Progress {
     pub(crate) done: Counter,
     pub(crate) new: Counter,
     pub(crate) sent: Counter,
+    /// Whether the source has yielded a [`Piece::Omission`](crate::Piece::Omission).
+    pub(crate) has_omissions: AtomicBool,
 }
 
 impl Progress {

@@ -14,7 +14,7 @@ use gridvault_client::{Client, Piece, PutOptions, Stored};
 use tokio::sync::mpsc;
 
 use crate::{
-    Catalog, Encoded, Entry, Error, Exclusions, MARK, Problem, Result, blocking,
+    Catalog, Encoded, Entry, Error, Exclusions, MARK, OwnStore, Problem, Result, blocking,
     cursor::open_top,
     is_directory,
     read::{Unread, read_all},
@@ -24,9 +24,12 @@ use crate::{
 
 #[derive(Clone, Debug, Default)]
 pub struct BackupOptions {
-    /// All but its metadata, which marks the backup as a directory.
+    /// All but its metadata, which marks the backup as a directory. With `refuse_empty`, a backup that would hold no
+    /// name at all fails, whatever the key holds.
     pub put: PutOptions,
     pub exclusions: Exclusions,
+    /// A directory that this recognises is kept as if it were empty, with a warning.
+    pub own_store: Option<Arc<dyn OwnStore>>,
     /// Do not enter other file systems.
     pub one_file_system: bool,
     /// Read even the files that have not changed since the key's newest backup.
@@ -36,7 +39,7 @@ pub struct BackupOptions {
     pub token: Option<Serial>,
 }
 
-/// An acknowledged backup. It is complete unless one of the problems is a loss.
+/// An acknowledged backup. If one of the problems is a loss, its root is marked as incomplete.
 #[derive(Debug)]
 pub struct BackedUp {
     pub stored: Stored,
@@ -102,7 +105,8 @@ impl Backup<'_> {
 
     async fn store(&self, (catalog, problems): Scanned, reused: Reused) -> Result<BackedUp> {
         let (sender, receiver) = mpsc::channel(2);
-        let source = Source { top: self.top.clone(), must_be_complete: self.options.put.replace, problems, sender };
+        let PutOptions { replace: must_be_complete, refuse_empty, .. } = self.options.put;
+        let source = Source { top: self.top.clone(), must_be_complete, refuse_empty, problems, sender };
         // Only the source's own word ends the stream, so that no failure of its passes for the end.
         let pieces = stream::unfold(receiver, |mut receiver| async move {
             let pieces = match receiver.recv().await {
@@ -127,6 +131,7 @@ impl Backup<'_> {
 struct Source {
     top: Arc<OwnedFd>,
     must_be_complete: bool,
+    refuse_empty: bool,
     problems: Vec<Problem>,
     /// `None` is the end.
     sender: mpsc::Sender<Option<Vec<Piece>>>,
@@ -141,7 +146,7 @@ struct Tally {
 
 impl Source {
     fn run(self, mut catalog: Catalog, reused: Reused) -> Result<Tally> {
-        let Self { top, must_be_complete, mut problems, sender } = self;
+        let Self { top, must_be_complete, refuse_empty, mut problems, sender } = self;
         let send = |pieces| sender.blocking_send(pieces).map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe));
         let reused_bytes = reused.subtrees.iter().map(|child| child.subtree.bytes).sum();
         send(Some(reused.subtrees.into_iter().map(Piece::Stored).collect()))?;
@@ -172,14 +177,20 @@ impl Source {
         }
         left_out.sort_unstable();
         problems.sort_by(|a, b| a.path.cmp(&b.path));
-        if must_be_complete && let Some(loss) = problems.iter().position(|problem| problem.is_loss) {
-            return Err(Error::Incomplete(problems.swap_remove(loss)));
+        let losses: Vec<_> = problems.iter().filter(|problem| problem.is_loss).collect();
+        let files = catalog.entries.len() - 1 - left_out.len();
+        match losses.first() {
+            Some(&loss) if must_be_complete => return Err(Error::Incomplete(loss.clone())),
+            Some(_) => send(Some(vec![Piece::Omission]))?,
+            None if files == 0 && refuse_empty => return Err(Error::Empty),
+            None => {}
         }
 
         let kept = catalog.entries.iter().enumerate().filter(|(index, _)| left_out.binary_search(index).is_err());
-        send(Some(Encoded::new(kept.map(|(_, entry)| entry), contents_bytes).into_pieces()))?;
+        let mut encoded = Encoded::new(kept.map(|(_, entry)| entry), contents_bytes);
+        losses.into_iter().for_each(|loss| encoded.add_missing(loss));
+        send(Some(encoded.into_pieces()))?;
         send(None)?;
-        let files = catalog.entries.len() - 1 - left_out.len();
         Ok(Tally { files, read_files, read_bytes: contents_bytes - reused_bytes, problems })
     }
 }

@@ -4,12 +4,13 @@
 //! down from a directory and occurs once, and each file's data lies within the stream.
 
 use std::{
+    ffi::OsStr,
     ops::Range,
     os::unix::ffi::OsStrExt,
     path::{Component, Path, PathBuf},
 };
 
-use crate::{Entry, Error, File, Result};
+use crate::{Entry, Error, File, Problem, Result};
 
 /// Bounds the work of finding an entry's directory.
 pub(crate) const MAX_DEPTH: u16 = 2048;
@@ -18,12 +19,15 @@ pub struct Catalog {
     pub(crate) entries: Vec<Entry>,
     /// The index of each entry's directory.
     parents: Vec<usize>,
+    /// What the backup could not read.
+    missing: Vec<Problem>,
 }
 
 /// Places are kept apart from entries, since they shift from night to night while those stay the same.
 #[derive(Clone, Debug, Default)]
 pub struct Encoded {
     pub entries: Vec<u8>,
+    /// In an incomplete backup, they are followed by what is missing.
     pub places: Vec<u8>,
     /// Of the part of the stream in which the files' data lies.
     pub contents_bytes: u64,
@@ -38,11 +42,17 @@ impl Catalog {
             open.push(index);
             parent
         };
-        Self { parents: entries.iter().enumerate().map(parent).collect(), entries }
+        Self { parents: entries.iter().enumerate().map(parent).collect(), entries, missing: Vec::new() }
     }
 
     pub fn entries(&self) -> &[Entry] {
         &self.entries
+    }
+
+    /// What the backup could not read at `path`, under it, or in a directory on the way to it.
+    pub fn missing(&self, path: &Path) -> Vec<Problem> {
+        let concerns = |lost: &&Problem| steps(&lost.path).zip(steps(path)).all(|(lost, wanted)| lost == wanted);
+        self.missing.iter().filter(concerns).cloned().collect()
     }
 
     pub(crate) fn parent(&self, index: usize) -> usize {
@@ -62,16 +72,21 @@ impl Catalog {
 
     /// The indexes of what `path` names and of all that lies under it.
     pub fn find(&self, path: &Path) -> Result<Range<usize>> {
+        let absent = || self.missing(path).pop().map_or_else(|| Error::NoSuchPath(path.into()), Error::Missing);
         let mut found = 0..self.entries.len();
-        for step in path.components().filter(|step| !matches!(step, Component::RootDir | Component::CurDir)) {
+        for step in steps(path) {
             let (parent, name) = (found.start, step.as_os_str().as_bytes());
             let is_meant = |&index: &usize| self.parents[index] == parent && *self.entries[index].name == *name;
-            let start = (parent + 1..found.end).find(is_meant).ok_or_else(|| Error::NoSuchPath(path.into()))?;
+            let start = (parent + 1..found.end).find(is_meant).ok_or_else(absent)?;
             let end = (start + 1..found.end).find(|&index| self.entries[index].depth <= self.entries[start].depth);
             found = start..end.unwrap_or(found.end);
         }
         Ok(found)
     }
+}
+
+fn steps(path: &Path) -> impl Iterator<Item = Component<'_>> {
+    path.components().filter(|step| !matches!(step, Component::RootDir | Component::CurDir))
 }
 
 impl Encoded {
@@ -87,18 +102,29 @@ impl Encoded {
         encoded
     }
 
+    /// Records that the backup could not read something.
+    pub(crate) fn add_missing(&mut self, loss: &Problem) {
+        let path: PathBuf = steps(&loss.path).collect();
+        append(&mut self.places, &(path.as_os_str().as_bytes(), &loss.what));
+    }
+
     pub fn decode(&self) -> Result<Catalog> {
-        self.entries().collect::<Result<_>>().map(Catalog::new)
+        let mut decoder = self.entries();
+        let mut catalog = Catalog::new(decoder.by_ref().collect::<Result<_>>()?);
+        let mut rest = decoder.places;
+        while !rest.is_empty() {
+            let (path, why): (&[u8], &str);
+            ((path, why), rest) =
+                postcard::take_from_bytes(rest).or(Err(Error::Malformed("a missing file cannot be decoded")))?;
+            // Anyone may have written the reason, and it must not be able to drive a terminal.
+            catalog.missing.push(Problem::loss(OsStr::from_bytes(path).as_ref(), why.replace(char::is_control, " ")));
+        }
+        Ok(catalog)
     }
 
     /// Read no further than the first error.
-    pub(crate) fn entries(&self) -> impl Iterator<Item = Result<Entry>> {
-        let mut decoder =
-            Decoder { whole: self, entries: &self.entries, places: &self.places, end: 0, open: Vec::new() };
-        std::iter::from_fn(move || {
-            let is_done = decoder.entries.is_empty() && !decoder.open.is_empty();
-            (!is_done).then(|| decoder.next().map_err(Error::Malformed))
-        })
+    pub(crate) fn entries(&self) -> Decoder<'_> {
+        Decoder { whole: self, entries: &self.entries, places: &self.places, end: 0, open: Vec::new() }
     }
 }
 
@@ -106,7 +132,7 @@ fn append(bytes: &mut Vec<u8>, value: &impl serde::Serialize) {
     postcard::to_io(value, bytes).expect("a vector takes all that it is given");
 }
 
-struct Decoder<'a> {
+pub(crate) struct Decoder<'a> {
     whole: &'a Encoded,
     entries: &'a [u8],
     places: &'a [u8],
@@ -116,8 +142,17 @@ struct Decoder<'a> {
     open: Vec<Vec<u8>>,
 }
 
+impl Iterator for Decoder<'_> {
+    type Item = Result<Entry>;
+
+    fn next(&mut self) -> Option<Result<Entry>> {
+        let is_done = self.entries.is_empty() && !self.open.is_empty();
+        (!is_done).then(|| self.entry().map_err(Error::Malformed))
+    }
+}
+
 impl Decoder<'_> {
-    fn next(&mut self) -> Result<Entry, &'static str> {
+    fn entry(&mut self) -> Result<Entry, &'static str> {
         let mut entry: Entry;
         (entry, self.entries) = postcard::take_from_bytes(self.entries).or(Err("an entry cannot be decoded"))?;
         self.step_to(&entry)?;
@@ -214,6 +249,18 @@ mod tests {
             [0..4, 1..3, 2..3, 3..4]
         );
         assert!(catalog.find("b".as_ref()).is_err() && catalog.find("a/..".as_ref()).is_err());
+    }
+
+    #[test]
+    fn what_is_missing_follows_the_places() {
+        let mut encoded = under_the_top(&[entry(1, "a", Kind::Directory), entry(1, "c", file(0, 1, &[]))]);
+        encoded.add_missing(&Problem::loss("a".as_ref(), "no"));
+        encoded.add_missing(&Problem::loss("b".as_ref(), "\x1b"));
+        assert_eq!(encoded.places, b"\0\x01a\x02no\x01b\x01\x1b");
+        let catalog = encoded.decode().unwrap();
+        assert_eq!(["", "a", "/a/x", "b", "c"].map(|path| catalog.missing(path.as_ref()).len()), [2, 1, 1, 1, 0]);
+        assert!(matches!(catalog.find("b".as_ref()), Err(Error::Missing(lost)) if lost.what == " "));
+        assert!(matches!(catalog.find("d".as_ref()), Err(Error::NoSuchPath(_))));
     }
 
     #[test]

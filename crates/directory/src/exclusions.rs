@@ -1,8 +1,15 @@
-use std::path::Path;
+use std::{fmt::Debug, path::Path};
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 
 use crate::Result;
+
+/// Recognises a directory in which the grid that takes the backup keeps its own data. To store that would make the grid
+/// grow by its own size with each backup.
+pub trait OwnStore: Debug + Send + Sync {
+    /// `path` is from the top directory, and `names` are those in it, sorted.
+    fn is_at(&self, path: &Path, names: &[Box<[u8]>]) -> bool;
+}
 
 /// What a backup leaves out.
 #[derive(Clone, Debug, Default)]

@@ -1,6 +1,6 @@
-//! How a directory lies in its stream: contents, entries, places, and a footer that says where those begin.
+//! How a directory lies in its stream: contents, entries, places, what is missing, and a footer.
 
-use gridvault_api::Root;
+use gridvault_api::{INCOMPLETE_MARKER, Root};
 use gridvault_client::{Client, Piece};
 
 use crate::{Encoded, Error, Result};
@@ -14,7 +14,7 @@ const TAIL_BYTES: u64 = 64 << 10;
 const MAX_CATALOG_BYTES: u64 = 8 << 30;
 
 pub fn is_directory(root: &Root) -> bool {
-    root.metadata == MARK
+    root.metadata.strip_prefix(INCOMPLETE_MARKER).unwrap_or(&root.metadata) == MARK
 }
 
 impl Encoded {

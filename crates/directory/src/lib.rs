@@ -26,7 +26,7 @@ use std::{
 pub use backup::{BackedUp, BackupOptions, back_up};
 pub use catalog::{Catalog, Encoded};
 pub use entry::{Attribute, Entry, File, Kind, Stamp, Time};
-pub use exclusions::Exclusions;
+pub use exclusions::{Exclusions, OwnStore};
 pub use layout::{MARK, is_directory};
 pub use restore::{Restored, restore};
 
@@ -44,6 +44,10 @@ pub enum Error {
     NoSuchPath(PathBuf),
     #[error("nothing is stored or retired, since a backup that replaces others must be complete: {0}")]
     Incomplete(Problem),
+    #[error("it could not be read when the backup was made: {0}")]
+    Missing(Problem),
+    #[error("it is empty, as a mount point is when its mount has failed; if that is meant, pass --allow-empty")]
+    Empty,
     #[error("bad pattern: {0}")]
     Pattern(#[from] ignore::Error),
     #[error(transparent)]
@@ -51,7 +55,7 @@ pub enum Error {
 }
 
 /// What went wrong with one file, while the work went on with the others.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("{path:?}: {what}")]
 pub struct Problem {
     /// From the top directory.

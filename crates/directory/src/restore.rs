@@ -32,6 +32,8 @@ pub struct Restored {
     /// Of any kind, but for the top directory.
     pub files: usize,
     pub problems: Vec<Problem>,
+    /// What should have been restored too, but could not be read when the backup was made.
+    pub missing: Vec<Problem>,
 }
 
 /// Restores what lies at `path` in the backup to the same path under `target`, and counts the bytes in `written`.
@@ -49,7 +51,7 @@ pub async fn restore(
     blocking(move || {
         let catalog = encoded.decode()?;
         drop(encoded);
-        let chosen = catalog.find(&path)?;
+        let (chosen, missing) = (catalog.find(&path)?, catalog.missing(&path));
         target.parent().map(fs::create_dir_all).transpose()?;
         // If it is to get the backup's mode in the end, it is closed to others until then.
         fs::DirBuilder::new().recursive(true).mode(if chosen.start == 0 { 0o700 } else { 0o777 }).create(&target)?;
@@ -58,7 +60,7 @@ pub async fn restore(
         target.restore(&client, &root, chosen.clone())?;
         let mut problems = target.problems.into_inner();
         problems.sort_by(|a, b| a.path.cmp(&b.path));
-        Ok(Restored { files: chosen.filter(|&index| index > 0).count(), problems })
+        Ok(Restored { files: chosen.filter(|&index| index > 0).count(), problems, missing })
     })
     .await
 }

@@ -93,6 +93,11 @@ impl Scan<'_> {
         names.sort_unstable();
         // A name that is replaced during the listing may come twice.
         names.dedup();
+        if self.options.own_store.as_ref().is_some_and(|store| store.is_at(path, &names)) {
+            let why = "what it holds is left out, since it is the grid that this backup goes to";
+            self.problems.lock().push(Problem::warning(path, why));
+            return Ok(Vec::new());
+        }
         let found = names.into_par_iter().with_min_len(NAMES_IN_JOB).filter_map(|name| {
             let os_name = OsStr::from_bytes(&name);
             match self.look_at(&directory, path, os_name) {

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use anyhow::ensure;
 use clap::Subcommand;
 use gridvault_api::Grant;
 use gridvault_grpc::ClientConfig;
@@ -42,6 +43,11 @@ impl Command {
         match self {
             Self::Create { folder, gateways } => {
                 let path = folder.join("client.toml");
+                ensure!(
+                    Authority::exists(&folder) || !path.exists(),
+                    "{} exists, and may be the only way into another grid; name another folder",
+                    path.display()
+                );
                 write_secret(&path, config(&Authority::create(&folder)?, &Grant::founder(), gateways).text()?)?;
                 note(format_args!("Made the authority, and an administrator's configuration in {}.", path.display()));
                 note(format_args!("Next, for each machine: gridvault authority issue {} NAME", folder.display()));

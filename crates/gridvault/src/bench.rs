@@ -15,7 +15,9 @@ use gridvault_os::OsHost;
 
 use crate::{
     block_on,
+    commands::console::print,
     connect::{self, GridArgs},
+    stdio::stdout,
     units::{parse_duration, parse_size},
 };
 
@@ -197,11 +199,11 @@ impl RunArgs {
         work: impl AsyncFnOnce(Run) -> Result<()>,
     ) -> Result<()> {
         let json = self.json;
-        // Nobody listening is no reason to stop a run.
-        let say = move |text: String| {
-            drop(if json { write!(io::stderr(), "{text}") } else { write!(io::stdout(), "{text}") })
+        let say = move |text: String| match json {
+            true => write!(io::stderr(), "{text}").or(Ok(())),
+            false => unless_the_reader_left(stdout().and_then(|mut out| out.write_all(text.as_bytes()))),
         };
-        say(format!("{name}, with seed {}\n", settings.seed));
+        say(format!("{name}, with seed {}\n", settings.seed))?;
         let (ended, phases) = mpsc::channel();
         let outcome = block_on(async {
             let config = grid.config()?;
@@ -213,7 +215,8 @@ impl RunArgs {
                 traffic: Arc::default(),
             });
             let on_phase = move |phase| {
-                say(format!("{phase}"));
+                // Nobody listening is no reason to stop a run.
+                drop(say(format!("{phase}")));
                 let _ = ended.send(phase);
             };
             work(Run::new(settings.clone(), connector, on_phase)).await
@@ -221,7 +224,7 @@ impl RunArgs {
         if json {
             let phases: Vec<_> = phases.try_iter().collect();
             let report = serde_json::json!({ "workload": name, "passed": outcome.is_ok(), "settings": settings, "phases": phases });
-            writeln!(io::stdout(), "{report:#}")?;
+            print(report)?;
         }
         outcome
     }
@@ -267,20 +270,20 @@ impl StreamArgs {
         let Self { seed, client, night, size: bytes, image, length } = self;
         let recipe = Recipe { seed, client, night, bytes, image };
         if length {
-            return writeln!(io::stdout(), "{}", recipe.length());
+            return writeln!(stdout()?, "{}", recipe.length());
         }
-        let (mut stream, mut piece) = (recipe.stream(), vec![0; 256 << 10]);
+        let (mut stream, mut piece, mut out) = (recipe.stream(), vec![0; 256 << 10], stdout()?);
         loop {
             match stream.fill(&mut piece) {
-                0 => return io::stdout().flush(),
-                filled => io::stdout().write_all(&piece[..filled])?,
+                0 => return Ok(()),
+                filled => out.write_all(&piece[..filled])?,
             }
         }
     }
 }
 
 fn plan(workload: Workload, seed: u64, count: u64, bytes: u64) -> io::Result<()> {
-    let mut out = io::BufWriter::new(io::stdout());
+    let mut out = io::BufWriter::new(stdout()?);
     for (key, Recipe { client, bytes, image, .. }) in workload.backups(seed, count, bytes) {
         writeln!(out, "{key} --seed {seed} --client {client} --size {bytes}{}", if image { " --image" } else { "" })?;
     }

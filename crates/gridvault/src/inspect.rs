@@ -1,11 +1,13 @@
 //! `gridvault inspect`: what is really on the disks.
 
-use std::{io::Write, path::PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use gridvault_node::{Census, inspect::Inspector};
 use gridvault_os::OsDisk;
 use gridvault_platform::Disk;
+
+use crate::commands::console::print;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,7 +24,7 @@ impl Args {
             disk.with_context(|| format!("cannot read {}", path.display()))
         };
         let census = Census::take(&self.disks.iter().map(open).collect::<anyhow::Result<Vec<_>>>()?);
-        writeln!(std::io::stdout(), "{}", serde_json::to_string(&census)?)?;
+        print(serde_json::to_string(&census)?)?;
         ensure!(census.is_perfect(), "some block lacks a fragment, or something is left over");
         Ok(())
     }

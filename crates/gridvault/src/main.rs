@@ -15,9 +15,10 @@ mod inspect;
 mod local;
 mod logs;
 mod manual;
+mod stdio;
 mod units;
 
-use std::process::ExitCode;
+use std::{io::ErrorKind, process::ExitCode};
 
 use clap::{CommandFactory, Parser, Subcommand};
 use tokio::runtime::Builder;
@@ -133,7 +134,17 @@ fn end_on_panic(end: fn() -> !) {
 }
 
 fn main() -> ExitCode {
-    let Cli { command, grid, logs } = Cli::parse();
+    let Cli { command, grid, logs } = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(usage) if usage.use_stderr() => usage.exit(),
+        // Help is a result like any other, and `exit` would pass over a failure to write it.
+        Err(help) => {
+            return match stdio::stdout().and_then(|_| help.print()) {
+                Err(error) if error.kind() != ErrorKind::BrokenPipe => exit::report(&error.into(), false),
+                _ => ExitCode::SUCCESS,
+            };
+        }
+    };
     logs.init(command.log_level());
     match command.run(&grid) {
         Ok(()) => ExitCode::SUCCESS,

@@ -27,7 +27,7 @@ impl Command {
                 // Not straight to stdout, since a failed write would be a panic.
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut commands, "gridvault", &mut script);
-                Ok(io::stdout().write_all(&script)?)
+                Ok(crate::stdio::stdout()?.write_all(&script)?)
             }
             Self::Manual { folder } => {
                 write_manual(commands, &folder).with_context(|| format!("cannot write to {}", folder.display()))

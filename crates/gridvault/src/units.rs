@@ -5,12 +5,31 @@ use std::{str::FromStr, time::Duration};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize, Serializer};
 
+use crate::commands::console::note;
+
 pub fn parse_size(text: &str) -> Result<u64, String> {
     text.parse().map(|ByteSize(bytes)| bytes).map_err(|_| "expected a size such as 64MiB".into())
 }
 
+/// `m` is minutes. `M` would be months, and is refused: nobody can shorten a lock that a slip of the shift key has set.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    if units(text).any(|unit| unit == "M") {
+        return Err("M could mean minutes or months; write it out, as in 6min or 6months".into());
+    }
     humantime::parse_duration(text).map_err(|error| format!("{error}; expected a duration such as 10s"))
+}
+
+/// The same for how long a lock lasts, where whoever writes `6m` may well mean months, and would be left unprotected.
+pub fn parse_lock_duration(text: &str) -> Result<Duration, String> {
+    let duration = parse_duration(text)?;
+    if units(text).eq(["m"]) {
+        note(format_args!("warning: {} is taken as minutes; for months, write it as in 6months", text.trim()));
+    }
+    Ok(duration)
+}
+
+fn units(duration: &str) -> impl Iterator<Item = &str> {
+    duration.split(|c: char| !c.is_alphabetic()).filter(|unit| !unit.is_empty())
 }
 
 /// A size that a file keeps exactly. It may be written there as text or as a number of bytes.

@@ -10,18 +10,36 @@ use std::{
 /// Whoever reads the file sees the old content or the new, and it is never open to others, even for a moment.
 pub fn write_secret(path: &Path, content: impl AsRef<[u8]>) -> io::Result<()> {
     let write = || {
-        let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let folder = make_folder_of(path)?;
         let draft = path.with_added_extension("new");
         // One that was left behind would keep its own mode.
         let _ = fs::remove_file(&draft);
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
-        file.write_all(content.as_ref())?;
-        file.sync_data()?;
+        create_private(&draft, content.as_ref())?;
         fs::rename(&draft, path)?;
         File::open(folder)?.sync_all()
     };
     write().map_err(|error| about("write", path, error))
+}
+
+/// Fails if there is a file of that name already.
+pub fn write_new_secret(path: &Path, content: impl AsRef<[u8]>) -> io::Result<()> {
+    let write = || {
+        let folder = make_folder_of(path)?;
+        create_private(path, content.as_ref())?;
+        File::open(folder)?.sync_all()
+    };
+    write().map_err(|error| about("write", path, error))
+}
+
+fn make_folder_of(path: &Path) -> io::Result<&Path> {
+    let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
+    DirBuilder::new().recursive(true).mode(0o700).create(folder).map(|()| folder)
+}
+
+fn create_private(path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    file.write_all(content)?;
+    file.sync_data()
 }
 
 /// Refuses a file that everybody can read. A group is the operator's choice, as are systemd's credentials.

@@ -11,7 +11,7 @@ mod stream;
 
 pub use authority::{Authority, Subject};
 pub use credentials::{Credentials, client_config};
-pub use files::{read_secret, write_secret};
+pub use files::{read_secret, write_new_secret, write_secret};
 pub use lobby::{Guest, Lobby};
 pub use stream::{Acceptor, Connector, Stream};
 

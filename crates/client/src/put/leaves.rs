@@ -156,6 +156,7 @@ fn cut(cutter: &mut Cutter, portion: Portion) -> Vec<Piece> {
         match &piece {
             Piece::Data(data) => cutter.push(data.clone(), &mut leaves),
             Piece::Cut | Piece::Stored(_) => cutter.finish(&mut leaves),
+            Piece::Omission => {}
         }
         cut.extend(leaves.drain(..).map(Piece::Data));
         cut.extend(matches!(piece, Piece::Stored(_)).then_some(piece));
@@ -173,7 +174,7 @@ fn hash(domain: Domain, cut: Vec<Piece>) -> Vec<Leaf> {
             }
             (Piece::Data(data), _) => Leaf::new(domain, data),
             (Piece::Stored(child), _) => Leaf { child, data: None },
-            (Piece::Cut, _) => continue,
+            (Piece::Cut | Piece::Omission, _) => continue,
         });
     }
     leaves

@@ -19,7 +19,12 @@ mod outbox;
 mod source;
 mod upload;
 
-use std::{io, pin::pin, sync::Arc, time::Duration};
+use std::{
+    io,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{
@@ -27,7 +32,7 @@ use futures::{
     future::{BoxFuture, try_join},
     stream,
 };
-use gridvault_api::{self as api, Key, Lock, MAX_METADATA_BYTES, Retention, Retire, Root, Until};
+use gridvault_api::{self as api, INCOMPLETE_MARKER, Key, Lock, MAX_METADATA_BYTES, Retention, Retire, Root, Until};
 use gridvault_block::{Domain, Origin, Receipt};
 use tokio::{sync::mpsc, time::sleep};
 
@@ -49,6 +54,8 @@ pub use source::Piece;
 pub struct PutOptions {
     /// Retire the key's older versions in the same step.
     pub replace: bool,
+    /// Fail if the stream is empty and the key's newest version is not, which most often means that its source failed.
+    pub refuse_empty: bool,
     /// Until then nobody can retire the new version.
     pub lock: Option<Until>,
     /// The caller's own, returned with the root.
@@ -122,8 +129,7 @@ impl Client {
 
     async fn put_from(&self, key: &Key, mut input: Source<'_>, options: PutOptions) -> Result<Stored> {
         if options.metadata.len() > MAX_METADATA_BYTES {
-            let why = format!("the metadata is over the limit of {MAX_METADATA_BYTES} bytes");
-            return Err(Error::Refused(api::Error::Invalid(why)));
+            return Err(invalid(format!("the metadata is over the limit of {MAX_METADATA_BYTES} bytes")));
         }
         let session = Session::new(self);
         let domain = session.domain().await?;
@@ -210,12 +216,12 @@ impl Put<'_> {
     async fn retain(&self, upload: &Upload<'_>, top: &Pending) -> Result<Root> {
         let mut receipt = upload.settle(top).await?;
         let lock = self.options.lock.map(|until| Lock { version: None, until });
-        let retire = if self.options.replace { self.older_versions().await? } else { None };
+        let (metadata, retire) = (self.metadata()?, self.older_versions(receipt.subtree.bytes).await?);
         for _ in 0..MAX_TRIES {
             self.session.client.gateways.saw_epoch(receipt.epoch);
             let change = || {
                 receipt = top.need.state().receipt().unwrap_or(receipt);
-                let retain = Some(Retention { receipt, metadata: self.options.metadata.clone() });
+                let retain = Some(Retention { receipt, metadata: metadata.clone() });
                 Change { retain, retire, lock, ..Change::default() }
             };
             match roots::write(self.session, self.key, change).await {
@@ -230,9 +236,32 @@ impl Put<'_> {
         Err(Error::EXPIRED)
     }
 
-    async fn older_versions(&self) -> Result<Option<Retire>> {
-        Ok(roots::newest_own(self.session, self.key).await?.map(|newest| Retire::Through(newest.version)))
+    /// Call it once the stream has ended, since only then is it known to be complete.
+    fn metadata(&self) -> Result<Bytes> {
+        let PutOptions { metadata, progress, replace, .. } = self.options;
+        match (progress.has_omissions.load(Relaxed), replace) {
+            (false, _) => Ok(metadata.clone()),
+            (true, false) => Ok([INCOMPLETE_MARKER, metadata].concat().into()),
+            (true, true) => Err(invalid("an incomplete backup may not replace others; nothing is stored or retired")),
+        }
     }
+
+    /// The versions that a stream of this size retires, unless it may not be stored on top of them at all.
+    async fn older_versions(&self, bytes: u64) -> Result<Option<Retire>> {
+        let (replace, is_suspect) = (self.options.replace, self.options.refuse_empty && bytes == 0);
+        let newest = if replace || is_suspect { roots::newest_own(self.session, self.key).await? } else { None };
+        match newest {
+            Some(Root { version, bytes: 1.., .. }) if is_suspect => Err(invalid(format!(
+                "the input is empty and version {version} is not, so nothing is stored or retired; \
+                 if that is meant, pass --allow-empty"
+            ))),
+            newest => Ok(newest.filter(|_| replace).map(|newest| Retire::Through(newest.version))),
+        }
+    }
+}
+
+fn invalid(why: impl Into<String>) -> Error {
+    Error::Refused(api::Error::Invalid(why.into()))
 }
 
 /// Stores a tree that has no root yet.

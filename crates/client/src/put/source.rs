@@ -24,6 +24,11 @@ pub enum Piece {
     Cut,
     /// Part of a stream that the grid has, as [`Client::cover`] finds it. If it has gone, the put fails as expired.
     Stored(Child),
+    /// Says that the source had to leave something out. The version is then marked as [incomplete], and may replace
+    /// no other.
+    ///
+    /// [incomplete]: gridvault_api::Root::is_incomplete
+    Omission,
 }
 
 /// Towards the size of a job, a piece without data counts as this much.
@@ -145,6 +150,7 @@ impl<'a> Input<'a> {
                 self.has_ended = !matches!(piece, Some(Ok(_)));
                 match piece.transpose().map_err(Error::Input)? {
                     Some(Piece::Data(data)) => self.rest = data,
+                    Some(Piece::Omission) => self.progress.has_omissions.store(true, Relaxed),
                     Some(mark) => {
                         bytes += MARK_BYTES;
                         pieces.push(mark);

@@ -1,4 +1,4 @@
-use std::{fs, path::PathBuf, time::Instant};
+use std::{fs, path::PathBuf, sync::Arc, time::Instant};
 
 use anyhow::{Context, ensure};
 use gridvault_api::Key;
@@ -6,10 +6,10 @@ use gridvault_directory::{BackedUp, BackupOptions, Exclusions, Problem};
 
 use super::{
     console::{self, count, named, note, size},
-    put::{Terms, show, summary},
+    put::{Terms, lock, print_summary, show, summary},
     target::{DomainArg, Scope},
 };
-use crate::connect::GridArgs;
+use crate::{connect::GridArgs, local::OwnFolder};
 
 /// A full disk has something to say of every file.
 const MAX_PROBLEMS_SHOWN: usize = 1000;
@@ -34,7 +34,7 @@ pub struct Args {
     read_all: bool,
     #[command(flatten)]
     terms: Terms,
-    /// Print what `put` does, and files, read_files, read_bytes and failed_files, as JSON
+    /// Print what `put` does, and files, read_files, read_bytes, failed_files and incomplete, as JSON
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -48,6 +48,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let options = BackupOptions {
         put,
         exclusions: exclusions(&args)?,
+        own_store: Some(Arc::new(OwnFolder { top: args.dir.clone(), config: config.clone() })),
         one_file_system: args.one_file_system,
         read_all: args.read_all,
         token: config.grant().map(|grant| grant.serial),
@@ -62,7 +63,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
 
     let (root, sent_bytes, failed_files) = (&stored.root, traffic.sent_bytes(), report(&problems));
     note(format_args!(
-        "Stored {}: {} with {} in {:.1} s; read {read_files} with {}, {} new, {} sent",
+        "Stored {}: {} with {} in {:.1} s; read {read_files} with {}, {} new, {} sent{}",
         named(root),
         count(files, "file"),
         size(stored.bytes),
@@ -70,12 +71,14 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         size(read_bytes),
         size(stored.new_bytes),
         size(sent_bytes),
+        lock(root),
     ));
     if args.json {
         let mut summary = summary(&stored, sent_bytes);
         (summary["files"], summary["failed_files"]) = (files.into(), failed_files.into());
         (summary["read_files"], summary["read_bytes"]) = (read_files.into(), read_bytes.into());
-        console::print(summary)?;
+        summary["incomplete"] = root.is_incomplete().into();
+        print_summary(root, summary)?;
     }
     ensure!(
         failed_files == 0,
@@ -91,6 +94,14 @@ fn exclusions(args: &Args) -> anyhow::Result<Exclusions> {
     let lists = args.exclude_from.iter().map(read).collect::<anyhow::Result<Vec<_>>>()?;
     let patterns = lists.iter().flat_map(|list| list.lines()).chain(args.exclude.iter().map(String::as_str));
     Ok(Exclusions::new(&args.dir, patterns)?)
+}
+
+/// Names what a backup could not read when it was made.
+pub fn report_missing(missing: &[Problem]) {
+    missing.iter().take(MAX_PROBLEMS_SHOWN).for_each(|problem| note(format_args!("missing: {problem}")));
+    if let Some(more @ 1..) = missing.len().checked_sub(MAX_PROBLEMS_SHOWN) {
+        note(format_args!("and {more} more, which `gridvault files` lists"));
+    }
 }
 
 /// Returns how many of them are losses.

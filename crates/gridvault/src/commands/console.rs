@@ -2,7 +2,9 @@
 
 use std::{
     fmt::Display,
+    fs::File,
     io::{self, Write},
+    sync::LazyLock,
     time::Duration,
 };
 
@@ -11,11 +13,15 @@ use bytesize::ByteSize;
 use gridvault_api::{Key, Root};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
+use crate::stdio;
+
 const REDRAW_EVERY: Duration = Duration::from_millis(100);
 
 /// Prints a line of the result. False if its reader has seen enough, as `head` does, which is no error.
 pub fn print(line: impl Display) -> anyhow::Result<bool> {
-    match writeln!(io::stdout(), "{line}") {
+    static STDOUT: LazyLock<io::Result<File>> = LazyLock::new(stdio::stdout);
+    let mut stdout = STDOUT.as_ref().context("cannot write to stdout")?;
+    match stdout.write_all(format!("{line}\n").as_bytes()) {
         Ok(()) => Ok(true),
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
         Err(error) => Err(error).context("cannot write to stdout"),
@@ -24,8 +30,8 @@ pub fn print(line: impl Display) -> anyhow::Result<bool> {
 
 /// If stdout is a file, closes it to all but its owner, before a secret goes into it.
 pub fn keep_stdout_private() {
-    use std::os::{fd::AsFd, unix::fs::PermissionsExt};
-    if let Ok(file) = io::stdout().as_fd().try_clone_to_owned().map(std::fs::File::from)
+    use std::os::unix::fs::PermissionsExt;
+    if let Ok(file) = stdio::stdout()
         && file.metadata().is_ok_and(|about| about.is_file())
         && let Err(error) = file.set_permissions(std::fs::Permissions::from_mode(0o600))
     {
@@ -60,7 +66,7 @@ pub fn shown(key: &Key) -> String {
 }
 
 pub fn named(root: &Root) -> String {
-    format!("{} version {}", shown(&root.key), root.version)
+    format!("{} version {}{}", shown(&root.key), root.version, if root.is_incomplete() { " (incomplete)" } else { "" })
 }
 
 /// Drawn only on a terminal, and wiped when dropped.
@@ -108,7 +114,7 @@ pub fn table(rows: &[Vec<String>], numeric: &[usize]) -> String {
 }
 
 /// A pipe of the usual 64 KiB spends its time waking its two ends. Anything else refuses, which is fine.
-pub fn widen_pipe(file: &std::fs::File) -> bool {
+pub fn widen_pipe(file: &File) -> bool {
     #[cfg(target_os = "linux")]
     return nix::fcntl::fcntl(file, nix::fcntl::FcntlArg::F_SETPIPE_SZ(1 << 20)).is_ok();
     #[cfg(not(target_os = "linux"))]

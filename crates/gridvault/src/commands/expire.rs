@@ -1,11 +1,11 @@
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use gridvault_api::{Retire, Root, rfc3339};
+use gridvault_api::{Retire, Root, is_under, rfc3339};
 use gridvault_client::Policy;
 use serde_json::json;
 
 use super::{
-    console::{count, named, note, print},
+    console::{count, named, note, print, shown},
     target::{DomainArg, DomainNames},
 };
 use crate::connect::GridArgs;
@@ -14,7 +14,7 @@ const RETIRED_AT_ONCE: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only keys that begin with this; "" for all
+    /// Only this key and those under it: web1 reaches web1/etc but not web10, and web1- all that begin so. "" for all
     prefix: String,
     #[command(flatten)]
     keep: Keep,
@@ -24,14 +24,14 @@ pub struct Args {
     /// Show what would be retired, and retire nothing
     #[arg(long, short = 'n')]
     dry_run: bool,
-    /// One object a line, with key, version, domain, time, keep and reasons
+    /// One object a line, with key, version, domain, time, keep, reasons and incomplete
     #[arg(long)]
     json: bool,
     #[command(flatten)]
     domain: DomainArg,
 }
 
-/// A version stays if any rule keeps it.
+/// A version stays if any rule keeps it. An incomplete one never takes the place of a complete one.
 #[derive(clap::Args)]
 #[group(required = true)]
 struct Keep {
@@ -59,6 +59,10 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
 
     let mut roots = client.list_all(&args.prefix, true).await?;
     roots.retain(|root| !root.key.is_reserved());
+    if let Some(other) = roots.iter().find(|root| !is_under(root.key.as_str(), &args.prefix)) {
+        note(format_args!("Leaving keys such as {} alone: they are not under {}/", shown(&other.key), args.prefix));
+    }
+    roots.retain(|root| is_under(root.key.as_str(), &args.prefix));
     if args.together {
         roots.sort_by_key(|root| root.time_ms);
     }
@@ -103,6 +107,7 @@ async fn verdict(
         let domain = domains.of(root.domain).await?;
         let line = json!({
             "key": root.key, "version": root.version, "domain": domain, "time": time, "keep": keep, "reasons": reasons,
+            "incomplete": root.is_incomplete(),
         });
         return Ok(line.to_string());
     }

@@ -2,11 +2,11 @@ use std::{fmt::Write, os::unix::ffi::OsStrExt, path::PathBuf};
 
 use anyhow::Context;
 use gridvault_api::{Key, Version, rfc3339};
-use gridvault_directory::{Encoded, Entry, Kind};
+use gridvault_directory::{Encoded, Entry, Kind, Problem};
 use serde_json::json;
 
 use super::{
-    console::{named, print},
+    console::{named, note, print},
     target::{DomainArg, parse_version},
 };
 use crate::connect::GridArgs;
@@ -22,7 +22,8 @@ pub struct Args {
     /// This version rather than the newest
     #[arg(long, value_name = "V", value_parser = parse_version)]
     version: Option<Version>,
-    /// One object a line, with path, type, bytes, mode, user, group, time (RFC 3339) and target
+    /// One object a line, with path, type, bytes, mode, user, group, time (RFC 3339) and target. What the backup could
+    /// not read has the type `missing`, and only path and error besides
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -35,14 +36,31 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let root = scope.look_up(&args.key, args.version).await?;
     let cannot_list = || format!("cannot list {}", named(&root));
     let catalog = Encoded::fetch(client, &root).await.and_then(|encoded| encoded.decode()).with_context(cannot_list)?;
-    let chosen = catalog.find(&args.path.unwrap_or_default()).with_context(cannot_list)?;
+    let path = args.path.unwrap_or_default();
+    let (chosen, missing) = (catalog.find(&path).with_context(cannot_list)?, catalog.missing(&path));
     let line = |index| line(&shown(catalog.path(index).as_os_str().as_bytes()), &catalog.entries()[index], args.json);
     for start in (chosen.start.max(1)..chosen.end).step_by(LINES_AT_ONCE) {
         if !print((start..chosen.end).take(LINES_AT_ONCE).map(line).collect::<Vec<_>>().join("\n"))? {
             break;
         }
     }
+    for lost in &missing {
+        if !print(missing_line(lost, args.json))? {
+            break;
+        }
+    }
+    if root.is_incomplete() {
+        note(format_args!("{} lacks files that could not be read when it was made", named(&root)));
+    }
     Ok(())
+}
+
+fn missing_line(Problem { path, what, .. }: &Problem, as_json: bool) -> String {
+    let path = shown(path.strip_prefix(".").unwrap_or(path).as_os_str().as_bytes());
+    match as_json {
+        true => json!({"path": path, "type": "missing", "error": what}).to_string(),
+        false => format!("? {:51}  {path} ({what})", "missing"),
+    }
 }
 
 fn line(path: &str, entry: &Entry, as_json: bool) -> String {

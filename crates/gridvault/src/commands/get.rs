@@ -2,10 +2,7 @@ use std::{
     fs::{self, File, Permissions},
     io::{self, IoSlice, Write},
     ops::Range,
-    os::{
-        fd::AsFd,
-        unix::{ffi::OsStrExt, fs::PermissionsExt},
-    },
+    os::unix::{ffi::OsStrExt, fs::PermissionsExt},
     path::{Path, PathBuf},
     str::FromStr,
     time::Instant,
@@ -27,7 +24,7 @@ use super::{
     console::{self, named, note, pace},
     target::{DomainArg, parse_version},
 };
-use crate::connect::GridArgs;
+use crate::{connect::GridArgs, stdio};
 
 /// Even if stdout is a file, others may be writing to it before and after, so it must not be replaced.
 const NAMES_OF_STDOUT: [&str; 3] = ["-", "/dev/stdout", "/dev/fd/1"];
@@ -65,7 +62,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let download = client.get(&root, range);
     let restored = match args.file.filter(|path| !NAMES_OF_STDOUT.iter().any(|name| path == *name)) {
         Some(path) => to_file(download, bytes, &path).await,
-        None => copy(download, bytes, io::stdout().as_fd().try_clone_to_owned()?.into(), false).await.map(drop),
+        None => copy(download, bytes, stdio::stdout()?, false).await.map(drop),
     };
     restored.with_context(|| format!("cannot restore {}", named(&root)))?;
     note(format_args!("Restored {}: {}", named(&root), pace(bytes, started.elapsed())));

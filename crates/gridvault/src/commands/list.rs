@@ -17,8 +17,8 @@ pub struct Args {
     /// Every live version of each key, not just the newest
     #[arg(long)]
     versions: bool,
-    /// One object a line, with key, version, bytes, time (RFC 3339), address, locked_until, token, domain and
-    /// delete_marker
+    /// One object a line, with key, version, bytes, time (RFC 3339), address, locked_until, token, domain,
+    /// delete_marker and incomplete
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -41,16 +41,17 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
             json!({
                 "key": root.key, "version": root.version, "bytes": root.bytes, "time": time, "address": address,
                 "locked_until": locked_until, "token": root.token, "domain": domains.of(root.domain).await?,
-                "delete_marker": is_marker,
+                "delete_marker": is_marker, "incomplete": root.is_incomplete(),
             })
             .to_string()
         } else {
             format!(
-                "{}  {:>10}  {:>6}  {}{}{}",
+                "{}  {:>10}  {:>6}  {}{}{}{}",
                 rfc3339(root.time_ms),
                 if is_marker { "deleted".into() } else { size(root.bytes) },
                 format!("v{}", root.version),
                 shown(&root.key),
+                if root.is_incomplete() { "  (incomplete)" } else { "" },
                 domains.suffix(root.domain).await?,
                 locked_until.map(|time| format!("  (lock until {time})")).unwrap_or_default()
             )

@@ -7,14 +7,14 @@ use super::{
     console::{named, note, shown},
     target::{DomainArg, parse_version},
 };
-use crate::{connect::GridArgs, units::parse_duration};
+use crate::{connect::GridArgs, units::parse_lock_duration};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The backup's name
     key: Key,
     /// How long from now nobody, an administrator included, can retire it
-    #[arg(long = "for", value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(long = "for", value_name = "DURATION", value_parser = parse_lock_duration)]
     length: Duration,
     /// Which version [default: the newest]
     #[arg(long, value_name = "V", value_parser = parse_version)]

@@ -10,6 +10,7 @@ mod lock;
 mod log;
 pub mod orders;
 mod pipe;
+mod producer;
 mod put;
 mod release;
 mod remove;
@@ -24,7 +25,7 @@ use crate::connect::GridArgs;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Store a file, or stdin, as a new version of a key
+    /// Store a command's output, a file or stdin as a new version of a key
     Put(put::Args),
     /// Restore a backup to a file, or to stdout
     Get(get::Args),

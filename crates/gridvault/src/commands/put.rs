@@ -1,14 +1,15 @@
 use std::{
+    ffi::OsString,
     fs::File,
-    io::{self, IsTerminal, Seek, SeekFrom},
-    os::{fd::AsFd, unix::fs::FileTypeExt},
+    io::{IsTerminal, Seek, SeekFrom},
+    os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::Context;
-use gridvault_api::{Key, Until};
+use gridvault_api::{Key, Root, Until};
 use gridvault_client::{Client, Error, Progress, PutOptions, Stored};
 use gridvault_grpc::ClientConfig;
 use indicatif::ProgressBar;
@@ -16,9 +17,10 @@ use serde_json::json;
 
 use super::{
     console::{self, named, note, pace, shown, size},
+    producer::Producer,
     target::{DomainArg, Scope},
 };
-use crate::connect::GridArgs;
+use crate::{connect::GridArgs, stdio};
 
 const LARGE_BYTES: u64 = 16 << 20;
 
@@ -28,6 +30,9 @@ pub struct Args {
     key: Key,
     /// What to store [default: stdin]
     file: Option<PathBuf>,
+    /// Run this, and store its output only if it exits 0. Prefer it to a pipe, which cannot tell that its writer failed
+    #[arg(last = true, conflicts_with = "file")]
+    command: Vec<OsString>,
     #[command(flatten)]
     terms: Terms,
     /// Print key, version, address, bytes, new_bytes and sent_bytes as JSON
@@ -37,15 +42,18 @@ pub struct Args {
     domain: DomainArg,
 }
 
-/// How the new version is retained.
+/// Whether and how the new version is retained.
 #[derive(clap::Args)]
 pub struct Terms {
     /// Retire the key's older versions in the same step
     #[arg(long)]
     replace: bool,
     /// Until then nobody, an administrator included, can retire this version
-    #[arg(long, value_name = "DURATION", value_parser = crate::units::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = crate::units::parse_lock_duration)]
     lock_for: Option<Duration>,
+    /// Store even an empty directory, or empty input on top of a version that is not empty
+    #[arg(long)]
+    allow_empty: bool,
 }
 
 impl Terms {
@@ -55,40 +63,58 @@ impl Terms {
             let allowed = if self.replace { grant.may_retire(key) } else { grant.may_retain(key) };
             allowed.with_context(|| format!("cannot store {}", shown(key)))?;
         }
-        Ok(PutOptions { replace: self.replace, lock: self.lock_for.map(Until::After), ..PutOptions::default() })
+        Ok(PutOptions {
+            replace: self.replace,
+            refuse_empty: !self.allow_empty,
+            lock: self.lock_for.map(Until::After),
+            ..PutOptions::default()
+        })
     }
 }
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let Scope { config, client, traffic, .. } = args.domain.connect(grid).await?;
     let options = args.terms.options(&config, &args.key)?;
-    let file = open(args.file.as_deref())?;
+    let (file, producer) = match args.command.split_first() {
+        Some((program, arguments)) => Producer::start(program, arguments).map(|(output, it)| (output, Some(it)))?,
+        None => (open(args.file.as_deref())?, None),
+    };
     if file.is_terminal() {
         note(format_args!("Storing what you type as {}. End with Ctrl-D, or give up with Ctrl-C.", shown(&args.key)));
     }
     let bar = console::bar(file.metadata().ok().filter(|about| about.is_file()).map(|about| about.len()));
 
     let (started, progress) = (Instant::now(), options.progress.clone());
-    let stored = console::showing(bar, |bar| show(bar, &progress), put(&client, &args.key, file, options))
+    let stored = console::showing(bar, |bar| show(bar, &progress), put(&client, &args.key, file, producer, options))
         .await
         .with_context(|| format!("cannot store {}", shown(&args.key)))?;
 
     let (root, sent_bytes) = (&stored.root, traffic.sent_bytes());
     let (pace, new, sent) = (pace(stored.bytes, started.elapsed()), size(stored.new_bytes), size(sent_bytes));
-    note(format_args!("Stored {}: {pace}, {new} new, {sent} sent", named(root)));
+    note(format_args!("Stored {}: {pace}, {new} new, {sent} sent{}", named(root), lock(root)));
     if args.json {
-        console::print(summary(&stored, sent_bytes))?;
+        print_summary(root, summary(&stored, sent_bytes))?;
     }
     Ok(())
 }
 
-async fn put(client: &Client, key: &Key, file: File, options: PutOptions) -> gridvault_client::Result<Stored> {
+async fn put(
+    client: &Client,
+    key: &Key,
+    file: File,
+    producer: Option<Producer>,
+    options: PutOptions,
+) -> gridvault_client::Result<Stored> {
     let piece_bytes = client.options().piece_bytes();
+    // A command that has failed ends its stream with an error, so no root is written.
+    let ending = producer.into_iter().filter_map(|producer| producer.finish().err()).map(Err);
     if console::widen_pipe(&file) {
-        return client.put_blocking(key, super::pipe::pieces(file, piece_bytes).map_err(Error::Input)?, options).await;
+        return client
+            .put_blocking(key, super::pipe::pieces(file, piece_bytes).map_err(Error::Input)?.chain(ending), options)
+            .await;
     }
     let Some(start) = start_if_large(&file) else {
-        return client.put_blocking(key, gridvault_os::pieces(file, piece_bytes), options).await;
+        return client.put_blocking(key, gridvault_os::pieces(file, piece_bytes).chain(ending), options).await;
     };
     let file = Arc::new(file);
     let (mut shared, read) = (file.clone(), move |at, bytes| gridvault_os::piece_at(&file, start + at, bytes));
@@ -110,6 +136,15 @@ pub fn show(bar: &ProgressBar, progress: &Progress) {
     bar.set_message(format!("({} new)", size(progress.new_bytes())));
 }
 
+/// The end of the line that says what was stored.
+pub fn lock(root: &Root) -> String {
+    if root.locked_until_ms > 0 { format!("; locked until {}", root.lock_ends()) } else { String::new() }
+}
+
+pub fn print_summary(root: &Root, summary: serde_json::Value) -> anyhow::Result<()> {
+    console::print(summary).map(drop).with_context(|| format!("{} is stored, but its summary is lost", named(root)))
+}
+
 pub fn summary(stored: &Stored, sent_bytes: u64) -> serde_json::Value {
     let root = &stored.root;
     json!({
@@ -129,6 +164,6 @@ fn open(path: Option<&Path>) -> anyhow::Result<File> {
             anyhow::ensure!(!path.is_dir(), "{} is a directory; `gridvault backup` stores those", path.display());
             File::open(path).with_context(|| format!("cannot open {}", path.display()))
         }
-        None => Ok(io::stdin().as_fd().try_clone_to_owned().context("cannot read stdin")?.into()),
+        None => stdio::stdin().context("cannot read the input"),
     }
 }

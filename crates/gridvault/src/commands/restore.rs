@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use gridvault_api::{Key, Version};
 
 use super::{
-    backup::report,
+    backup::{report, report_missing},
     console::{self, count, named, note, pace},
     target::{DomainArg, parse_version},
 };
@@ -43,9 +43,16 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let restored = console::showing(bar, |bar| bar.set_position(written.load(Relaxed)), restoring)
         .await
         .with_context(|| format!("cannot restore {} to {}", named(&root), args.dir.display()))?;
+    report_missing(&restored.missing);
     let failed = report(&restored.problems);
     ensure!(failed == 0, "{} of {} could not be restored", count(failed, "file"), named(&root));
     let (files, pace) = (count(restored.files, "file"), pace(written.load(Relaxed), started.elapsed()));
     note(format_args!("Restored {}: {files} with {pace}", named(&root)));
+    ensure!(
+        restored.missing.is_empty(),
+        "{} lacks {} that could not be read when it was made; `gridvault ls --versions` shows which are complete",
+        named(&root),
+        count(restored.missing.len(), "file")
+    );
     Ok(())
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use clap::{Subcommand, builder::TypedValueParser};
 use gridvault_api::{Grant, Issued, NewToken, Order, Role, Ticket, rfc3339};
 use gridvault_grpc::ClientConfig;
-use gridvault_tls::{Authority, write_secret};
+use gridvault_tls::{Authority, write_new_secret};
 use serde_json::json;
 
 use super::{
@@ -20,7 +20,8 @@ use super::{
 use crate::{
     authority,
     connect::GridArgs,
-    units::{parse_duration, parse_size},
+    stdio,
+    units::{parse_lock_duration, parse_size},
 };
 
 #[derive(Subcommand)]
@@ -44,19 +45,19 @@ pub struct Create {
     /// watch: status and metrics; read: get and ls too; append: put too; write: rm and --replace too; admin: all
     #[arg(long, value_parser = roles())]
     role: Role,
-    /// Only keys that begin with this
+    /// Only this key and those under it: web1 reaches web1/etc but not web10, and web1- all that begin so
     #[arg(long, value_name = "P")]
     prefix: Option<String>,
     /// Its data is deduplicated with, and visible to, only tokens of this domain and administrators
     #[arg(long, value_name = "D")]
     domain: Option<String>,
     /// The longest lock that it may set. Nobody can lift one, so limit it for any client that might be broken into
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = parse_lock_duration)]
     longest_lock: Option<Duration>,
     /// The memory that its roots may take in each supernode [default: 64MiB, or some 200,000 roots]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     room: Option<u64>,
-    /// Write the configuration to this file, which only its owner can read, instead of to stdout
+    /// Write the configuration to this new file, which only its owner can read, instead of to stdout
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// Act as the authority in this folder, when no administrator's token is left
@@ -92,6 +93,15 @@ pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
 async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
     let Create { name, role, prefix, domain, longest_lock, room, out, authority } = args;
     let mut config = grid.config()?;
+    // Before the token is made, or it would be made and lost.
+    match &out {
+        Some(path) => ensure!(
+            path.symlink_metadata().is_err(),
+            "{} exists, and may be the only copy of another token; remove it, or name another file",
+            path.display()
+        ),
+        None => drop(stdio::stdout()?),
+    }
     if let Some(folder) = authority {
         config = authority::config(&Authority::open(&folder)?, &Grant::authority(), config.gateways);
     }
@@ -109,7 +119,7 @@ async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
 
 fn hand_over(config: &str, out: Option<&Path>) -> anyhow::Result<()> {
     match out {
-        Some(path) => write_secret(path, config)?,
+        Some(path) => write_new_secret(path, config)?,
         None => {
             keep_stdout_private();
             ensure!(print(config.trim_end())?, "nothing is reading stdout");

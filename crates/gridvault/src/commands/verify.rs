@@ -1,14 +1,18 @@
-use std::time::{Duration, Instant};
+use std::{
+    pin::pin,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, bail};
-use futures::{StreamExt, stream};
+use anyhow::{Context, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{Health, Key, Order, Root, Status, Version};
 use gridvault_client::{Client, Error, Options, Progress};
-use gridvault_directory::Encoded;
+use gridvault_directory::{Encoded, Problem};
 
 use super::{
+    backup::report_missing,
     console::{self, count, named, note, pace, print},
-    target::{DomainArg, parse_version},
+    target::{DomainArg, Scope, parse_version},
 };
 use crate::connect::GridArgs;
 
@@ -17,6 +21,7 @@ const TROUBLE_LASTS: Duration = Duration::from_secs(3);
 /// In a grid that is known to be in trouble, how long to wait for each backup that cannot be read.
 const WALK_TIMEOUT: Duration = Duration::from_secs(10);
 const WALKED_AT_ONCE: usize = 32;
+const LACKS_FILES: &str = "it lacks files that could not be read when it was made";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,10 +36,9 @@ pub struct Args {
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect(grid).await?;
-    let client = &scope.client;
     match args.key {
-        Some(key) => one(client, &scope.look_up(&key, args.version).await?).await,
-        None => all(client).await,
+        Some(key) => one(&scope.client, &scope.look_up(&key, args.version).await?).await,
+        None => all(&scope).await,
     }
 }
 
@@ -44,7 +48,12 @@ async fn one(client: &Client, root: &Root) -> anyhow::Result<()> {
     let verified =
         console::showing(bar, |bar| bar.set_position(progress.done_bytes()), verify(client, root, &progress));
     match verified.await {
-        Ok(()) => note(format_args!("{} is whole: read {}", named(root), pace(root.bytes, started.elapsed()))),
+        Ok(missing) if root.is_incomplete() || !missing.is_empty() => {
+            report_missing(&missing);
+            print(format_args!("{}: {LACKS_FILES}", named(root)))?;
+            bail!("{} is not whole, though all that it holds can be read", named(root));
+        }
+        Ok(_) => note(format_args!("{} is whole: read {}", named(root), pace(root.bytes, started.elapsed()))),
         Err(Error::Broken(why)) => {
             print(format_args!("{}: {why}", named(root)))?;
             bail!("{} is not whole", named(root));
@@ -54,11 +63,12 @@ async fn one(client: &Client, root: &Root) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The catalog of a directory must also be one that can be restored.
-async fn verify(client: &Client, root: &Root, progress: &Progress) -> Result<(), Error> {
+/// The catalog of a directory must also be one that can be restored. Returns what that says is missing.
+async fn verify(client: &Client, root: &Root, progress: &Progress) -> Result<Vec<Problem>, Error> {
     client.verify(root, progress).await?;
     match Encoded::fetch(client, root).await.and_then(|catalog| catalog.decode()) {
-        Ok(_) | Err(gridvault_directory::Error::NotADirectory) => Ok(()),
+        Ok(catalog) => Ok(catalog.missing("".as_ref())),
+        Err(gridvault_directory::Error::NotADirectory) => Ok(Vec::new()),
         Err(gridvault_directory::Error::Grid(error)) => Err(error),
         Err(error) => Err(Error::Broken(error.to_string())),
     }
@@ -68,11 +78,13 @@ fn is_in_trouble(status: &Status) -> bool {
     status.lost_blocks > 0 || status.doubtful_blocks > 0 || status.health == Health::Unavailable
 }
 
-async fn all(client: &Client) -> anyhow::Result<()> {
+/// A scrub is of the whole grid. If a domain was named, only the backups that are reported are confined to it.
+async fn all(scope: &Scope) -> anyhow::Result<()> {
+    let client = &scope.unconfined;
     // A scrub may never end while blocks are out of reach, and the operator needs the names now.
     let mut walked = is_in_trouble(&client.status().await?);
     if walked {
-        walk(client).await?;
+        walk(scope).await?;
     }
     let ticket = client.order(Order::Scrub).await.context("cannot start a scrub")?;
     loop {
@@ -86,18 +98,37 @@ async fn all(client: &Client) -> anyhow::Result<()> {
         let status = waiting.await.context("the scrub has not finished")?;
         drop(spinner);
         if is_in_trouble(&status) {
-            walk(client).await?;
+            walk(scope).await?;
             walked = true;
         }
         if ticket.is_done(&status) {
-            note(format_args!("Scrubbed {}: every backup is whole", console::size(status.stored_bytes)));
+            let (scrubbed, incomplete) = (console::size(status.stored_bytes), name_incomplete(scope).await?);
+            ensure!(
+                incomplete == 0,
+                "scrubbed {scrubbed}, and no backup is damaged; but some were never whole: {} lacking files",
+                count(incomplete, "version")
+            );
+            note(format_args!("Scrubbed {scrubbed}: every backup is whole"));
             return Ok(());
         }
     }
 }
 
+/// Returns how many live versions are marked as incomplete.
+async fn name_incomplete(scope: &Scope) -> anyhow::Result<usize> {
+    let (mut roots, mut domains, mut found) = (pin!(scope.client.list("", true)), scope.domain_names(), 0);
+    while let Some(root) = roots.try_next().await.context("cannot list the backups")? {
+        if root.is_incomplete() {
+            print(format_args!("{}: {LACKS_FILES}{}", named(&root), domains.suffix(root.domain).await?))?;
+            found += 1;
+        }
+    }
+    Ok(found)
+}
+
 /// Reads every live version, and names those that are not whole.
-async fn walk(client: &Client) -> anyhow::Result<()> {
+async fn walk(scope: &Scope) -> anyhow::Result<()> {
+    let client = &scope.client;
     note("Some blocks are out of reach. Reading every backup, to see which of them need those.");
     let options = client.options();
     let client =

@@ -24,7 +24,8 @@ use crate::{
     units::Size,
 };
 
-const RECORD: &str = "grid.json";
+pub const RECORD: &str = "grid.json";
+pub const CLIENT_CONFIG: &str = "client.toml";
 /// Among a member's ports: the one on which the rest of the grid calls it.
 pub const PEER_PORT: usize = 0;
 /// Among a node's ports: the one for clients.
@@ -274,7 +275,7 @@ impl Grid {
     }
 
     pub fn client_config(&self) -> PathBuf {
-        self.dir.join("client.toml")
+        self.dir.join(CLIENT_CONFIG)
     }
 
     pub fn config(&self, member: &Member) -> PathBuf {

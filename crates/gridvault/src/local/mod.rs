@@ -15,6 +15,7 @@
 mod etcd;
 mod grid;
 mod launch;
+mod own_folder;
 mod ports;
 mod process;
 mod wait;
@@ -26,6 +27,7 @@ use clap::Subcommand;
 use gridvault_protocol::SLOTS;
 use serde::Serialize;
 
+pub use self::own_folder::OwnFolder;
 use self::{
     grid::{Grid, GridOptions, Member, Role},
     process::Process,
@@ -236,7 +238,7 @@ fn list(grid: &Grid, json: bool, all: bool) -> anyhow::Result<()> {
         endpoints: member.ports.iter().copied().map(ports::endpoint).collect(),
     });
     if json {
-        return print(serde_json::to_string_pretty(&rows.collect::<Vec<_>>())?).map(drop);
+        return print(serde_json::to_string(&rows.collect::<Vec<_>>())?).map(drop);
     }
     print(format_args!("{:15}{:13}{:9}{:49}DIR", "NAME", "ROLE", "PID", "LISTENS ON"))?;
     for Row { name, role, pid, dir, endpoints, .. } in rows {

@@ -92,7 +92,7 @@ fn a_backup_that_is_frozen_past_its_receipts_gets_an_error_and_no_root() {
     let output = client.wait_with_output().unwrap();
 
     gc.succeeds();
-    assert_eq!(output.status.code(), Some(1));
+    assert_eq!(output.status.code(), Some(75));
     assert!(String::from_utf8_lossy(&output.stderr).contains("expired"));
     grid.run("get frozen").exits(3);
 }

@@ -123,7 +123,7 @@ fn a_directory_comes_back_as_it_was() {
     grid.run("put stream").succeeds();
     assert!(grid.run("restore stream out").exits(1).stderr.contains("gridvault get"));
     grid.run("backup odd in/a/empty").exits(1);
-    grid.run("backup stream in/hollow --lock-for 1h").succeeds();
+    grid.run("backup stream in/hollow --allow-empty --lock-for 1h").succeeds();
     grid.run("restore stream hollow").succeeds();
     grid.run("rm stream").exits(77);
 

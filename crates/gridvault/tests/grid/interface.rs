@@ -16,11 +16,6 @@ fn assert_fields(object: &Value, fields: &str) {
     }
 }
 
-fn versions(grid: &Grid, key: &str) -> Vec<u64> {
-    let roots = grid.run(&format!("ls {key} --versions --json")).json_lines();
-    roots.iter().map(|root| root["version"].as_u64().unwrap()).collect()
-}
-
 #[test]
 fn json_has_the_documented_fields() {
     let grid = Grid::up("");
@@ -53,7 +48,7 @@ fn json_has_the_documented_fields() {
 fn versions_stay_until_they_are_retired_and_are_never_reused() {
     let grid = Grid::up("");
     let [first, second, third] = [0, 1, 2].map(|client| grid.back_up("key", recipe(client, 1000)));
-    assert_eq!(versions(&grid, "key"), [first.version, second.version, third.version]);
+    assert_eq!(grid.versions("key"), [first.version, second.version, third.version]);
     assert_eq!(grid.run("ls --json").json_lines().len(), 1);
     assert_eq!(grid.run("get key").succeeds().stdout, data(third.recipe));
 
@@ -63,7 +58,7 @@ fn versions_stay_until_they_are_retired_and_are_never_reused() {
     grid.assert_restores(&[first]);
 
     let replacement = grid.command("put key --replace --json").feed(&b"new"[..]).json()["version"].as_u64().unwrap();
-    assert_eq!(versions(&grid, "key"), [replacement]);
+    assert_eq!(grid.versions("key"), [replacement]);
     grid.run("rm key").succeeds();
     grid.run("get key").exits(3);
     assert!(third.version < replacement && replacement < grid.back_up("key", recipe(3, 1)).version);
@@ -114,7 +109,7 @@ fn a_configuration_may_come_through_a_pipe_and_is_not_lost_in_one() {
     let grid = Grid::up("");
     let config = grid.run("token create piped --role write").succeeds().stdout;
     fs::create_dir(grid.path("folder")).unwrap();
-    for line in ["backup key folder", "ls", "rm key"] {
+    for line in ["backup key folder --allow-empty", "ls", "rm key"] {
         grid.command(&format!("{line} --config /dev/stdin")).feed(&config[..]).succeeds();
     }
 

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, ops::Bound};
 use bytes::Bytes;
 use gridvault_api::{
     Act, Amendment, Condition, Deed, DeedId, Error, Grant, Key, ListRequest, Listing, Lock, RequestId, Result,
-    Retention, Retire, Root, RootRequest, Serial, Until, Version,
+    Retention, Retire, Root, RootRequest, Serial, Until, Version, is_under,
 };
 use gridvault_block::{Address, Epoch};
 use imbl::OrdMap;
@@ -120,6 +120,7 @@ impl Roots {
         let keys = self.keys.range::<_, str>((Bound::Included(first), Bound::Unbounded));
         let mut roots = keys
             .take_while(|(key, _)| key.as_str().starts_with(&request.prefix))
+            .filter(|(key, _)| is_under(key.as_str(), &by.prefix))
             .flat_map(|(key, history)| {
                 let all = request.all_versions.then(|| history.seen_by(by));
                 let newest = (!request.all_versions).then(|| history.newest_of_each_domain(by));

@@ -26,8 +26,18 @@ pub struct Outcome {
 
 impl Command {
     pub(super) fn new(line: &str, config: &Path, folder: &Path) -> Self {
-        let mut command = process::Command::new(BINARY);
-        command.args(line.split_whitespace()).env("GRIDVAULT_CONFIG", config).current_dir(folder);
+        Self::of(BINARY, line.split_whitespace(), config, folder)
+    }
+
+    /// A line for `sh`, in which `gridvault` is the program under test.
+    pub(super) fn shell(line: &str, config: &Path, folder: &Path) -> Self {
+        let script = format!(r#"PATH=$(dirname "$0"):$PATH; {line}"#);
+        Self::of("sh", ["-c", &script, BINARY], config, folder)
+    }
+
+    fn of<'a>(program: &str, arguments: impl IntoIterator<Item = &'a str>, config: &Path, folder: &Path) -> Self {
+        let mut command = process::Command::new(program);
+        command.args(arguments).env("GRIDVAULT_CONFIG", config).current_dir(folder);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         Self(command)
     }

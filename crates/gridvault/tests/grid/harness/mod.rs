@@ -112,6 +112,17 @@ impl Grid {
         self.command(line).run()
     }
 
+    /// For what needs quotes or redirections.
+    pub fn shell(&self, line: &str) -> Outcome {
+        Command::shell(line, &self.path("grid/client.toml"), self.folder.path()).run()
+    }
+
+    /// The key's live versions.
+    pub fn versions(&self, key: &str) -> Vec<u64> {
+        let roots = self.run(&format!("ls {key} --versions --json")).json_lines();
+        roots.iter().filter(|root| root["key"] == key).map(|root| root["version"].as_u64().unwrap()).collect()
+    }
+
     pub fn local(&self, line: &str) -> Outcome {
         self.run(&format!("local {line} --dir grid"))
     }

@@ -1,0 +1,42 @@
+//! Keeps a backup of a directory from storing the local grid that it is sent to.
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use gridvault_directory::OwnStore;
+use gridvault_grpc::ClientConfig;
+use nix::libc::{O_NOFOLLOW, O_NONBLOCK};
+
+use super::grid::{CLIENT_CONFIG, RECORD};
+
+const MAX_CONFIG_BYTES: u64 = 1 << 20;
+
+/// Knows the grid's folder by what it holds, so wherever it is, and whichever token the client uses.
+#[derive(Debug)]
+pub struct OwnFolder {
+    /// The directory that is being backed up.
+    pub top: PathBuf,
+    /// Of the grid that takes the backup.
+    pub config: ClientConfig,
+}
+
+impl OwnStore for OwnFolder {
+    fn is_at(&self, path: &Path, names: &[Box<[u8]>]) -> bool {
+        let is_ours = |found: ClientConfig| {
+            found.authority == self.config.authority
+                && found.gateways.iter().any(|it| self.config.gateways.contains(it))
+        };
+        names.binary_search_by(|name| name[..].cmp(RECORD.as_bytes())).is_ok()
+            && read_config(&self.top.join(path).join(CLIENT_CONFIG)).is_ok_and(is_ours)
+    }
+}
+
+/// Any user may have put a pipe or a link there, on which the backup must not hang.
+fn read_config(path: &Path) -> io::Result<ClientConfig> {
+    let file = File::options().read(true).custom_flags(O_NOFOLLOW | O_NONBLOCK).open(path)?;
+    ClientConfig::parse(&io::read_to_string(file.take(MAX_CONFIG_BYTES))?)
+}

@@ -1,0 +1,203 @@
+//! A backup that has failed never looks like a good one, and never costs a good one.
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+};
+
+use crate::harness::{Grid, MIB, Outcome, Signal, data, recipe, send, wait_until};
+
+fn grid_with_a_good_dump() -> Grid {
+    let grid = Grid::up("");
+    grid.command("put dump").feed(&b"good"[..]).succeeds();
+    grid
+}
+
+#[track_caller]
+fn assert_only_the_good_dump(grid: &Grid) {
+    assert_eq!(grid.versions("dump"), [1]);
+    assert_eq!(grid.run("get dump").succeeds().stdout, b"good");
+}
+
+#[test]
+fn the_output_of_a_command_is_stored_only_if_it_succeeds() {
+    let grid = grid_with_a_good_dump();
+    let large = data(recipe(1, 40 * MIB));
+    fs::write(grid.path("large"), &large).unwrap();
+    for script in [
+        "exit 3",
+        "echo half; exit 1",
+        "cat large; exit 75",
+        "cat large; kill -9 $$",
+        "echo half; exec >&-; sleep 1; false",
+    ] {
+        let put = grid.command("put dump --replace --allow-empty -- sh -c").argument(script);
+        assert!(put.run().exits(1).stderr.contains("sh failed"), "{script}");
+    }
+    grid.run("put dump --replace -- no-such-program").exits(1);
+    grid.run("put dump --replace -- true").exits(1);
+    grid.run("put dump large -- true").exits(2);
+    grid.run("put dump --replace --").exits(1);
+    assert_only_the_good_dump(&grid);
+
+    assert_eq!(grid.run("put dump --replace --json -- cat large").json()["bytes"], large.len());
+    assert!(grid.run("get dump").succeeds().stdout == large);
+    assert_eq!(grid.versions("dump"), [2]);
+    let passed_on = grid.command("put dump -- sh -c").argument("echo aside >&2; cat").feed(&b"typed"[..]);
+    assert!(passed_on.succeeds().stderr.contains("aside"));
+    assert_eq!(grid.run("get dump").succeeds().stdout, b"typed");
+}
+
+#[test]
+fn a_signal_stores_nothing_and_ends_the_command() {
+    let grid = grid_with_a_good_dump();
+    for signal in [Signal::SIGINT, Signal::SIGTERM, Signal::SIGKILL] {
+        // It even exits 0 when it is told to stop.
+        let script = format!(
+            "trap 'touch {signal}.ended; exit 0' TERM; echo half; touch {signal}.began; while sleep 0.1; do :; done"
+        );
+        // A suite that runs in the background would pass on its disregard of SIGINT.
+        let mut put = std::process::Command::new("env");
+        put.args([
+            "--default-signal",
+            env!("CARGO_BIN_EXE_gridvault"),
+            "put",
+            "dump",
+            "--replace",
+            "--",
+            "sh",
+            "-c",
+            &script,
+        ]);
+        let mut put = put.env("GRIDVAULT_CONFIG", "grid/client.toml").current_dir(grid.path("")).spawn().unwrap();
+        wait_until("the command has begun", || {
+            grid.path(&format!("{signal}.began")).exists() || put.try_wait().unwrap().is_some()
+        });
+        assert!(put.try_wait().unwrap().is_none());
+        send(put.id(), signal);
+        assert!(!put.wait().unwrap().success());
+        wait_until("the command has ended", || grid.path(&format!("{signal}.ended")).exists());
+    }
+    assert_only_the_good_dump(&grid);
+}
+
+#[test]
+fn nothing_is_not_stored_on_top_of_something_unasked() {
+    let grid = grid_with_a_good_dump();
+    fs::write(grid.path("empty"), "").unwrap();
+    fs::create_dir_all(grid.path("mount")).unwrap();
+    fs::create_dir_all(grid.path("excluded/all")).unwrap();
+    for line in
+        ["put dump", "put dump empty", "backup dump mount", "backup new mount", "backup dump excluded --exclude *"]
+    {
+        for flag in ["", "--replace"] {
+            assert!(grid.run(&format!("{line} {flag}")).exits(1).stderr.contains("--allow-empty"));
+        }
+    }
+    assert_only_the_good_dump(&grid);
+
+    for line in ["put new", "put new", "put dump --allow-empty", "put dump", "backup dump mount --allow-empty"] {
+        grid.run(line).succeeds();
+    }
+}
+
+#[test]
+fn a_closed_stdin_or_stdout_is_an_error() {
+    let grid = grid_with_a_good_dump();
+    for line in ["put dump --replace --allow-empty <&-", "put new <&-", "put new /dev/stdin <&-"] {
+        grid.shell(&format!("gridvault {line}")).exits(1);
+    }
+    assert_only_the_good_dump(&grid);
+    assert_eq!(grid.versions("new"), [0u64; 0]);
+
+    let printing = [
+        "get dump",
+        "get dump /dev/stdout",
+        "ls",
+        "status --json",
+        "token list",
+        "budget",
+        "s3 env",
+        "expire dump --keep-last 1",
+        "local ls --dir grid",
+        "completions bash",
+        "bench stream --seed 1 --size 1KiB",
+    ];
+    for line in printing {
+        for unwritable in [">&-", "1</dev/null", ">/dev/full"] {
+            grid.shell(&format!("gridvault {line} {unwritable}")).exits(1);
+        }
+        grid.shell(&format!("gridvault {line} 1<>/dev/null")).succeeds();
+    }
+    for line in
+        ["get dump /proc/self/fd/1 >&-", "--help >&-", "--version >/dev/full", "token create lost --role read >&-"]
+    {
+        grid.shell(&format!("gridvault {line}")).exits(1);
+    }
+    assert!(!grid.run("token list").succeeds().text().contains("lost"));
+    // What needs neither may do without.
+    grid.shell("gridvault get dump out <&- >&- 2>&- && gridvault put dump -- cat out <&- >&- 2>&-").succeeds();
+    assert_eq!(grid.run("get dump --version 2").succeeds().stdout, b"good");
+}
+
+/// Root could read any file, so it gives that right up.
+fn back_up_as_a_user(grid: &Grid, flags: &str) -> Outcome {
+    let without_rights = "setpriv --bounding-set -dac_override,-dac_read_search --inh-caps -all";
+    let launcher = if rustix::process::geteuid().is_root() { without_rights } else { "" };
+    grid.shell(&format!("{launcher} gridvault backup home in {flags}"))
+}
+
+#[test]
+fn an_incomplete_directory_is_marked_everywhere_and_is_never_the_one_to_keep() {
+    let grid = Grid::up("");
+    for name in ["in/open/letter", "in/open/secret", "in/vault/gold", "in/other/note"] {
+        fs::create_dir_all(grid.path(name).parent().unwrap()).unwrap();
+        fs::write(grid.path(name), name).unwrap();
+    }
+    let set_mode = |mode| {
+        for name in ["in/open/secret", "in/vault"] {
+            fs::set_permissions(grid.path(name), Permissions::from_mode(mode)).unwrap();
+        }
+    };
+    back_up_as_a_user(&grid, "").succeeds();
+    set_mode(0);
+    for flags in ["", "", "--replace"] {
+        back_up_as_a_user(&grid, flags).exits(1);
+    }
+    set_mode(0o700);
+
+    let roots = grid.run("ls --versions --json").json_lines();
+    assert_eq!(Vec::from_iter(roots.iter().map(|root| &root["incomplete"])), [false, true, true]);
+    assert!(grid.run("ls").succeeds().text().contains("incomplete"));
+    let files = grid.run("files home --json").json_lines();
+    let missing = files.iter().filter(|file| file["type"] == "missing").map(|file| &file["path"]);
+    assert_eq!(Vec::from_iter(missing), ["open/secret", "vault"]);
+    assert!(grid.run("files home other").succeeds().stderr.contains("incomplete"));
+    for line in ["verify home", "verify"] {
+        assert!(grid.run(line).exits(1).text().contains("home version 3 (incomplete)"));
+    }
+    grid.run("verify home --version 1").succeeds();
+
+    let said = grid.run("restore home out").exits(1).stderr;
+    assert!(said.contains("open/secret") && said.contains("vault"), "{said}");
+    assert!(grid.path("out/open/letter").exists());
+    fs::set_permissions(grid.path("out/vault"), Permissions::from_mode(0o700)).unwrap();
+    for (path, code) in
+        [("open", 1), ("open/secret", 1), ("vault/gold", 1), ("open/letter", 0), ("other", 0), ("absent", 3)]
+    {
+        let said = grid.run(&format!("restore home part {path}")).exits(code).stderr;
+        assert!(said.contains("incomplete"), "{said}");
+    }
+
+    for rule in ["--keep-last 1", "--keep-daily 1 --together"] {
+        grid.run(&format!("expire home {rule}")).succeeds();
+        assert_eq!(grid.versions("home"), [1, 3]);
+    }
+    // The next backup builds on the incomplete one, and reads what that lacks.
+    grid.run("backup home in").succeeds();
+    grid.run("expire home --keep-last 1").succeeds();
+    assert_eq!(grid.versions("home"), [4]);
+    grid.run("restore home whole").succeeds();
+    assert!(grid.path("whole/vault/gold").exists() && grid.path("whole/open/secret").exists());
+    grid.run("verify").succeeds();
+}

@@ -1,0 +1,87 @@
+//! What a careless operator types does the safe thing, or is refused.
+
+use std::fs;
+
+use crate::harness::Grid;
+
+#[test]
+fn a_backup_does_not_store_the_grid_that_it_goes_to() {
+    let grid = Grid::up("");
+    grid.run("token create home --role append --out home.toml").succeeds();
+    // Another grid's folder is data like any other.
+    fs::create_dir(grid.path("other")).unwrap();
+    fs::copy(grid.path("grid/grid.json"), grid.path("other/grid.json")).unwrap();
+    fs::write(grid.path("other/client.toml"), "gateways = ['elsewhere:1']").unwrap();
+    assert!(grid.run("--config home.toml backup home .").succeeds().stderr.contains("left out"));
+    let files = grid.run("files home --json").json_lines();
+    let paths = Vec::from_iter(files.iter().map(|file| file["path"].as_str().unwrap()));
+    assert_eq!(paths, ["grid", "home.toml", "other", "other/client.toml", "other/grid.json"]);
+}
+
+#[test]
+fn a_prefix_that_is_a_name_does_not_reach_a_longer_name() {
+    let grid = Grid::up("");
+    let keys = ["web1", "web1-old/etc", "web1/etc", "web10", "web10/etc"];
+    keys.iter().chain(&keys).for_each(|key| drop(grid.run(&format!("put {key} /etc/passwd")).succeeds()));
+
+    for (name, prefix, reached) in [
+        ("name", "web1", &["web1", "web1/etc"][..]),
+        ("folder", "web1/", &["web1/etc"]),
+        ("stem", "web1-", &["web1-old/etc"]),
+    ] {
+        grid.token(name, &format!("--role write --prefix {prefix}"));
+        let listed = grid.run_as(name, "ls --json").json_lines();
+        assert_eq!(Vec::from_iter(listed.iter().map(|root| root["key"].as_str().unwrap())), reached);
+        for key in keys {
+            let code = if reached.contains(&key) { 0 } else { 77 };
+            ["get", "put"].iter().for_each(|verb| drop(grid.run_as(name, &format!("{verb} {key}")).exits(code)));
+        }
+    }
+    grid.run_as("name", "rm web10/etc").exits(77);
+
+    assert!(grid.run("expire web1 --keep-last 1").succeeds().stderr.contains("alone"));
+    assert_eq!(keys.map(|key| grid.versions(key).len()), [1, 3, 1, 2, 2]);
+}
+
+#[test]
+fn minutes_are_not_mistaken_for_months() {
+    let grid = Grid::up("");
+    let said = grid.run("put ledger --lock-for 6m").succeeds().stderr;
+    assert!(said.contains("minutes") && said.contains("locked until"), "{said}");
+    for line in ["put ledger --lock-for", "lock ledger --for", "token create t --role append --longest-lock"] {
+        assert!(grid.run(&format!("{line} 6M")).exits(2).stderr.contains("6months"));
+    }
+    for length in ["7min", "1h30m", "6months"] {
+        assert!(!grid.run(&format!("lock ledger --for {length} --timeout 5m")).succeeds().stderr.contains("warning"));
+    }
+}
+
+#[test]
+fn a_new_token_replaces_no_file() {
+    let grid = Grid::up("");
+    let administrator = fs::read(grid.path("grid/client.toml")).unwrap();
+    grid.run("token create reader --role read --out grid/client.toml").exits(1);
+    grid.run("authority create grid").exits(1);
+    assert_eq!(fs::read(grid.path("grid/client.toml")).unwrap(), administrator);
+    grid.run("token create reader --role read --out tokens/reader.toml").succeeds();
+    grid.run("--config tokens/reader.toml ls").succeeds();
+}
+
+#[test]
+fn a_version_may_be_given_as_ls_prints_it() {
+    let grid = Grid::up("");
+    grid.run("put ledger").succeeds();
+    assert!(grid.run("ls").succeeds().text().contains(" v1 "));
+    for command in ["get", "verify", "release", "rm"] {
+        grid.run(&format!("{command} ledger --version v1")).succeeds();
+    }
+}
+
+#[test]
+fn json_comes_as_one_value_a_line() {
+    let grid = Grid::up("");
+    for line in ["status", "local ls --dir grid", "token list", "bench night --size 1MiB", "ls"] {
+        assert!(!grid.run(&format!("{line} --json")).json_lines().is_empty(), "{line}");
+    }
+    assert!(grid.run("status --json").json()["supernodes"][0]["term"].is_u64());
+}
