@@ -76,6 +76,8 @@ added it. [docs/](../docs) tells of the code as it is.
 - [Where the S3 endpoint runs, and what it rests on](2027-01-04-s3-endpoint.md)
 - [Cutting the seams of a multipart upload again](2027-01-04-s3-multipart.md)
 - [Directories: one stream, with its catalog at the end](2027-01-04-directories.md)
+- [A failed backup must not look like a good one](2027-01-05-failed-backups.md)
+- [One key in several domains, and where a prefix ends](2027-01-05-naming-a-backup.md)
 
 ## Checking
 
