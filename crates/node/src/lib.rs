@@ -36,6 +36,7 @@ use gridvault_protocol::{
     limits::Limits,
     map::{Card, Holder, Map},
     report::NodeReport,
+    spill::Memory,
     trend::{Sample, Span},
 };
 use gridvault_wire::{Fault, control::Recall};
@@ -108,6 +109,11 @@ impl Node {
     /// `None` until it has joined a grid.
     pub fn map(&self) -> Option<Arc<Map>> {
         self.context.map().ok()
+    }
+
+    /// What its rounds and checkpoints hold in memory.
+    pub fn spill_memory(&self) -> Arc<Memory> {
+        self.context.spill_memory.clone()
     }
 
     /// The grid's recent past, if a coordinator is active.

@@ -90,7 +90,7 @@ impl Service for Node {
             AskRelease => |request| self.roster.get(request.leader)?.release(request).await,
             Step => |request| self.roster.get(request.leader)?.step(request).await,
             Conclude => |request| self.roster.get(request.0.leader)?.conclude(request).await,
-            Pull => |request| self.roster.pull(request),
+            Pull => |request| self.roster.pull(request).await,
 
             PassAsks => |request| Ok(self.relay.pass_on(Lane::Ask, request.0).await),
             PassWrites => |request| Ok(self.relay.pass_on(Lane::Write, request.0).await),

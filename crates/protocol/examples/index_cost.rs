@@ -116,7 +116,8 @@ fn main() {
     }
     memory("eight epochs later", &state);
 
-    let (mut writer, mut file) = (Writer::new(0, state.clone(), Reader::default(), 0, Delta::default()), Vec::new());
+    let (mut writer, mut file) =
+        (Writer::new(0, state.clone(), Reader::default(), 0, Delta::default()).expect("no I/O"), Vec::new());
     let checkpoint = time("writing a checkpoint", blocks, || {
         loop {
             let (piece, checkpoint) =

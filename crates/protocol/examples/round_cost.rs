@@ -2,19 +2,22 @@
 //!
 //! `cargo run --release -p gridvault-protocol --example round_cost -- BLOCKS...`
 //!
-//! It drives the real state machines of 16 supernodes on one thread, with no disk or network, and times all that
-//! collection does in an epoch: the levels, the verdicts and the advance. Each backup is a tree of 64 pointer blocks
-//! with 64 leaves each. Every night the same number of them are replaced by versions in which 5% of the leaves are new.
+//! It drives the real state machines of 16 supernodes on one thread, with no network, and times all that collection
+//! does in an epoch: the levels, the verdicts and the advance. The supernodes share one node's memory, and spill to a
+//! temporary file. Each backup is a tree of 64 pointer blocks with 64 leaves each. Every night the same number of them
+//! are replaced by versions in which 5% of the leaves are new.
 
-use std::{collections::HashMap, sync::Arc, time::Instant};
+use std::{collections::HashMap, error::Error, fs::File, io, os::unix::fs::FileExt, sync::Arc, time::Instant};
 
 use gridvault_api::{RequestId, Retention, Retire, RootRequest, Version};
 use gridvault_block::{Address, Codec, Domain, Origin, ReceiptKey, Subtree};
 use gridvault_protocol::{
     coding::Payload,
+    limits::Limits,
     manifest::{ContainerId, Link, Location, Manifest, Record, Shape},
     map::{Position, Term},
-    round::{Changes, Phase, Round, Sending, add_children, sum},
+    round::{Changes, Phase, Round},
+    spill::{SpillFile, Workspace},
     state::State,
 };
 
@@ -29,6 +32,19 @@ struct Grid {
     stored: [u32; SUPERNODES],
     /// What leaders read from their disks.
     children: HashMap<Address, Arc<[Address]>>,
+}
+
+struct Temporary(File);
+
+impl SpillFile for Temporary {
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<bool> {
+        self.0.write_all_at(bytes, offset).map(|()| true)
+    }
+
+    fn read(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        self.0.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    }
 }
 
 fn supernode(address: &Address) -> usize {
@@ -91,37 +107,43 @@ impl Grid {
     }
 
     /// Returns how many changes of count were sent.
-    fn collect(&mut self) -> usize {
-        let (mut rounds, mut messages) = (vec![Round::default(); SUPERNODES], 0);
+    fn collect(&mut self) -> Result<usize, Box<dyn Error>> {
+        let file = Temporary(tempfile::tempfile()?);
+        let workspace = Workspace::new(Arc::default(), Limits::default().spill_after_bytes, file);
+        let (mut rounds, mut messages) = (vec![Round::new(workspace.clone()); SUPERNODES], 0);
         for phase in [Phase::Up, Phase::Down] {
-            let mut inboxes = vec![Changes::new(); SUPERNODES];
+            let mut inboxes = vec![Changes::new(&workspace); SUPERNODES];
             loop {
-                let mut next = vec![Changes::new(); SUPERNODES];
+                let (mut next, before) = (vec![Changes::new(&workspace); SUPERNODES], messages);
                 for ((round, state), inbox) in rounds.iter_mut().zip(&self.states).zip(inboxes) {
-                    let Sending { mut changes, parents } =
-                        round.level(state, phase, inbox).expect("the counts are right");
-                    parents.iter().for_each(|parent| add_children(&mut changes, &self.children[parent]));
-                    for (address, change) in sum(changes) {
-                        next[supernode(&address)].push((address, change));
+                    let mut sending = round.level(state, phase, inbox)?;
+                    while !sending.parents().is_empty() {
+                        let children = sending.parents().iter().map(|parent| self.children[parent].clone());
+                        sending.add_children(&children.collect::<Vec<_>>())?;
+                    }
+                    let mut sent = sending.finish()?.rows_from(Address([0; 32]))?;
+                    while let Some((address, change)) = sent.next_row()? {
+                        next[supernode(&address)].add([(address, change)])?;
                         messages += 1;
                     }
                 }
                 inboxes = next;
-                if inboxes.iter().all(Changes::is_empty) {
+                if messages == before {
                     break;
                 }
             }
         }
         for ((round, state), waiting) in rounds.iter().zip(&self.states).zip(&mut self.waiting) {
-            waiting.push(Record::Verdict { epoch: state.epoch(), tallies: round.verdict().collect(), last: true });
+            let (tallies, last) = round.verdict().next_part(usize::MAX)?;
+            waiting.push(Record::Verdict { epoch: state.epoch(), tallies, last });
             waiting.push(Record::Advance { epoch: state.epoch().next(), kill: true });
         }
         self.commit();
-        messages
+        Ok(messages)
     }
 }
 
-fn main() {
+fn main() -> Result<(), Box<dyn Error>> {
     for blocks in std::env::args().skip(1) {
         let backups = blocks.parse::<u64>().expect("a number of blocks").div_ceil(FAN_OUT * (FAN_OUT + 1) + 1);
         let mut grid = Grid {
@@ -133,13 +155,13 @@ fn main() {
         for backup in 0..backups {
             grid.back_up(backup, 0);
             if backup % CHANGED_BACKUPS == 0 {
-                grid.collect();
+                grid.collect()?;
             }
         }
         for night in 1..=NIGHTS {
             (0..CHANGED_BACKUPS.min(backups)).for_each(|backup| grid.back_up(backup, night));
             let (before, began) = (grid.states.iter().map(|state| state.index.len()).sum::<usize>(), Instant::now());
-            let messages = grid.collect();
+            let messages = grid.collect()?;
             let killed = before - grid.states.iter().map(|state| state.index.len()).sum::<usize>();
             // By then the first night's rounds are over, and as much is killed each night as is written.
             if night > NIGHTS - 3 {
@@ -147,4 +169,5 @@ fn main() {
             }
         }
     }
+    Ok(())
 }

@@ -18,6 +18,7 @@ pub mod report;
 pub mod round;
 mod rows;
 pub mod served;
+pub mod spill;
 pub mod state;
 pub mod status;
 pub mod steering;

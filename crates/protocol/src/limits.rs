@@ -25,6 +25,8 @@ pub struct Limits {
     pub segment_bytes: u64,
     /// How far a log may run ahead of its checkpoints before clients' writes are held back.
     pub log_backlog_bytes: u64,
+    /// The memory in which a node keeps the lists of all its rounds and checkpoints. The rest of them go to disk.
+    pub spill_after_bytes: usize,
 }
 
 impl Default for Limits {
@@ -34,6 +36,7 @@ impl Default for Limits {
             batch_bytes: BATCH_BYTES,
             segment_bytes: 64 << 20,
             log_backlog_bytes: 64 << 20,
+            spill_after_bytes: 64 << 20,
         }
     }
 }

@@ -308,7 +308,7 @@ pub struct Scrub {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
-    /// A supernode splits at about this size, before coding.
+    /// A supernode splits at about this size: its blocks before coding, and its metadata.
     pub split_at_bytes: u64,
     /// Supernodes also split until each node can have this many slots.
     pub slots_per_node: u32,

@@ -5,7 +5,7 @@ use gridvault_block::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    SLOTS,
+    QUORUM, SLOTS,
     map::{Card, DiskId, GridId, Holder, Map, Mount, NodeId, Standing, Term},
     prefix::Prefix,
     served::Served,
@@ -116,11 +116,23 @@ pub struct Contents {
     pub has_verdict: bool,
     pub blocks: u64,
     pub packed_bytes: u64,
+    /// The blocks' entries and children. Like the roots, they are not coded: each peer has all of them.
+    pub index_bytes: u64,
+    pub root_bytes: u64,
+    /// The part of `root_bytes` that is under the largest key.
+    pub largest_key_bytes: u64,
     pub logical_bytes: u64,
     pub condemned_bytes: u64,
     pub garbage_bytes: u64,
     /// In containers from before a split, before coding.
     pub inherited_bytes: u64,
+}
+
+impl Contents {
+    /// What one slot takes on a disk.
+    pub fn slot_bytes(&self) -> u64 {
+        (self.packed_bytes / QUORUM as u64).saturating_add(self.index_bytes).saturating_add(self.root_bytes)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

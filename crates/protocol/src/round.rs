@@ -3,16 +3,26 @@
 //! It reads only what was frozen when the epoch began. What a block sends in a level depends on nothing but the sum
 //! of what it was sent before, so the result is the same whoever computes it, however often, and however the
 //! addresses are divided among supernodes at the time (R18).
+//!
+//! All its lists are sorted by address, read in that order, and kept in a [`Workspace`], so its memory does not depend
+//! on how many blocks or children there are. Whatever returns an I/O error may block.
 
-use std::collections::BTreeMap;
+use std::io;
 
 use gridvault_block::{Address, Epoch};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    checkpoint::Children,
     manifest::Tally,
+    spill::{Cursor, ListWriter, SortedList, Sorter, Value, Workspace},
     state::{Entry, State},
 };
+
+/// The fraction of a round's buffer limit that is taken by the children which are read at once.
+const CHILDREN_FRACTION: usize = 16;
+/// A pointer block that is being read takes as much memory as so many children, besides its own.
+const PARENT_OVERHEAD: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
@@ -25,33 +35,61 @@ pub enum Phase {
 }
 
 /// By how much the counts of blocks change: up or down, as the phase says.
-pub type Changes = Vec<(Address, u64)>;
+pub type Changes = Sorter<u64>;
 
-/// Puts changes in the order of their addresses, with one for each.
-pub fn sum(mut changes: Changes) -> Changes {
-    changes.sort_unstable_by_key(|(address, _)| *address);
-    changes.dedup_by(|(address, change), (kept, sum)| {
-        *sum = sum.saturating_add(if address == kept { *change } else { 0 });
-        address == kept
-    });
-    changes.shrink_to_fit();
-    changes
-}
-
-/// What a supernode sends in one level.
-#[derive(Debug, Default)]
+/// What a supernode sends in one level, while the children of its pointer blocks are being added.
 pub struct Sending {
-    pub changes: Changes,
-    /// The children of these are still to be added, since they are on disk.
-    pub parents: Vec<Address>,
+    workspace: Workspace,
+    changes: Changes,
+    /// The pointer blocks whose children are to be read next.
+    next: Vec<Address>,
+    /// Those that come after them, each with its number of children.
+    later: Cursor<u16>,
 }
 
-/// A parent counts once for each distinct child.
-pub fn add_children(changes: &mut Changes, children: &[Address]) {
-    let mut children = children.to_vec();
-    children.sort_unstable();
-    children.dedup();
-    changes.extend(children.into_iter().map(|child| (child, 1)));
+impl Sending {
+    /// The pointer blocks whose children the caller has to read from disk. Empty once all have been added.
+    pub fn parents(&self) -> &[Address] {
+        &self.next
+    }
+
+    /// Takes the children of [`Self::parents`]. A parent counts once for each distinct child.
+    pub fn add_children(&mut self, children: &[Children]) -> io::Result<()> {
+        let _metered = self.workspace.meter(children.iter().map(|children| size_of_val(&**children)).sum());
+        for children in children {
+            let mut children = children.to_vec();
+            children.sort_unstable();
+            children.dedup();
+            children.into_iter().try_for_each(|child| self.changes.add([(child, 1)]))?;
+        }
+        self.choose_parents()
+    }
+
+    pub fn finish(self) -> io::Result<SortedList<u64>> {
+        assert!(self.next.is_empty(), "all children are added before a level's changes are sent");
+        self.changes.into_list()
+    }
+
+    fn choose_parents(&mut self) -> io::Result<()> {
+        let mut room = self.workspace.buffer_items(CHILDREN_FRACTION, size_of::<Address>());
+        self.next.clear();
+        while room > 0
+            && let Some((parent, children)) = self.later.next_row()?
+        {
+            self.next.push(parent);
+            room = room.saturating_sub(PARENT_OVERHEAD + usize::from(children));
+        }
+        Ok(())
+    }
+}
+
+/// Why a level was not finished. The round is then of no further use.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error(transparent)]
+    Abort(#[from] Abort),
+    #[error("the round's temporary file has failed: {0}")]
+    Spill(#[from] io::Error),
 }
 
 /// The counts are wrong. The round cannot finish, so the epoch stays open and nothing more is killed.
@@ -63,24 +101,26 @@ pub enum Abort {
     NegativeCount(Address),
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone)]
 pub struct Round {
+    workspace: Workspace,
     phase: Option<Phase>,
     epoch: Epoch,
-    tallies: Tallies,
+    /// The blocks that have been visited. After a first night that is every block.
+    tallies: Sorter<Visited>,
     /// The audit's own, which start from nothing.
-    recount: Tallies,
+    recount: Sorter<Visited>,
 }
 
-/// The blocks that each pass was the first to visit, in the order of their addresses. After a first night that is
-/// every block, and a tree of them would take three times the memory.
-#[derive(Clone, Debug, Default)]
-struct Tallies(Vec<Vec<Visited>>);
+/// The tallies that a round has changed, as absolute values.
+pub struct Verdict {
+    epoch: Epoch,
+    visited: Cursor<Visited>,
+}
 
 /// What the round needs of a block. In a large index a lookup is most of what a round costs, so each gets one.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 struct Visited {
-    address: Address,
     count: u64,
     counted: bool,
     /// By this round.
@@ -89,94 +129,138 @@ struct Visited {
     frozen_counted: bool,
     frozen_condemned: bool,
     leaf: bool,
+    children: u16,
     /// In the epoch before, which makes it wanted.
     touched: bool,
 }
 
 impl Round {
-    pub fn has_begun(&self) -> bool {
-        self.phase.is_some()
+    pub fn new(workspace: Workspace) -> Self {
+        let (tallies, recount) = (Sorter::new(&workspace), Sorter::new(&workspace));
+        Self { workspace, phase: None, epoch: Epoch::default(), tallies, recount }
+    }
+
+    pub fn workspace(&self) -> &Workspace {
+        &self.workspace
     }
 
     /// Applies what was sent to this supernode in the level before, and returns what it sends in this one.
-    pub fn level(&mut self, state: &State, phase: Phase, received: Changes) -> Result<Sending, Abort> {
-        let (mut sent, is_first) = (Sending::default(), self.phase.replace(phase) != Some(phase));
-        let tallies = if phase == Phase::Audit { &mut self.recount } else { &mut self.tallies };
-        if is_first {
-            (self.epoch, sent.changes) = (state.epoch(), from_roots(state, phase));
+    pub fn level(&mut self, state: &State, phase: Phase, received: Changes) -> Result<Sending, Failure> {
+        let workspace = self.workspace.clone();
+        let (mut changes, mut parents) = (Changes::new(&workspace), Sorter::new(&workspace));
+        if self.phase.replace(phase) != Some(phase) {
+            self.epoch = state.epoch();
+            add_roots(state, phase, &workspace, &mut changes)?;
             let touched = match phase {
                 Phase::Up | Phase::Audit => state.index.touched(|touched| touched.last),
                 // These were kept by that touch alone, unless something has come to point at them.
                 Phase::Down => state.index.touched(|touched| touched.before_last),
             };
-            tallies.pass(state, phase, touched.map(|(address, entry)| (address, Some(entry), 0)), &mut sent.parents)?;
+            parents.add_list(self.pass(
+                state,
+                phase,
+                touched.map(|(address, entry)| Ok((address, Some(entry), 0))),
+            )?)?;
         }
-        let received = sum(received).into_iter().map(|(address, change)| (address, None, change));
-        tallies.pass(state, phase, received, &mut sent.parents)?;
-        sent.parents.sort_unstable();
-        Ok(sent)
+        let mut received = received.into_rows()?;
+        let received = std::iter::from_fn(|| received.next_row().transpose());
+        let received = received.map(|row| row.map(|(address, change)| (address, None, change)));
+        parents.add_list(self.pass(state, phase, received)?)?;
+        let mut sending = Sending { workspace, changes, next: Vec::new(), later: parents.into_rows()? };
+        sending.choose_parents()?;
+        Ok(sending)
     }
 
-    /// The tallies that have changed, as absolute values.
-    pub fn verdict(&self) -> impl Iterator<Item = (Address, Tally)> {
-        let changed = self.tallies.0.iter().flatten().filter(|visited| visited.has_changed());
-        changed.map(|&Visited { address, count, counted, condemned, .. }| {
-            (address, Tally { count, counted, condemned: condemned.then_some(self.epoch) })
-        })
-    }
-
-    /// The first block for which the audit, if there was one, disagrees with the verdict in `state`.
-    pub fn disputed(&self, state: &State) -> Option<Address> {
-        let mut entries = state.index.range(..).take_while(|_| self.phase == Some(Phase::Audit));
-        let mut passes: Vec<_> = self.recount.0.iter().map(|pass| pass.iter().peekable()).collect();
-        let disputed = entries.find(|(address, entry)| {
-            let recounted = passes.iter_mut().find_map(|pass| pass.next_if(|visited| visited.address == *address));
-            let (judged, (count, counted)) =
-                (entry.judged(), recounted.map_or((0, false), |it| (it.count, it.counted)));
-            (judged.count, judged.counted) != (count, counted) || (counted && judged.condemned.is_some())
-        });
-        disputed.map(|(address, _)| address)
-    }
-}
-
-impl Tallies {
-    /// Changes the counts of blocks that come in order, some with their entries, and notes those that pass it on.
+    /// Changes the counts of blocks that come in order, some with their entries, and returns those that pass it on.
     fn pass(
         &mut self,
         state: &State,
         phase: Phase,
-        blocks: impl Iterator<Item = (Address, Option<Entry>, u64)>,
-        parents: &mut Vec<Address>,
-    ) -> Result<(), Abort> {
-        let mut new = Vec::new();
-        let mut earlier: Vec<_> = self.0.iter_mut().map(|pass| pass.iter_mut().peekable()).collect();
-        for (address, entry, change) in blocks {
-            let known = earlier.iter_mut().find_map(|pass| {
-                while pass.next_if(|visited| visited.address < address).is_some() {}
-                pass.next_if(|visited| visited.address == address)
-            });
-            let visited = match known {
+        blocks: impl Iterator<Item = io::Result<(Address, Option<Entry>, u64)>>,
+    ) -> Result<SortedList<u16>, Failure> {
+        let tallies = if phase == Phase::Audit { &mut self.recount } else { &mut self.tallies };
+        let (mut updated, mut parents) = (ListWriter::new(&self.workspace), ListWriter::new(&self.workspace));
+        let mut earlier = tallies.flushed_rows();
+        for block in blocks {
+            let (address, entry, change) = block?;
+            let mut visited = match earlier.take(address)? {
                 Some(visited) => visited,
                 None => {
                     let entry = entry.or_else(|| state.index.get(&address)).ok_or(Abort::UnknownChild(address))?;
-                    new.push_mut(Visited::new(address, &entry, phase))
+                    Visited::new(&entry, phase)
                 }
             };
-            if visited.change(phase, change)? && !visited.leaf {
-                parents.push(address);
+            if visited.change(address, phase, change)? && !visited.leaf {
+                parents.push(address, visited.children)?;
+            }
+            updated.push(address, visited)?;
+        }
+        // Or a merge could not free the pages that it has read.
+        drop(earlier);
+        tallies.add_list(updated.finish()?)?;
+        Ok(parents.finish()?)
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        Verdict { epoch: self.epoch, visited: self.tallies.flushed_rows() }
+    }
+
+    /// The first block for which the audit, if there was one, disagrees with the verdict in `state`.
+    pub fn disputed(&self, state: &State) -> io::Result<Option<Address>> {
+        let mut recount = self.recount.flushed_rows();
+        for (address, entry) in state.index.range(..).take_while(|_| self.phase == Some(Phase::Audit)) {
+            let (count, counted) = recount.take(address)?.map_or((0, false), |it| (it.count, it.counted));
+            let judged = entry.judged();
+            if (judged.count, judged.counted) != (count, counted) || (counted && judged.condemned.is_some()) {
+                return Ok(Some(address));
             }
         }
-        new.shrink_to_fit();
-        self.0.extend((!new.is_empty()).then_some(new));
-        Ok(())
+        Ok(None)
+    }
+}
+
+impl Verdict {
+    /// Up to `most` more tallies, and whether they are the last.
+    pub fn next_part(&mut self, most: usize) -> io::Result<(Vec<(Address, Tally)>, bool)> {
+        let mut tallies = Vec::new();
+        while tallies.len() < most
+            && let Some((address, visited @ Visited { count, counted, condemned, .. })) = self.visited.next_row()?
+        {
+            let tally = Tally { count, counted, condemned: condemned.then_some(self.epoch) };
+            tallies.extend(visited.has_changed().then_some((address, tally)));
+        }
+        Ok((tallies, self.visited.peek()?.is_none()))
+    }
+}
+
+impl Value for Visited {
+    const BYTES: usize = 19;
+
+    fn write(self, to: &mut Vec<u8>) {
+        let flags = [self.counted, self.condemned, self.frozen_counted, self.frozen_condemned, self.leaf, self.touched];
+        self.count.write(to);
+        self.frozen_count.write(to);
+        self.children.write(to);
+        to.push(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
+    }
+
+    fn read(bytes: &[u8]) -> Self {
+        let (count, frozen_count, children) =
+            (u64::read(&bytes[..8]), u64::read(&bytes[8..16]), u16::read(&bytes[16..18]));
+        let [counted, condemned, frozen_counted, frozen_condemned, leaf, touched] =
+            std::array::from_fn(|bit| bytes[18] >> bit & 1 != 0);
+        Self { count, counted, condemned, frozen_count, frozen_counted, frozen_condemned, leaf, children, touched }
+    }
+
+    fn combine(self, newer: Self) -> Self {
+        newer
     }
 }
 
 impl Visited {
-    fn new(address: Address, entry: &Entry, phase: Phase) -> Self {
+    fn new(entry: &Entry, phase: Phase) -> Self {
         let Tally { count, counted, condemned } = if phase == Phase::Audit { Tally::default() } else { entry.tally };
         Self {
-            address,
             count,
             counted,
             condemned: false,
@@ -184,15 +268,16 @@ impl Visited {
             frozen_counted: counted,
             frozen_condemned: condemned.is_some(),
             leaf: entry.shape.is_leaf(),
+            children: entry.shape.children,
             touched: entry.touched.last,
         }
     }
 
     /// Returns whether its children's counts must follow.
-    fn change(&mut self, phase: Phase, change: u64) -> Result<bool, Abort> {
+    fn change(&mut self, address: Address, phase: Phase, change: u64) -> Result<bool, Abort> {
         let was_counted = self.counted;
         if phase == Phase::Down {
-            self.count = self.count.checked_sub(change).ok_or(Abort::NegativeCount(self.address))?;
+            self.count = self.count.checked_sub(change).ok_or(Abort::NegativeCount(address))?;
             let wanted = self.count > 0 || self.touched;
             if self.counted && !wanted {
                 (self.counted, self.condemned) = (false, true);
@@ -212,21 +297,19 @@ impl Visited {
     }
 }
 
-fn from_roots(state: &State, phase: Phase) -> Changes {
-    let mut sent = Changes::new();
+fn add_roots(state: &State, phase: Phase, workspace: &Workspace, changes: &mut Changes) -> io::Result<()> {
     if phase == Phase::Audit {
-        let mut roots = BTreeMap::<Address, i64>::new();
-        for (top, change) in state.roots.frozen() {
-            let count = roots.entry(top).or_default();
-            *count = count.saturating_add(change);
+        let mut roots = Sorter::<i64>::new(workspace);
+        state.roots.frozen().try_for_each(|change| roots.add([change]))?;
+        let mut roots = roots.into_rows()?;
+        while let Some((top, count)) = roots.next_row()? {
+            changes.add((count > 0).then_some((top, count.unsigned_abs())))?;
         }
-        sent.extend(roots.into_iter().filter(|(_, count)| *count > 0).map(|(top, count)| (top, count as u64)));
+        Ok(())
     } else {
         // Changes under different keys do not cancel: a split may put those keys in different supernodes.
         let sign = if phase == Phase::Up { 1 } else { -1 };
-        for (top, change) in state.roots.frozen_changes().filter(|(_, change)| change.signum() == sign) {
-            sent.push((top, change.unsigned_abs()));
-        }
+        let mut ours = state.roots.frozen_changes().filter(|(_, change)| change.signum() == sign);
+        ours.try_for_each(|(top, change)| changes.add([(top, change.unsigned_abs())]))
     }
-    sent
 }

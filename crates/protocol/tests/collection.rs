@@ -19,7 +19,8 @@ use gridvault_protocol::{
     manifest::{ContainerId, Link, Location, Manifest, Record, Shape, Tally},
     map::{DiskId, Holder, NodeId, Position},
     prefix::Prefix,
-    round::{Changes, Phase, Round, Sending, add_children},
+    round::{Changes, Phase, Round},
+    spill::Workspace,
     state::{Offer, Outcome, State},
 };
 
@@ -69,7 +70,7 @@ struct Supernode {
     state: Rc<State>,
     /// These two are its leader's, and go with the term.
     round: Round,
-    sent: Vec<Changes>,
+    sent: Vec<Vec<(Address, u64)>>,
 }
 
 #[derive(Clone)]
@@ -107,7 +108,7 @@ impl Supernode {
         let position = Position { term: state.position.term.next(), number: state.position.number + 1 };
         let peers = Box::new([Holder { node: NodeId(0), disk: DiskId(0) }; 12]);
         batch(&mut state, position, Record::BeginTerm { prefix, peers, previous_acknowledged: true });
-        Self { state: Rc::new(state), round: Round::default(), sent: Vec::new() }
+        Self { state: Rc::new(state), round: Round::new(Workspace::default()), sent: Vec::new() }
     }
 
     fn record(&mut self, record: Record) -> Outcome {
@@ -248,7 +249,7 @@ impl Grid<'_> {
         let phase = self.next_phase.filter(|_| self.all_have_entered())?;
         self.levels.push(phase);
         self.work_through();
-        if self.supernodes.iter().all(|supernode| supernode.sent.last().is_some_and(Changes::is_empty)) {
+        if self.supernodes.iter().all(|supernode| supernode.sent.last().is_some_and(Vec::is_empty)) {
             self.next_phase = [Some(Phase::Down), Some(Phase::Audit), None][phase as usize];
         }
         Some(())
@@ -261,18 +262,23 @@ impl Grid<'_> {
                 if self.supernodes[index].sent.len() > number {
                     continue;
                 }
-                let (addresses, mut received) = (self.supernodes[index].state.prefix.addresses(), Changes::new());
+                let addresses = self.supernodes[index].state.prefix.addresses();
+                let mut received = Changes::new(self.supernodes[index].round.workspace());
                 for sent in self.supernodes.iter().filter_map(|sender| Some(&sender.sent[number.checked_sub(1)?])) {
-                    received.extend(sent.iter().filter(|(to, _)| addresses.contains(to)));
+                    received.extend(sent.iter().filter(|(to, _)| addresses.contains(to)).copied());
                 }
                 let Supernode { state, round, sent } = &mut self.supernodes[index];
-                let Sending { mut changes, parents } =
-                    round.level(state, phase, received).expect("no round is aborted");
+                let mut sending = round.level(state, phase, received).expect("no round is aborted");
                 let World { addresses, children, .. } = self.world;
-                for (_, children) in addresses.iter().zip(children).filter(|(address, _)| parents.contains(address)) {
-                    add_children(&mut changes, &children.iter().map(|child| addresses[*child]).collect::<Vec<_>>());
+                let children_of = |parent: &Address| {
+                    let parent = addresses.iter().position(|address| address == parent).unwrap();
+                    children[parent].iter().map(|child| addresses[*child]).collect()
+                };
+                while !sending.parents().is_empty() {
+                    sending.add_children(&sending.parents().iter().map(children_of).collect::<Vec<_>>()).unwrap();
                 }
-                sent.push(changes);
+                let mut changes = sending.finish().unwrap().rows_from(Address([0; 32])).unwrap();
+                sent.push(std::iter::from_fn(|| changes.next_row().unwrap()).collect());
             }
         }
     }
@@ -281,7 +287,7 @@ impl Grid<'_> {
     fn conclude(&mut self, index: usize, tallies: usize) {
         self.work_through();
         let supernode = &mut self.supernodes[index];
-        let mut verdict: Vec<_> = supernode.round.verdict().collect();
+        let (mut verdict, _) = supernode.round.verdict().next_part(usize::MAX).unwrap();
         let last = tallies >= verdict.len();
         verdict.truncate(tallies);
         supernode.record(Record::Verdict { epoch: self.epoch, tallies: verdict, last });
@@ -291,7 +297,7 @@ impl Grid<'_> {
         self.check_verdicts();
         (self.epoch, self.levels, self.next_phase) = (self.epoch.next(), Vec::new(), Some(Phase::Up));
         for supernode in &mut self.supernodes {
-            (supernode.round, supernode.sent) = Default::default();
+            (supernode.round, supernode.sent) = (Round::new(Workspace::default()), Vec::new());
         }
     }
 
@@ -342,7 +348,7 @@ impl Grid<'_> {
             );
         }
         self.work_through();
-        assert!(self.supernodes.iter().all(|supernode| supernode.round.disputed(&supernode.state).is_none()));
+        assert!(self.supernodes.iter().all(|supernode| supernode.round.disputed(&supernode.state).unwrap().is_none()));
     }
 
     /// Leaves clients idle for as long as an operator's `gc` takes.
@@ -460,7 +466,7 @@ fn random_world(dice: &mut Dice) -> World {
 }
 
 fn through_checkpoint(state: &State) -> State {
-    let mut writer = Writer::new(0, state.clone(), Reader::default(), 0, Delta::default());
+    let mut writer = Writer::new(0, state.clone(), Reader::default(), 0, Delta::default()).unwrap();
     let (file, checkpoint) =
         writer.piece(&|_: &Run, _, _| unreachable!("there are no older runs"), PIECE_BYTES).unwrap();
     let read = |_: &Run, offset: u64, length| Ok(file[offset as usize..][..length].to_vec());

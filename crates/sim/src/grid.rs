@@ -14,6 +14,7 @@ use gridvault_node::{Node, NodeConfig};
 use gridvault_protocol::{
     limits::Limits,
     map::{Card, Map, Settings},
+    spill::{Memory, Workspace},
 };
 use parking_lot::Mutex;
 
@@ -67,6 +68,8 @@ pub struct Grid {
     machines: Mutex<BTreeMap<String, Machine>>,
     known: Mutex<Known>,
     oracle: Mutex<Oracle>,
+    /// Of every node's process that has ever run.
+    spill_memories: Mutex<Vec<(String, Arc<Memory>)>>,
 }
 
 #[derive(Default)]
@@ -88,14 +91,14 @@ struct Machine {
 
 impl Grid {
     pub fn start(world: &Arc<World>, shape: Shape) -> Arc<Self> {
-        let (machines, known, oracle) = Default::default();
+        let (machines, known, oracle, spill_memories) = Default::default();
         let transcript = Transcript::new(world);
         let grid = Arc::new_cyclic(|grid: &Weak<Self>| {
             let grid = grid.clone();
             let registry = SimRegistry::new(world, move |key, value| {
                 grid.upgrade().iter().for_each(|grid| grid.observe(key, value))
             });
-            Self { world: world.clone(), shape, registry, transcript, machines, known, oracle }
+            Self { world: world.clone(), shape, registry, transcript, machines, known, oracle, spill_memories }
         });
         for name in grid.coordinators() {
             grid.install(&name, Vec::new());
@@ -238,8 +241,22 @@ impl Grid {
             && let Ok(map) = decode_map(value)
         {
             let review = self.oracle.lock().review(&self.world, &|node| self.disks(node), map);
-            review.unwrap_or_else(|reason| self.world.fail(reason));
+            review.and_then(|()| self.check_memory()).unwrap_or_else(|reason| self.world.fail(reason));
         }
+    }
+
+    /// No round or checkpoint has ever held more than its limits allow, whatever clients wrote.
+    fn check_memory(&self) -> crate::Check {
+        let limit = self.shape.limits.spill_after_bytes;
+        for (node, memory) in self.spill_memories.lock().iter() {
+            let (pages, buffers) = (memory.peak_page_bytes(), memory.peak_buffer_bytes());
+            if pages > limit || buffers > Workspace::buffer_limit(limit) {
+                return Err(format!(
+                    "R19: {node} held {pages} bytes of pages and {buffers} of buffers, against {limit}"
+                ));
+            }
+        }
+        Ok(())
     }
 
     fn install(self: &Arc<Self>, name: &str, disks: Vec<Arc<SimDisk>>) {
@@ -282,6 +299,7 @@ impl Grid {
         match Node::start(config, process.platform(), disks).await {
             Ok(_) if process.is_dead() => {}
             Ok(node) => {
+                self.spill_memories.lock().push((name.clone(), node.spill_memory()));
                 self.machines.lock().entry(name.clone()).and_modify(|machine| machine.node = Some(node.clone()));
                 self.world.wires.listen(&process, node);
             }

@@ -20,6 +20,7 @@ mod run;
 mod story;
 mod transcript;
 mod user;
+mod wide;
 mod workload;
 pub mod world;
 

@@ -13,6 +13,7 @@ use crate::{
     grid::Shape,
     hostile::Attack,
     nemesis::Fault,
+    wide::WideTree,
     workload::Chore,
     world::Dice,
 };
@@ -34,6 +35,8 @@ pub enum Theme {
     Hostile,
     /// After the storm, more than three peers fail at once, and then come back.
     Outage,
+    /// Pointer blocks with hundreds of children, and so little memory for rounds that their lists spill to disk.
+    WideTrees,
 }
 
 impl Theme {
@@ -45,6 +48,7 @@ impl Theme {
         (Self::Tenants, 0.3),
         (Self::Hostile, 0.2),
         (Self::Outage, 0.12),
+        (Self::WideTrees, 0.1),
     ];
 }
 
@@ -65,6 +69,8 @@ pub struct Plan {
     pub storm: Duration,
     /// So much is backed up as the storm begins, while no container is filled: enough for one split after another.
     pub flood_bytes: Option<usize>,
+    /// It is written as the storm begins.
+    pub wide_tree: Option<WideTree>,
     /// Afterwards, more nodes are destroyed than the code can make up for.
     pub disaster: bool,
 }
@@ -87,6 +93,7 @@ impl Plan {
                 Theme::Tenants => plan.add_tenants(&dice),
                 Theme::Hostile => plan.add_attackers(&dice),
                 Theme::Outage => {}
+                Theme::WideTrees => plan.add_wide_trees(&dice),
             }
         }
         plan
@@ -127,6 +134,7 @@ impl Plan {
             batch_bytes: dice.scale(1 << 10..=32 << 10) as usize,
             segment_bytes: dice.scale(4 << 10..=256 << 10),
             log_backlog_bytes: dice.scale(256..=4 << 10),
+            spill_after_bytes: dice.scale(64..=4 << 10) as usize,
         };
         self.shape.settings.checkpoint_after_bytes = dice.scale(512..=2 << 10);
         self.faults.extend([Fault::HeldCheckpoints; 2]);
@@ -148,6 +156,13 @@ impl Plan {
             let token = NewToken { role, ..any_token(dice, format!("attacker{number}")) };
             self.tenants.push((token, swarm(dice, Attack::ALL).into_iter().map(Chore::Attack).collect()));
         }
+    }
+
+    fn add_wide_trees(&mut self, dice: &Dice) {
+        self.shape.limits.spill_after_bytes = dice.scale(256..=32 << 10) as usize;
+        // Children count towards splits, and a threshold that suits the other data would make dozens of supernodes.
+        self.shape.settings.split_at_bytes = dice.scale(64 << 10..=1 << 20);
+        self.wide_tree = Some(WideTree::draw(dice));
     }
 
     fn draw(dice: &Dice) -> Self {
@@ -185,6 +200,7 @@ impl Plan {
             fault_gap_ms: dice.scale(1_000..=16_000),
             storm: dice.millis(8_000..=40_000),
             flood_bytes: None,
+            wide_tree: None,
             disaster: dice.chance(0.08),
         }
     }

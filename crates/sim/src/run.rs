@@ -115,6 +115,10 @@ async fn storm(grid: &Arc<Grid>, plan: &Plan) -> Check {
             drop(futures::future::join(nemesis.inflict(Fault::HeldFills), user.back_up(&key("flood"), &content)).await);
         });
     }
+    if let Some(tree) = plan.wide_tree {
+        let user = User::new(grid, "wide", PATIENCE);
+        tasks.spawn(async move { drop(tree.write(&user).await) });
+    }
     let faults = async {
         while let Some(&fault) = dice.pick(&plan.faults) {
             sleep(dice.millis(plan.fault_gap_ms / 16..=plan.fault_gap_ms)).await;

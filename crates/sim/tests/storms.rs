@@ -32,6 +32,9 @@ const RACES: &[&str] = &[
     "a root request that is refused: Denied",
     "a token revoked during a backup",
     "an attack with a stale receipt",
+    "wide pointer blocks",
+    "a spilled page",
+    "a pull in several parts",
 ];
 
 #[test]

@@ -49,17 +49,17 @@ pub struct Conclusion {
 /// Asks a node what some of its leaders sent, in one level, to the blocks under `prefix`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pull {
-    pub leaders: Vec<Leader>,
+    /// Each with the address from which its changes have yet to be pulled.
+    pub leaders: Vec<(Leader, Address)>,
     pub epoch: Epoch,
     pub level: u32,
     pub prefix: Prefix,
-    /// How many have been pulled already, of those leaders' changes laid end to end.
-    pub skip: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pulled {
     /// Each block, and by how much its count changes.
     pub changes: Vec<(Address, u64)>,
-    pub more: bool,
+    /// Unless that was all: the index of the first leader that has more, and the address from which it has.
+    pub more: Option<(u32, Address)>,
 }

@@ -122,7 +122,7 @@ impl Bed {
         let mut manifest = Manifest { link, records: blocks.iter().map(record).collect() };
         self.state.apply(&manifest);
         manifest.records.retain(|record| matches!(record, Record::Block { shape, .. } if !shape.is_leaf()));
-        self.delta.scan(&manifest);
+        self.delta.scan(&manifest)?;
         Ok(())
     }
 
@@ -130,7 +130,7 @@ impl Bed {
         let previous = self.state.position;
         let link = Link { position: Position { number: previous.number + 1, ..previous }, previous };
         self.state.apply(&Manifest { link, records: vec![Record::CloseContainer] });
-        let mut writer = Writer::new(0, self.state, Reader::default(), 0, self.delta);
+        let mut writer = Writer::new(0, self.state, Reader::default(), 0, self.delta)?;
         let path = self.folders[0].join("run-0");
         let mut file = fs::File::create(&path)?;
         let checkpoint = loop {

@@ -6,6 +6,7 @@ mod silence;
 use std::{sync::Arc, time::Duration};
 
 use gridvault_platform::{Endpoint, Host, Network, Platform};
+use gridvault_protocol::spill::Memory;
 use gridvault_protocol::{
     delta::MapDelta,
     limits::Limits,
@@ -37,6 +38,7 @@ pub struct Context {
     pub hearing: Hearing,
     pub turnstile: Turnstile,
     pub meter: Meter,
+    pub spill_memory: Arc<Memory>,
     map: watch::Sender<Option<Arc<Map>>>,
     /// Pledged to a rebuild of the registry: no map below this version is taken. Locked while one is offered.
     least_version: Mutex<u64>,
@@ -63,6 +65,7 @@ impl Context {
             readers_pings: Pings::default(),
             turnstile: Turnstile::default(),
             meter: Meter::default(),
+            spill_memory: Arc::default(),
             map,
             least_version: Mutex::default(),
         }

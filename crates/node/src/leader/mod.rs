@@ -93,7 +93,9 @@ impl Leader {
     fn start(context: Arc<Context>, disk: Arc<Peer>, supernode: Supernode, before: Option<&Self>) -> Arc<Self> {
         // R18: the same addresses, frozen by an advance that was acknowledged, give the same round. No need to replay it.
         let same = |it: &&Self| it.supernode.prefix == supernode.prefix && it.chain().is_some_and(|chain| chain.open);
-        let rounds = before.filter(same).map(|before| before.rounds.clone()).unwrap_or_default();
+        // Its temporary file is on the disk that it was led from.
+        let rounds = before.filter(same).filter(|before| Arc::ptr_eq(&before.disk, &disk));
+        let rounds = rounds.map(|before| before.rounds.clone()).unwrap_or_default();
         let before = before.and_then(Self::chain);
         let tasks = Tasks::new(context.host.clone());
         let (sequencer, queue) = Sequencer::new();

@@ -7,6 +7,7 @@ use gridvault_protocol::{
     checkpoint::{Checkpoint, Delta, Reader, Weight, Writer},
     map::Position,
     prefix::Prefix,
+    spill::Workspace,
     state::State,
 };
 use gridvault_wire::{Fault, peer::Seat};
@@ -29,6 +30,15 @@ pub struct NewRun {
 }
 
 impl Peer {
+    /// For one round or checkpoint, with a temporary file on this disk.
+    pub fn workspace(&self) -> Workspace {
+        Workspace::new(
+            self.context.spill_memory.clone(),
+            self.context.limits.spill_after_bytes,
+            self.store.spill_file(),
+        )
+    }
+
     /// Once the disk has joined the term. A state that is `known` to have been reached on the way saves loading it.
     pub async fn load_state(
         self: &Arc<Self>,
@@ -84,16 +94,22 @@ impl Peer {
     pub async fn begin_checkpoint(&self, seat: Seat, state: State, thorough: bool) -> Result<NewRun, Fault> {
         let (replica, run) = (self.known_replica(seat.prefix)?, self.context.host.random());
         let log = replica.log().through(state.position).ok_or(Fault::Misdirected)?;
+        let mut delta = Delta::new(self.workspace());
         let begin = move |log: &Log, volume: &Volume| {
-            let mut delta = Delta::default();
-            log.scan(volume, seat.prefix, log.start(), log.last(), |manifest| delta.scan(manifest))?;
+            let mut scanned = Ok(());
+            log.scan(volume, seat.prefix, log.start(), log.last(), |manifest| {
+                if scanned.is_ok() {
+                    scanned = delta.scan(manifest);
+                }
+            })?;
+            scanned?;
             let (last, kept) = match &log.base {
                 Some(base) => {
                     (base.open(&run_reader(volume, seat.prefix))?, base.runs_to_keep(log.bytes(), &state, thorough))
                 }
                 None => (Reader::default(), 0),
             };
-            Ok(Writer::new(run, state, last, kept, delta))
+            Writer::new(run, state, last, kept, delta)
         };
         let writer = Some(self.read_or_drop(&replica, seat, &log, begin).await?);
         Ok(NewRun { run, log, writer })

@@ -9,6 +9,7 @@ mod identity;
 mod journal;
 mod name;
 mod room;
+mod spill;
 mod volume;
 
 use std::{io, sync::Arc};
@@ -21,7 +22,7 @@ use gridvault_protocol::{
     report::DiskReport,
 };
 use gridvault_wire::Fault;
-use tokio::sync::{RwLock, mpsc, oneshot};
+use tokio::sync::{RwLock, Semaphore, mpsc, oneshot};
 
 pub use self::{
     edit::{Edit, Slab},
@@ -37,6 +38,8 @@ use self::{
 use crate::tasks::Tasks;
 
 const MAX_WAITING_COMMITS: usize = 1024;
+/// A quarter of a disk's threads.
+const MAX_LONG_JOBS: usize = 4;
 
 pub struct Store {
     pub id: DiskId,
@@ -49,6 +52,8 @@ pub struct Store {
     journal: mpsc::Sender<Request>,
     /// Each job holds this for reading, so that the disk can be mounted again when none is left.
     jobs: Arc<RwLock<()>>,
+    /// See [`Self::run_long`].
+    long_jobs: Arc<Semaphore>,
     reservation: Reservation,
 }
 
@@ -79,8 +84,20 @@ impl Store {
         let (journal, requests) = mpsc::channel(MAX_WAITING_COMMITS);
         let capacity_bytes = capacity_bytes.unwrap_or(volume.space().total_bytes);
         let (mount, volume, jobs) = (Mount(host.random()), Arc::new(volume), Arc::default());
-        let store =
-            Arc::new(Self { id, mount, volume, disk, limits, host, capacity_bytes, journal, jobs, reservation });
+        let long_jobs = Arc::new(Semaphore::new(MAX_LONG_JOBS));
+        let store = Arc::new(Self {
+            id,
+            mount,
+            volume,
+            disk,
+            limits,
+            host,
+            capacity_bytes,
+            journal,
+            jobs,
+            long_jobs,
+            reservation,
+        });
         tasks.spawn(Journal::new(store.clone()).run(requests));
         Ok(store)
     }
@@ -95,6 +112,15 @@ impl Store {
             job(&volume)
         };
         self.disk.run(job).await.map_err(|error| Fault::Disk(error.to_string()))
+    }
+
+    /// For a job that may compute for minutes. Few of those run at once, so that batches always find a thread.
+    pub async fn run_long<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Fault> {
+        let turn = self.long_jobs.clone().acquire_owned().await;
+        self.run(move |_| (job(), turn).0).await
     }
 
     /// Makes all of `edits` durable, or after a crash perhaps none of them.

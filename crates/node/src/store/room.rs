@@ -11,7 +11,7 @@ use super::{Store, Volume, volume::Booking};
 
 /// Each kind of write leaves one part in so many of the file system free.
 const LEFT_BY_BATCHES: u64 = 16;
-const LEFT_BY_CONTAINERS: u64 = 32;
+pub(super) const LEFT_BY_CONTAINERS: u64 = 32;
 const LEFT_BY_CHECKPOINTS: u64 = 64;
 const LEFT_BY_LOGS: u64 = 1024;
 

@@ -17,7 +17,11 @@ pub use self::{
     run::{Checking, ReadAt, Run},
     writer::{Delta, Writer},
 };
-use crate::{limits::Limits, map::Position, state::State};
+use crate::{
+    limits::Limits,
+    map::Position,
+    state::{State, index_bytes},
+};
 
 pub const MAX_RUNS: usize = 12;
 /// A new leader replays the log, and a stand-in copies it, while writers wait. So it is kept to this part of the runs.
@@ -41,12 +45,18 @@ pub struct Weight {
     pub bytes: u64,
     rest_bytes: u64,
     rows: u64,
+    children: u64,
 }
 
 impl Checkpoint {
     pub fn weight(&self) -> Weight {
         let sum = |of: fn(&Run) -> u64| self.runs.iter().map(of).fold(0, u64::saturating_add);
-        Weight { bytes: sum(|run| run.bytes), rest_bytes: self.rest_bytes, rows: sum(|run| run.rows) }
+        Weight {
+            bytes: sum(|run| run.bytes),
+            rest_bytes: self.rest_bytes,
+            rows: sum(|run| run.rows),
+            children: sum(|run| run.children),
+        }
     }
 
     /// How many of its runs the next checkpoint keeps. Each is over twice the size of all that is written after it, so
@@ -84,9 +94,9 @@ impl Weight {
         (self.bytes / RUNS_PER_LOG).max(self.rest_bytes / 2)
     }
 
-    /// Whether too many of its rows are dead, have been superseded, or belong to the other child of a split.
+    /// Whether too much of it is dead, has been superseded, or belongs to the other child of a split.
     fn is_stale(&self, state: &State, thorough: bool) -> bool {
-        let live = state.index.len() as u64;
-        self.rows.saturating_sub(live) > live / if thorough { 16 } else { 2 }
+        let live = state.index.bytes();
+        index_bytes(self.rows, self.children).saturating_sub(live) > live / if thorough { 16 } else { 2 }
     }
 }

@@ -31,12 +31,23 @@ pub struct Part {
 impl Part {
     pub(super) const ALL: Self = Self { first: 0, last: u64::MAX };
 
-    /// Cuts a prefix that has so many bytes evenly.
-    pub(super) fn cut(prefix: Prefix, bytes: u64) -> impl Iterator<Item = Self> + use<> {
-        let (first, last) = (leading(prefix.addresses().start()), leading(prefix.addresses().end()));
-        let width = (last - first) / bytes.div_ceil(PART_BYTES).clamp(1, 1 << 16);
-        let from = move |first: u64| Self { first, last: first.saturating_add(width).min(last) };
-        std::iter::successors(Some(from(first)), move |part| (part.last < last).then(|| from(part.last + 1)))
+    /// Cuts a prefix into parts of about the same size, given the leading bits and the size of each page in it.
+    ///
+    /// Equal ranges of addresses would not do: a client can aim all its blocks at one of them.
+    pub(super) fn cut(prefix: Prefix, pages: impl Iterator<Item = (u64, u64)>) -> Vec<Self> {
+        let mut rest = Self { first: leading(prefix.addresses().start()), last: leading(prefix.addresses().end()) };
+        let mut pages: Vec<_> = pages.filter(|(place, _)| (rest.first..=rest.last).contains(place)).collect();
+        pages.sort_unstable();
+        let (mut parts, mut part_bytes) = (Vec::new(), 0u64);
+        for (place, bytes) in pages {
+            if part_bytes >= PART_BYTES && place > rest.first {
+                parts.push(Self { last: place - 1, ..rest });
+                (rest.first, part_bytes) = (place, 0);
+            }
+            part_bytes = part_bytes.saturating_add(bytes);
+        }
+        parts.push(rest);
+        parts
     }
 
     pub(super) fn contains(self, address: &Address) -> bool {
@@ -89,7 +100,7 @@ impl Checkpoint {
 
 impl Reader {
     pub fn parts(&self, prefix: Prefix) -> impl Iterator<Item = Part> + use<> {
-        Part::cut(prefix, self.bytes(0, ENTRIES))
+        Part::cut(prefix, self.page_sizes(0, ENTRIES)).into_iter()
     }
 
     /// Entries have the same bytes here as in memory, so this is little more than a copy.
@@ -134,9 +145,9 @@ impl Reader {
         Ok(found)
     }
 
-    /// Of one section of the runs from the `first` on.
-    pub(super) fn bytes(&self, first: usize, which: Which) -> u64 {
-        self.runs.iter().skip(first).map(|(_, directory)| which(directory).bytes()).fold(0, u64::saturating_add)
+    /// The leading bits and the size of each page, in one section of the runs from the `first` on.
+    pub(super) fn page_sizes(&self, first: usize, which: Which) -> impl Iterator<Item = (u64, u64)> {
+        self.runs.iter().skip(first).flat_map(move |(_, directory)| which(directory).page_sizes())
     }
 
     /// For each run from the `first` on, the pages of one section that cover `part`.

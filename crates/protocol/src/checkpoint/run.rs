@@ -25,6 +25,8 @@ pub struct Run {
     pub id: u64,
     pub bytes: u64,
     pub(super) rows: u64,
+    /// Of all its pointer blocks.
+    pub(super) children: u64,
     pub(super) directory_offset: u64,
     pub(super) digest: u64,
 }
@@ -122,9 +124,8 @@ impl Section {
         }
     }
 
-    pub fn bytes(&self) -> u64 {
-        let span = self.span_of(Part::ALL);
-        span.end.saturating_sub(span.start)
+    pub fn page_sizes(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.pages.iter().map(|page| (leading(&page.first), page.span.end.saturating_sub(page.span.start)))
     }
 
     /// The one page that may have a row for `address`.

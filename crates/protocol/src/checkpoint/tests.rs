@@ -37,9 +37,9 @@ impl TestDisk {
     /// Writes a checkpoint, checks that it has the whole state, and returns the length of its new run.
     fn write(&mut self, chain: &Chain, kept: usize) -> usize {
         let (mut delta, since) = (Delta::default(), self.base.as_ref().map(|base| base.position).unwrap_or_default());
-        chain.log.iter().filter(|batch| batch.link.position > since).for_each(|batch| delta.scan(batch));
+        chain.log.iter().filter(|batch| batch.link.position > since).for_each(|batch| delta.scan(batch).unwrap());
         let (id, mut file) = (self.files.len() as u64, Vec::new());
-        let mut writer = Writer::new(id, chain.state.clone(), self.reader().unwrap(), kept, delta);
+        let mut writer = Writer::new(id, chain.state.clone(), self.reader().unwrap(), kept, delta).unwrap();
         self.base = loop {
             let (piece, checkpoint) = writer.piece(&self.read(), PIECE_BYTES).unwrap();
             assert!(piece.len() <= PIECE_BYTES, "a piece has to fit into a message");

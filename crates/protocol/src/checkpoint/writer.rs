@@ -16,36 +16,48 @@ use super::{
 use crate::{
     frame,
     manifest::{Manifest, Record},
-    rows::overlay,
-    state::{Entry, State},
+    rows::{leading, overlay},
+    spill::{Cursor, Page, Sorter, Workspace},
+    state::{Entry, State, index_bytes},
 };
 
-/// Roughly, for cutting the work into parts.
-const ROW_BYTES: u64 = 56;
-
 /// What a stretch of the log has changed. The blocks that it has killed need no mention: their entries tell.
-#[derive(Default)]
 pub struct Delta {
-    addresses: Vec<Address>,
-    children: BTreeMap<Address, Vec<u8>>,
+    workspace: Workspace,
+    addresses: Sorter<()>,
+    children: BTreeMap<Address, Page>,
+}
+
+/// It keeps all in memory.
+impl Default for Delta {
+    fn default() -> Self {
+        Self::new(Workspace::default())
+    }
 }
 
 impl Delta {
-    pub fn scan(&mut self, manifest: &Manifest) {
+    pub fn new(workspace: Workspace) -> Self {
+        Self { addresses: Sorter::new(&workspace), children: BTreeMap::new(), workspace }
+    }
+
+    pub fn scan(&mut self, manifest: &Manifest) -> io::Result<()> {
+        let mut note = |address: &Address| self.addresses.add([(*address, ())]);
         for record in &manifest.records {
             match record {
                 Record::Block { address, shape, .. } => {
-                    self.addresses.push(*address);
+                    note(address)?;
                     if !shape.is_leaf() {
-                        self.children.insert(*address, shape.children().iter().flat_map(|child| child.0).collect());
+                        let children = shape.children().iter().flat_map(|child| child.0).collect();
+                        self.children.insert(*address, self.workspace.keep(children)?);
                     }
                 }
-                Record::Touch { address, .. } | Record::Healed { address, .. } => self.addresses.push(*address),
-                Record::Rewrite { copies, .. } => self.addresses.extend(copies.iter().map(|(address, _)| address)),
-                Record::Verdict { tallies, .. } => self.addresses.extend(tallies.iter().map(|(address, _)| address)),
+                Record::Touch { address, .. } | Record::Healed { address, .. } => note(address)?,
+                Record::Rewrite { copies, .. } => copies.iter().try_for_each(|(address, _)| note(address))?,
+                Record::Verdict { tallies, .. } => tallies.iter().try_for_each(|(address, _)| note(address))?,
                 _ => {}
             }
         }
+        Ok(())
     }
 }
 
@@ -61,7 +73,9 @@ pub struct Writer {
     last: Reader,
     /// So many of the last checkpoint's runs stay. The new one takes the place of the others.
     kept: usize,
-    delta: Delta,
+    /// These two are the delta. The addresses are read as the parts come up.
+    changed: Cursor<()>,
+    new_children: BTreeMap<Address, Page>,
     steps: VecDeque<Step>,
     directory: Directory,
     run: Run,
@@ -72,20 +86,24 @@ pub struct Writer {
 
 impl Writer {
     /// `delta` must cover all of the log from the `last` checkpoint to `state`.
-    pub fn new(id: u64, state: State, last: Reader, kept: usize, mut delta: Delta) -> Self {
-        delta.addresses.sort_unstable();
-        delta.addresses.dedup();
-        let entry_bytes = match kept {
-            0 => state.index.memory_bytes() as u64,
-            _ => last.bytes(kept, ENTRIES).saturating_add(ROW_BYTES * delta.addresses.len() as u64),
+    pub fn new(id: u64, state: State, last: Reader, kept: usize, delta: Delta) -> io::Result<Self> {
+        let (changed, new_children) = (delta.addresses.into_list()?, delta.children);
+        let entries = match kept {
+            0 => Part::cut(state.prefix, state.index.pages()),
+            _ => {
+                let new = changed.pages().map(|(address, rows)| (leading(&address), index_bytes(rows as u64, 0)));
+                Part::cut(state.prefix, last.page_sizes(kept, ENTRIES).chain(new))
+            }
         };
-        let new_children = delta.children.values().map(|children| children.len() as u64).sum();
-        let children_bytes = last.bytes(kept, CHILDREN).saturating_add(new_children);
-        let entries = Part::cut(state.prefix, entry_bytes).map(Step::Entries);
-        let steps = entries.chain(Part::cut(state.prefix, children_bytes).map(Step::Children)).chain([Step::Rest]);
-        let run = Run { id, bytes: 0, rows: 0, directory_offset: 0, digest: 0 };
+        let new =
+            new_children.iter().map(|(address, page)| (leading(address), index_bytes(1, 0) + page.length() as u64));
+        let children = Part::cut(state.prefix, last.page_sizes(kept, CHILDREN).chain(new));
+        let steps = entries.into_iter().map(Step::Entries).chain(children.into_iter().map(Step::Children));
+        let (steps, changed) =
+            (steps.chain([Step::Rest]).collect(), changed.rows_from(*state.prefix.addresses().start())?);
+        let run = Run { id, bytes: 0, rows: 0, children: 0, directory_offset: 0, digest: 0 };
         let (directory, digest, pending) = Default::default();
-        Self { steps: steps.collect(), state, last, kept, delta, directory, run, digest, pending }
+        Ok(Self { steps, state, last, kept, changed, new_children, directory, run, digest, pending })
     }
 
     /// The next bytes of the run and, with the last of them, the new checkpoint.
@@ -137,10 +155,11 @@ impl Writer {
             self.state.index.range(part.addresses()).for_each(|(address, entry)| add(address, Some(entry)));
         } else {
             let pages = self.last.pages(read, self.kept, ENTRIES, part)?;
-            let changed = &self.delta.addresses;
-            let changed = &changed[changed.partition_point(|address| address < part.addresses().start())..];
-            let changed = changed.iter().take_while(|address| part.contains(address));
-            for (address, _) in overlay(merge(&pages, part)?, changed.map(|address| (*address, &[][..]))) {
+            let mut changed = Vec::new();
+            while self.changed.peek()?.is_some_and(|address| part.contains(&address)) {
+                changed.extend(self.changed.next_row()?.map(|(address, ())| (address, &[][..])));
+            }
+            for (address, _) in overlay(merge(&pages, part)?, changed) {
                 add(address, self.state.index.get(&address));
             }
         }
@@ -151,8 +170,11 @@ impl Writer {
 
     fn write_children(&mut self, read: &impl ReadAt, part: Part, to: &mut Vec<u8>, offset: u64) -> io::Result<()> {
         let pages = self.last.pages(read, self.kept, CHILDREN, part)?;
-        let new = self.delta.children.range(part.addresses()).map(|(address, children)| (*address, &children[..]));
+        let new = self.new_children.range(part.addresses()).map(|(address, page)| Ok((*address, page.read()?)));
+        let new: Vec<_> = new.collect::<io::Result<_>>()?;
+        let new = new.iter().map(|(address, children)| (*address, &children[..]));
         let live = overlay(merge(&pages, part)?, new).filter(|(address, _)| self.state.index.get(address).is_some());
+        let live = live.inspect(|(_, children)| self.run.children += (children.len() / size_of::<Address>()) as u64);
         self.directory.children.append(live, to, offset);
         Ok(())
     }

@@ -58,6 +58,8 @@ pub struct Outline {
     pub domain: Domain,
     pub subtree: Subtree,
     leaf: bool,
+    /// How many it names, counting repeats.
+    pub children: u16,
 }
 
 impl Outline {
@@ -66,13 +68,19 @@ impl Outline {
     }
 
     fn plain(data_bytes: u32) -> Self {
-        Self { domain: Domain::SHARED, subtree: Subtree { height: 0, bytes: data_bytes.into() }, leaf: true }
+        Self {
+            domain: Domain::SHARED,
+            subtree: Subtree { height: 0, bytes: data_bytes.into() },
+            leaf: true,
+            children: 0,
+        }
     }
 }
 
 impl From<&Shape> for Outline {
     fn from(shape: &Shape) -> Self {
-        Self { domain: shape.domain, subtree: shape.subtree, leaf: shape.is_leaf() }
+        let children = shape.children().len().try_into().unwrap_or(u16::MAX);
+        Self { domain: shape.domain, subtree: shape.subtree, leaf: shape.is_leaf(), children }
     }
 }
 
@@ -111,7 +119,7 @@ impl Entry {
         bytes.first_chunk().is_some_and(|word| u64::from_le_bytes(*word) >> TALLY_SHIFT & 3 == 3)
     }
 
-    /// Appends at most 140 bytes.
+    /// Appends at most 142 bytes.
     pub(crate) fn write(&self, epoch: Epoch, to: &mut Vec<u8>) {
         let Location { container, offset, payload, origin } = self.location;
         let sizes = [payload.data_bytes, payload.packed_bytes, offset].map(u64::from);
@@ -134,8 +142,9 @@ impl Entry {
             varint::put_all(to, sizes);
         }
         if outlined {
-            let Outline { domain, subtree, leaf } = self.shape;
-            varint::put_all(to, [domain.0.into(), u64::from(subtree.height) << 1 | u64::from(leaf), subtree.bytes]);
+            let Outline { domain, subtree, leaf, children } = self.shape;
+            let kind = u64::from(children) << 9 | u64::from(subtree.height) << 1 | u64::from(leaf);
+            varint::put_all(to, [domain.0.into(), kind, subtree.bytes]);
         }
         write_tally(self.judged(), to);
         if self.needs_mark() {
@@ -183,9 +192,9 @@ impl Entry {
         let location = Location { container, offset, payload, origin: Origin(u32::from_le_bytes(*origin)) };
         let mut shape = Outline::plain(data_bytes);
         if word & OUTLINED != 0 {
-            let (domain, height) = (Domain(varint::take(bytes)? as u32), varint::take(bytes)?);
-            let subtree = Subtree { height: (height >> 1) as u8, bytes: varint::take(bytes)? };
-            shape = Outline { domain, subtree, leaf: height & 1 != 0 };
+            let (domain, kind) = (Domain(varint::take(bytes)? as u32), varint::take(bytes)?);
+            let subtree = Subtree { height: (kind >> 1) as u8, bytes: varint::take(bytes)? };
+            shape = Outline { domain, subtree, leaf: kind & 1 != 0, children: (kind >> 9) as u16 };
         }
         let tally = read_tally((word >> TALLY_SHIFT) as u8, bytes)?;
         let mut entry = Self { shape, location, tally, verdict: None, touched: Touches::default() };

@@ -12,6 +12,12 @@ use crate::{
     prefix::Prefix,
 };
 
+/// Roughly what so many entries, and so many children of pointer blocks, take in a checkpoint.
+pub fn index_bytes(entries: u64, children: u64) -> u64 {
+    const ENTRY_BYTES: u64 = 56;
+    entries.saturating_mul(ENTRY_BYTES).saturating_add(children.saturating_mul(size_of::<Address>() as u64))
+}
+
 /// R6: a damaged block is counted and read like any other, but is reported missing to writers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Damage {
@@ -70,6 +76,11 @@ impl Index {
         self.entries.memory_bytes()
     }
 
+    /// The leading bits at which each page of entries begins, and what the page takes.
+    pub(crate) fn pages(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.entries.pages()
+    }
+
     pub fn calendar(&self) -> Calendar {
         self.entries.calendar()
     }
@@ -103,6 +114,11 @@ impl Index {
 
     pub fn packed_bytes(&self) -> u64 {
         self.sums.packed_bytes
+    }
+
+    /// See [`index_bytes`].
+    pub fn bytes(&self) -> u64 {
+        index_bytes(self.sums.blocks, self.sums.children)
     }
 
     pub fn condemned_bytes(&self) -> u64 {

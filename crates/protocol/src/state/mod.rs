@@ -8,6 +8,7 @@ mod collection;
 mod deeds;
 mod entry;
 mod index;
+mod key_sizes;
 mod page;
 mod roots;
 mod sums;
@@ -27,7 +28,8 @@ pub use self::{
     collection::{Calendar, Collection},
     deeds::Deeds,
     entry::{Entry, Outline, Touches},
-    index::{Damage, Index},
+    index::{Damage, Index, index_bytes},
+    key_sizes::KeySizes,
     roots::{Burden, Roots},
     sums::{Container, Recount},
     table::Shards,
@@ -204,6 +206,9 @@ impl State {
             has_verdict: self.collection.has_verdict(),
             blocks: self.index.len() as u64,
             packed_bytes: self.index.packed_bytes(),
+            index_bytes: self.index.bytes(),
+            root_bytes: self.roots.sizes.total_bytes(),
+            largest_key_bytes: self.roots.sizes.largest_bytes(),
             logical_bytes: self.roots.logical_bytes(),
             condemned_bytes: self.index.condemned_bytes(),
             garbage_bytes: own.map(|(_, container)| before_coding(container.garbage_bytes())).sum(),

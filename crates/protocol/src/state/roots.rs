@@ -14,7 +14,7 @@ use gridvault_block::{Address, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Deeds, Outcome, filtered};
+use super::{Deeds, KeySizes, Outcome, filtered};
 use crate::{manifest::Stamp, prefix::Prefix};
 
 /// How many keys without a live version are remembered one by one, before they are folded into a floor.
@@ -40,6 +40,7 @@ pub struct Roots {
     logical_bytes: u128,
     #[serde(deserialize_with = "super::read_map")]
     burdens: OrdMap<Serial, Burden>,
+    pub sizes: KeySizes,
     pub deeds: Deeds,
 }
 
@@ -48,6 +49,8 @@ struct History {
     last: Version,
     #[serde(deserialize_with = "super::read_map")]
     live: OrdMap<Version, Root>,
+    /// Roughly what those take.
+    bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -198,7 +201,8 @@ impl Roots {
         }
         self.retire(request, stamp)?;
         let Some(Retention { receipt, metadata }) = request.retain.clone() else { return Ok(None) };
-        let history = self.keys.entry(key.clone()).or_insert(History { last: self.floor, live: OrdMap::new() });
+        let history =
+            self.keys.entry(key.clone()).or_insert(History { last: self.floor, live: OrdMap::new(), bytes: 0 });
         history.last.0 = history.last.0.saturating_add(1);
         let root = Root {
             key: key.clone(),
@@ -296,6 +300,11 @@ impl Roots {
         let bytes = 2 * weight(&root.key) + (root.metadata.len() + root.annotation.len()) as u64;
         let burden = self.burdens.entry(root.token).or_default();
         burden.root_bytes = burden.root_bytes.saturating_add_signed(change * bytes as i64);
+        if let Some(history) = self.keys.get_mut(&root.key) {
+            let before = history.bytes;
+            history.bytes = before.saturating_add_signed(change * bytes as i64);
+            self.sizes.resize(before, history.bytes);
+        }
     }
 
     fn note_change(&mut self, root: &Root, change: i64) {
@@ -333,7 +342,9 @@ impl Roots {
 
     pub fn narrow(&mut self, prefix: Prefix) {
         let ours = |key: &Key| prefix.contains(&key.address());
-        self.keys = filtered(&self.keys, |key, _| ours(key));
+        let keys = self.keys.iter().filter(|(key, _)| ours(key));
+        self.keys = keys.map(|(key, history)| (key.clone(), History { bytes: 0, ..history.clone() })).collect();
+        self.sizes = KeySizes::default();
         self.changes = filtered(&self.changes, |(key, _), _| ours(key));
         self.frozen_changes = filtered(&self.frozen_changes, |(key, _), _| ours(key));
         (self.logical_bytes, self.burdens) = Default::default();

@@ -55,13 +55,15 @@ pub(super) struct Sums {
     /// Now, and once the waiting verdict has taken effect.
     condemned_bytes: [u64; 2],
     pub blocks: u64,
+    /// Of all pointer blocks, counting repeats.
+    pub children: u64,
 }
 
 impl Sums {
     fn of(entry: &Entry) -> Self {
         let packed_bytes = entry.location.payload.packed_bytes.into();
         let condemned_bytes = [entry.tally, entry.judged()].map(|tally| tally.condemned.map_or(0, |_| packed_bytes));
-        Self { packed_bytes, condemned_bytes, blocks: 1 }
+        Self { packed_bytes, condemned_bytes, blocks: 1, children: entry.shape.children.into() }
     }
 
     pub fn condemned_bytes(&self) -> u64 {
@@ -85,6 +87,7 @@ impl Sums {
         self.packed_bytes = by(self.packed_bytes, other.packed_bytes);
         self.condemned_bytes = [0, 1].map(|when| by(self.condemned_bytes[when], other.condemned_bytes[when]));
         self.blocks = by(self.blocks, other.blocks);
+        self.children = by(self.children, other.children);
     }
 }
 

@@ -126,7 +126,11 @@ impl Table {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.shards.values().map(|shard| shard.base.memory_bytes() + shard.recent.memory_bytes()).sum()
+        self.pages().map(|(_, bytes)| bytes as usize).sum()
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.shards.iter().map(|(key, shard)| (*key, (shard.base.memory_bytes() + shard.recent.memory_bytes()) as u64))
     }
 
     /// The entries must be in the order of their addresses, with none twice.

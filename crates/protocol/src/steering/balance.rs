@@ -29,6 +29,9 @@ const TOO_HEAVY: f64 = 1.095;
 const LEADS_TOO_MUCH: f64 = 1.2;
 /// No move fills a disk beyond this.
 const FULL_ENOUGH: f64 = 0.92;
+/// A supernode also splits at about this much metadata, since one node loads its index and roots, and each move copies
+/// all of it. A terabyte of ordinary blocks, of 32 KiB when packed, has 3 GB.
+const SPLIT_AT_METADATA_BYTES: u64 = 4 << 30;
 /// Moves leave a supernode room to replace a slow peer.
 const MOVING_PER_SUPERNODE: usize = 2;
 /// Few enough that a plan can still change when more nodes arrive.
@@ -248,9 +251,13 @@ impl Planner<'_> {
     fn split_the_large(&mut self, map: &Map) {
         for supernode in map.supernodes.values() {
             let contents = self.outlook.contents(supernode).unwrap_or_default();
-            // One block cannot be divided, however low the threshold is set.
-            if contents.blocks > 1
-                && contents.packed_bytes as f64 > threshold(supernode.prefix, map.settings.split_at_bytes)
+            // Neither one block nor one key can be divided, however low the threshold is set.
+            let (data_bytes, index_bytes) =
+                if contents.blocks > 1 { (contents.packed_bytes, contents.index_bytes) } else { (0, 0) };
+            let root_bytes = contents.root_bytes.saturating_sub(contents.largest_key_bytes);
+            let metadata_bytes = index_bytes as f64 + root_bytes as f64;
+            if data_bytes as f64 + metadata_bytes > threshold(supernode.prefix, map.settings.split_at_bytes)
+                || metadata_bytes > threshold(supernode.prefix, SPLIT_AT_METADATA_BYTES)
             {
                 self.plan.splits.insert(supernode.prefix);
             }

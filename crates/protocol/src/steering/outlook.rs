@@ -103,7 +103,7 @@ impl Outlook {
     /// What each of its slots takes on a disk, or zero if that is not known.
     pub fn slot_bytes(&self, prefix: Prefix) -> u64 {
         let contents = self.chains.get(&prefix).and_then(|chain| chain.contents);
-        contents.map_or(0, |contents| contents.packed_bytes / crate::QUORUM as u64)
+        contents.map_or(0, |contents| contents.slot_bytes())
     }
 
     /// The nodes whose fragments of a spread can still be counted on: after a new mount, they cannot (R8).

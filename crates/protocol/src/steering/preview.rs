@@ -6,7 +6,6 @@ use gridvault_api::{Planned, Preview};
 
 use super::{Layout, Outlook, Refusal, admit, drain, plan, succession::split};
 use crate::{
-    QUORUM,
     map::{Card, DiskId, Holder, Map, NodeId},
     report::{DiskReport, NodeReport},
 };
@@ -37,9 +36,9 @@ pub fn preview(
     let mut planned = Planned { splits: (after.supernodes.len() - map.supernodes.len()) as u32, ..Planned::default() };
     let mut used = BTreeMap::<Holder, f64>::new();
     for parent in map.supernodes.values() {
-        let packed = now.contents(parent).map_or(0, |contents| contents.packed_bytes);
+        let slot_bytes = now.contents(parent).map_or(0, |contents| contents.slot_bytes());
         for heir in after.heirs(parent.prefix) {
-            let bytes = packed as f64 / QUORUM as f64 * heir.prefix.share() / parent.prefix.share();
+            let bytes = slot_bytes as f64 * heir.prefix.share() / parent.prefix.share();
             for (old, new) in parent.slots.iter().zip(&heir.slots) {
                 *used.entry(new.owner).or_default() += bytes;
                 if old.owner != new.owner {

@@ -1,47 +1,81 @@
 //! How the changes of one level get from the leaders that sent them to those that they are for: by being pulled (R18).
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, io, time::Duration};
 
-use futures::{StreamExt, stream};
-use gridvault_block::Epoch;
+use futures::{StreamExt, stream::FuturesUnordered};
+use gridvault_block::{Address, Epoch};
 use gridvault_protocol::{
     map::{self, NodeId},
     prefix::Prefix,
     region::Region,
     round::Changes,
+    spill::Workspace,
 };
 use gridvault_wire::{
     Fault,
+    peer::Urgency,
     round::{Pull, Pulled},
 };
 use tokio::time::Instant;
 
-use super::{CHANGES_PER_MESSAGE, PATIENCE};
+use super::{PATIENCE, Sent};
 use crate::leader::{Leader, Roster};
 
 const PULLS_AT_ONCE: usize = 16;
 const PULL_AGAIN_AFTER: Duration = Duration::from_millis(50);
+const CHANGE_BYTES: usize = size_of::<(Address, u64)>();
+
+/// Leaders on one node, each with the address from which its changes have yet to be pulled.
+type Senders = (NodeId, Vec<(map::Leader, Address)>);
+
+/// The replies to all the pulls that are under way take a quarter of a round's buffer limit.
+fn changes_per_pull(workspace: &Workspace) -> usize {
+    workspace.buffer_items(4 * PULLS_AT_ONCE, CHANGE_BYTES)
+}
 
 impl Leader {
     /// All that `senders` sent to this supernode in `level`.
     ///
     /// In a growing grid some sender always has a new leader, so what has come is kept while that one replays its part.
-    pub(super) async fn receive(&self, epoch: Epoch, level: u32, senders: &Region) -> Result<Changes, Fault> {
-        let (began, prefix, mut received) = (Instant::now(), self.supernode.prefix, Changes::new());
-        let mut unheard: Vec<_> = senders.supernodes(&*self.context.map()?).iter().map(|it| it.prefix).collect();
+    /// A pull then goes on from the address that it had reached. That is exact even if the sender has split since: for
+    /// each address, its heirs together send what it sent.
+    pub(super) async fn receive(
+        &self,
+        workspace: &Workspace,
+        epoch: Epoch,
+        level: u32,
+        senders: &Region,
+    ) -> Result<Changes, Fault> {
+        let (mut last_reply, prefix, mut received) = (Instant::now(), self.supernode.prefix, Changes::new(workspace));
+        let from_the_start = |sender: &&map::Supernode| (sender.prefix, *prefix.addresses().start());
+        let mut unheard: Vec<_> = senders.supernodes(&*self.context.map()?).iter().map(from_the_start).collect();
+        let pull = async |(node, leaders): Senders| {
+            let pull = Pull { leaders, epoch, level, prefix };
+            let _reply = workspace.meter(changes_per_pull(workspace) * CHANGE_BYTES);
+            (self.context.ask(node, &pull, PATIENCE).await, (node, pull.leaders))
+        };
         loop {
-            let pulls = self.leaders_by_node(&std::mem::take(&mut unheard))?;
-            let pull = async |(node, leaders): (NodeId, Vec<map::Leader>)| {
-                let mut pull = Pull { leaders, epoch, level, prefix, skip: 0 };
-                (self.pull_from(node, &mut pull).await, pull.leaders)
-            };
-            let mut pulls = stream::iter(pulls).map(pull).buffer_unordered(PULLS_AT_ONCE);
-            while let Some((pulled, leaders)) = pulls.next().await {
-                match pulled {
-                    Ok(changes) => received.extend(changes),
-                    Err(fault) if began.elapsed() > PATIENCE / 2 => return Err(fault),
-                    Err(_) => unheard.extend(leaders.iter().map(|leader| leader.prefix)),
-                }
+            let mut waiting = self.leaders_by_node(&std::mem::take(&mut unheard))?.into_iter();
+            let mut pulls: FuturesUnordered<_> = waiting.by_ref().take(PULLS_AT_ONCE).map(&pull).collect();
+            while let Some((pulled, senders)) = pulls.next().await {
+                let rest = match pulled {
+                    Ok(pulled) => {
+                        let rest = still_to_pull(senders, &pulled)?;
+                        self.context.budget.spend(size_of::<Address>() * pulled.changes.len(), Urgency::High).await;
+                        received.extend(pulled.changes);
+                        if received.is_full() {
+                            received = self.run_job(move || received.flush().map(|()| received)).await?;
+                        }
+                        last_reply = Instant::now();
+                        rest
+                    }
+                    Err(fault) if last_reply.elapsed() > PATIENCE / 2 => return Err(fault),
+                    Err(_) => {
+                        unheard.extend(senders.1.iter().map(|(leader, from)| (leader.prefix, *from)));
+                        None
+                    }
+                };
+                pulls.extend(rest.or_else(|| waiting.next()).map(&pull));
             }
             if unheard.is_empty() {
                 return Ok(received);
@@ -51,15 +85,15 @@ impl Leader {
     }
 
     /// The leaders of these supernodes, or of what they have split into.
-    fn leaders_by_node(&self, supernodes: &[Prefix]) -> Result<Vec<(NodeId, Vec<map::Leader>)>, Fault> {
+    fn leaders_by_node(&self, supernodes: &[(Prefix, Address)]) -> Result<Vec<Senders>, Fault> {
         let (map, mut by_node) = (self.context.map()?, BTreeMap::<_, Vec<_>>::new());
         // A rebuilt map has undone a split, and the parent's changes would be counted in part twice.
-        if supernodes.iter().any(|prefix| map.heirs(*prefix).next().is_none()) {
+        if supernodes.iter().any(|(prefix, _)| map.heirs(*prefix).next().is_none()) {
             return Err(Fault::Misdirected);
         }
-        for heir in supernodes.iter().flat_map(|prefix| map.heirs(*prefix)) {
+        for (heir, from) in supernodes.iter().flat_map(|(prefix, from)| map.heirs(*prefix).map(|heir| (heir, *from))) {
             let (node, leader) = heir.leader().ok_or(Fault::Misdirected)?;
-            by_node.entry(node).or_default().push(leader);
+            by_node.entry(node).or_default().push((leader, from));
         }
         let mut by_node: Vec<_> = by_node.into_iter().collect();
         // Or every leader in the grid would begin with the same few nodes.
@@ -67,39 +101,56 @@ impl Leader {
         by_node.rotate_left(first);
         Ok(by_node)
     }
+}
 
-    async fn pull_from(&self, node: NodeId, pull: &mut Pull) -> Result<Changes, Fault> {
-        let mut changes = Vec::new();
-        loop {
-            let pulled = self.context.ask(node, &*pull, PATIENCE).await?;
-            if pulled.more && pulled.changes.is_empty() {
-                return Err(Fault::Malformed("it promises more changes, and has none".into()));
-            }
-            changes.extend(pulled.changes);
-            if !pulled.more {
-                return Ok(changes);
-            }
-            pull.skip = changes.len() as u64;
-        }
+fn still_to_pull((node, mut leaders): Senders, pulled: &Pulled) -> Result<Option<Senders>, Fault> {
+    let Some((index, from)) = pulled.more else { return Ok(None) };
+    if pulled.changes.is_empty() || index as usize >= leaders.len() {
+        return Err(Fault::Malformed("it promises more changes, and has none".into()));
     }
+    gridvault_protocol::mark("a pull in several parts");
+    leaders.drain(..index as usize);
+    leaders[0].1 = from;
+    Ok(Some((node, leaders)))
 }
 
 impl Roster {
-    pub fn pull(&self, Pull { leaders, epoch, level, prefix, skip }: Pull) -> Result<Pulled, Fault> {
-        let sent_by = |leader| {
-            let sent = self.get(leader)?.rounds.sent(epoch, level as usize);
-            sent.ok_or_else(|| Fault::NotNow("a new leader has yet to replay its part of the round".into()))
+    pub async fn pull(&self, Pull { leaders, epoch, level, prefix }: Pull) -> Result<Pulled, Fault> {
+        let sent_by = |(leader, from)| {
+            let leader = self.get(leader)?;
+            let sent = leader.rounds.sent(epoch, level as usize);
+            let sent = sent.ok_or_else(|| Fault::NotNow("a new leader has yet to replay its part of the round".into()));
+            Ok((leader, sent?, from))
         };
-        let sent = leaders.into_iter().map(sent_by).collect::<Result<Vec<_>, _>>()?;
-        let mut skip = skip as usize;
-        let shares = sent.iter().flat_map(|sent| {
-            let rest = &sent[sent.partition_point(|(address, _)| address < prefix.addresses().start())..];
-            let share = &rest[..rest.partition_point(|(address, _)| prefix.contains(address))];
-            let skipped = skip.min(share.len());
-            skip -= skipped;
-            &share[skipped..]
-        });
-        let mut theirs = shares.copied();
-        Ok(Pulled { changes: theirs.by_ref().take(CHANGES_PER_MESSAGE).collect(), more: theirs.next().is_some() })
+        let senders = leaders.into_iter().map(sent_by).collect::<Result<Vec<_>, Fault>>()?;
+        let mut changes = Vec::new();
+        for (index, (leader, sent, from)) in (0..).zip(senders) {
+            let is_spilled = sent.is_spilled;
+            let read = move || read_share(&sent, prefix, from, &mut changes).map(|more| (changes, more));
+            let read = if is_spilled { leader.disk.store.run(|_| read()).await.ok() } else { read().ok() };
+            let more;
+            (changes, more) = read.ok_or_else(|| Fault::NotNow("a leader cannot read what it has sent".into()))?;
+            if let Some(from) = more {
+                return Ok(Pulled { changes, more: Some((index, from)) });
+            }
+        }
+        Ok(Pulled { changes, more: None })
     }
+}
+
+/// Adds the changes under `prefix`, from an address on. Returns the address of the first that the reply has no room for.
+fn read_share(
+    sent: &Sent,
+    prefix: Prefix,
+    from: Address,
+    reply: &mut Vec<(Address, u64)>,
+) -> io::Result<Option<Address>> {
+    let (mut rows, most) = (sent.changes.rows_from(from)?, changes_per_pull(&sent.workspace));
+    while let Some(change @ (address, _)) = rows.next_row()?.filter(|(address, _)| prefix.contains(address)) {
+        if reply.len() >= most {
+            return Ok(Some(address));
+        }
+        reply.push(change);
+    }
+    Ok(None)
 }

@@ -3,6 +3,7 @@
 mod exchange;
 
 use std::{
+    io,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -12,10 +13,11 @@ use std::{
 
 use gridvault_block::{Address, Epoch};
 use gridvault_protocol::{
-    manifest::Record,
+    manifest::{Record, Tally},
     prefix::Prefix,
     region::Region,
-    round::{Changes, Phase, Round, Sending, add_children, sum},
+    round::{Failure, Phase, Round, Sending},
+    spill::{SortedList, Workspace},
     state::State,
 };
 use gridvault_wire::{
@@ -29,27 +31,49 @@ use super::Leader;
 use crate::context::within;
 
 const ADVANCE_AGAIN_AFTER: Duration = Duration::from_millis(200);
-const CHANGES_PER_MESSAGE: usize = 1 << 15;
-const PARENTS_AT_ONCE: usize = 2048;
+/// The fraction of a round's buffer limit that is taken by one record of its verdict.
+const VERDICT_FRACTION: usize = 32;
+const ROWS_PER_REGION_STEP: usize = 4096;
 const PATIENCE: Duration = Duration::from_secs(5);
-/// A round can take as much memory as the index, and its epoch lasts for hours. So it is forgotten this long after its
+/// A round can take as much room as a checkpoint, and its epoch lasts for hours. So it is forgotten this long after its
 /// verdict. Should a straggler need it after all, the coordinator has everyone run it again.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 
-type Sent = Arc<Changes>;
+/// What a supernode has sent in one level.
+struct Sent {
+    workspace: Workspace,
+    changes: SortedList<u64>,
+    is_spilled: bool,
+    /// It has all their addresses.
+    region: Region,
+}
+
+impl Sent {
+    fn new(workspace: Workspace, sending: Sending) -> io::Result<Self> {
+        let changes = sending.finish()?;
+        let (mut rows, mut region) = (changes.rows_from(*Prefix::ALL.addresses().start())?, Region::default());
+        while rows.peek()?.is_some() {
+            let some = std::iter::from_fn(|| rows.next_row().transpose()).take(ROWS_PER_REGION_STEP);
+            let some: Vec<_> = some.map(|row| Ok(Prefix::of(&row?.0))).collect::<io::Result<_>>()?;
+            region = Region::around(region.prefixes().chain(some));
+        }
+        Ok(Self { workspace, is_spilled: changes.is_spilled(), changes, region })
+    }
+}
 
 #[derive(Default)]
 pub struct Rounds {
-    /// Held while a level is worked out.
-    round: tokio::sync::Mutex<Round>,
-    /// What this supernode has sent in each level so far, in the order of the addresses. It is kept for a while
-    /// after the verdict, so that another's new leader can replay its part (R18).
-    sent: Mutex<(Epoch, Vec<Sent>)>,
+    /// Held while a level is worked out. The round is taken out meanwhile, so one that fails or is dropped half way
+    /// through a level begins anew.
+    round: tokio::sync::Mutex<Option<Round>>,
+    /// For each level so far. It is kept for a while after the verdict, so that another's new leader can replay its
+    /// part (R18).
+    sent: Mutex<(Epoch, Vec<Arc<Sent>>)>,
     requests: AtomicU64,
 }
 
 impl Rounds {
-    fn sent(&self, epoch: Epoch, level: usize) -> Option<Sent> {
+    fn sent(&self, epoch: Epoch, level: usize) -> Option<Arc<Sent>> {
         let (ours, levels) = &*self.sent.lock();
         levels.get(level).filter(|_| *ours == epoch).cloned()
     }
@@ -90,24 +114,25 @@ impl Leader {
     pub async fn step(self: Arc<Self>, Step { epoch, levels, .. }: Step) -> Result<Region, Fault> {
         drop(self.work_through(epoch, &levels).await?);
         let last = levels.len().checked_sub(1).and_then(|last| self.rounds.sent(epoch, last));
-        let last = last.ok_or_else(|| Fault::NotNow("the round has moved on".into()))?;
-        Ok(self.context.host.compute(move || Region::around(last.iter().map(|(address, _)| Prefix::of(address)))).await)
+        Ok(last.ok_or_else(moved_on)?.region.clone())
     }
 
     pub async fn conclude(
         self: Arc<Self>,
         Conclude(Step { epoch, levels, .. }): Conclude,
     ) -> Result<Conclusion, Fault> {
-        let mut round = self.work_through(epoch, &levels).await?;
+        let held = self.work_through(epoch, &levels).await?;
+        let round = held.clone().ok_or_else(moved_on)?;
         let state = self.frozen(epoch).await?;
         if state.collection.has_verdict() {
             gridvault_protocol::mark("a rerun round");
         } else {
-            let mut verdict = round.verdict().peekable();
-            let mut last = false;
+            let most = round.workspace().buffer_items(VERDICT_FRACTION, size_of::<(Address, Tally)>());
+            let (mut verdict, mut last) = (round.verdict(), false);
             while !last {
-                let tallies = verdict.by_ref().take(CHANGES_PER_MESSAGE).collect();
-                last = verdict.peek().is_none();
+                let tallies;
+                ((tallies, last), verdict) = self.run_job(move || Ok((verdict.next_part(most)?, verdict))).await?;
+                let _metered = round.workspace().meter(size_of_val(&*tallies));
                 self.record(Record::Verdict { epoch, tallies, last }).await?;
             }
         }
@@ -115,7 +140,7 @@ impl Leader {
         let state = self.frozen(epoch).await?;
         // An earlier coordinator may have begun an audit that this one does not finish, and half a recount is no count.
         let audited = levels.last().is_some_and(|level| level.phase == Phase::Audit);
-        let disputed = self.compute_with(&mut round, move |round| audited.then(|| round.disputed(&state))?).await;
+        let disputed = if audited { self.run_job(move || round.disputed(&state)).await? } else { None };
         if let Some(block) = disputed {
             tracing::error!(%block, %epoch, "the audit disagrees with a block's count, so killing stops");
         }
@@ -124,27 +149,40 @@ impl Leader {
         Ok(Conclusion { audit_agrees: disputed.is_none() })
     }
 
-    async fn work_through(&self, epoch: Epoch, levels: &[Level]) -> Result<tokio::sync::MutexGuard<'_, Round>, Fault> {
-        let mut round = within(PATIENCE, "the level before", self.rounds.round.lock()).await?;
+    async fn work_through(
+        &self,
+        epoch: Epoch,
+        levels: &[Level],
+    ) -> Result<tokio::sync::MutexGuard<'_, Option<Round>>, Fault> {
+        let mut held = within(PATIENCE, "the level before", self.rounds.round.lock()).await?;
         self.rounds.requests.fetch_add(1, Relaxed);
         let state = self.frozen(epoch).await?;
-        if self.rounds.sent.lock().0 != epoch || !round.has_begun() {
-            (*round, *self.rounds.sent.lock()) = (Round::default(), (epoch, Vec::new()));
-        }
+        let usable =
+            held.as_ref().filter(|round| self.rounds.sent.lock().0 == epoch && !round.workspace().has_lost_a_page());
+        let workspace = match usable {
+            Some(round) => round.workspace().clone(),
+            None => {
+                let workspace = self.disk.workspace();
+                (*held, *self.rounds.sent.lock()) = (Some(Round::new(workspace.clone())), (epoch, Vec::new()));
+                workspace
+            }
+        };
         let done = self.rounds.sent.lock().1.len();
         if levels.len() > done + 1 {
             gridvault_protocol::mark("a replayed part of a round");
         }
         for (number, Level { phase, senders }) in levels.iter().enumerate().skip(done) {
-            let received = self.receive(epoch, number.saturating_sub(1) as u32, senders).await?;
-            self.context.budget.spend(size_of::<Address>() * received.len(), Urgency::High).await;
-            let (state, phase) = (state.clone(), *phase);
-            match self.compute_with(&mut round, move |round| round.level(&state, phase, received)).await {
-                Ok(sending) => {
-                    // If this fails or is dropped, the round is a level ahead of what it has sent, and begins anew.
-                    let ahead = std::mem::take(&mut *round);
-                    let sent = self.add_children(sending).await?;
-                    *round = ahead;
+            let received = self.receive(&workspace, epoch, number.saturating_sub(1) as u32, senders).await?;
+            let (mut round, state, phase) = (held.take().ok_or_else(moved_on)?, state.clone(), *phase);
+            let level = move || match round.level(&state, phase, received) {
+                Ok(sending) => Ok(Ok((round, sending))),
+                Err(Failure::Abort(abort)) => Ok(Err(abort)),
+                Err(Failure::Spill(error)) => Err(error),
+            };
+            match self.run_job(level).await? {
+                Ok((round, sending)) => {
+                    let sent = self.add_children(workspace.clone(), sending).await?;
+                    *held = Some(round);
                     self.rounds.sent.lock().1.push(sent.into());
                 }
                 Err(abort) => {
@@ -154,31 +192,29 @@ impl Leader {
                 }
             }
         }
-        Ok(round)
+        Ok(held)
     }
 
-    async fn add_children(&self, Sending { mut changes, parents }: Sending) -> Result<Changes, Fault> {
-        for parents in parents.chunks(PARENTS_AT_ONCE) {
-            let children: Option<Vec<_>> = self.children(parents).await?.into_iter().collect();
-            let children = children.ok_or_else(|| Fault::NotNow("the round has moved on".into()))?;
+    async fn add_children(&self, workspace: Workspace, mut sending: Sending) -> Result<Sent, Fault> {
+        while !sending.parents().is_empty() {
+            let children: Option<Vec<_>> = self.children(sending.parents()).await?.into_iter().collect();
+            let children = children.ok_or_else(moved_on)?;
             self.context.budget.spend(children.iter().map(|it| size_of_val(&**it)).sum(), Urgency::High).await;
-            let add = move || {
-                children.iter().for_each(|children| add_children(&mut changes, children));
-                changes
-            };
-            changes = self.context.host.compute(add).await;
+            sending = self.run_job(move || sending.add_children(&children).map(|()| sending)).await?;
         }
-        Ok(self.context.host.compute(|| sum(changes)).await)
+        self.run_job(|| Sent::new(workspace, sending)).await
     }
 
-    async fn compute_with<T: Send + 'static>(
+    /// Runs a part of the round that may be long, and may read or write its temporary file.
+    async fn run_job<T: Send + 'static>(
         &self,
-        round: &mut Round,
-        work: impl FnOnce(&mut Round) -> T + Send + 'static,
-    ) -> T {
-        let mut lent = std::mem::take(round);
-        let result;
-        (result, *round) = self.context.host.compute(move || (work(&mut lent), lent)).await;
-        result
+        job: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Fault> {
+        let done = self.disk.store.run_long(job).await;
+        done.map_err(|fault| Fault::NotNow(format!("the round cannot use its temporary file: {fault}")))
     }
+}
+
+fn moved_on() -> Fault {
+    Fault::NotNow("the round has moved on".into())
 }

@@ -1,0 +1,51 @@
+//! The temporary files of jobs that do not fit in memory. Each is a draft, so one that a crash leaves is deleted.
+
+use std::{io, sync::Arc};
+
+use gridvault_protocol::spill::SpillFile;
+use tokio::sync::oneshot;
+
+use super::{FileName, Store, Volume, room::LEFT_BY_CONTAINERS};
+
+/// It is made by the first write, and deleted once this is dropped.
+struct Draft {
+    volume: Arc<Volume>,
+    name: FileName,
+    _in_use: oneshot::Sender<()>,
+}
+
+impl Store {
+    pub fn spill_file(self: &Arc<Self>) -> impl SpillFile + use<> {
+        let (store, name, (_in_use, dropped)) = (self.clone(), self.draft(), oneshot::channel());
+        self.host.spawn(async move {
+            drop(dropped.await);
+            if store.volume.length(name).is_some() {
+                drop(store.run(move |volume| volume.remove(name)).await);
+                store.measure_space().await;
+            }
+        });
+        Draft { volume: self.volume.clone(), name, _in_use }
+    }
+}
+
+impl SpillFile for Draft {
+    /// R13: like compaction, collection may take part of the reserve, and leaves the rest for checkpoints and logs.
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<bool> {
+        let growth = (offset + bytes.len() as u64).saturating_sub(self.volume.length(self.name).unwrap_or(0));
+        if growth == 0 {
+            return self.volume.write(self.name, offset, bytes).map(|()| true);
+        }
+        self.volume.measure_space();
+        let Ok(_booking) = self.volume.book(growth, LEFT_BY_CONTAINERS) else {
+            gridvault_protocol::mark("a page that has no room to spill");
+            return Ok(false);
+        };
+        self.volume.write(self.name, offset, bytes)?;
+        self.volume.measure_space();
+        Ok(true)
+    }
+
+    fn read(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.volume.read(self.name, offset, length)
+    }
+}

@@ -1,0 +1,308 @@
+//! An external merge sort of rows by address, which combines the rows that have the same address.
+
+use std::{io, marker::PhantomData, sync::Arc};
+
+use gridvault_block::Address;
+
+use super::{Metered, Page, Workspace};
+
+/// The fractions of a job's buffer limit that are taken by one page, and by the rows that wait to be sorted.
+const PAGE_FRACTION: usize = 512;
+const SORT_FRACTION: usize = 16;
+const ADDRESS_BYTES: usize = size_of::<Address>();
+
+/// What a row holds besides its address.
+pub trait Value: Copy {
+    const BYTES: usize;
+
+    fn write(self, to: &mut Vec<u8>);
+
+    /// From exactly `BYTES` bytes.
+    fn read(bytes: &[u8]) -> Self;
+
+    /// The value of an address that has two rows.
+    fn combine(self, newer: Self) -> Self;
+}
+
+macro_rules! values_that_add_up {
+    ($($number:ty),*) => {$(
+        impl Value for $number {
+            const BYTES: usize = size_of::<Self>();
+
+            fn write(self, to: &mut Vec<u8>) {
+                to.extend(self.to_le_bytes());
+            }
+
+            fn read(bytes: &[u8]) -> Self {
+                bytes.try_into().map_or(0, Self::from_le_bytes)
+            }
+
+            fn combine(self, newer: Self) -> Self {
+                self.saturating_add(newer)
+            }
+        }
+    )*};
+}
+
+values_that_add_up!(u16, u64, i64);
+
+/// For a set of addresses.
+impl Value for () {
+    const BYTES: usize = 0;
+
+    fn write(self, _: &mut Vec<u8>) {}
+
+    fn read(_: &[u8]) -> Self {}
+
+    fn combine(self, (): Self) -> Self {}
+}
+
+/// Rows in the order of their addresses, with no address twice. Clones share its pages.
+#[derive(Clone)]
+pub struct SortedList<V> {
+    /// Each with its last address.
+    pages: Vec<Arc<(Address, Page)>>,
+    rows: usize,
+    value: PhantomData<V>,
+}
+
+impl<V: Value> SortedList<V> {
+    pub fn is_empty(&self) -> bool {
+        self.rows == 0
+    }
+
+    /// The last address and the number of rows of each page.
+    pub fn pages(&self) -> impl Iterator<Item = (Address, usize)> {
+        self.pages.iter().map(|page| (page.0, page.1.length() / (ADDRESS_BYTES + V::BYTES)))
+    }
+
+    /// Whether reading it may block.
+    pub fn is_spilled(&self) -> bool {
+        self.pages.iter().any(|page| page.1.is_spilled())
+    }
+
+    /// The rows from `first` on.
+    pub fn rows_from(&self, first: Address) -> io::Result<Cursor<V>> {
+        let pages = &self.pages[self.pages.partition_point(|page| page.0 < first)..];
+        let mut cursor = Cursor::over([Self { pages: pages.to_vec(), ..*self }]);
+        cursor.skip_to(first)?;
+        Ok(cursor)
+    }
+}
+
+/// Makes a list of rows that come in order.
+pub struct ListWriter<V> {
+    workspace: Workspace,
+    list: SortedList<V>,
+    page: Vec<u8>,
+    page_bytes: usize,
+    last: Address,
+    _metered: Metered,
+}
+
+impl<V: Value> ListWriter<V> {
+    pub fn new(workspace: &Workspace) -> Self {
+        let row_bytes = ADDRESS_BYTES + V::BYTES;
+        let page_bytes = workspace.buffer_items(PAGE_FRACTION, row_bytes) * row_bytes;
+        let (list, _metered) =
+            (SortedList { pages: Vec::new(), rows: 0, value: PhantomData }, workspace.meter(page_bytes));
+        Self { workspace: workspace.clone(), list, page: Vec::new(), page_bytes, last: Address([0; 32]), _metered }
+    }
+
+    #[inline]
+    pub fn push(&mut self, address: Address, value: V) -> io::Result<()> {
+        assert!(self.list.is_empty() || self.last < address, "a list's rows come in order");
+        self.page.extend_from_slice(&address.0);
+        value.write(&mut self.page);
+        (self.last, self.list.rows) = (address, self.list.rows + 1);
+        if self.page.len() == self.page_bytes {
+            let full = std::mem::replace(&mut self.page, Vec::with_capacity(self.page_bytes));
+            self.list.pages.push(Arc::new((self.last, self.workspace.keep(full)?)));
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> io::Result<SortedList<V>> {
+        if !self.page.is_empty() {
+            self.list.pages.push(Arc::new((self.last, self.workspace.keep(self.page)?)));
+        }
+        Ok(self.list)
+    }
+}
+
+/// Reads several lists as one, with a page of each in memory. It lets go of the pages that it has passed.
+pub struct Cursor<V> {
+    /// The oldest first.
+    sources: Vec<Source<V>>,
+}
+
+struct Source<V> {
+    pages: std::vec::IntoIter<Arc<(Address, Page)>>,
+    /// The page that is being read, and how far.
+    page: Option<(Arc<[u8]>, Metered)>,
+    offset: usize,
+    /// The row that comes next, if it has been read.
+    head: Option<(Address, V)>,
+}
+
+impl<V: Value> Source<V> {
+    /// Makes `head` the first row that is not below `first`, without reading the pages in between.
+    #[inline]
+    fn seek(&mut self, first: Address) -> io::Result<Option<(Address, V)>> {
+        while self.head.is_none_or(|(address, _)| address < first) {
+            let rest = self.page.as_ref().map_or(&[][..], |(bytes, _)| &bytes[self.offset..]);
+            if let Some((address, rest)) = rest.split_first_chunk() {
+                self.head = Some((Address(*address), V::read(&rest[..V::BYTES])));
+                self.offset += ADDRESS_BYTES + V::BYTES;
+                continue;
+            }
+            (self.page, self.offset, self.head) = (None, 0, None);
+            let Some(next) = self.pages.find(|page| page.0 >= first) else { break };
+            self.page = Some((next.1.read()?, next.1.workspace.meter(next.1.length)));
+        }
+        Ok(self.head)
+    }
+}
+
+impl<V: Value> Cursor<V> {
+    fn over(lists: impl IntoIterator<Item = SortedList<V>>) -> Self {
+        let source = |list: SortedList<V>| Source { pages: list.pages.into_iter(), page: None, offset: 0, head: None };
+        Self { sources: lists.into_iter().map(source).collect() }
+    }
+
+    fn skip_to(&mut self, first: Address) -> io::Result<()> {
+        self.sources.iter_mut().try_for_each(|source| source.seek(first).map(drop))
+    }
+
+    /// Takes the value of `address`, and skips the rows before it. Addresses must be asked for in rising order.
+    #[inline]
+    pub fn take(&mut self, address: Address) -> io::Result<Option<V>> {
+        let mut combined: Option<V> = None;
+        for source in &mut self.sources {
+            if let Some((_, value)) = source.seek(address)?.filter(|(found, _)| *found == address) {
+                combined = Some(combined.map_or(value, |older| older.combine(value)));
+                source.head = None;
+            }
+        }
+        Ok(combined)
+    }
+
+    /// The address of the next row.
+    #[inline]
+    pub fn peek(&mut self) -> io::Result<Option<Address>> {
+        let mut least: Option<Address> = None;
+        for source in &mut self.sources {
+            if let Some((address, _)) = source.seek(Address([0; 32]))? {
+                least = Some(least.map_or(address, |least| least.min(address)));
+            }
+        }
+        Ok(least)
+    }
+
+    #[inline]
+    pub fn next_row(&mut self) -> io::Result<Option<(Address, V)>> {
+        let Some(address) = self.peek()? else { return Ok(None) };
+        Ok(self.take(address)?.map(|value| (address, value)))
+    }
+
+    pub fn into_list(mut self, workspace: &Workspace) -> io::Result<SortedList<V>> {
+        let mut writer = ListWriter::new(workspace);
+        while let Some((address, value)) = self.next_row()? {
+            writer.push(address, value)?;
+        }
+        writer.finish()
+    }
+}
+
+/// Gathers rows in any order.
+///
+/// They are kept as a stack of sorted lists, each of which has over half as many rows as all the newer ones together.
+/// So the lists are few, and have fewer than three rows for each distinct address, however often each was added.
+pub struct Sorter<V> {
+    workspace: Workspace,
+    /// The oldest first.
+    lists: Vec<SortedList<V>>,
+    unsorted: Vec<(Address, V)>,
+    metered: Metered,
+}
+
+impl<V: Value> Clone for Sorter<V> {
+    fn clone(&self) -> Self {
+        let mut clone = Self { lists: self.lists.clone(), ..Self::new(&self.workspace) };
+        clone.extend(self.unsorted.iter().copied());
+        clone
+    }
+}
+
+impl<V: Value> Sorter<V> {
+    pub fn new(workspace: &Workspace) -> Self {
+        Self { workspace: workspace.clone(), lists: Vec::new(), unsorted: Vec::new(), metered: workspace.meter(0) }
+    }
+
+    /// Never blocks, and so leaves it to the caller to [`Self::flush`] a sorter that [`Self::is_full`].
+    pub fn extend(&mut self, rows: impl IntoIterator<Item = (Address, V)>) {
+        let capacity = self.unsorted.capacity();
+        self.unsorted.extend(rows);
+        if self.unsorted.capacity() != capacity {
+            self.metered.resize(self.unsorted.capacity() * size_of::<(Address, V)>());
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.unsorted.len() >= self.workspace.buffer_items(SORT_FRACTION, size_of::<(Address, V)>())
+    }
+
+    /// Adds a few rows, and flushes if that is due.
+    pub fn add(&mut self, rows: impl IntoIterator<Item = (Address, V)>) -> io::Result<()> {
+        self.extend(rows);
+        if self.is_full() { self.flush() } else { Ok(()) }
+    }
+
+    /// Rows that are flushed together are combined in no particular order.
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.unsorted.sort_unstable_by_key(|(address, _)| *address);
+        let mut writer = ListWriter::new(&self.workspace);
+        for rows in self.unsorted.chunk_by(|(one, _), (other, _)| one == other) {
+            let (address, first) = rows[0];
+            writer.push(address, rows[1..].iter().fold(first, |sum, (_, value)| sum.combine(*value)))?;
+        }
+        self.unsorted.clear();
+        self.add_list(writer.finish()?)
+    }
+
+    /// Its rows are newer than all that have been flushed.
+    pub fn add_list(&mut self, list: SortedList<V>) -> io::Result<()> {
+        self.lists.extend((!list.is_empty()).then_some(list));
+        let mut newer_rows: usize = self.lists.iter().map(|list| list.rows).sum();
+        let is_outweighed = |list: &SortedList<V>| {
+            newer_rows -= list.rows;
+            newer_rows >= 2 * list.rows
+        };
+        match self.lists.iter().position(is_outweighed) {
+            None => Ok(()),
+            Some(first) => {
+                let merged = Cursor::over(self.lists.drain(first..)).into_list(&self.workspace)?;
+                self.lists.push(merged);
+                Ok(())
+            }
+        }
+    }
+
+    /// The rows that have been flushed, or added as lists.
+    pub fn flushed_rows(&self) -> Cursor<V> {
+        Cursor::over(self.lists.iter().cloned())
+    }
+
+    pub fn into_rows(mut self) -> io::Result<Cursor<V>> {
+        self.flush()?;
+        Ok(Cursor::over(self.lists))
+    }
+
+    pub fn into_list(mut self) -> io::Result<SortedList<V>> {
+        self.flush()?;
+        match <[_; 1]>::try_from(self.lists) {
+            Ok([only]) => Ok(only),
+            Err(lists) => Cursor::over(lists).into_list(&self.workspace),
+        }
+    }
+}

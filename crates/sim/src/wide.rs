@@ -1,0 +1,76 @@
+//! A client whose trees are far wider or deeper than a backup's, so that rounds have more to hold than fits in memory.
+
+use bytes::Bytes;
+use gridvault_api::{self as api, BlockApi, NewBlock, Pace, RequestId, Retention, RootRequest};
+use gridvault_block::{Address, Domain, MAX_HEIGHT, Origin, Packed, Receipt};
+
+use crate::{
+    user::{User, key},
+    world::Dice,
+};
+
+#[derive(Clone, Copy, Debug)]
+pub struct WideTree {
+    leaves: usize,
+    /// The pointer blocks just above the leaves.
+    parents: usize,
+    /// How many of the leaves each of those points at. If that is all of them, all have the same children.
+    fan_out: usize,
+    /// The height of the top. Each block between it and the parents points at all the parents again.
+    height: u8,
+    /// Whether all the leaves, and all the parents, are aimed at one narrow prefix and so at one supernode.
+    aimed_leaves: bool,
+    aimed_parents: bool,
+}
+
+impl WideTree {
+    pub fn draw(dice: &Dice) -> Self {
+        let leaves = dice.scale(64..=400) as usize;
+        Self {
+            leaves,
+            parents: dice.within(12..=40),
+            fan_out: if dice.chance(0.5) { leaves } else { dice.within(leaves / 8..=leaves) },
+            height: if dice.chance(0.2) { dice.within(3..=MAX_HEIGHT) } else { 2 },
+            aimed_leaves: dice.chance(0.5),
+            aimed_parents: dice.chance(0.5),
+        }
+    }
+
+    /// It may fail, as any backup may in a storm, and half the time it is abandoned without a root.
+    pub async fn write(self, user: &User) -> api::Result<()> {
+        let dice = &user.grid.world.dice;
+        let leaves =
+            store(user, (0..self.leaves).map(|_| block(dice, Vec::new(), self.aimed_leaves)).collect()).await?;
+        let parent = |_| block(dice, dice.several(self.fan_out, leaves.iter().copied()), self.aimed_parents);
+        let parents = store(user, (0..self.parents).map(parent).collect()).await?;
+        user.grid.world.mark("wide pointer blocks");
+        let mut top = Vec::new();
+        for _ in 2..=self.height {
+            top = store(user, vec![block(dice, [&parents[..], &top].concat(), false)]).await?;
+        }
+        if dice.chance(0.5) {
+            let id = RequestId(u128::from(dice.any()).to_le_bytes());
+            let epoch = user.call(|link| async move { link.hello().await }).await?.epoch;
+            let retain = Some(Retention { receipt: top[0], metadata: user.grid.transcript.begin_backup(None) });
+            let request = &RootRequest { retain, ..RootRequest::blank(id, epoch, key("wide")) };
+            user.call(|link| async move { link.write_root(request.clone()).await }).await?;
+        }
+        Ok(())
+    }
+}
+
+fn block(dice: &Dice, children: Vec<Receipt>, aimed: bool) -> NewBlock {
+    let addresses: Vec<_> = children.iter().map(|child| child.address).collect();
+    loop {
+        let data = Bytes::from(dice.bytes(8));
+        let address = Address::of(Domain::SHARED, &addresses, &data);
+        if !aimed || address.0[0] >= 0xe0 {
+            return NewBlock { address, children, packed: Packed::raw(data), origin: Origin::default() };
+        }
+    }
+}
+
+async fn store(user: &User, blocks: Vec<NewBlock>) -> api::Result<Vec<Receipt>> {
+    let blocks = &blocks;
+    user.call(|link| async move { link.write(blocks.clone(), Pace::Prompt).await }).await
+}
