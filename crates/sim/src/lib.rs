@@ -30,6 +30,7 @@ pub use nemesis::growth_steps;
 pub use plan::Theme;
 pub use run::{Outcome, run_seed, run_seeds};
 pub use story::{Past, SimGrid};
+pub use wide::WideTree;
 pub use world::{Ailment, Blow, Leg, Marks};
 
 /// Says why, if a promise was broken.

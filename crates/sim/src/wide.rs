@@ -11,20 +11,22 @@ use crate::{
 
 #[derive(Clone, Copy, Debug)]
 pub struct WideTree {
-    leaves: usize,
+    pub leaves: usize,
     /// The pointer blocks just above the leaves.
-    parents: usize,
+    pub parents: usize,
     /// How many of the leaves each of those points at. If that is all of them, all have the same children.
-    fan_out: usize,
+    pub fan_out: usize,
     /// The height of the top. Each block between it and the parents points at all the parents again.
-    height: u8,
+    pub height: u8,
     /// Whether all the leaves, and all the parents, are aimed at one narrow prefix and so at one supernode.
-    aimed_leaves: bool,
-    aimed_parents: bool,
+    pub aimed_leaves: bool,
+    pub aimed_parents: bool,
+    /// Whether it gets a root, under the key `wide`, or is abandoned.
+    pub rooted: bool,
 }
 
 impl WideTree {
-    pub fn draw(dice: &Dice) -> Self {
+    pub(crate) fn draw(dice: &Dice) -> Self {
         let leaves = dice.scale(64..=400) as usize;
         Self {
             leaves,
@@ -33,11 +35,11 @@ impl WideTree {
             height: if dice.chance(0.2) { dice.within(3..=MAX_HEIGHT) } else { 2 },
             aimed_leaves: dice.chance(0.5),
             aimed_parents: dice.chance(0.5),
+            rooted: dice.chance(0.5),
         }
     }
 
-    /// It may fail, as any backup may in a storm, and half the time it is abandoned without a root.
-    pub async fn write(self, user: &User) -> api::Result<()> {
+    pub(crate) async fn write(self, user: &User) -> api::Result<()> {
         let dice = &user.grid.world.dice;
         let leaves =
             store(user, (0..self.leaves).map(|_| block(dice, Vec::new(), self.aimed_leaves)).collect()).await?;
@@ -48,7 +50,7 @@ impl WideTree {
         for _ in 2..=self.height {
             top = store(user, vec![block(dice, [&parents[..], &top].concat(), false)]).await?;
         }
-        if dice.chance(0.5) {
+        if self.rooted {
             let id = RequestId(u128::from(dice.any()).to_le_bytes());
             let epoch = user.call(|link| async move { link.hello().await }).await?.epoch;
             let retain = Some(Retention { receipt: top[0], metadata: user.grid.transcript.begin_backup(None) });

@@ -99,6 +99,44 @@ fn a_checkpoint_costs_what_has_changed_and_not_what_is_stored() {
     assert!(written < whole / 4, "a hundred checkpoints took {written} bytes, and the first {whole}");
 }
 
+/// It has 1,024 children, and an address that differs from those of the others only after 40 bits.
+fn wide(number: u32) -> Record {
+    let Record::Block { mut shape, location, .. } = pointer(0, 0, at(container(1, 0), number), 1) else { panic!() };
+    let mut address = Address([0xee; 32]);
+    address.0[5..8].copy_from_slice(&number.to_le_bytes()[..3]);
+    shape.children = Some([address; 1024].into());
+    Record::Block { address, shape, location, oldest_receipt: None }
+}
+
+#[test]
+fn r19_blocks_that_are_aimed_at_one_narrow_range_are_still_read_in_small_parts() {
+    let (mut chain, mut disk) = (Chain::new(), TestDisk::default());
+    chain.append((0..600).map(wide));
+    disk.write(&chain, 0);
+    let read = |run: &Run, offset, length| {
+        assert!(length < 5 << 20, "it reads {length} bytes at once");
+        disk.read()(run, offset, length)
+    };
+    let mut writer = Writer::new(1, chain.state, disk.reader().unwrap(), 0, Delta::default()).unwrap();
+    while writer.piece(&read, PIECE_BYTES).unwrap().1.is_none() {}
+}
+
+#[test]
+fn the_children_of_killed_blocks_make_a_new_checkpoint_due() {
+    let (mut chain, mut disk) = (Chain::new(), TestDisk::default());
+    chain.append((0..2_000).map(|block| leaf(block, at(container(1, 1), block))));
+    chain.append((0..20).map(wide));
+    let whole = disk.write(&chain, 0);
+    let is_due =
+        |chain: &Chain, disk: &TestDisk| disk.base.as_ref().unwrap().weight().is_due(0, &chain.state, 0, false);
+    assert!(!is_due(&chain, &disk));
+    let tally = Tally { condemned: Some(chain.state.epoch()), ..Tally::default() };
+    let pointers = chain.state.index.range(..).filter(|(_, entry)| entry.shape.children > 1);
+    chain.advance(pointers.map(|(address, _)| (address, tally)).collect());
+    (0..2).for_each(|_| chain.advance(Vec::new()));
+    assert!(is_due(&chain, &disk) && disk.write(&chain, 0) < whole / 4);
+}
+
 #[test]
 fn no_older_run_brings_a_killed_block_back() {
     // Each digit says how many runs the checkpoint after one of the steps keeps.

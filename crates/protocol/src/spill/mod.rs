@@ -205,7 +205,10 @@ impl Page {
                 let shared = &self.workspace.0;
                 let check = |bytes: Vec<u8>| if xxh3_64(&bytes) == *checksum { Ok(bytes) } else { Err(Corrupt.into()) };
                 let bytes = shared.file.read(*offset, self.length).and_then(check);
-                bytes.map(Arc::from).inspect_err(|_| shared.unreadable.store(true, Relaxed))
+                bytes.map(Arc::from).inspect_err(|_| {
+                    crate::mark("a spilled page that cannot be read");
+                    shared.unreadable.store(true, Relaxed);
+                })
             }
         }
     }

@@ -131,6 +131,11 @@ impl SimGrid {
         self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.rot_each("container")));
     }
 
+    /// Flips one bit in each temporary file.
+    pub fn rot_drafts(&self, nodes: &[String]) {
+        self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.rot_each("drafts")));
+    }
+
     pub fn rot_last_batch(&self, node: &str) {
         self.act(|grid| grid.disks(node).iter().for_each(|disk| disk.rot_end_of_each("/log")));
     }

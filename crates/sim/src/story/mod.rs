@@ -21,6 +21,7 @@ use crate::{
     rig::Rig,
     run::collect_exactly,
     user::{HEALING_TIME, User, key},
+    wide::WideTree,
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -63,6 +64,10 @@ impl SimGrid {
         let (first, second) = (content.slice(..content.len() / 2), content.slice(content.len() / 2..));
         let source = crate::workload::paced([(Duration::ZERO, first), (lull, second)]);
         self.begin(name, |user| async move { user.back_up_from(&key, &content, source, false).await })
+    }
+
+    pub fn write_tree(&self, tree: WideTree) -> gridvault_api::Result<()> {
+        self.with(async |user| Ok(tree.write(user).await))
     }
 
     /// Begins a small backup, which must succeed, and yields how long it took.

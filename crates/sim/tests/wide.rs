@@ -1,0 +1,123 @@
+//! R19: stories of clients whose metadata outweighs their data. The rig checks what every round holds in memory.
+
+use std::time::Duration;
+
+use gridvault_api::Order;
+use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid, WideTree};
+use gridvault_wire::round::Pull;
+
+/// 384 KB of children, and 3 KB of data.
+const SAME_CHILDREN: WideTree = WideTree {
+    leaves: 300,
+    parents: 40,
+    fan_out: 300,
+    height: 2,
+    aimed_leaves: false,
+    aimed_parents: false,
+    rooted: true,
+};
+
+fn grid_with(change: impl FnOnce(&mut Shape)) -> SimGrid {
+    let mut shape = Shape { nodes: 13, ..Shape::default() };
+    shape.limits.spill_after_bytes = 1 << 10;
+    change(&mut shape);
+    SimGrid::new(7, shape)
+}
+
+#[test]
+fn r19_rounds_and_audits_count_and_collect_any_tree_in_bounded_memory() {
+    for tree in [
+        WideTree { aimed_parents: true, ..SAME_CHILDREN },
+        WideTree { leaves: 3_000, fan_out: 200, aimed_parents: true, ..SAME_CHILDREN },
+        WideTree { leaves: 1_000, fan_out: 500, aimed_leaves: true, ..SAME_CHILDREN },
+        WideTree { height: 32, ..SAME_CHILDREN },
+    ] {
+        let grid = grid_with(|shape| shape.settings.slots_per_node = 6);
+        grid.write_tree(tree).unwrap();
+        grid.collect();
+        grid.retire("wide");
+        grid.collect();
+        assert_eq!(grid.settle().blocks, 0);
+        ["a spilled page", "a pull in several parts"].into_iter().for_each(|mark| grid.assert_reached(mark));
+    }
+}
+
+#[test]
+fn r18_a_pull_goes_on_where_it_was_when_its_sender_has_a_new_leader() {
+    let grid = grid_with(|shape| shape.settings.slots_per_node = 2);
+    grid.write_tree(SAME_CHILDREN).unwrap();
+    grid.hold(Leg::Request, |_, pull: Pull| pull.leaders[0].1 != *pull.prefix.addresses().start());
+    grid.order(Order::Collect { audit: true });
+    while !grid.has_reached("a held request") {
+        grid.wait(Duration::from_millis(10));
+    }
+    grid.strike(&grid.peers()[..1], Blow::Kill);
+    grid.let_go();
+    grid.wait(Duration::from_secs(5));
+    grid.calm();
+    grid.collect();
+    grid.assert_reached("a replayed part of a round");
+}
+
+#[test]
+fn r18_a_round_whose_temporary_file_rots_is_run_again() {
+    let grid = grid_with(|_| ());
+    grid.write_tree(SAME_CHILDREN).unwrap();
+    grid.hold(Leg::Request, |_, _: Pull| true);
+    grid.order(Order::Collect { audit: true });
+    while !grid.has_reached("a held request") {
+        grid.wait(Duration::from_millis(10));
+    }
+    (0..200).for_each(|_| grid.rot_drafts(&grid.peers()[..1]));
+    grid.let_go();
+    grid.collect();
+    grid.assert_reached("a spilled page that cannot be read");
+}
+
+#[test]
+fn r13_a_round_that_has_no_room_to_spill_goes_on_in_memory() {
+    let grid = grid_with(|shape| shape.disk_bytes = 16 << 20);
+    grid.write_tree(SAME_CHILDREN).unwrap();
+    grid.settle();
+    grid.ail(&grid.nodes(), Ailment::Crowded(400_000));
+    let epoch = grid.epoch();
+    grid.order(Order::Collect { audit: true });
+    grid.wait_for_map(|map| map.collection.epoch > epoch.next());
+    grid.assert_reached("a page that has no room to spill");
+    assert!(grid.status().nodes.iter().all(|node| node.failed_disks == 0));
+}
+
+#[test]
+fn r13_a_grid_that_is_full_of_pointer_blocks_collects_them_and_takes_backups_again() {
+    let grid = grid_with(|shape| (shape.nodes, shape.disk_bytes) = (12, 4 << 20));
+    let ledger = grid.data(5_000);
+    grid.back_up("ledger", &ledger);
+    let tree = WideTree { parents: 10, rooted: false, ..SAME_CHILDREN };
+    assert!((0..100).any(|_| grid.write_tree(tree).is_err()), "the grid has filled");
+    grid.collect();
+    grid.back_up("tuesday", &grid.data(200_000));
+    assert!(grid.settle().nodes.iter().all(|node| node.failed_disks == 0));
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
+}
+
+#[test]
+fn children_and_entries_split_a_supernode_whose_data_is_small() {
+    for tree in [SAME_CHILDREN, WideTree { leaves: 3_000, parents: 1, ..SAME_CHILDREN }] {
+        let grid = grid_with(|shape| shape.settings.split_at_bytes = 100 << 10);
+        grid.write_tree(tree).unwrap();
+        grid.wait_for_map(|map| map.supernodes.len() > 1);
+        grid.collect();
+    }
+}
+
+#[test]
+fn roots_split_a_supernode_unless_they_are_all_under_one_key() {
+    let grid = grid_with(|shape| shape.settings.split_at_bytes = 8 << 10);
+    let ledger = grid.data(100);
+    (0..60).for_each(|_| drop(grid.back_up("ledger", &ledger)));
+    grid.wait(Duration::from_secs(10));
+    assert_eq!(grid.settle().supernodes.len(), 1);
+    (0..60).for_each(|copy| drop(grid.back_up(&format!("ledger {copy}"), &ledger)));
+    grid.wait_for_map(|map| map.supernodes.len() > 1);
+    assert!(grid.settle().supernodes.len() < 8);
+}
