@@ -1,6 +1,6 @@
 //! R11 and R19: whether a holder may delete one of its files, as far as one supernode is concerned.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use crate::{
     SLOTS,
@@ -15,7 +15,7 @@ pub enum Ruling {
     Delete,
     /// Keep it until the slot's owner has caught up.
     AskAgain,
-    /// Keep it, and make the disk a former again: it may have the last copy of a fragment of a damaged block.
+    /// Keep it: the map does not count on this disk, but it may have the last copy of a damaged block's fragment.
     LastCopy,
 }
 
@@ -28,9 +28,8 @@ pub struct Releaser<'a> {
     pub state: &'a State,
     /// The slots whose owners this leader has seen with verified copies of all that they should have.
     pub caught_up: [bool; SLOTS],
-    /// The containers that have damaged blocks. With each are the disks, and their slots, from which the slot's owner
-    /// has copied all that it lacked. `caught_up` says nothing of damaged blocks.
-    pub damaged: &'a BTreeMap<ContainerId, BTreeSet<(u8, Holder)>>,
+    /// The containers that have damaged blocks, of which `caught_up` says nothing.
+    pub damaged: &'a BTreeSet<ContainerId>,
     /// Some block has under 9 fragments in the leader's reach.
     pub has_lost_blocks: bool,
 }
@@ -47,8 +46,7 @@ impl Releaser<'_> {
         if holders.names(holder.disk) {
             return Ruling::Keep;
         }
-        if self.has_lost_blocks || self.damaged.get(&container).is_some_and(|copied| !copied.contains(&(slot, holder)))
-        {
+        if self.has_lost_blocks || self.damaged.contains(&container) {
             return Ruling::LastCopy;
         }
         // That the map has dropped this holder is not enough: this leader must have seen the owner's copy.
@@ -73,7 +71,7 @@ mod tests {
         let (state, prefix, start) = (&chain.state, chain.state.prefix, chain.state.position);
         let slots = std::array::from_fn(|_| Slot { owner, mount: None, formers: vec![former], home: None });
         let supernode = &Supernode { predecessor: None, prefix, term: Term(2), start, leader: 0, slots };
-        let (caught_up, damaged) = (std::array::from_fn(|slot| slot == 1), &BTreeMap::new());
+        let (caught_up, damaged) = (std::array::from_fn(|slot| slot == 1), &BTreeSet::new());
         let releaser =
             Releaser { supernode, pinned: &[pinned].into(), state, caught_up, damaged, has_lost_blocks: false };
 
@@ -81,10 +79,7 @@ mod tests {
         assert_eq!([owner, former, dropped].map(|holder| releaser.rule(holder, live, 1)), [Keep, Keep, Delete]);
         assert_eq!([0, 12].map(|slot| releaser.rule(dropped, live, slot)), [AskAgain, Keep]);
         assert_eq!(releaser.rule(Holder { node: NodeId(9), ..owner }, live, 1), Keep, "the owner's disk has moved");
-
-        let [uncopied, copied] = [[].into(), [(1, dropped)].into()].map(|copied| BTreeMap::from([(live, copied)]));
-        assert_eq!(Releaser { damaged: &uncopied, ..releaser }.rule(dropped, live, 1), LastCopy);
-        assert_eq!(Releaser { damaged: &copied, ..releaser }.rule(dropped, live, 1), Delete);
-        assert_eq!(Releaser { damaged: &copied, has_lost_blocks: true, ..releaser }.rule(dropped, live, 1), LastCopy);
+        assert_eq!(Releaser { damaged: &[live].into(), ..releaser }.rule(dropped, live, 1), LastCopy);
+        assert_eq!(Releaser { has_lost_blocks: true, ..releaser }.rule(dropped, live, 1), LastCopy);
     }
 }

@@ -86,12 +86,15 @@ pub fn check_nothing_else(grid: &Grid, blocks: &BTreeSet<Address>) -> Check {
 }
 
 /// The nodes that have a good fragment of a block where its index says, whether or not the map names them.
-pub fn holders_of(grid: &Grid, address: &Address) -> Option<Vec<String>> {
+/// With each are the slots of its fragments.
+pub fn holders_of(grid: &Grid, address: &Address) -> Option<BTreeMap<String, Vec<u8>>> {
     let map = grid.map()?;
     let (platters, supernode) = (Platters::of(grid, &map), map.supernode_of(address)?);
     let location = [platters.state(supernode)?.index.get(address)?.location];
-    let has = |disk: &Inspector| (0..SLOTS as u8).any(|slot| disk.has_fragments(supernode.prefix, slot, &location)[0]);
-    Some(platters.disks.iter().filter(|(_, disks)| disks.iter().any(has)).map(|(node, _)| node.clone()).collect())
+    let has = |disks: &[Inspector], slot| disks.iter().any(|it| it.has_fragments(supernode.prefix, slot, &location)[0]);
+    let slots = |disks| (0..SLOTS as u8).filter(|slot| has(disks, *slot)).collect::<Vec<_>>();
+    let nodes = platters.disks.iter().map(|(node, disks)| (node.clone(), slots(disks)));
+    Some(nodes.filter(|(_, slots)| !slots.is_empty()).collect())
 }
 
 impl<'a> Platters<'a> {

@@ -7,7 +7,7 @@ use gridvault_block::{Address, Domain, Epoch, Origin, Packed, Receipt};
 use gridvault_protocol::{
     locate::Whereabouts,
     manifest::{ContainerId, Shape},
-    map::{Holder, Leader, Term},
+    map::{Holder, Leader, Mount, Term},
     prefix::Prefix,
 };
 use serde::{Deserialize, Serialize};
@@ -115,6 +115,7 @@ pub struct AskRelease {
     /// Of the holder's map. It asks again only when the map changes, so the answer must not come from an older one.
     pub map_version: u64,
     pub holder: Holder,
+    pub mount: Mount,
     /// The chain that the files are kept under: the leader's, or an ancestor.
     pub chain: Prefix,
     /// Each container, with the slot whose fragments the file has.
@@ -127,4 +128,6 @@ pub struct Release {
     pub log: bool,
     /// Something is kept only until the leader has seen that the owners have it.
     pub ask_again: bool,
+    /// Something is kept for a damaged block (R19). That may last hours, so the holder asks again with each new map.
+    pub keeps_last_copies: bool,
 }

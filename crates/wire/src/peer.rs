@@ -264,8 +264,8 @@ pub struct Filled {
     pub in_doubt: bool,
     /// Those that were asked for an unreadable block, and did not answer.
     pub silent: BTreeSet<Holder>,
-    /// The formers of the owner's slot that have no wanted fragment which the owner still lacks.
-    pub exhausted: BTreeSet<Holder>,
+    /// The formers of the owner's slot that have answered for every fragment that the owner still lacks.
+    pub consulted: BTreeSet<Holder>,
 }
 
 /// Has an owner fetch what it lacks of its checkpoint, and read that and its log through. If they have rotted it drops

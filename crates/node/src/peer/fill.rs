@@ -158,10 +158,10 @@ impl Peer {
         let mut unreadable = Vec::new();
         let mut formers: Vec<_> =
             Seat::all_of(&supernode).filter(|other| other.slot == seat.slot && *other != seat).collect();
-        let mut exhausted = formers.iter().map(|former| former.holder).collect();
+        let mut consulted = formers.iter().map(|former| former.holder).collect();
         while !image.missing.is_empty() {
             let step = image.step();
-            let step = self.copy_from_formers(&mut image, step, &mut formers, &mut exhausted, urgency).await;
+            let step = self.copy_from_formers(&mut image, step, &mut formers, &mut consulted, urgency).await;
             unreadable.extend(self.decode(&mut image, &step, &seat, urgency).await?);
         }
 
@@ -183,18 +183,18 @@ impl Peer {
             was_rotten,
             in_doubt: image.in_doubt,
             silent: image.silent,
-            exhausted,
+            consulted,
         })
     }
 
     /// Returns what is still missing. A former that fails to answer is not asked again, and one that is passed over
-    /// is taken out of `exhausted`.
+    /// is taken out of `consulted`.
     async fn copy_from_formers(
         &self,
         image: &mut Image,
         mut missing: Vec<usize>,
         formers: &mut Vec<Seat>,
-        exhausted: &mut BTreeSet<Holder>,
+        consulted: &mut BTreeSet<Holder>,
         urgency: Urgency,
     ) -> Vec<usize> {
         for former in formers.clone() {
@@ -202,7 +202,7 @@ impl Peer {
                 break;
             }
             if self.context.shunned.contains(former.holder.node) {
-                exhausted.remove(&former.holder);
+                consulted.remove(&former.holder);
                 continue;
             }
             let locations = missing.iter().map(|&index| image.wanted[index].from).collect();
@@ -210,7 +210,7 @@ impl Peer {
                 Some(fragments) => missing = image.take(&missing, fragments),
                 None => {
                     formers.retain(|other| *other != former);
-                    exhausted.remove(&former.holder);
+                    consulted.remove(&former.holder);
                 }
             }
         }

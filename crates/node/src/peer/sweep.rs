@@ -43,6 +43,20 @@ struct Progress {
     clean: Option<u64>,
 }
 
+/// A finished sweep of one chain's files.
+struct Swept {
+    /// The supernodes that ruled on them, as they were then.
+    heirs: Vec<Supernode>,
+    /// The map's version, if files were kept for damaged blocks (R19).
+    only_under: Option<u64>,
+}
+
+impl Swept {
+    fn holds_under(&self, map: &Map, chain: Prefix) -> bool {
+        map.heirs(chain).eq(&self.heirs) && self.only_under.is_none_or(|version| version == map.version)
+    }
+}
+
 impl Sweeper {
     pub fn nudge(&self, prefix: Prefix) {
         let mut progress = self.progress.lock();
@@ -64,24 +78,21 @@ impl Peer {
     }
 
     pub(super) async fn keep_swept(self: Arc<Self>) {
-        // For each chain that has been swept, its heirs as they were then.
-        let mut swept = BTreeMap::<Prefix, Vec<Supernode>>::new();
+        let mut swept = BTreeMap::<Prefix, Swept>::new();
         while self.store.volume.failure().is_none() {
             let map = self.context.map_after(0).await;
             let nudges = std::mem::take(&mut self.sweeper.progress.lock().nudges);
-            swept.retain(|chain, heirs| {
-                map.heirs(*chain).eq(heirs.iter()) && !nudges.iter().any(|nudge| nudge.overlaps(*chain))
-            });
+            swept
+                .retain(|chain, it| it.holds_under(&map, *chain) && !nudges.iter().any(|nudge| nudge.overlaps(*chain)));
             // A disk that has been forgotten keeps all that it has, until it is let in again.
             let holder = map.holder_of(self.store.id);
             let due: Vec<_> =
                 self.store.volume.chains().into_iter().filter(|chain| !swept.contains_key(chain)).collect();
             let outcomes = join_all(due.iter().filter_map(|chain| Some(self.sweep(&map, holder?, *chain)))).await;
-            for (chain, _) in due.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok()) {
-                swept.insert(*chain, map.heirs(*chain).cloned().collect());
-            }
+            let must_retry = outcomes.iter().any(Result::is_err);
+            swept.extend(due.into_iter().zip(outcomes).filter_map(|(chain, outcome)| Some((chain, outcome.ok()?))));
 
-            if outcomes.iter().any(Result::is_err) {
+            if must_retry {
                 tokio::time::sleep(RETRY_AFTER).await;
                 continue;
             }
@@ -98,15 +109,15 @@ impl Peer {
     }
 
     /// Succeeds if nothing more will be released until the map changes or a leader says so.
-    async fn sweep(&self, map: &Map, holder: Holder, chain: Prefix) -> Result<(), Fault> {
+    async fn sweep(&self, map: &Map, holder: Holder, chain: Prefix) -> Result<Swept, Fault> {
         let not_now = |why: &str| Fault::NotNow(why.into());
         // Lets a late batch finish, of a term that this map has ended. No other will be taken.
         drop(self.replica(chain).pen.lock().await);
         let files = self.store.volume.containers_of(chain);
         let ask = async |heir: &Supernode| {
             let (node, leader) = heir.leader().ok_or_else(|| not_now("there is no leader"))?;
-            let request =
-                AskRelease { leader, term: heir.term, map_version: map.version, holder, chain, files: files.clone() };
+            let (term, map_version, mount) = (heir.term, map.version, self.store.mount);
+            let request = AskRelease { leader, term, map_version, holder, mount, chain, files: files.clone() };
             self.context.ask(node, &request, PATIENCE).await
         };
         let releases: Vec<Release> = try_join_all(map.heirs(chain).map(ask)).await?;
@@ -129,7 +140,11 @@ impl Peer {
         if releases.iter().all(|release| release.log) {
             self.remove_log(map, chain).await?;
         }
-        if releases.iter().any(|release| release.ask_again) { Err(not_now("an owner is behind")) } else { Ok(()) }
+        if releases.iter().any(|release| release.ask_again) {
+            return Err(not_now("an owner is behind"));
+        }
+        let only_under = releases.iter().any(|release| release.keeps_last_copies).then_some(map.version);
+        Ok(Swept { heirs: map.heirs(chain).cloned().collect(), only_under })
     }
 
     /// A release is void once a later term may count on this disk again.

@@ -1,6 +1,6 @@
 //! What a story can reach behind the client: one gateway, a node's peer port, messages on their way, and the platters.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use gridvault_api::{self as api, Gateway, Root};
 use gridvault_block::{Address, Receipt};
@@ -70,7 +70,13 @@ impl SimGrid {
 
     /// The nodes on whose platters a block has a good fragment.
     pub fn holders_of(&self, address: Address) -> Vec<String> {
-        self.act(|grid| inspector::holders_of(grid, &address)).unwrap_or_default()
+        self.act(|grid| inspector::holders_of(grid, &address)).unwrap_or_default().into_keys().collect()
+    }
+
+    /// How many different fragments of a block those nodes have.
+    pub fn slots_with_a_fragment_of(&self, address: Address) -> usize {
+        let holders = self.act(|grid| inspector::holders_of(grid, &address)).unwrap_or_default();
+        holders.into_values().flatten().collect::<BTreeSet<_>>().len()
     }
 
     /// Hands a map to a node as a coordinator would, and returns the version that it then has.

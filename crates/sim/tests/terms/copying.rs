@@ -50,13 +50,16 @@ fn r11_a_damaged_block_stays_behind_with_the_fragments_that_it_has() {
     let block = leaf(&data, Packed::raw(data.clone()));
     // Into one container with it, which the split has rewritten.
     grid.back_up("monday", &grid.data(4_000));
-    interrupt_write(&grid, &block, 6);
+    let peers = interrupt_write(&grid, &block, 6);
     grid.back_up("tuesday", &grid.data(17_000));
     grid.wait_for_map(|map| map.supernodes.len() > 1);
     grid.watch_fragments(Duration::from_secs(3));
     grid.settle();
     grid.assert_reached("a rewritten container");
-    assert_eq!(grid.holders_of(block.address).len(), 6);
+    // A slot that has moved leaves its fragment on the old disk as well (R19), so there may be more holders than six.
+    let holders = grid.holders_of(block.address);
+    assert!(peers[..6].iter().all(|peer| holders.contains(peer)), "{holders:?}");
+    assert_eq!(grid.slots_with_a_fragment_of(block.address), 6);
 }
 
 #[test]

@@ -33,7 +33,7 @@ struct Filling {
     rotten_slots: Vec<u8>,
     in_doubt: bool,
     silent: BTreeSet<Holder>,
-    exhausted: BTreeSet<(u8, Holder)>,
+    consulted: BTreeSet<(u8, Holder)>,
 }
 
 impl Leader {
@@ -119,10 +119,10 @@ impl Leader {
         if !lost.is_empty() {
             self.record(Record::Lost(lost)).await?;
         }
-        let mut examined = self.reconciler.examined.lock();
-        let examination = examined.entry(container).or_default();
-        examination.missed = filling.silent;
-        examination.exhausted.extend(filling.exhausted);
+        self.reconciler.missed.lock().insert(container, filling.silent);
+        for (slot, former) in filling.consulted {
+            self.reconciler.strays.lock().note_consulted(former, (container, slot));
+        }
         Ok(filling.rotten_slots)
     }
 
@@ -172,7 +172,7 @@ impl Leader {
             filling.unreadable.extend(filled.unreadable.iter().map(|index| *index as usize));
             filling.in_doubt |= filled.in_doubt;
             filling.silent.extend(filled.silent);
-            filling.exhausted.extend(filled.exhausted.into_iter().map(|former| (*slot, former)));
+            filling.consulted.extend(filled.consulted.into_iter().map(|former| (*slot, former)));
             filling.rotten_slots.extend(filled.was_rotten.then_some(*slot));
         }
         Ok(filling)
@@ -191,7 +191,7 @@ impl Leader {
             return Ok(());
         }
         let fault = Fault::NotNow(format!("{} blocks could not be read", lost.len()));
-        self.reconciler.examined.lock().retain(|id, _| lost.iter().all(|(_, location)| location.container != *id));
+        self.reconciler.missed.lock().retain(|id, _| lost.iter().all(|(_, location)| location.container != *id));
         self.record(Record::Lost(lost)).await?;
         Err(fault)
     }

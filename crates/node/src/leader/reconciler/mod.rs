@@ -6,6 +6,7 @@ mod chores;
 mod look;
 mod release;
 mod shift;
+mod strays;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -32,6 +33,7 @@ use tokio::{
     time::Instant,
 };
 
+use self::strays::Strays;
 use super::{Chain, Leader};
 
 /// After a look in which too few holders answered.
@@ -53,22 +55,12 @@ pub struct Reconciler {
     out_of_reach: watch::Sender<Option<BTreeSet<ContainerId>>>,
     /// Files in which a reader has found a bad fragment.
     suspects: Mutex<BTreeSet<(ContainerId, u8)>>,
-    /// The containers whose damaged blocks have been looked at since their last loss.
-    examined: Mutex<BTreeMap<ContainerId, Examination>>,
-    /// See [`Survey::strays`]. A disk leaves this set once a survey has had it among the formers.
-    strays: Mutex<BTreeSet<(u8, Holder)>>,
+    /// For each container that has been reexamined since its last loss, the holders that some owner did not reach.
+    missed: Mutex<BTreeMap<ContainerId, BTreeSet<Holder>>>,
+    strays: Mutex<Strays>,
     /// All 12 owners have been seen with this term's log, and all of the checkpoint that it follows.
     logs_whole: AtomicBool,
     woken: Notify,
-}
-
-/// What came of looking for the fragments of one container's damaged blocks.
-#[derive(Default)]
-struct Examination {
-    /// The holders that some owner did not reach the last time.
-    missed: BTreeSet<Holder>,
-    /// Formers, each with its slot, from which the slot's owner has copied all that it lacked.
-    exhausted: BTreeSet<(u8, Holder)>,
 }
 
 impl Reconciler {
@@ -77,7 +69,7 @@ impl Reconciler {
     }
 
     pub fn survey(&self) -> Option<Survey> {
-        let strays = Vec::from_iter(self.strays.lock().iter().copied());
+        let strays = self.strays.lock().wanted();
         let has_leads = !strays.is_empty() || !self.suspects.lock().is_empty();
         self.survey.lock().clone().map(|survey| Survey { mending: survey.mending || has_leads, strays, ..survey })
     }
@@ -94,28 +86,20 @@ impl Reconciler {
         self.survey.lock().as_ref().is_some_and(Survey::suspects_a_loss)
     }
 
-    /// See [`Releaser::damaged`](gridvault_protocol::release::Releaser::damaged).
-    fn damaged_containers(&self, state: &State) -> BTreeMap<ContainerId, BTreeSet<(u8, Holder)>> {
-        let containers: BTreeSet<_> = state.index.damaged().map(|(_, _, entry)| entry.location.container).collect();
-        let examined = self.examined.lock();
-        let exhausted = |id| examined.get(&id).map(|it| it.exhausted.clone()).unwrap_or_default();
-        containers.into_iter().map(|id| (id, exhausted(id))).collect()
-    }
-
     /// See [`Survey::unconfirmed_blocks`].
     fn unconfirmed_blocks(&self, state: &State) -> u64 {
-        let examined = self.examined.lock();
+        let examined = self.missed.lock();
         let unconfirmed = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Unconfirmed);
         unconfirmed.filter(|(_, _, entry)| examined.contains_key(&entry.location.container)).count() as u64
     }
 
     /// A loss is recorded even if formers were silent (R6), so it is in doubt unless a repair has heard all of them.
     fn doubts_of_records(&self, state: &State, supernode: &Supernode) -> Vec<Doubt> {
-        let mut examined = self.examined.lock();
-        examined.retain(|id, _| state.index.containers().contains_key(id));
+        let mut missed = self.missed.lock();
+        missed.retain(|id, _| state.index.containers().contains_key(id));
         let mut blocks = BTreeMap::<_, u64>::new();
         for (_, _, entry) in state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost) {
-            *blocks.entry(examined.get(&entry.location.container).map(|it| &it.missed)).or_default() += 1;
+            *blocks.entry(missed.get(&entry.location.container)).or_default() += 1;
         }
         let doubt = |(missed, blocks): (Option<&BTreeSet<Holder>>, u64)| {
             let formers = Seat::all_of(supernode).filter(|seat| !seat.is_owners(supernode));
@@ -267,7 +251,7 @@ impl Leader {
         let amiss = unswept || survey.mending || self.peers.any_full() || holdings.iter().any(|slot| slot.silent);
         let waiting = !survey.unreached_homes.is_empty() || !open || (thorough && !compacted) || survey.inherits;
         *self.reconciler.survey.lock() = Some(survey);
-        self.reconciler.strays.lock().retain(|(slot, holder)| !supernode.slots[usize::from(*slot)].names(holder.disk));
+        self.reconciler.strays.lock().note_surveyed(supernode, &state);
 
         match chores.list[..] {
             [_, ..] => Next::Work(state, chores.list),

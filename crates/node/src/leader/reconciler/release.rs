@@ -25,7 +25,7 @@ use crate::{
 
 impl Leader {
     pub async fn release(self: Arc<Self>, request: AskRelease) -> Result<Release, Fault> {
-        let AskRelease { term, map_version, holder, chain, files, .. } = request;
+        let AskRelease { term, map_version, holder, mount, chain, files, .. } = request;
         within(OPENING_PATIENCE, "the map", self.context.map_where(|map| map.version >= map_version)).await?;
         let supernode = self.in_map().ok().filter(|supernode| supernode.term == term).ok_or(Fault::Fenced)?;
         // A rebuilt map may have taken a rescue back, and the next may keep a batch that this leader's state lacks.
@@ -41,12 +41,14 @@ impl Leader {
             pinned: &pinned,
             state: &state,
             caught_up: survey.caught_up.map(|caught_up| caught_up && !survey.mending),
-            damaged: &self.reconciler.damaged_containers(&state),
+            damaged: &state.index.damaged().map(|(_, _, entry)| entry.location.container).collect(),
             has_lost_blocks: survey.lost_blocks > 0,
         };
         let rulings: Vec<_> = files.iter().map(|&(id, slot)| releaser.rule(holder, id, slot)).collect();
-        let last_copies = files.iter().zip(&rulings).filter(|(_, ruling)| **ruling == Ruling::LastCopy);
-        self.reconciler.strays.lock().extend(last_copies.map(|((_, slot), _)| (*slot, holder)));
+        let mut is_wanted = false;
+        for (file, _) in files.iter().zip(&rulings).filter(|(_, ruling)| **ruling == Ruling::LastCopy) {
+            is_wanted |= self.reconciler.strays.lock().offer(holder, mount, *file, releaser.has_lost_blocks);
+        }
 
         // Once the term is open all 12 owners have the log, under this very prefix, but perhaps not its checkpoint.
         let safe = open && self.reconciler.logs_whole.load(Relaxed);
@@ -54,8 +56,8 @@ impl Leader {
         Ok(Release {
             files: rulings.iter().map(|ruling| *ruling == Ruling::Delete).collect(),
             log: spare_log && safe,
-            ask_again: rulings.iter().any(|it| matches!(it, Ruling::AskAgain | Ruling::LastCopy))
-                || (spare_log && !safe),
+            ask_again: rulings.contains(&Ruling::AskAgain) || is_wanted || (spare_log && !safe),
+            keeps_last_copies: rulings.contains(&Ruling::LastCopy),
         })
     }
 

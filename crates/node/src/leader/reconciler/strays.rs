@@ -1,0 +1,54 @@
+//! R19: disks that the map does not name in a slot, and that have turned up with fragments of damaged blocks.
+//!
+//! A leader learns of such a disk when it asks whether it may delete those files. The leader then has the coordinator
+//! make the disk a former, so that reads and repairs use it. Nothing here decides what is deleted, so a mistake can only
+//! delay a repair.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridvault_protocol::{
+    manifest::ContainerId,
+    map::{Holder, Mount, Supernode},
+    state::State,
+};
+
+#[derive(Default)]
+pub struct Strays {
+    /// The disks that are to become formers, each with its slot.
+    wanted: BTreeSet<(u8, Holder)>,
+    /// For each disk that has turned up, its mount then, and the files of it that a repair has read since.
+    consulted: BTreeMap<Holder, (Mount, BTreeSet<(ContainerId, u8)>)>,
+}
+
+impl Strays {
+    pub fn wanted(&self) -> Vec<(u8, Holder)> {
+        self.wanted.iter().copied().collect()
+    }
+
+    /// Notes that a disk has a file with damaged blocks, and returns whether the disk is wanted as a former.
+    ///
+    /// While blocks are lost it always is. A block that is only unconfirmed was probably never acknowledged, and must
+    /// not keep the grid from settling, so for that each mount of the disk is consulted once.
+    pub fn offer(&mut self, holder: Holder, mount: Mount, file: (ContainerId, u8), has_lost_blocks: bool) -> bool {
+        let consulted = self.consulted.entry(holder).or_insert((mount, BTreeSet::new()));
+        if consulted.0 != mount {
+            *consulted = (mount, BTreeSet::new());
+        }
+        let is_wanted = has_lost_blocks || !consulted.1.contains(&file);
+        self.wanted.extend(is_wanted.then_some((file.1, holder)));
+        is_wanted
+    }
+
+    /// A slot's owner has asked `former` for all that it lacks of a file.
+    pub fn note_consulted(&mut self, former: Holder, file: (ContainerId, u8)) {
+        self.consulted.entry(former).and_modify(|(_, files)| _ = files.insert(file));
+    }
+
+    /// Called after a survey of `supernode`, which has dealt with the formers that it names.
+    pub fn note_surveyed(&mut self, supernode: &Supernode, state: &State) {
+        self.wanted.retain(|(slot, holder)| !supernode.slots[usize::from(*slot)].names(holder.disk));
+        for (_, files) in self.consulted.values_mut() {
+            files.retain(|(container, _)| state.index.containers().contains_key(container));
+        }
+    }
+}
