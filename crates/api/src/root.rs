@@ -129,6 +129,11 @@ impl Root {
         self.metadata.starts_with(INCOMPLETE_MARKER)
     }
 
+    /// The length of its key, its metadata and its annotation. All else has a fixed size.
+    pub fn variable_bytes(&self) -> usize {
+        self.key.0.len() + self.metadata.len() + self.annotation.len()
+    }
+
     pub fn is_locked(&self, now_ms: u64) -> bool {
         now_ms < self.locked_until_ms.max(self.held_until_ms)
     }
@@ -180,6 +185,13 @@ impl RootRequest {
     /// One that asks for nothing yet.
     pub fn blank(id: RequestId, epoch: Epoch, key: Key) -> Self {
         Self { id, epoch, key, retain: None, retire: None, only_if: None, lock: None, amend: None }
+    }
+
+    /// The length of its key, and of the metadata or the annotations in it. All else has a fixed size.
+    pub fn variable_bytes(&self) -> usize {
+        let retained = self.retain.as_ref().map_or(0, |retention| retention.metadata.len());
+        let amended = self.amend.as_ref().map_or(0, |amendment| amendment.was.len() + amendment.annotation.len());
+        self.key.0.len() + retained + amended
     }
 }
 

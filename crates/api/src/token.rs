@@ -125,6 +125,7 @@ pub struct NewToken {
     /// A name. Tokens that give the same one share a domain, and those that give none share [`gridvault_block::Domain::SHARED`].
     #[serde(default)]
     pub domain: Option<String>,
+    /// See [`Grant::longest_lock`]. `None` for the usual.
     #[serde(default)]
     pub longest_lock: Option<Duration>,
     /// See [`Grant::room_bytes`]. `None` for the usual.
@@ -135,6 +136,9 @@ pub struct NewToken {
 impl NewToken {
     /// Some 200,000 roots with short keys, in each supernode.
     pub const USUAL_ROOM_BYTES: u64 = 64 << 20;
+    /// For all but administrators. Nobody can lift a lock, so this bounds how long a stolen token's rubbish must be kept.
+    /// It is enough to lock a yearly backup until the next has been made.
+    pub const USUAL_LONGEST_LOCK: Duration = Duration::from_secs(400 * 24 * 3600);
 
     pub fn check(&self) -> Result<()> {
         let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.@:+/".contains(&byte);

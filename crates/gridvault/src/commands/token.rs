@@ -51,7 +51,7 @@ pub struct Create {
     /// Its data is deduplicated with, and visible to, only tokens of this domain and administrators
     #[arg(long, value_name = "D")]
     domain: Option<String>,
-    /// The longest lock that it may set. Nobody can lift one, so limit it for any client that might be broken into
+    /// The longest lock that it may set. Nobody can lift one [default: 400d, and no limit for an administrator]
     #[arg(long, value_name = "DURATION", value_parser = parse_lock_duration)]
     longest_lock: Option<Duration>,
     /// The memory that its roots may take in each supernode [default: 64MiB, or some 200,000 roots]

@@ -13,8 +13,9 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_api::{
-    AdminApi, Amendment, Answer, BlockApi, DELETE_MARKER, DeedId, Error, Grant, Key, ListRequest, Lock, NewBlock,
-    NewToken, Order, Pace, RequestId, Retention, Retire, Role, Root, RootRequest, Token, TokenKey, Until, Version,
+    AdminApi, Amendment, Answer, BlockApi, Condition, DELETE_MARKER, DeedId, Error, Grant, Key, ListRequest, Lock,
+    NewBlock, NewToken, Order, Pace, RequestId, Retention, Retire, Role, Root, RootRequest, Token, TokenKey, Until,
+    Version,
 };
 use gridvault_block::{Block, Domain, Origin, Packed, Receipt};
 use gridvault_grpc::{ClientConfig, Remote};
@@ -320,6 +321,33 @@ async fn a_lock_binds_everybody_until_it_ends() {
         assert!(taken <= 8);
     }
     admin.write_root(retention("pile", leaf)).await.unwrap();
+}
+
+#[test]
+fn a_token_that_is_given_no_limit_cannot_lock_for_years() {
+    let grid = Grid::up("");
+    grid.run("token create client --role append --out client.toml").succeeds();
+    grid.run_as("client", "put ledger --lock-for 365d").succeeds();
+    assert!(grid.run_as("client", "put ledger --lock-for 36500d").exits(77).stderr.contains("400 days"));
+    grid.run_as("client", "lock ledger --for 36500d").exits(77);
+    grid.run("lock ledger --for 36500d").succeeds();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn refused_deletions_take_no_more_than_a_tokens_room_however_many_come_at_once() {
+    let grid = Grid::up("");
+    let enemy = grid.token("enemy", "--role write --room 64KiB");
+    let leaf = enemy.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
+    let name = "k".repeat(2000);
+    enemy.write_root(retention(&name, leaf)).await.unwrap();
+    let delete = |only_if| enemy.write_root(RootRequest { only_if, ..deletion(&name, leaf, Retire::Only(Version(1))) });
+    let answers = futures::future::join_all((0..200).map(|_| delete(Some(Condition::Absent)))).await;
+    // Each conflict is remembered, with its key.
+    let conflicts = answers.iter().filter(|answer| **answer == Err(Error::Conflict)).count();
+    let retryable = answers.iter().filter(|answer| answer.as_ref().is_err_and(Error::is_retryable)).count();
+    assert!((1..=32).contains(&conflicts) && conflicts + retryable == 200, "{conflicts} and {retryable}");
+    assert_eq!(delete(None).await, Ok(None));
+    grid.run(&format!("get {name}")).exits(3);
 }
 
 fn files_under(folder: &Path) -> Vec<PathBuf> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use gridvault_api::Error;
 use gridvault_block::{Address, Epoch, Origin};
 use gridvault_protocol::{
     SLOTS,
@@ -9,9 +10,9 @@ use gridvault_protocol::{
     frame,
     limits::Limits,
     manifest::{ContainerId, Location, MAX_CONTAINER_BLOCKS, Record, Shape},
-    state::State,
+    state::{Outcome, Roots, State},
 };
-use gridvault_wire::peer::Fragments;
+use gridvault_wire::{Fault, peer::Fragments};
 
 use super::Leader;
 
@@ -60,6 +61,8 @@ pub struct Batch {
     blocks: Vec<(Location, Coded)>,
     addresses: BTreeSet<Address>,
     disk_bytes: u64,
+    /// The roots as its records will leave them, if it has any root requests.
+    roots: Option<Roots>,
 }
 
 impl Batch {
@@ -98,6 +101,20 @@ impl Leader {
         }
         batch.disk_bytes = disk_bytes;
         true
+    }
+
+    /// Screens a root request again, as its turn comes: thousands may have passed against the same acknowledged state.
+    pub(super) fn screen_root(&self, batch: &mut Batch, state: &State, items: &[Item]) -> Result<(), Fault> {
+        let [Item::Record(Record::Root { request, stamp })] = items else { return Ok(()) };
+        let roots = batch.roots.as_ref().unwrap_or(&state.roots);
+        let screened = roots.screen(request, stamp, state.epoch(), self.peers.any_full());
+        batch.roots = Some(screened.map_err(|outcome| match *outcome {
+            Outcome::Refused(error) if error.is_retryable() => error.into(),
+            Outcome::Expired => Error::Expired.into(),
+            // Its answer may rest on this very batch, and so cannot be given yet (R2).
+            _ => Fault::NotNow("another copy of the request is being written".into()),
+        })?);
+        Ok(())
     }
 
     /// Adds one record, and returns where the item's fragments go if they are needed.

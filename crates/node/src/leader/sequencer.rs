@@ -170,7 +170,11 @@ impl Leader {
             if !fits {
                 gridvault_protocol::mark("blocks that were waiting when a disk filled");
                 drop(reply.send(Err(Error::Full.into())));
-            } else if !reply.is_closed() {
+            } else if reply.is_closed() {
+                // Nobody is left to be told.
+            } else if let Err(fault) = self.screen_root(&mut batch, state, &items) {
+                drop(reply.send(Err(fault)));
+            } else {
                 let locations = items.into_iter().map(|item| self.add(&mut batch, state, item)).collect();
                 batch.weight += room.num_permits();
                 taken.push(Taken { locations, reply, _room: room });

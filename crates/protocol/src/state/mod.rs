@@ -10,6 +10,7 @@ mod entry;
 mod index;
 mod key_sizes;
 mod page;
+mod requests;
 mod roots;
 mod sums;
 mod table;
@@ -30,7 +31,8 @@ pub use self::{
     entry::{Entry, Outline, Touches},
     index::{Damage, Index, index_bytes},
     key_sizes::KeySizes,
-    roots::{Burden, Roots},
+    requests::Requests,
+    roots::Roots,
     sums::{Container, Recount},
     table::Shards,
     tokens::{OFFICE, Tokens},

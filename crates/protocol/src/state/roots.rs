@@ -7,14 +7,14 @@ use std::{collections::BTreeSet, ops::Bound};
 
 use bytes::Bytes;
 use gridvault_api::{
-    Act, Amendment, Condition, Deed, DeedId, Error, Grant, Key, ListRequest, Listing, Lock, RequestId, Result,
-    Retention, Retire, Root, RootRequest, Serial, Until, Version, is_under,
+    Act, Amendment, Condition, Deed, DeedId, Error, Grant, Key, ListRequest, Listing, Lock, Result, Retention, Retire,
+    Root, RootRequest, Serial, Until, Version, is_under,
 };
 use gridvault_block::{Address, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Deeds, KeySizes, Outcome, filtered};
+use super::{Deeds, KeySizes, Outcome, Requests, filtered, requests::weight};
 use crate::{manifest::Stamp, prefix::Prefix};
 
 /// How many keys without a live version are remembered one by one, before they are folded into a floor.
@@ -26,10 +26,7 @@ pub struct Roots {
     keys: OrdMap<Key, History>,
     /// No key that has been forgotten had a higher version than this.
     floor: Version,
-    /// What each request came to, for as long as its epoch is honoured, so that a retry makes no second version, and
-    /// a late copy cannot do what its sender was told had not been done.
-    #[serde(deserialize_with = "super::read_map")]
-    requests: OrdMap<(Key, RequestId), Answered>,
+    pub requests: Requests,
     /// In this epoch.
     #[serde(deserialize_with = "super::read_map")]
     changes: RootChanges,
@@ -38,8 +35,9 @@ pub struct Roots {
     frozen_changes: RootChanges,
     /// Wider than any one tree's size, since a client may point at the same data as often as it likes.
     logical_bytes: u128,
+    /// Roughly the memory that each token's live versions take.
     #[serde(deserialize_with = "super::read_map")]
-    burdens: OrdMap<Serial, Burden>,
+    root_bytes: OrdMap<Serial, u64>,
     pub sizes: KeySizes,
     pub deeds: Deeds,
 }
@@ -51,20 +49,6 @@ struct History {
     live: OrdMap<Version, Root>,
     /// Roughly what those take.
     bytes: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Answered {
-    epoch: Epoch,
-    token: Serial,
-    answer: Result<Option<Root>>,
-}
-
-/// Roughly the memory that one token makes this supernode use.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Burden {
-    pub root_bytes: u64,
-    pub request_bytes: u64,
 }
 
 /// The roots that each tree has gained or lost under each key.
@@ -143,15 +127,6 @@ impl Roots {
         self.logical_bytes.try_into().unwrap_or(u64::MAX)
     }
 
-    pub fn burden(&self, token: Serial) -> Burden {
-        self.burdens.get(&token).copied().unwrap_or_default()
-    }
-
-    /// What the request came to, if it has been applied.
-    pub fn answer(&self, request: &RootRequest) -> Option<Result<Option<Root>>> {
-        self.requests.get(&(request.key.clone(), request.id)).map(|answered| answered.answer.clone())
-    }
-
     /// The versions that the request would retire, unless one of them is locked.
     pub fn doomed(&self, by: &Grant, request: &RootRequest) -> Vec<&Root> {
         let both = self.keys.get(&request.key).zip(request.retire);
@@ -169,19 +144,58 @@ impl Roots {
         self.live().map(|root| (root.address, 1)).chain(since)
     }
 
-    pub(super) fn apply(&mut self, request: &RootRequest, stamp: &Stamp, epoch: Epoch) -> Outcome {
-        if let Some(answer) = self.answer(request) {
+    /// The roots as the request would leave them, if it is to be written to the chain. Otherwise its outcome.
+    ///
+    /// A leader asks this first, so that its log grows only by what some token is charged for. `is_full` says whether
+    /// any of its peers' disks is.
+    pub fn screen(
+        &self,
+        request: &RootRequest,
+        stamp: &Stamp,
+        epoch: Epoch,
+        is_full: bool,
+    ) -> Result<Self, Box<Outcome>> {
+        if let Some(outcome) = self.foregone(request, epoch) {
+            return Err(outcome.into());
+        }
+        let mut next = self.clone();
+        next.apply(request, stamp, epoch);
+        let changed = next.requests.changed(request);
+        if !(changed && self.frees_space(&stamp.by, request)) {
+            self.requests.check_room_to_remember(&stamp.by, changed, is_full).map_err(Outcome::Refused)?;
+        }
+        Ok(next)
+    }
+
+    /// The outcome of a request that has been applied before, or that is not honoured.
+    fn foregone(&self, request: &RootRequest, epoch: Epoch) -> Option<Outcome> {
+        if let Some(answer) = self.requests.answer(request) {
             crate::mark("a retried root");
-            return answer.map_or_else(Outcome::Refused, Outcome::Rooted);
+            return Some(answer.clone().map_or_else(Outcome::Refused, Outcome::Rooted));
         }
         let receipt_honoured = request.retain.as_ref().is_none_or(|retention| epoch.honours(retention.receipt.epoch));
         // A request from the far future would have to be remembered for ever.
-        if !receipt_honoured || !epoch.honours(request.epoch) || request.epoch > epoch.next() {
-            return Outcome::Expired;
+        (!receipt_honoured || !epoch.honours(request.epoch) || request.epoch > epoch.next()).then_some(Outcome::Expired)
+    }
+
+    /// Whether the request, if it succeeds, only retires versions, or lifts a hold so that one can be retired.
+    fn frees_space(&self, by: &Grant, request: &RootRequest) -> bool {
+        match &request.amend {
+            Some(Amendment { version, held_until_ms: 0, .. }) => {
+                self.look_up(by, &request.key, Some(*version)).is_some_and(|root| root.held_until_ms > 0)
+            }
+            _ => request.retain.is_none() && request.retire.is_some(),
         }
+    }
+
+    pub(super) fn apply(&mut self, request: &RootRequest, stamp: &Stamp, epoch: Epoch) -> Outcome {
+        if let Some(outcome) = self.foregone(request, epoch) {
+            return outcome;
+        }
+        let retires = !self.doomed(&stamp.by, request).is_empty();
         let answer = self.decide(request, stamp);
-        let answered = Answered { epoch: request.epoch, token: stamp.by.serial, answer: answer.clone() };
-        self.remember((request.key.clone(), request.id), answered);
+        let changed = answer.as_ref().is_ok_and(|root| root.is_some() || retires);
+        self.requests.remember(request, &stamp.by, changed, answer.clone());
         answer.map_or_else(Outcome::Refused, Outcome::Rooted)
     }
 
@@ -191,6 +205,9 @@ impl Roots {
         let newest = self.look_up(by, key, None).map(|root| root.version);
         if request.only_if.is_some_and(|condition| condition != Condition::still(newest)) {
             return Err(Error::Conflict);
+        }
+        if !self.frees_space(by, request) {
+            self.requests.check_room_for_change(by, self.root_bytes.get(&by.serial).copied().unwrap_or(0))?;
         }
         if let Some(amendment) = &request.amend {
             return self.amend(request, stamp, amendment).map(Some);
@@ -286,20 +303,11 @@ impl Roots {
         self.deeds.add(Deed::new(DeedId { time_ms: stamp.time_ms, nonce }, &stamp.by, act));
     }
 
-    fn remember(&mut self, id: (Key, RequestId), answered: Answered) {
-        let made = answered.answer.as_ref().ok().and_then(Option::as_ref);
-        let bytes = weight(&id.0)
-            + made.map_or(0, |root| weight(&root.key) + (root.metadata.len() + root.annotation.len()) as u64);
-        let burden = self.burdens.entry(answered.token).or_default();
-        burden.request_bytes = burden.request_bytes.saturating_add(bytes);
-        self.requests.insert(id, answered);
-    }
-
     fn count(&mut self, root: &Root, change: i64) {
         self.logical_bytes = self.logical_bytes.saturating_add_signed(i128::from(change) * i128::from(root.bytes));
-        let bytes = 2 * weight(&root.key) + (root.metadata.len() + root.annotation.len()) as u64;
-        let burden = self.burdens.entry(root.token).or_default();
-        burden.root_bytes = burden.root_bytes.saturating_add_signed(change * bytes as i64);
+        let bytes = weight(&root.key, root.variable_bytes());
+        let charged = self.root_bytes.entry(root.token).or_default();
+        *charged = charged.saturating_add_signed(change * bytes as i64);
         if let Some(history) = self.keys.get_mut(&root.key) {
             let before = history.bytes;
             history.bytes = before.saturating_add_signed(change * bytes as i64);
@@ -314,20 +322,10 @@ impl Roots {
 
     pub(super) fn advance(&mut self, epoch: Epoch) {
         self.frozen_changes = std::mem::take(&mut self.changes);
-        let burdens = self.burdens.iter().filter(|(_, burden)| burden.root_bytes > 0);
-        self.burdens = burdens.map(|(token, burden)| (*token, Burden { request_bytes: 0, ..*burden })).collect();
-        self.keep_requests(|_, answered| epoch.honours(answered.epoch));
+        self.root_bytes = filtered(&self.root_bytes, |_, bytes| *bytes > 0);
+        self.requests.retain(|_, asked_in| epoch.honours(asked_in));
         if self.frozen_changes.values().any(|change| *change <= 0) {
             self.forget_empty_keys();
-        }
-    }
-
-    /// Adds those that are kept to their tokens' burdens.
-    fn keep_requests(&mut self, keep: impl Fn(&Key, &Answered) -> bool) {
-        for (id, answered) in std::mem::take(&mut self.requests) {
-            if keep(&id.0, &answered) {
-                self.remember(id, answered);
-            }
         }
     }
 
@@ -347,15 +345,11 @@ impl Roots {
         self.sizes = KeySizes::default();
         self.changes = filtered(&self.changes, |(key, _), _| ours(key));
         self.frozen_changes = filtered(&self.frozen_changes, |(key, _), _| ours(key));
-        (self.logical_bytes, self.burdens) = Default::default();
-        self.keep_requests(|key, _| ours(key));
+        (self.logical_bytes, self.root_bytes) = Default::default();
+        self.requests.retain(|key, _| ours(key));
         self.keys.clone().values().flat_map(|history| history.live.values()).for_each(|root| self.count(root, 1));
         self.deeds.narrow(prefix);
     }
-}
-
-fn weight(key: &Key) -> u64 {
-    128 + key.as_str().len() as u64
 }
 
 /// A lock that is given as a length begins at the witnessed time, so a slow clock cannot shorten it.
@@ -368,7 +362,11 @@ fn end_of(lock: Lock, stamp: &Stamp) -> Result<u64> {
     };
     match stamp.by.longest_lock {
         Some(longest) if end_ms > after(longest) => {
-            Err(Error::Denied(format!("the token {} may lock for {} s at most", stamp.by.name, longest.as_secs())))
+            let (name, hours) = (&stamp.by.name, longest.as_secs() / 3600);
+            let limit = if hours < 48 { format!("{} s", longest.as_secs()) } else { format!("{} days", hours / 24) };
+            Err(Error::Denied(format!(
+                "the token {name} may lock for {limit} at most; see `token create --longest-lock`"
+            )))
         }
         _ => Ok(end_ms),
     }

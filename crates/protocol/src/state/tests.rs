@@ -1,14 +1,16 @@
 //! The state, driven by manifests alone. [`Chain`] also serves the tests of checkpoints and of locating.
 
 use bytes::Bytes;
-use gridvault_api::{Act, Amendment, Condition, Key, ListRequest, RequestId, Retention, Retire, RootRequest, Version};
+use gridvault_api::{
+    Act, Amendment, Condition, Key, ListRequest, Lock, RequestId, Retention, Retire, RootRequest, Until, Version,
+};
 use gridvault_block::{Codec, Origin, ReceiptKey, Subtree};
 
 use super::*;
 use crate::{
     SLOTS,
     coding::Payload,
-    manifest::{ContainerId, Link, Tally},
+    manifest::{ContainerId, Link, Stamp, Tally},
     map::{DiskId, Holder, NodeId},
 };
 
@@ -225,6 +227,82 @@ fn an_amendment_keeps_the_metadata_and_each_of_its_changes_is_logged() {
     let log = chain.state.roots.deeds.page(Default::default());
     assert!(log.iter().any(|deed| matches!(deed.act, Act::Annotated { .. })));
     assert!(log.iter().any(|deed| matches!(deed.act, Act::Held { until_ms: 5, .. })));
+}
+
+/// Sends a request as a leader does: only what passes the screening is written.
+fn send(chain: &mut Chain, by: &Grant, request: RootRequest, is_full: bool) -> Outcome {
+    let stamp = Stamp { by: by.clone().into(), time_ms: 0, witnessed_ms: Some(0) };
+    match chain.state.roots.screen(&request, &stamp, chain.state.epoch(), is_full) {
+        Ok(_) => chain.append([Record::Root { request: request.into(), stamp }]).remove(0),
+        Err(outcome) => *outcome,
+    }
+}
+
+#[test]
+fn no_kind_of_request_grows_the_state_or_the_log_without_end_and_deletions_still_work() {
+    let name = "k".repeat(2000);
+    let kinds: [fn(RootRequest) -> RootRequest; 7] = [
+        |it| RootRequest {
+            retain: None,
+            retire: Some(Retire::Only(Version(1))),
+            only_if: Some(Condition::Absent),
+            ..it
+        },
+        |it| RootRequest { retain: None, retire: Some(Retire::Only(Version(9999))), ..it },
+        |it| RootRequest { only_if: Some(Condition::Absent), ..it },
+        |it| RootRequest {
+            retain: None,
+            lock: Some(Lock { version: Some(Version(1)), until: Until::At { time_ms: 0 } }),
+            ..it
+        },
+        |it| RootRequest { epoch: Epoch(u64::MAX), ..it },
+        |it| RootRequest { id: RequestId([7; 16]), ..it },
+        |it| it,
+    ];
+    let confined = Grant { room_bytes: Some(64 << 10), ..Grant::founder() };
+    for (by, is_full) in [(confined, false), (Grant::founder(), true)] {
+        for (number, kind) in kinds.iter().enumerate() {
+            let mut chain = Chain::new();
+            chain.retain(&name, 0);
+            let Outcome::Rooted(Some(held)) = chain.request(&chain.retention("held", 1)) else { panic!("no root") };
+            let hold = |chain: &Chain, id, until_ms| {
+                let amend = Some(Amendment::hold(&held, until_ms));
+                RootRequest { retain: None, amend, ..chain.retention("held", id) }
+            };
+            chain.request(&hold(&chain, 2, u64::MAX));
+            for id in 10..300 {
+                let request = kind(chain.retention(&name, id));
+                send(&mut chain, &by, request, is_full);
+            }
+            let bytes =
+                [postcard::to_stdvec(&chain.state.roots), postcard::to_stdvec(&chain.log)].map(|it| it.unwrap().len());
+            assert!(bytes.iter().all(|bytes| *bytes < 200 << 10), "kind {number}: {bytes:?}");
+
+            let release = hold(&chain, 3, 0);
+            assert!(matches!(send(&mut chain, &by, release, is_full), Outcome::Rooted(_)));
+            for name in [&name, "held"] {
+                let retire = Some(Retire::Through(Version(9999)));
+                let deletion = RootRequest { retain: None, retire, ..chain.retention(name, 4) };
+                assert_eq!(send(&mut chain, &by, deletion, is_full), Outcome::Rooted(None));
+                assert_eq!(chain.newest(name), None);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_refusal_is_final_only_if_it_is_remembered() {
+    let (mut chain, by) = (Chain::new(), Grant { room_bytes: Some(1 << 10), ..Grant::founder() });
+    let requests: Vec<_> = (0..20).map(|id| chain.retention("ledger", id)).collect();
+    let outcomes: Vec<_> = requests.iter().map(|it| send(&mut chain, &by, it.clone(), false)).collect();
+    let is_retryable = |outcome: &Outcome| matches!(outcome, Outcome::Refused(error) if error.is_retryable());
+    assert!(outcomes.iter().any(|it| matches!(it, Outcome::Refused(Error::Denied(_)))) && is_retryable(&outcomes[19]));
+
+    chain.retire("ledger", 100, Retire::Through(Version(20)));
+    let roomy = Grant { room_bytes: None, ..by };
+    for (request, outcome) in requests.into_iter().zip(outcomes).filter(|(_, outcome)| !is_retryable(outcome)) {
+        assert_eq!(send(&mut chain, &roomy, request, false), outcome);
+    }
 }
 
 #[test]

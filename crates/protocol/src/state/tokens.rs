@@ -63,7 +63,7 @@ impl Tokens {
             role: new.role,
             prefix: new.prefix.clone(),
             domain: domain.unwrap_or(Domain::SHARED),
-            longest_lock: new.longest_lock,
+            longest_lock: new.longest_lock.or((new.role != Role::Admin).then_some(NewToken::USUAL_LONGEST_LOCK)),
             room_bytes: new.room_bytes.or((new.role != Role::Admin).then_some(NewToken::USUAL_ROOM_BYTES)),
         };
         let issued = Issued { grant: grant.clone(), domain: new.domain.clone(), created_ms, revoked: false };

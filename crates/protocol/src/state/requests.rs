@@ -1,0 +1,126 @@
+//! The root requests that a supernode remembers, and the limits that keep a client from filling it with them.
+//!
+//! Each answer is kept for as long as its request's epoch is honoured. So a retry makes no second version, and a late
+//! copy cannot do what its sender was told had not been done (R2). It follows that no final answer may be given unless
+//! there is room to remember it. Each token has two accounts for that:
+//!
+//! - Requests that **changed** something. Beyond its limit they are refused, unless they free space. Those need no
+//!   limit, since a version is retired only once, and was charged when it was written.
+//! - Requests that changed **nothing**, such as refusals. Beyond its limit they get an error that says to retry, which
+//!   promises nothing and so need not be remembered.
+
+use gridvault_api::{Error, Grant, Key, NewToken, RequestId, Result, Root, RootRequest, Serial};
+use gridvault_block::Epoch;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+/// The limit on remembered changes for a token that has no `room_bytes`: about a million in two epochs.
+const MAX_CHANGE_BYTES: u64 = 256 << 20;
+/// The limit on each account while a disk is full, so that its reserve is left for freeing space (R13).
+const MAX_BYTES_WHEN_FULL: u64 = 64 << 10;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Requests {
+    #[serde(deserialize_with = "super::read_map")]
+    answers: OrdMap<(Key, RequestId), Answered>,
+    #[serde(deserialize_with = "super::read_map")]
+    account_bytes: OrdMap<Account, u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Account {
+    token: Serial,
+    changed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Answered {
+    epoch: Epoch,
+    account: Account,
+    bytes: u64,
+    answer: Result<Option<Root>>,
+}
+
+impl Requests {
+    /// What the request came to, if it has been applied.
+    pub fn answer(&self, request: &RootRequest) -> Option<&Result<Option<Root>>> {
+        self.answers.get(&(request.key.clone(), request.id)).map(|answered| &answered.answer)
+    }
+
+    /// Whether the request has been applied, and changed something.
+    pub(super) fn changed(&self, request: &RootRequest) -> bool {
+        self.answers.get(&(request.key.clone(), request.id)).is_some_and(|answered| answered.account.changed)
+    }
+
+    /// The token and the key of each request that is remembered.
+    pub fn senders(&self) -> impl Iterator<Item = (Serial, &Key)> {
+        self.answers.iter().map(|((key, _), answered)| (answered.account.token, key))
+    }
+
+    /// Roughly the memory that they all take.
+    pub fn bytes(&self) -> u64 {
+        self.account_bytes.values().fold(0, |sum, bytes| sum.saturating_add(*bytes))
+    }
+
+    fn bytes_of(&self, token: Serial, changed: bool) -> u64 {
+        self.account_bytes.get(&Account { token, changed }).copied().unwrap_or(0)
+    }
+
+    /// Refuses a change by a token whose requests, with the `root_bytes` of its live versions, are over its limit.
+    pub(super) fn check_room_for_change(&self, by: &Grant, root_bytes: u64) -> Result<()> {
+        let (name, change_bytes) = (&by.name, self.bytes_of(by.serial, true));
+        match by.room_bytes {
+            Some(room) if root_bytes.saturating_add(change_bytes) > room => Err(Error::Denied(format!(
+                "the token {name} has used up its room for roots; retire some, or give it more"
+            ))),
+            None if change_bytes > MAX_CHANGE_BYTES => Err(Error::Denied(format!(
+                "the token {name} has made too many changes in two epochs; `gridvault gc` begins new ones"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails, retryably, if the token has no room for one more request that has `changed` something, or has not.
+    pub(super) fn check_room_to_remember(&self, by: &Grant, changed: bool, is_full: bool) -> Result<()> {
+        let bytes = self.bytes_of(by.serial, changed);
+        if is_full && bytes > MAX_BYTES_WHEN_FULL {
+            return Err(Error::Full);
+        }
+        if !changed && bytes > by.room_bytes.unwrap_or(NewToken::USUAL_ROOM_BYTES) {
+            crate::mark("a refusal that there is no room to remember");
+            return Err(Error::Unavailable(format!(
+                "too many requests of the token {} have been refused in two epochs, and this would be one more",
+                by.name
+            )));
+        }
+        Ok(())
+    }
+
+    pub(super) fn remember(&mut self, request: &RootRequest, by: &Grant, changed: bool, answer: Result<Option<Root>>) {
+        // The larger of the request, which lies in the log, and its answer, which lies in memory and in checkpoints.
+        let answer_bytes = answer.as_ref().ok().and_then(Option::as_ref).map_or(0, Root::variable_bytes);
+        let bytes = weight(&request.key, request.variable_bytes().max(answer_bytes));
+        let answered = Answered { epoch: request.epoch, account: Account { token: by.serial, changed }, bytes, answer };
+        self.insert((request.key.clone(), request.id), answered);
+    }
+
+    fn insert(&mut self, id: (Key, RequestId), answered: Answered) {
+        let charged = self.account_bytes.entry(answered.account).or_default();
+        *charged = charged.saturating_add(answered.bytes);
+        self.answers.insert(id, answered);
+    }
+
+    /// Forgets those whose key and epoch do not pass `keep`.
+    pub(super) fn retain(&mut self, keep: impl Fn(&Key, Epoch) -> bool) {
+        for (id, answered) in std::mem::take(self).answers {
+            if keep(&id.0, answered.epoch) {
+                self.insert(id, answered);
+            }
+        }
+    }
+}
+
+/// What a root or a request is charged. Its key is in a table's index, and once more among its `variable_bytes`.
+pub(super) fn weight(key: &Key, variable_bytes: usize) -> u64 {
+    (256 + key.as_str().len() + variable_bytes) as u64
+}
