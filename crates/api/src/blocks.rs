@@ -10,10 +10,15 @@ use crate::{Key, ListRequest, Listing, Result, Root, RootRequest, Version};
 pub const MAX_ADDRESSES: usize = 4096;
 /// The most that one write may weigh. See [`NewBlock::weight`].
 pub const MAX_WRITE_BYTES: usize = 4 << 20;
+/// The most that the blocks of one write may come to once unpacked. Leaders unpack and hash all of it.
+pub const MAX_UNPACKED_BYTES: usize = 16 << 20;
 /// A reply to a read ends with the block that takes it past this many bytes.
 pub const MAX_READ_BYTES: usize = 8 << 20;
 /// How long to wait for a write or a read while its gateway is alive. A slow link or a saturated grid may need it all.
 pub const TRANSFER_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Sets memory aside for a reply of this many bytes in all, or says why it cannot.
+pub type Reserve<'a> = &'a (dyn Fn(usize) -> Result<()> + Sync);
 
 /// Blocks and roots. Every call may be repeated safely, and answers come in the order of the questions.
 ///
@@ -46,6 +51,12 @@ pub trait BlockApi: Send + Sync + 'static {
 
     /// The first of the blocks asked for: at least one, and all unless they pass [`MAX_READ_BYTES`].
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>>;
+
+    /// The same for a server that bounds its memory. A gateway calls `reserve` as soon as it knows the blocks' sizes,
+    /// and before it fetches them.
+    async fn read_within(&self, addresses: Vec<Address>, _reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
+        self.read(addresses).await
+    }
 
     /// Returns the new version, if the request retains one. A request is applied once, however often it is sent.
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>>;

@@ -15,15 +15,15 @@ mod token;
 pub use access::{DEFAULT_DOMAIN, Gate, Grant, OpenGate, Role, Serial};
 pub use admin::{AdminApi, ForgetCost, Order, Preview, Ticket};
 pub use blocks::{
-    Answer, BlockApi, MAX_ADDRESSES, MAX_READ_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, StoredBlock, TRANSFER_PATIENCE,
-    Welcome,
+    Answer, BlockApi, MAX_ADDRESSES, MAX_READ_BYTES, MAX_UNPACKED_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, Reserve,
+    StoredBlock, TRANSFER_PATIENCE, Welcome,
 };
 pub use deed::{Act, Deed, DeedId, MAX_DEEDS};
 pub use error::{Error, Result};
 pub use root::{
     Amendment, Condition, DELETE_MARKER, INCOMPLETE_MARKER, Key, LAST_TIME_MS, ListRequest, Listing, Lock,
-    MAX_KEY_BYTES, MAX_LISTED, MAX_METADATA_BYTES, RESERVED_KEYS, RequestId, Retention, Retire, Root, RootRequest,
-    Until, Version, is_under, rfc3339,
+    MAX_KEY_BYTES, MAX_LISTED, MAX_LISTING_BYTES, MAX_METADATA_BYTES, RESERVED_KEYS, RequestId, Retention, Retire,
+    Root, RootRequest, Until, Version, is_under, rfc3339,
 };
 pub use status::{CollectionStatus, Health, Margin, NodeStatus, Obstacle, Planned, Status, SupernodeStatus, Usage};
 pub use token::{Issued, NewToken, Secret, Token, TokenKey};

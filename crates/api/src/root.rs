@@ -15,6 +15,8 @@ pub const MAX_KEY_BYTES: usize = 2048;
 pub const MAX_METADATA_BYTES: usize = 8 << 10;
 /// The most roots in one page of a listing.
 pub const MAX_LISTED: usize = 1000;
+/// A page of a listing ends with the root that takes it to this many bytes. See [`Root::listed_bytes`].
+pub const MAX_LISTING_BYTES: usize = 512 << 10;
 
 /// Keys that begin with this hold the records of programs that serve others, such as the S3 endpoint. To write one
 /// takes an administrator, or a token that was made for them.
@@ -132,6 +134,11 @@ impl Root {
     /// The length of its key, its metadata and its annotation. All else has a fixed size.
     pub fn variable_bytes(&self) -> usize {
         self.key.0.len() + self.metadata.len() + self.annotation.len()
+    }
+
+    /// About what it takes in a listing.
+    pub fn listed_bytes(&self) -> usize {
+        128 + self.variable_bytes()
     }
 
     pub fn is_locked(&self, now_ms: u64) -> bool {
@@ -273,7 +280,7 @@ impl Retire {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListRequest {
-    /// Only keys that begin with this.
+    /// Only keys that begin with this. At most [`MAX_KEY_BYTES`].
     pub prefix: String,
     /// Every live version of each key, not just its newest in each domain.
     pub all_versions: bool,
@@ -296,4 +303,23 @@ pub struct Listing {
     pub roots: Vec<Root>,
     /// Whether another page may follow.
     pub more: bool,
+}
+
+impl Listing {
+    /// The first of `roots`: at most `size`, and none after the one that takes the page to `max_bytes`.
+    pub fn page_of<'a>(roots: impl IntoIterator<Item = &'a Root>, size: usize, max_bytes: usize) -> Self {
+        let (mut page, mut bytes) = (Self::default(), 0);
+        for root in roots {
+            if page.roots.len() >= size || bytes >= max_bytes {
+                return Self { more: true, ..page };
+            }
+            bytes += root.listed_bytes();
+            page.roots.push(root.clone());
+        }
+        page
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.roots.iter().map(Root::listed_bytes).sum()
+    }
 }

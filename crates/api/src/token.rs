@@ -140,12 +140,20 @@ impl NewToken {
     /// It is enough to lock a yearly backup until the next has been made.
     pub const USUAL_LONGEST_LOCK: Duration = Duration::from_secs(400 * 24 * 3600);
 
-    pub fn check(&self) -> Result<()> {
+    /// For the name of a token or of a domain.
+    pub fn check_name(name: &str) -> Result<()> {
         let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.@:+/".contains(&byte);
-        let is_name = |name: &String| (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(plain);
-        let why = if !std::iter::once(&self.name).chain(&self.domain).all(is_name) {
-            format!("the name of a token or a domain is 1 to {MAX_NAME_BYTES} letters, digits and -_.@:+/")
-        } else if self.prefix.len() > MAX_KEY_BYTES {
+        match (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(plain) {
+            true => Ok(()),
+            false => Err(Error::Invalid(format!(
+                "the name of a token or a domain is 1 to {MAX_NAME_BYTES} letters, digits and -_.@:+/"
+            ))),
+        }
+    }
+
+    pub fn check(&self) -> Result<()> {
+        std::iter::once(&self.name).chain(&self.domain).try_for_each(|name| Self::check_name(name))?;
+        let why = if self.prefix.len() > MAX_KEY_BYTES {
             format!("a prefix has at most {MAX_KEY_BYTES} bytes")
         } else if self.role == Role::Admin && (!self.prefix.is_empty() || self.domain.is_some()) {
             "an administrator can make any token, and so cannot be confined; use the role write".into()

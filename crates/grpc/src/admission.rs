@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{Error, Grant, MAX_READ_BYTES, Role, Serial};
+use gridvault_api::{Error, Grant, MAX_LISTING_BYTES, MAX_READ_BYTES, MAX_UNPACKED_BYTES, Role, Serial};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::Status;
@@ -24,10 +24,14 @@ const SHARE_BYTES: usize = 32 << 20;
 const MIN_BYTES: usize = 32 << 10;
 /// Writes up to this size have a room of their own, or a small backup would queue behind hundreds of full writes.
 const SMALL_WRITE_BYTES: usize = 512 << 10;
-const LISTING_BYTES: usize = 1 << 20;
+/// A gateway gathers several pages to make one. A status, which asks every node, is charged the same.
+const LISTING_BYTES: usize = 4 * MAX_LISTING_BYTES;
+/// Leaders unpack and hash all that is written, so a write is charged at least one byte for this many unpacked.
+const UNPACKED_PER_BYTE: usize = 4;
 /// Each may have a stream's window of bytes buffered. Those beyond are told to try again.
 const MAX_WAITING: usize = 512;
-/// For replies that turn out larger than what their requests were charged, until they have been sent.
+/// For replies that turn out larger than what their requests were charged, from before they are fetched until they
+/// have been sent.
 const OVERDRAFT_BYTES: usize = 512 << 20;
 const MAX_CALLS: usize = 65_536;
 /// One token's part of each of those. An administrator's has all, since it could do worse than keep others waiting.
@@ -72,6 +76,8 @@ fn rooms(size: usize) -> Rooms {
 pub struct Admission {
     room: Rooms,
     waiting: Rooms,
+    unpacking: Arc<Semaphore>,
+    overdraft: Arc<Semaphore>,
     /// By token and by the size of its part, since the S3 endpoint makes amendments as an administrator under any serial.
     allowances: Mutex<BTreeMap<(Serial, usize), Weak<Allowance>>>,
 }
@@ -81,6 +87,7 @@ pub struct Allowance {
     whole: Arc<Admission>,
     room: Rooms,
     waiting: Rooms,
+    unpacking: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
     connections: Arc<Semaphore>,
     calls: Arc<Semaphore>,
@@ -92,12 +99,20 @@ pub struct Share(Rooms);
 /// Room that has been given to a request.
 pub struct Admitted {
     permits: [OwnedSemaphorePermit; 3],
+    /// The token's and the gateway's, once the reply has turned out larger than the room.
+    overdraft: Mutex<Vec<[OwnedSemaphorePermit; 2]>>,
     allowance: Arc<Allowance>,
 }
 
 impl Admission {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { room: rooms(ROOM_BYTES), waiting: rooms(MAX_WAITING), allowances: Mutex::default() })
+        Arc::new(Self {
+            room: rooms(ROOM_BYTES),
+            waiting: rooms(MAX_WAITING),
+            unpacking: Arc::new(Semaphore::new(ROOM_BYTES)),
+            overdraft: Arc::new(Semaphore::new(OVERDRAFT_BYTES)),
+            allowances: Mutex::default(),
+        })
     }
 
     pub fn allowance(self: &Arc<Self>, grant: &Grant) -> Arc<Allowance> {
@@ -112,6 +127,7 @@ impl Admission {
             whole: self.clone(),
             room: rooms(ROOM_BYTES / parts),
             waiting: rooms(MAX_WAITING / parts),
+            unpacking: part(ROOM_BYTES),
             overdraft: part(OVERDRAFT_BYTES),
             connections: part(MAX_CONNECTIONS),
             calls: part(MAX_CALLS),
@@ -145,7 +161,7 @@ impl Allowance {
         let _place = self.whole.waiting[kind].try_acquire().map_err(overloaded)?;
         let take = async |rooms: &Rooms| rooms[kind].clone().acquire_many_owned(bytes).await.map_err(overloaded);
         let permits = [take(&share.0).await?, take(&self.room).await?, take(&self.whole.room).await?];
-        Ok(Admitted { permits, allowance: self.clone() })
+        Ok(Admitted { permits, overdraft: Mutex::default(), allowance: self.clone() })
     }
 }
 
@@ -154,17 +170,42 @@ fn overloaded<E>(_: E) -> Status {
 }
 
 impl Admitted {
+    /// Waits for more room, if a write that unpacks to this many bytes has been charged too little. That room is of its
+    /// own kind, so no write holds some of what it waits for.
+    pub async fn admit_unpacking(&self, unpacked_bytes: usize) -> Result<Option<[OwnedSemaphorePermit; 2]>, Error> {
+        // The gateway refuses a larger one without unpacking it.
+        let charge = unpacked_bytes.min(MAX_UNPACKED_BYTES) / UNPACKED_PER_BYTE;
+        let excess = charge.saturating_sub(self.permits[0].num_permits()) as u32;
+        if excess == 0 {
+            return Ok(None);
+        }
+        let take =
+            async |room: &Arc<Semaphore>| room.clone().acquire_many_owned(excess).await.or(Err(Error::Overloaded));
+        Ok(Some([take(&self.allowance.unpacking).await?, take(&self.allowance.whole.unpacking).await?]))
+    }
+
+    /// Makes room for a reply of this many bytes in all. It does not wait, since it may hold some of that room already.
+    pub fn reserve(&self, reply_bytes: usize) -> Result<(), Error> {
+        let mut overdraft = self.overdraft.lock();
+        let held = self.permits[0].num_permits() + overdraft.iter().map(|[own, _]| own.num_permits()).sum::<usize>();
+        if reply_bytes > held {
+            let excess = u32::try_from(reply_bytes - held).or(Err(Error::Overloaded))?;
+            let take = |room: &Arc<Semaphore>| room.clone().try_acquire_many_owned(excess).or(Err(Error::Overloaded));
+            overdraft.push([take(&self.allowance.overdraft)?, take(&self.allowance.whole.overdraft)?]);
+        }
+        Ok(())
+    }
+
     /// Keeps the room taken until these bytes of the reply have been sent, however slowly the client reads.
     pub fn cover(self: &Arc<Self>, bytes: Bytes) -> Result<Bytes, Status> {
-        let excess = bytes.len().saturating_sub(self.permits[0].num_permits()) as u32;
-        let overdraft = self.allowance.overdraft.clone().try_acquire_many_owned(excess).map_err(overloaded)?;
-        Ok(Bytes::from_owner(Covered { bytes, _room: (self.clone(), overdraft) }))
+        self.reserve(bytes.len()).map_err(to_status)?;
+        Ok(Bytes::from_owner(Covered { bytes, _room: self.clone() }))
     }
 }
 
 struct Covered {
     bytes: Bytes,
-    _room: (Arc<Admitted>, OwnedSemaphorePermit),
+    _room: Arc<Admitted>,
 }
 
 impl AsRef<[u8]> for Covered {

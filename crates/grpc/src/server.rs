@@ -36,6 +36,9 @@ use crate::{
     services::Services,
 };
 
+const OPERATOR: &str = "/gridvault.v1.Operator/";
+/// An order is parsed before its sender's role is checked, and may take several times its length once parsed.
+const MAX_ORDER_BYTES: usize = 128 << 10;
 const MAX_STREAMS: u32 = 256;
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 /// After which a request that is still trickling in gives up its room.
@@ -176,14 +179,16 @@ impl Caller {
             "/gridvault.v1.Blocks/Write" => Kind::Write,
             "/gridvault.v1.Blocks/Read" => Kind::Read,
             "/gridvault.v1.Blocks/List" => Kind::List,
+            path if path.starts_with(OPERATOR) => Kind::List,
             _ => Kind::Other,
         };
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
         let mut body = body.into_data_stream();
         let start = body.next().await.transpose().map_err(|error| Status::from_error(error.into()))?;
         let start = start.unwrap_or_default();
         let declared = declared_bytes(&start);
         let room = Arc::new(bearer.allowance.admit(&self.share, kind, declared).await?);
+        head.extensions.insert(room.clone());
         // A second message would take memory that nobody has been charged for.
         let mut unread = declared;
         let body = stream::iter([Ok(start)]).chain(body).map(move |data| {
@@ -213,8 +218,8 @@ fn chosen_domain(headers: &HeaderMap) -> Result<Option<Domain>, Status> {
 impl Bearer {
     async fn route(&self, request: Request<Body>, most_bytes: usize) -> Response<Body> {
         let services = self.services.clone();
-        let Ok(reply) = if request.uri().path().starts_with("/gridvault.v1.Operator/") {
-            OperatorServer::from_arc(services).max_decoding_message_size(most_bytes).oneshot(request).await
+        let Ok(reply) = if request.uri().path().starts_with(OPERATOR) {
+            OperatorServer::from_arc(services).max_decoding_message_size(MAX_ORDER_BYTES).oneshot(request).await
         } else {
             BlocksServer::from_arc(services).max_decoding_message_size(most_bytes).oneshot(request).await
         };

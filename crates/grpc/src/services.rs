@@ -10,6 +10,7 @@ use tonic::{Request, Response, Status};
 
 use crate::{
     PULSE_EVERY,
+    admission::Admitted,
     convert::{Wire, from_document, to_document},
     errors::to_status,
     proto::{blocks_server::Blocks, operator_server::Operator, *},
@@ -21,6 +22,10 @@ type Reply<T> = Result<Response<T>, Status>;
 
 async fn reply<T>(answer: impl Future<Output = gridvault_api::Result<T>>) -> Reply<T> {
     answer.await.map(Response::new).map_err(to_status)
+}
+
+fn room_of<T>(request: &Request<T>) -> Result<Arc<Admitted>, Status> {
+    request.extensions().get().cloned().ok_or_else(|| Status::internal("the request has not been admitted"))
 }
 
 #[async_trait]
@@ -46,9 +51,27 @@ impl Blocks for Services {
     }
 
     async fn write(&self, request: Request<WriteRequest>) -> Reply<WriteReply> {
+        let room = room_of(&request)?;
         let WriteRequest { blocks, bulk } = request.into_inner();
-        let (blocks, pace) = (Wire::decode(blocks), if bulk { Pace::Bulk } else { Pace::Prompt });
-        reply(async { Ok(WriteReply { receipts: self.0.write(blocks?, pace).await?.encode() }) }).await
+        reply(async {
+            let (blocks, pace) =
+                (Vec::<gridvault_api::NewBlock>::decode(blocks)?, if bulk { Pace::Bulk } else { Pace::Prompt });
+            let unpacked_bytes = blocks.iter().map(|block| block.packed.data_bytes as usize).sum();
+            let receipts = match room.admit_unpacking(unpacked_bytes).await? {
+                None => self.0.write(blocks, pace).await?,
+                // Leaders cannot be called back. If hanging up freed the room, a client could order work without end.
+                Some(unpacking) => {
+                    let gateway = self.0.clone();
+                    let write = tokio::spawn(async move {
+                        let _charged = (room, unpacking);
+                        gateway.write(blocks, pace).await
+                    });
+                    write.await.map_err(|error| gridvault_api::Error::Unavailable(error.to_string()))??
+                }
+            };
+            Ok(WriteReply { receipts: receipts.encode() })
+        })
+        .await
     }
 
     async fn renew(&self, request: Request<RenewRequest>) -> Reply<RenewReply> {
@@ -62,8 +85,9 @@ impl Blocks for Services {
     }
 
     async fn read(&self, request: Request<ReadRequest>) -> Reply<ReadReply> {
-        let addresses = Wire::decode(request.into_inner().addresses);
-        reply(async { Ok(ReadReply { blocks: self.0.read(addresses?).await?.encode() }) }).await
+        let room = room_of(&request)?;
+        let (addresses, reserve) = (Wire::decode(request.into_inner().addresses), |bytes| room.reserve(bytes));
+        reply(async { Ok(ReadReply { blocks: self.0.read_within(addresses?, &reserve).await?.encode() }) }).await
     }
 
     async fn write_root(&self, request: Request<WriteRootRequest>) -> Reply<WriteRootReply> {

@@ -10,7 +10,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::{Pace, *};
 use gridvault_block::{Address, Domain, Epoch, Origin, Packed, Receipt, Subtree};
 use gridvault_grpc::{Remote, Traffic, proto};
@@ -30,6 +30,8 @@ struct Mirror {
     failure: Option<Error>,
     writes_held: watch::Sender<bool>,
     writes: AtomicUsize,
+    /// Reads that have had room for their replies. `writes_held` holds them too.
+    reads: AtomicUsize,
 }
 
 /// With every number as long as it can be on the wire.
@@ -102,6 +104,13 @@ impl BlockApi for Mirror {
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
         let packings = [Packed::new(&vec![0; 9000].into())].into_iter().chain(vec![block(1 << 20, 0).packed; 9]);
         Ok(packings.map(|packed| StoredBlock { children: addresses.clone(), packed }).collect())
+    }
+
+    async fn read_within(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
+        reserve(9 << 20)?;
+        self.reads.fetch_add(1, SeqCst);
+        self.writes_held.subscribe().wait_for(|held| !held).await.unwrap();
+        self.read(addresses).await
     }
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
@@ -336,4 +345,49 @@ async fn a_slow_link_is_waited_for_and_a_frozen_gateway_is_not() {
     assert!(outcomes.iter().all(|outcome| matches!(outcome, Err(Error::Unavailable(_)))));
     // The kernel still accepts connections for a process that is frozen.
     assert!(matches!(gateway.hello().await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test]
+async fn a_read_is_charged_for_its_reply_before_that_is_fetched() {
+    let mirror = Arc::new(Mirror::default());
+    mirror.writes_held.send_replace(true);
+    let (endpoint, _server) = serve(&mirror).await;
+    let remote = remote(&endpoint);
+    let mut reads: FuturesUnordered<_> = (0..100).map(|_| remote.read(vec![Address([1; 32])])).collect();
+    tokio::select! {
+        first = reads.next() => assert_eq!(first, Some(Err(Error::Overloaded))),
+        () = async { while mirror.reads.load(SeqCst) < 100 { sleep(Duration::from_millis(5)).await } } => {
+            panic!("900 MiB were being fetched at once");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_write_is_charged_for_what_it_unpacks_to_even_after_its_client_has_hung_up() {
+    let mirror = Arc::new(Mirror::default());
+    mirror.writes_held.send_replace(true);
+    let (endpoint, _server) = serve(&mirror).await;
+    let zeros = NewBlock { packed: Packed::new(&vec![0; 1 << 20].into()), ..block(0, 0) };
+    let bomb = vec![zeros; MAX_UNPACKED_BYTES >> 20];
+    let remote = remote(&endpoint);
+    // Each charge is just under 4 MiB, of 192.
+    for sent in 1..=48 {
+        tokio::select! {
+            answer = remote.write(bomb.clone(), Pace::Prompt) => panic!("it was to be held: {answer:?}"),
+            () = writes_reach(&mirror, sent) => {}
+        }
+    }
+    let more = join_all((0..8).map(|_| remote.write(bomb.clone(), Pace::Prompt)));
+    let others = async {
+        // Writes that compress less are not held up. These come later, on the same connection.
+        let plain = join_all((0..4).map(|_| remote.write(vec![block(100, 0)], Pace::Prompt)));
+        tokio::select! {
+            _ = plain => panic!("they were to be held"),
+            () = writes_reach(&mirror, 52) => {}
+        }
+        remote.hello().await.unwrap();
+        assert_eq!(mirror.writes.load(SeqCst), 52);
+        mirror.writes_held.send_replace(false);
+    };
+    assert!(tokio::join!(biased; more, others).0.iter().all(Result::is_ok));
 }

@@ -97,6 +97,8 @@ pub struct List {
     pub leader: Leader,
     pub by: Arc<Grant>,
     pub request: ListRequest,
+    /// The reply ends with the root that takes it to this many bytes.
+    pub max_bytes: u32,
 }
 
 /// From a reader that got bad fragments from these slots' owners.

@@ -5,9 +5,10 @@
 
 use gridvault_api::ListRequest;
 use gridvault_block::Domain;
-use gridvault_protocol::{limits::PIECE_BYTES, 
+use gridvault_protocol::{
     checkpoint::{Checkpoint, Delta, Reader, Run, Writer},
     frame,
+    limits::PIECE_BYTES,
     locate::{Mentions, Search},
     manifest::{Link, Manifest, Record},
     map::Position,
@@ -91,7 +92,11 @@ fn parts_of(state: &State, log: &[&Manifest]) -> Option<Vec<Vec<u8>>> {
 /// All that a leader works out from a state.
 pub fn examine(state: &State) {
     state.contents();
-    state.roots.list(&gridvault_api::Grant::founder(), &ListRequest { all_versions: true, ..ListRequest::default() });
+    state.roots.list(
+        &gridvault_api::Grant::founder(),
+        &ListRequest { all_versions: true, ..ListRequest::default() },
+        usize::MAX,
+    );
     state.index.range(..).for_each(|(address, _)| _ = state.offer(Domain::SHARED, &address));
     let (supernode, holdings) = (super::map::any_supernode(), Default::default());
     survey::summarize(state, &supernode, &holdings, &survey::compare(state, &supernode, &holdings));

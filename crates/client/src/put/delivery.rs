@@ -8,7 +8,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use gridvault_api::{self as api, MAX_ADDRESSES, MAX_WRITE_BYTES, NewBlock, Pace};
+use gridvault_api::{self as api, MAX_ADDRESSES, MAX_UNPACKED_BYTES, MAX_WRITE_BYTES, NewBlock, Pace};
 use gridvault_block::Packed;
 use tokio::{
     sync::{OwnedSemaphorePermit, oneshot},
@@ -66,7 +66,8 @@ impl Upload<'_> {
 
     pub async fn deliver(&self, Load { leaves, mut pointers }: Load) -> Result<()> {
         self.progress.new.add(data_bytes(&leaves) as u64);
-        let mut parts = evenly(leaves, 2 * MAX_WRITE_BYTES, |leaf| leaf.data.len());
+        // Leaves that compress by half then fill one write. The other half of the limit is ample for pointer blocks.
+        let mut parts = evenly(leaves, MAX_UNPACKED_BYTES / 2, |leaf| leaf.data.len());
         parts.resize_with(parts.len().max(1), Vec::new);
         let parts = parts.into_iter().map(|leaves| Load { leaves, pointers: std::mem::take(&mut pointers) });
         try_join_all(parts.map(|part| self.pack_and_write(part))).await.map(drop)

@@ -14,8 +14,8 @@ use std::{
 use bytes::Bytes;
 use gridvault_api::{
     AdminApi, Amendment, Answer, BlockApi, Condition, DELETE_MARKER, DeedId, Error, Grant, Key, ListRequest, Lock,
-    NewBlock, NewToken, Order, Pace, RequestId, Retention, Retire, Role, Root, RootRequest, Token, TokenKey, Until,
-    Version,
+    NewBlock, NewToken, Order, Pace, RequestId, Retention, Retire, Role, Root, RootRequest, Serial, Token, TokenKey,
+    Until, Version,
 };
 use gridvault_block::{Block, Domain, Origin, Packed, Receipt};
 use gridvault_grpc::{ClientConfig, Remote};
@@ -348,6 +348,42 @@ async fn refused_deletions_take_no_more_than_a_tokens_room_however_many_come_at_
     assert!((1..=32).contains(&conflicts) && conflicts + retryable == 200, "{conflicts} and {retryable}");
     assert_eq!(delete(None).await, Ok(None));
     grid.run(&format!("get {name}")).exits(3);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn what_a_small_request_can_make_the_grid_hold_or_unpack_is_bounded() {
+    let grid = Grid::up("");
+    let client = grid.token("client", "--role append");
+    let is_invalid = |error: Option<Error>| matches!(error, Some(Error::Invalid(_)));
+    let prefixed = |bytes| ListRequest { prefix: "p".repeat(bytes), ..ListRequest::default() };
+    assert_eq!(refusal(client.list(prefixed(2048)).await), None);
+    assert!(is_invalid(refusal(client.list(prefixed(2049)).await)));
+
+    let zeros = Block { data: vec![0; 1 << 20].into(), children: Vec::new() };
+    let (address, packed) = (zeros.address(Domain::SHARED), Packed::new(&zeros.data));
+    let zeros = NewBlock { address, children: Vec::new(), packed, origin: Origin::default() };
+    let leaf = client.write(vec![zeros.clone(); 16], Pace::Prompt).await.unwrap()[0];
+    assert!(is_invalid(refusal(client.write(vec![zeros; 17], Pace::Prompt).await)));
+
+    let revocation = Order::RevokeToken { name: "n".repeat(100_000), serial: Some(Serial(999)) };
+    assert!(is_invalid(refusal(grid.gateway().order(revocation).await)));
+
+    // Some keys have so many versions that their supernodes must be asked twice for one page.
+    let retain = Some(Retention { receipt: leaf, metadata: vec![0; 8 << 10].into() });
+    for name in (0..400).map(|number| format!("pile/{:03}", if number % 2 == 0 { number } else { number % 4 })) {
+        client.write_root(RootRequest { retain: retain.clone(), ..retention(&name, leaf) }).await.unwrap();
+    }
+    let (mut request, mut listed) = (ListRequest { all_versions: true, ..ListRequest::default() }, Vec::new());
+    loop {
+        let page = client.list(request.clone()).await.unwrap();
+        assert!(page.roots.len() <= 64, "a page has {} roots of 8 KiB", page.roots.len());
+        listed.extend(page.roots.into_iter().map(|root| (root.key, root.version)));
+        request.after = listed.last().cloned();
+        if !page.more {
+            break;
+        }
+    }
+    assert!(listed.len() == 400 && listed.is_sorted_by(|one, next| one < next));
 }
 
 fn files_under(folder: &Path) -> Vec<PathBuf> {

@@ -7,7 +7,7 @@ use std::{pin::Pin, sync::Arc};
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, Answer, BlockApi, DELETE_MARKER, Error, Gate, Grant, Key, ListRequest, Listing, NewBlock, Order, Pace,
-    Result, Role, Root, RootRequest, Serial, Status, StoredBlock, Ticket, TokenKey, Version, Welcome,
+    Reserve, Result, Role, Root, RootRequest, Serial, Status, StoredBlock, Ticket, TokenKey, Version, Welcome,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 
@@ -94,6 +94,11 @@ impl BlockApi for Guard {
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
         self.reader()?;
         self.0.read(addresses).await
+    }
+
+    async fn read_within(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
+        self.reader()?;
+        self.0.read_within(addresses, reserve).await
     }
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {

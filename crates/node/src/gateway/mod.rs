@@ -19,8 +19,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use gridvault_api::{
-    Answer, BlockApi, Error, Grant, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_WRITE_BYTES, NewBlock, Pace, Result,
-    Root, RootRequest, StoredBlock, TokenKey, Version, Welcome,
+    Answer, BlockApi, Error, Grant, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_UNPACKED_BYTES, MAX_WRITE_BYTES,
+    NewBlock, Pace, Reserve, Result, Root, RootRequest, StoredBlock, TokenKey, Version, Welcome,
 };
 use gridvault_block::{Address, BadBlock, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_protocol::{
@@ -131,6 +131,11 @@ impl BlockApi for Gateway {
             return Err(Error::Invalid(format!("a write of {weight} bytes is over the limit of {MAX_WRITE_BYTES}")));
         }
         let uploads = blocks.into_iter().map(|block| self.upload(&map, block)).collect::<Result<Vec<_>>>()?;
+        let unpacked: usize = uploads.iter().map(|upload| upload.packed.data_bytes as usize).sum();
+        if unpacked > MAX_UNPACKED_BYTES {
+            let why = format!("a write that unpacks to {unpacked} bytes is over the limit of {MAX_UNPACKED_BYTES}");
+            return Err(Error::Invalid(why));
+        }
         let timing = self.context.meter.begin(|served| &mut served.writes);
         let _turn = self.context.turnstile.pass(weight, pace).await;
         let receipts =
@@ -158,9 +163,13 @@ impl BlockApi for Gateway {
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+        self.read_within(addresses, &|_| Ok(())).await
+    }
+
+    async fn read_within(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
         check_count(addresses.len())?;
         let timing = self.context.meter.begin(|served| &mut served.reads);
-        let blocks = self.read_blocks(&addresses).await.map_err(|error| self.context.explain(error))?;
+        let blocks = self.read_blocks(&addresses, reserve).await.map_err(|error| self.context.explain(error))?;
         timing.succeeded(blocks.iter().map(|block| block.packed.data_bytes.into()));
         Ok(blocks)
     }

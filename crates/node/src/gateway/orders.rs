@@ -67,6 +67,8 @@ impl Gateway {
 
     /// Returns once every node that can be reached refuses the token. The others will before they serve anything new.
     async fn revoke_token(&self, name: String, serial: Option<Serial>) -> Result<Ticket> {
+        // The name goes into the map, with the order's deed.
+        NewToken::check_name(&name)?;
         let serial = match serial {
             Some(serial) => serial,
             None => self.token(&name).await?.grant.serial,

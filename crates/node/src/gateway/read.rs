@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use gridvault_api::{Error, MAX_READ_BYTES, Result, StoredBlock};
+use gridvault_api::{Error, MAX_READ_BYTES, Reserve, Result, StoredBlock};
 use gridvault_block::{Address, Packed};
 use gridvault_protocol::{
     QUORUM, SLOTS,
@@ -32,13 +32,13 @@ const FROZEN_AFTER: Duration = Duration::from_millis(200);
 const FIND_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Gateway {
-    pub(super) async fn read_blocks(&self, addresses: &[Address]) -> Result<Vec<StoredBlock>> {
+    pub(super) async fn read_blocks(&self, addresses: &[Address], reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
         let (mut blocks, mut bytes) = (Vec::new(), 0);
         while blocks.len() < addresses.len() && bytes <= MAX_READ_BYTES {
             let window = &addresses[blocks.len()..addresses.len().min(blocks.len() + WINDOW)];
             let read = tokio::select! {
                 biased;
-                read = Retries::new(&self.context).run(|| self.read_window(window, MAX_READ_BYTES - bytes)) => read?,
+                read = Retries::new(&self.context).run(|| self.read_window(window, bytes, reserve)) => read?,
                 error = self.until_out_of_reach(window) => return Err(error),
             };
             bytes += read.iter().map(|block| weight(block.packed.bytes.len(), &block.children)).sum::<usize>();
@@ -47,18 +47,23 @@ impl Gateway {
         Ok(blocks)
     }
 
-    /// Reads up to and including the block that passes `room`.
-    async fn read_window(&self, addresses: &[Address], room: usize) -> Result<Vec<StoredBlock>> {
+    /// Reads up to and including the block that takes a reply which has `bytes` so far past [`MAX_READ_BYTES`].
+    async fn read_window(
+        &self,
+        addresses: &[Address],
+        mut bytes: usize,
+        reserve: Reserve<'_>,
+    ) -> Result<Vec<StoredBlock>> {
         let map = self.context.map()?;
         let mut places = self.locate_all(&map, addresses).await?;
-        let mut bytes = 0;
-        let fits = |place: &&Whereabouts| {
-            let fits = bytes <= room;
+        let mut wanted = 0;
+        while let Some(place) = places.get(wanted).filter(|_| bytes <= MAX_READ_BYTES) {
             let packed_bytes = place.copies.iter().map(|copy| copy.payload.packed_bytes).max().unwrap_or(0);
             bytes += weight(packed_bytes as usize, place.shape.children());
-            fits
-        };
-        places.truncate(places.iter().take_while(fits).count());
+            wanted += 1;
+        }
+        places.truncate(wanted);
+        reserve(bytes)?;
 
         let packed = self.fetch(&map, addresses, &places).await?;
         let block =

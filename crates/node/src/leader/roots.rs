@@ -54,9 +54,9 @@ impl Leader {
         Ok(state.roots.look_up(&by, &key, version).cloned())
     }
 
-    pub async fn list(self: Arc<Self>, List { by, request, .. }: List) -> Result<Listing, Fault> {
+    pub async fn list(self: Arc<Self>, List { by, request, max_bytes, .. }: List) -> Result<Listing, Fault> {
         self.context.map()?.access.admits(&by)?;
-        Ok(self.confirmed_state().await?.roots.list(&by, &request))
+        Ok(self.confirmed_state().await?.roots.list(&by, &request, max_bytes as usize))
     }
 
     /// R7: has every root that was acknowledged before the call, by this leader or by any other.

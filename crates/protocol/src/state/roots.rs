@@ -101,11 +101,11 @@ impl Roots {
         }
     }
 
-    pub fn list(&self, by: &Grant, request: &ListRequest) -> Listing {
+    pub fn list(&self, by: &Grant, request: &ListRequest, max_bytes: usize) -> Listing {
         let after = request.after.as_ref().map(|(key, version)| (key, *version));
         let first = after.map_or("", |(key, _)| key.as_str()).max(&request.prefix);
         let keys = self.keys.range::<_, str>((Bound::Included(first), Bound::Unbounded));
-        let mut roots = keys
+        let roots = keys
             .take_while(|(key, _)| key.as_str().starts_with(&request.prefix))
             .filter(|(key, _)| is_under(key.as_str(), &by.prefix))
             .flat_map(|(key, history)| {
@@ -116,7 +116,7 @@ impl Roots {
                 all.into_iter().flatten().chain(newest.into_iter().flatten())
             })
             .filter(|root| after.is_none_or(|after| (&root.key, root.version) > after));
-        Listing { roots: roots.by_ref().take(request.page_size()).cloned().collect(), more: roots.next().is_some() }
+        Listing::page_of(roots, request.page_size(), max_bytes)
     }
 
     pub fn live(&self) -> impl Iterator<Item = &Root> {

@@ -341,7 +341,7 @@ fn pages_of_a_listing_name_each_root_once() {
             let mut request = ListRequest { prefix: "b/".into(), all_versions, after: None, limit, partial: false };
             let mut listed = Vec::new();
             loop {
-                let page = chain.state.roots.list(&Grant::founder(), &request);
+                let page = chain.state.roots.list(&Grant::founder(), &request, usize::MAX);
                 listed.extend(page.roots.iter().map(|root| format!("{}@{}", root.key, root.version)));
                 request.after = page.roots.last().map(|root| (root.key.clone(), root.version));
                 if !page.more {

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 /// The supernode that has this address keeps the tokens, and the log of orders.
 pub const OFFICE: Address = Address([0; 32]);
 
+/// Some 60,000 tokens with short prefixes. They are all in one supernode's memory, and are listed in one reply.
+const MAX_BYTES: usize = 16 << 20;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tokens {
     /// The last to bear each name, with the request that made it.
@@ -44,6 +47,11 @@ impl Tokens {
         self.domains.iter().map(|(name, domain)| (name.as_str(), *domain))
     }
 
+    /// About what they take in memory, with the names of the domains.
+    fn bytes(&self) -> usize {
+        self.all().map(|issued| 256 + issued.grant.prefix.len()).sum::<usize>() + 128 * self.domains.len()
+    }
+
     /// A name that has been used is free again only if it still belongs to `revoked`.
     pub(super) fn issue(&mut self, new: &NewToken, revoked: Option<Serial>, created_ms: u64) -> Result<Grant> {
         match self.named.get(&new.name) {
@@ -52,6 +60,11 @@ impl Tokens {
                 return Err(Error::Invalid(format!("there is a token named {} already; revoke it first", new.name)));
             }
             _ => {}
+        }
+        // An administrator can always be made in a revoked token's name, since it adds no prefix and no domain.
+        let adds_nothing = revoked.is_some() && new.prefix.is_empty() && new.domain.is_none();
+        if !adds_nothing && self.bytes() > MAX_BYTES {
+            return Err(Error::Invalid("the grid has no room for more tokens".into()));
         }
         let serial = self.last.0.checked_add(1).filter(|serial| *serial < Grant::authority().serial.0);
         let serial = serial.ok_or_else(|| Error::Invalid("no more tokens can be made".into()))?;
@@ -69,5 +82,27 @@ impl Tokens {
         let issued = Issued { grant: grant.clone(), domain: new.domain.clone(), created_ms, revoked: false };
         self.named.insert(new.name.clone(), (new.request, issued));
         Ok(grant)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tokens_cannot_be_made_without_end_but_a_revoked_one_can_be_replaced() {
+        let token = |request: u64, prefix: String| NewToken {
+            request,
+            name: request.to_string(),
+            role: Role::Append,
+            prefix,
+            domain: None,
+            longest_lock: None,
+            room_bytes: None,
+        };
+        let mut tokens = Tokens::default();
+        assert!((0..10_000).any(|number| tokens.issue(&token(number, "p".repeat(2048)), None, 1).is_err()));
+        let heir = NewToken { name: "0".into(), role: Role::Admin, ..token(10_000, String::new()) };
+        assert!(tokens.issue(&heir, Some(Serial(1)), 1).is_ok());
     }
 }
