@@ -62,8 +62,14 @@ impl Client {
                 return Ok(status);
             }
             if patience.has_run_out(Some(marks(ticket, &status))) {
-                let why = "the order stands, but is making no progress; see `gridvault status`";
-                return Err(Error::TimedOut(api::Error::Unavailable(why.into())));
+                let why = status.obstacle.map_or("see `gridvault status`".into(), |obstacle| obstacle.to_string());
+                let why = format!("the order stands, but is making no progress; {why}");
+                return Err(Error::TimedOut(api::Error::Unavailable(why)));
+            }
+            if let Some(obstacle) = status.obstacle {
+                (self.options.on_wait)(&obstacle, patience.waited);
+            } else if status.coordinator.is_none() {
+                (self.options.on_wait)(&api::Obstacle::Coordinator, patience.waited);
             }
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(pause * 5 / 4);

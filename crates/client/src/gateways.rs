@@ -22,9 +22,17 @@ type Connect = Arc<dyn Fn(&str) -> api::Result<Arc<dyn Gateway>> + Send + Sync>;
 pub(crate) struct Gateways {
     host: Arc<dyn Host>,
     connect: Connect,
+    known: Arc<Known>,
     state: Mutex<State>,
     /// Held by the one call that looks for a live gateway on behalf of all.
     looking: tokio::sync::Mutex<()>,
+}
+
+/// The grid's gateways. Clients that bear different tokens can share this, and so fail over to what another has learnt.
+struct Known {
+    given: Vec<String>,
+    /// Those that the grid named last.
+    learnt: Mutex<Vec<String>>,
 }
 
 #[derive(Default)]
@@ -37,6 +45,8 @@ struct State {
     turn: Turn,
     /// The client has just moved, and does not know whether the first is alive.
     untried: bool,
+    /// How many gateways have failed to answer a greeting since any last answered anything.
+    unanswered: usize,
     /// When a call in this turn was last refused as expired.
     expired_at: Option<Instant>,
     has_learnt: bool,
@@ -56,11 +66,22 @@ impl State {
 pub(crate) struct Turn(u64);
 
 impl Gateways {
-    pub fn new(host: Arc<dyn Host>, mut endpoints: Vec<String>, connect: Connect) -> Self {
+    pub fn new(host: Arc<dyn Host>, given: Vec<String>, connect: Connect) -> Self {
+        Self::knowing(host, Arc::new(Known { given, learnt: Mutex::default() }), connect)
+    }
+
+    /// The same gateways, through other connections.
+    pub fn sibling(&self, connect: Connect) -> Self {
+        Self::knowing(self.host.clone(), self.known.clone(), connect)
+    }
+
+    fn knowing(host: Arc<dyn Host>, known: Arc<Known>, connect: Connect) -> Self {
+        let mut endpoints = known.given.clone();
         shuffle(&*host, &mut endpoints);
         Self {
             host,
             connect,
+            known,
             looking: Default::default(),
             state: Mutex::new(State { queue: endpoints.into(), ..State::default() }),
         }
@@ -73,8 +94,8 @@ impl Gateways {
         let first = queue.remove(steps)?;
         queue.push_front(first);
         let state = State { queue, untried: true, has_learnt: true, domain: state.domain, ..State::default() };
-        let (host, connect) = (self.host.clone(), self.connect.clone());
-        Some(Self { host, connect, looking: Default::default(), state: Mutex::new(state) })
+        let (host, connect, known) = (self.host.clone(), self.connect.clone(), self.known.clone());
+        Some(Self { host, connect, known, looking: Default::default(), state: Mutex::new(state) })
     }
 
     /// After a move, takes the first of the next few gateways to answer. Finding out that one is dead takes over a
@@ -88,6 +109,7 @@ impl Gateways {
             state if state.untried => (state.turn, state.queue.iter().take(TRIED_AT_ONCE).cloned().collect()),
             _ => return,
         };
+        let tried = candidates.len();
         let greetings = candidates.into_iter().enumerate().map(|(place, endpoint)| {
             Box::pin(async move {
                 if place > 0 {
@@ -101,11 +123,28 @@ impl Gateways {
         let mut state = self.state.lock();
         if state.turn == turn {
             state.untried = false;
-            if let Ok(Ok(((place, gateway), _))) = first {
-                state.queue.rotate_left(place);
-                state.connection = Some(gateway);
+            match first {
+                Ok(Ok(((place, gateway), _))) => {
+                    state.queue.rotate_left(place);
+                    (state.connection, state.unanswered) = (Some(gateway), 0);
+                }
+                Ok(Err(api::Error::Unavailable(_))) => {
+                    state.queue.rotate_left(tried);
+                    state.unanswered = state.unanswered.saturating_add(tried);
+                }
+                _ => {}
             }
         }
+    }
+
+    pub fn answered(&self) {
+        self.state.lock().unanswered = 0;
+    }
+
+    /// How many gateways are known, if every one of them has been tried in vain.
+    pub fn all_unreachable(&self) -> Option<usize> {
+        let state = self.state.lock();
+        (state.unanswered >= state.queue.len()).then_some(state.queue.len())
     }
 
     pub fn current(&self) -> (Turn, api::Result<Arc<dyn Gateway>>) {
@@ -128,12 +167,33 @@ impl Gateways {
         (state.turn, next.filter_map(|endpoint| (self.connect)(endpoint).ok()).collect())
     }
 
+    /// Moves on to the next gateway. If only one is known, that means a new connection: its name may stand for several.
     pub fn failed(&self, turn: Turn) {
         let mut state = self.state.lock();
-        if state.turn == turn && state.queue.len() > 1 {
-            state.next_turn();
-            state.queue.rotate_left(1);
+        if state.turn != turn {
+            return;
         }
+        let Some(failed) = state.queue.pop_front() else { return };
+        let learnt = self.known.learnt.lock();
+        let new: Vec<_> = learnt.iter().filter(|it| **it != failed && !state.queue.contains(it)).cloned().collect();
+        state.queue.extend(new.into_iter().chain([failed]));
+        state.queue.retain(|endpoint| learnt.contains(endpoint) || self.known.given.contains(endpoint));
+        state.next_turn();
+    }
+
+    /// Moves on too, but keeps the connection if there is no other gateway: a new one would add to the load.
+    pub fn overloaded(&self, turn: Turn) {
+        if self.state.lock().queue.len() > 1 {
+            self.failed(turn);
+        }
+    }
+
+    /// Those that were given, and then the others that the grid has named.
+    pub fn all(&self) -> Vec<String> {
+        let (given, mut learnt) = (&self.known.given, self.known.learnt.lock().clone());
+        learnt.retain(|endpoint| !given.contains(endpoint));
+        learnt.sort();
+        given.iter().cloned().chain(learnt).collect()
     }
 
     /// Receipts that expire once have probably waited out a failure, and the next gateway may be dead too. If it
@@ -151,6 +211,7 @@ impl Gateways {
     }
 
     pub fn learn(&self, mut endpoints: Vec<String>) {
+        *self.known.learnt.lock() = endpoints.iter().take(MAX_LEARNT).cloned().collect();
         let mut state = self.state.lock();
         if std::mem::replace(&mut state.has_learnt, true) {
             return;

@@ -21,7 +21,7 @@ mod session;
 mod splice;
 mod tree;
 
-use std::{sync::Arc, time::Duration};
+use std::{fmt::Display, sync::Arc, time::Duration};
 
 use gridvault_api::Gateway;
 use gridvault_platform::Host;
@@ -48,6 +48,10 @@ pub struct Client {
 pub struct Options {
     /// How long an operation may go without progress.
     pub timeout: Duration,
+    /// The same, while every known gateway has been tried and none answers. The shorter of the two counts.
+    pub unreachable_timeout: Duration,
+    /// Called again and again while an operation is held up, with the reason and the time without progress.
+    pub on_wait: fn(&dyn Display, Duration),
     /// Whether to use the gateways that the grid names, besides those given.
     pub discover: bool,
     pub chunking: Chunking,
@@ -57,7 +61,14 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { timeout: Duration::from_secs(300), discover: true, chunking: Chunking::STANDARD, window_bytes: 36 << 20 }
+        Self {
+            timeout: Duration::from_secs(300),
+            unreachable_timeout: Duration::MAX,
+            on_wait: |_, _| {},
+            discover: true,
+            chunking: Chunking::STANDARD,
+            window_bytes: 36 << 20,
+        }
     }
 }
 
@@ -71,6 +82,21 @@ impl Client {
     ) -> Self {
         let gateways = Arc::new(Gateways::new(host.clone(), endpoints, Arc::new(connect)));
         Self { host, gateways, options }
+    }
+
+    /// A client of the same grid with connections of its own, as for another token. Each of the two can fail over to
+    /// the gateways that the other has learnt.
+    pub fn sibling(
+        &self,
+        connect: impl Fn(&str) -> gridvault_api::Result<Arc<dyn Gateway>> + Send + Sync + 'static,
+    ) -> Self {
+        Self { gateways: Arc::new(self.gateways.sibling(Arc::new(connect))), ..self.clone() }
+    }
+
+    /// Asks the grid for its gateways, unless `discover` is off. Returns those that were given, and then those.
+    pub async fn discover_gateways(&self) -> Result<Vec<String>> {
+        session::Session::new(self).hello().await?;
+        Ok(self.gateways.all())
     }
 
     pub fn options(&self) -> Options {

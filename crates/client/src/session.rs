@@ -81,19 +81,20 @@ impl Session {
                 match timeout(TICK, &mut reply).await {
                     Ok(Ok(value)) => {
                         self.successes.add(1);
+                        gateways.answered();
                         self.longest_wait_us.raise_to(started.elapsed().as_micros() as u64);
                         return Ok(value);
                     }
                     Ok(Err(failure)) => break failure,
                     Err(_) if patience.has_run_out(self.successes.get()) => {
                         gateways.failed(turn);
-                        return Err(Error::TimedOut(causes.commonest()));
+                        return Err(Error::TimedOut(self.cause(&causes)));
                     }
                     Err(_) if attempted.elapsed() >= limit => {
                         limit = limit.saturating_mul(2);
                         break no_answer();
                     }
-                    Err(_) => {}
+                    Err(_) => self.report_wait(&causes, &patience),
                 }
             };
             if failure == api::Error::Expired {
@@ -103,13 +104,16 @@ impl Session {
                 return Err(Error::Refused(failure));
             }
             tracing::debug!(%failure, ?setbacks, "a call failed");
-            if failure != api::Error::Full {
-                gateways.failed(turn);
+            match failure {
+                api::Error::Full => gateways.answered(),
+                api::Error::Overloaded => gateways.overloaded(turn),
+                _ => gateways.failed(turn),
             }
             causes.add(&failure);
-            if patience.has_run_out(self.successes.get()) {
-                return Err(Error::TimedOut(causes.commonest()));
+            if patience.has_run_out(self.successes.get()) || self.is_grid_unreachable(patience.waited) {
+                return Err(Error::TimedOut(self.cause(&causes)));
             }
+            self.report_wait(&causes, &patience);
             // In short naps, so that a long pause counts towards the timeout.
             let mut pause = self.pause(&failure, &mut setbacks);
             while !pause.is_zero() && !patience.has_run_out(self.successes.get()) {
@@ -117,6 +121,25 @@ impl Session {
                 sleep(nap).await;
                 pause -= nap;
             }
+        }
+    }
+
+    fn is_grid_unreachable(&self, waited: Duration) -> bool {
+        waited >= self.client.options.unreachable_timeout && self.client.gateways.all_unreachable().is_some()
+    }
+
+    fn report_wait(&self, causes: &Causes, patience: &Patience<u64>) {
+        (self.client.options.on_wait)(&self.cause(causes), patience.waited);
+    }
+
+    /// What best explains why a call is getting nowhere.
+    fn cause(&self, causes: &Causes) -> api::Error {
+        match (causes.commonest(), self.client.gateways.all_unreachable()) {
+            (api::Error::Unavailable(example), Some(known)) => api::Error::Unavailable(format!(
+                "no gateway answers, of the {known} known ({example}); start the nodes, or add some that are up to \
+                 `gateways` in the client's configuration"
+            )),
+            (cause, _) => cause,
         }
     }
 
@@ -200,7 +223,7 @@ impl Causes {
 }
 
 fn no_answer() -> api::Error {
-    api::Error::Unavailable("the gateway did not answer".into())
+    api::Error::Unavailable("the gateway has not answered".into())
 }
 
 /// A reply that does not answer each question is no answer.
@@ -216,7 +239,7 @@ pub(crate) fn one_each<T>(questions: usize, answers: Vec<T>) -> api::Result<Vec<
 pub(crate) struct Patience<Mark> {
     timeout: Duration,
     mark: Mark,
-    waited: Duration,
+    pub waited: Duration,
     looked: Instant,
 }
 

@@ -8,7 +8,7 @@ use gridvault_api::Grant;
 use gridvault_grpc::ClientConfig;
 use gridvault_tls::{Authority, Subject, write_secret};
 
-use crate::{commands::console::note, daemon::node::GATEWAY_LISTEN};
+use crate::{commands::console::note, connect, daemon::node::GATEWAY_LISTEN};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -16,7 +16,7 @@ pub enum Command {
     Create {
         /// Where to keep it
         folder: PathBuf,
-        /// Where a node will listen for clients, to go into FOLDER/client.toml; may be repeated
+        /// Where a node will listen for clients, to go into FOLDER/client.toml. Name at least four
         #[arg(long = "gateway", value_name = "HOST:PORT", value_delimiter = ',', default_value = GATEWAY_LISTEN)]
         gateways: Vec<String>,
     },
@@ -48,8 +48,10 @@ impl Command {
                     "{} exists, and may be the only way into another grid; name another folder",
                     path.display()
                 );
+                let warning = connect::too_few(&gateways);
                 write_secret(&path, config(&Authority::create(&folder)?, &Grant::founder(), gateways).text()?)?;
                 note(format_args!("Made the authority, and an administrator's configuration in {}.", path.display()));
+                warning.inspect(|warning| note(format_args!("In that file, {warning}")));
                 note(format_args!("Next, for each machine: gridvault authority issue {} NAME", folder.display()));
             }
             Self::Issue { folder, name, mut hosts, etcd, out } => {

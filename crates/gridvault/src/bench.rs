@@ -211,7 +211,7 @@ impl RunArgs {
                 host: OsHost::current(),
                 pass: config.pass()?,
                 config,
-                timeout: grid.timeout,
+                timeout: grid.timeout(),
                 traffic: Arc::default(),
             });
             let on_phase = move |phase| {

@@ -1,14 +1,22 @@
 //! How a command finds its grid.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    net::{SocketAddr, ToSocketAddrs},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::Context;
+use gridvault_api::Gateway;
 use gridvault_block::Domain;
 use gridvault_client::{Client, Options};
 use gridvault_grpc::{ClientConfig, Pass, Remote, Traffic};
 use gridvault_os::OsHost;
+use gridvault_protocol::{QUORUM, SLOTS};
 
-use crate::{folders, units::parse_duration};
+use crate::{commands::console, folders, units::parse_duration};
 
 #[derive(clap::Args, Clone, Debug)]
 #[command(next_help_heading = "Finding the grid")]
@@ -17,12 +25,16 @@ pub struct GridArgs {
     #[arg(long, global = true, env = "GRIDVAULT_CONFIG", value_name = "FILE")]
     pub config: Option<PathBuf>,
 
-    /// Give up once this long has passed without progress
-    #[arg(long, global = true, default_value = "5m", value_parser = parse_duration, value_name = "DURATION")]
-    pub timeout: Duration,
+    /// Give up once this long has passed without progress [default: 5m]
+    #[arg(long, global = true, value_parser = parse_duration, value_name = "DURATION")]
+    pub timeout: Option<Duration>,
 }
 
 impl GridArgs {
+    pub fn timeout(&self) -> Duration {
+        self.timeout.unwrap_or(Options::default().timeout)
+    }
+
     /// Call it once: the file may be a pipe, which keeps a token off the disk.
     pub fn config(&self) -> anyhow::Result<ClientConfig> {
         let (path, advice) = match &self.config {
@@ -60,12 +72,44 @@ impl GridArgs {
         adjust: impl Fn(Pass) -> Pass,
         traffic: Arc<Traffic>,
     ) -> anyhow::Result<Client> {
-        let options = Options { timeout: self.timeout, discover: config.discover, ..Options::default() };
+        let options = Options {
+            timeout: self.timeout(),
+            on_wait: console::waiting,
+            discover: config.discover,
+            ..Options::default()
+        };
         let pass = adjust(config.pass().context("cannot use the client's configuration")?);
         Ok(client(OsHost::current(), config.gateways.clone(), pass, options, traffic))
     }
 }
 
 pub fn client(host: Arc<OsHost>, gateways: Vec<String>, pass: Pass, options: Options, traffic: Arc<Traffic>) -> Client {
-    Client::new(host, gateways, move |to| Ok(Arc::new(Remote::new(to, &pass, traffic.clone())?)), options)
+    Client::new(host, gateways, connector(pass, traffic), options)
+}
+
+pub fn connector(pass: Pass, traffic: Arc<Traffic>) -> impl Fn(&str) -> gridvault_api::Result<Arc<dyn Gateway>> {
+    move |to| Ok(Arc::new(Remote::new(to, &pass, traffic.clone())?))
+}
+
+/// A warning, if the failures that the grid survives could leave a client with none of these gateways.
+///
+/// It blocks while it resolves names. One name may stand for many nodes.
+pub fn too_few(gateways: &[String]) -> Option<String> {
+    const ENOUGH: usize = SLOTS - QUORUM + 1;
+    let nodes_behind = |gateway: &String| {
+        let addresses: BTreeSet<_> = gateway.to_socket_addrs().into_iter().flatten().collect();
+        // One machine may have an address of each family.
+        let (v4, v6): (Vec<_>, Vec<_>) = addresses.into_iter().partition(SocketAddr::is_ipv4);
+        v4.len().max(v6.len()).max(1)
+    };
+    let names: BTreeSet<_> = gateways.iter().collect();
+    let nodes = if names.len() < ENOUGH { names.into_iter().map(nodes_behind).sum() } else { ENOUGH };
+    (nodes < ENOUGH).then(|| {
+        format!(
+            "`gateways` names only {}. The grid survives the loss of any {}, but a client that starts then must know \
+             of one that is up: name at least {ENOUGH}.",
+            console::count(nodes, "node"),
+            ENOUGH - 1
+        )
+    })
 }

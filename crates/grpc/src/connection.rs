@@ -1,9 +1,11 @@
 use std::{
+    net::SocketAddr,
     sync::Arc,
     task::{Context, Poll},
+    time::Duration,
 };
 
-use futures::future::BoxFuture;
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use gridvault_api::{Error, Result};
 use gridvault_block::Domain;
 use hyper::{
@@ -13,6 +15,7 @@ use hyper::{
     header::{AUTHORIZATION, HeaderValue},
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::body::Body;
 
@@ -26,6 +29,8 @@ use crate::{
 /// Room for a whole reply, so that a caller who is slow to take it does not keep the gateway's memory in use.
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+/// How long one address of a name is tried alone.
+const HEAD_START: Duration = Duration::from_millis(250);
 
 /// One HTTP/2 connection to a gateway, with its pulse. It closes when the last clone is dropped.
 #[derive(Clone)]
@@ -37,8 +42,23 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// A name may stand for many nodes, of which some are dead or frozen. The first to answer is taken.
     pub async fn open(endpoint: &str, origin: Uri, pass: &Pass, traffic: Arc<Traffic>) -> Result<Self> {
-        let connect = async { pass.tls.connect(Socket::connect(endpoint, traffic).await?).await };
+        let addresses = Socket::resolve(endpoint, &traffic).await.map_err(|error| unreachable(endpoint, error))?;
+        let open = |address| Self::open_at(address, endpoint, origin.clone(), pass, traffic.clone());
+        first_to_answer(addresses.into_iter().map(open).collect())
+            .await
+            .unwrap_or_else(|| Err(unreachable(endpoint, "the name has no address")))
+    }
+
+    async fn open_at(
+        address: SocketAddr,
+        endpoint: &str,
+        origin: Uri,
+        pass: &Pass,
+        traffic: Arc<Traffic>,
+    ) -> Result<Self> {
+        let connect = async { pass.tls.connect(Socket::connect(address, traffic).await?).await };
         let socket = connect.await.map_err(|error| unreachable(endpoint, error))?;
         let (sender, driver) = Builder::new(TokioExecutor::new())
             .max_frame_size(FRAME_BYTES)
@@ -71,6 +91,21 @@ impl Connection {
     }
 }
 
+/// Begins each attempt when the one before has failed or had its head start, as in RFC 8305. Returns the first answer,
+/// even if that is a refusal, or else the last failure. `None` if there are no attempts.
+async fn first_to_answer<T>(attempts: Vec<impl Future<Output = Result<T>>>) -> Option<Result<T>> {
+    let (mut waiting, mut running, mut failure) = (attempts.into_iter().peekable(), FuturesUnordered::new(), None);
+    loop {
+        running.extend(waiting.next());
+        let head_start = if waiting.peek().is_some() { HEAD_START } else { Duration::MAX };
+        match timeout(head_start, running.next()).await {
+            Ok(Some(Err(error @ Error::Unavailable(_)))) => failure = Some(Err(error)),
+            Ok(outcome) => return outcome.or(failure),
+            Err(_) => {}
+        }
+    }
+}
+
 impl tower::Service<Request<Body>> for Connection {
     type Response = Response<Incoming>;
     type Error = hyper::Error;
@@ -85,5 +120,30 @@ impl tower::Service<Request<Body>> for Connection {
         request.headers_mut().extend(self.authorization.clone().map(|token| (AUTHORIZATION, token)));
         request.headers_mut().extend(self.domain.map(|domain| (DOMAIN_HEADER, domain.0.into())));
         Box::pin(self.sender.send_request(request))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn frozen() -> BoxFuture<'static, Result<u8>> {
+        std::future::pending().boxed()
+    }
+
+    fn ends(outcome: Result<u8>) -> BoxFuture<'static, Result<u8>> {
+        std::future::ready(outcome).boxed()
+    }
+
+    #[tokio::test]
+    async fn dead_and_frozen_addresses_of_a_name_do_not_hide_a_live_one() {
+        let (dead, denied) = (Error::Unavailable("dead".into()), Error::Denied("revoked".into()));
+        let race = async |attempts| timeout(Duration::from_secs(60), first_to_answer(attempts)).await.unwrap();
+        assert_eq!(race(vec![frozen(), ends(Err(dead.clone())), frozen(), ends(Ok(4))]).await, Some(Ok(4)));
+        assert_eq!(race(vec![frozen(), ends(Err(denied.clone()))]).await, Some(Err(denied)));
+        assert_eq!(race(vec![ends(Err(dead.clone())), ends(Err(dead.clone()))]).await, Some(Err(dead)));
+        assert_eq!(race(Vec::new()).await, None);
     }
 }

@@ -1,5 +1,6 @@
 use std::{
     io::{self, IoSlice},
+    net::SocketAddr,
     pin::Pin,
     sync::{
         Arc,
@@ -10,9 +11,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::TcpStream,
+    net::{TcpStream, lookup_host},
     time::{Instant, Sleep, sleep, timeout},
 };
 
@@ -67,8 +69,15 @@ pub struct Socket {
 }
 
 impl Socket {
-    pub async fn connect(endpoint: &str, traffic: Arc<Traffic>) -> io::Result<Self> {
-        let stream = timeout(traffic.patience() + LAST_LOOK, TcpStream::connect(endpoint)).await??;
+    /// In a random order, which spreads the clients of one name over its addresses.
+    pub async fn resolve(endpoint: &str, traffic: &Traffic) -> io::Result<Vec<SocketAddr>> {
+        let mut addresses: Vec<_> = timeout(traffic.patience() + LAST_LOOK, lookup_host(endpoint)).await??.collect();
+        addresses.shuffle(&mut rand::rng());
+        Ok(addresses)
+    }
+
+    pub async fn connect(address: SocketAddr, traffic: Arc<Traffic>) -> io::Result<Self> {
+        let stream = timeout(traffic.patience() + LAST_LOOK, TcpStream::connect(address)).await??;
         stream.set_nodelay(true)?;
         Ok(Self {
             stream,

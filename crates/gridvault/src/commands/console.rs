@@ -3,9 +3,9 @@
 use std::{
     fmt::Display,
     fs::File,
-    io::{self, Write},
-    sync::LazyLock,
-    time::Duration,
+    io::{self, IsTerminal, Write},
+    sync::{LazyLock, Mutex},
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
@@ -42,6 +42,21 @@ pub fn keep_stdout_private() {
 /// Tells the user something that is not the result. If stderr is gone, so be it.
 pub fn note(line: impl Display) {
     let _ = writeln!(io::stderr(), "{line}");
+}
+
+/// Says what the command is waiting for, once that has lasted a few seconds, and then less and less often.
+pub fn waiting(why: &dyn Display, waited: Duration) {
+    const FIRST_AFTER: Duration = Duration::from_secs(3);
+    const LONGEST_GAP: Duration = Duration::from_secs(60);
+    // One for the process, since many calls of a command wait at once.
+    static LAST_SAID: Mutex<Option<Instant>> = Mutex::new(None);
+    let Ok(mut last_said) = LAST_SAID.lock() else { return };
+    let gap = (waited / 2).clamp(FIRST_AFTER, LONGEST_GAP);
+    if waited >= FIRST_AFTER && last_said.is_none_or(|said| said.elapsed() >= gap) {
+        *last_said = Some(Instant::now());
+        let wipe_bar = if io::stderr().is_terminal() { "\r\x1b[K" } else { "" };
+        note(format_args!("{wipe_bar}Waiting for the grid ({} s so far): {why}", waited.as_secs()));
+    }
 }
 
 pub fn size(bytes: u64) -> String {

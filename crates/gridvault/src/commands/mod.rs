@@ -72,7 +72,7 @@ impl Command {
             Self::Rm(args) => remove::run(grid, args).await,
             Self::Expire(args) => expire::run(grid, args).await,
             Self::Verify(args) => verify::run(grid, args).await,
-            Self::Status(args) => status::run(&grid.client()?, args).await,
+            Self::Status(args) => status::run(grid, args).await,
             Self::Lock(args) => lock::run(grid, args).await,
             Self::Release(args) => release::run(grid, args).await,
             Self::Token(command) => token::run(grid, command).await,

@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use gridvault_api::{Error, Health, NodeStatus, Status, SupernodeStatus};
 use gridvault_client::{Client, Options};
@@ -6,7 +6,10 @@ use gridvault_protocol::SLOTS;
 use tokio::time::{Instant, sleep};
 
 use super::console::{self, count, print, size, table};
-use crate::units::parse_duration;
+use crate::{
+    connect::{self, GridArgs},
+    units::parse_duration,
+};
 
 /// In a larger grid, only those that need attention are shown.
 const MAX_ROWS: usize = 32;
@@ -14,6 +17,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// However short the wait, the grid gets this long to answer.
 const SHORTEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// Unless `--wait` or `--timeout` asks for more: that no gateway answers is itself the news.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,14 +33,24 @@ pub struct Args {
     all: bool,
 }
 
-pub async fn run(client: &Client, args: Args) -> anyhow::Result<()> {
+pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
+    let config = grid.config()?;
+    let client = grid.client_with(&config, Arc::default())?;
+    let unreachable_timeout = grid.timeout.unwrap_or(UNREACHABLE_TIMEOUT);
     let status = match args.wait {
-        Some(limit) => wait(client, limit).await?,
-        None => client.status().await?,
+        Some(limit) => wait(&client, limit).await?,
+        None => client.with_options(Options { unreachable_timeout, ..client.options() }).status().await?,
     };
     print(if args.json { serde_json::to_string(&status)? } else { render(&status, args.all) })?;
+    // Without `discover`, the one address is a load balancer's.
+    if !args.json
+        && config.discover
+        && let Some(warning) = connect::too_few(&config.gateways)
+    {
+        console::note(format_args!("\nIn this client's configuration, {warning}"));
+    }
     if args.wait.is_some() && !is_at_rest(&status) {
-        return Err(Error::Unavailable(format!("the grid is still {}", headline(&status))).into());
+        return Err(Error::Unavailable(format!("the grid is still {}", unrest(&status))).into());
     }
     Ok(())
 }
@@ -55,7 +70,10 @@ async fn wait(client: &Client, limit: Duration) -> gridvault_client::Result<Stat
         if is_at_rest(&status) || left().is_zero() {
             return Ok(status);
         }
-        spinner.set_message(headline(&status));
+        match spinner.is_hidden() {
+            true => console::waiting(&format_args!("it is {}", unrest(&status)), started.elapsed()),
+            false => spinner.set_message(unrest(&status)),
+        }
         sleep(pause.min(left())).await;
         pause = LONGEST_PAUSE.min(pause * 5 / 4);
     }
@@ -76,6 +94,11 @@ fn headline(status: &Status) -> String {
         (false, bytes) => format!("{} to rebuild or move", size(bytes)),
     };
     format!("{}, {work}{}", health(status.health), if status.writable { "" } else { ", not taking writes" })
+}
+
+/// Why a wait for a healthy, settled grid is not over.
+fn unrest(status: &Status) -> String {
+    headline(status) + &delay(status).map(|why| format!("; repair {why}")).unwrap_or_default()
 }
 
 fn render(status: &Status, all: bool) -> String {

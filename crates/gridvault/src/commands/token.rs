@@ -107,7 +107,10 @@ async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
     }
     let (request, prefix) = (rand::random(), prefix.unwrap_or_default());
     let new = NewToken { request, name: name.clone(), role, prefix, domain, longest_lock, room_bytes: room };
-    let made = grid.client_with(&config, Arc::default())?.order(Order::CreateToken(new)).await;
+    let client = grid.client_with(&config, Arc::default())?;
+    // A restore may have nothing but this configuration, and must work whichever three nodes are down.
+    config.gateways = client.discover_gateways().await.with_context(|| format!("cannot create {name}"))?;
+    let made = client.order(Order::CreateToken(new)).await;
     let Ticket::Token(token) = made.with_context(|| format!("cannot create {name}"))? else {
         bail!("the grid did not answer with a token");
     };

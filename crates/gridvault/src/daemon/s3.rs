@@ -26,6 +26,7 @@ const MEMORY_BYTES: u64 = 1 << 30;
 const ABANDON_AFTER: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 /// Less than the minute after which most S3 clients give up, so that they are told why.
 const GRID_PATIENCE: Duration = Duration::from_secs(50);
+const DISCOVER_EVERY: Duration = Duration::from_secs(60);
 const MAX_THREADS: usize = 16;
 /// S3 clients insist on signing, even for a grid that asks for no tokens.
 const NO_SECRET: TokenKey = TokenKey([0; 32]);
@@ -49,7 +50,7 @@ pub struct Options {
     /// Where to listen for S3 clients [default: 127.0.0.1:7413]
     #[arg(long, value_name = "HOST:PORT")]
     pub listen: Option<String>,
-    /// Where any node listens for clients. The others are found through it [default: 127.0.0.1:7412]
+    /// Where nodes listen for clients. Name at least four; the others are found through them [default: 127.0.0.1:7412]
     #[arg(long = "gateway", value_name = "HOST:PORT", value_delimiter = ',')]
     pub gateways: Vec<Endpoint>,
     #[command(flatten)]
@@ -96,13 +97,18 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     let trust = security.0.as_ref().map(|credentials| gridvault_tls::client_config(credentials.authority(), &["h2"]));
     let trust = Connector(trust.transpose().context("cannot use the credentials")?);
     let gateways = if options.gateways.is_empty() { vec![GATEWAY_LISTEN.into()] } else { options.gateways };
-    let (host, patient) =
-        (OsHost::current(), gridvault_client::Options { timeout: GRID_PATIENCE, ..Default::default() });
-    let connect = move |token| {
-        connect::client(host.clone(), gateways.clone(), Pass::new(trust.clone(), &token), patient, Default::default())
-    };
+    if let Some(warning) = connect::too_few(&gateways) {
+        tracing::warn!("{warning}");
+    }
+    let token_key = security.token_key().unwrap_or(NO_SECRET);
+    let patient = gridvault_client::Options { timeout: GRID_PATIENCE, ..Default::default() };
+    let own_pass = Pass::new(trust.clone(), &token_key.sign(&Grant::authority()));
+    let own_client = connect::client(OsHost::current(), gateways, own_pass, patient, Default::default());
+    tokio::spawn(keep_discovering_gateways(own_client.clone()));
+    let connect =
+        move |token| own_client.sibling(connect::connector(Pass::new(trust.clone(), &token), Default::default()));
     let endpoint = gridvault_s3::Endpoint {
-        token_key: security.token_key().unwrap_or(NO_SECRET),
+        token_key,
         connect: Box::new(connect),
         tls: if options.plain == Some(true) { Acceptor::default() } else { security.acceptor(&["http/1.1"])? },
         memory_bytes: options.memory.map_or(MEMORY_BYTES, Size::bytes),
@@ -115,6 +121,22 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     tokio::select! {
         never = endpoint.serve(listener) => match never {},
         () = until_gone(options.end_with.as_deref()) => Ok(()),
+    }
+}
+
+/// The clients of all tokens share what this one learns, so even a token's first request survives the given gateways.
+async fn keep_discovering_gateways(client: gridvault_client::Client) {
+    let mut has_found = false;
+    loop {
+        match client.discover_gateways().await {
+            Ok(gateways) if !has_found => {
+                tracing::info!(count = gateways.len(), "found the grid's gateways");
+                has_found = true;
+            }
+            Ok(_) => {}
+            Err(error) => tracing::warn!("cannot ask the grid for its gateways: {error}"),
+        }
+        tokio::time::sleep(DISCOVER_EVERY).await;
     }
 }
 

@@ -9,6 +9,7 @@ mod directories;
 mod domains;
 mod failed_backups;
 mod failures;
+mod gateways;
 mod growth;
 mod harness;
 mod interface;

@@ -367,3 +367,15 @@ fn a_job_that_panics_fails_its_request_and_no_other() {
     host.is_broken.store(false, SeqCst);
     shell.run("aws s3 cp a s3://panics/a && gridvault get panics/a | cmp - a");
 }
+
+#[test]
+fn an_endpoint_outlives_the_gateway_that_it_was_given_even_for_a_token_that_is_new_to_it() {
+    let grid = Grid::up("");
+    Shell::new(&grid).run("aws s3 mb s3://work && echo kept | aws s3 cp - s3://work/file");
+    let (_second, shell) = Second::start(&grid, "");
+    let log = || fs::read_to_string(grid.path("second.log")).unwrap();
+    wait_until("it has found the grid", || log().contains("found the grid's gateways"));
+    assert!(log().contains("names only 1 node"));
+    grid.kill(&grid.names("node")[..3]);
+    assert_eq!(shell.run("aws s3 cp s3://work/file -"), "kept\n");
+}

@@ -99,7 +99,9 @@ impl BlockApi for Gateway {
         let map = self.begin(0)?;
         let active: Vec<_> = map.nodes.values().filter(|member| member.standing == Standing::Active).collect();
         let from = self.context.host.random() as usize % active.len().max(1);
-        let named = active.iter().cycle().skip(from).take(active.len().min(GATEWAYS_NAMED));
+        // From all over the grid: nodes that joined together are often in one rack.
+        let count = active.len().min(GATEWAYS_NAMED);
+        let named = (0..count).map(|step| active[(from + step * active.len() / count) % active.len()]);
         let gateways = named.map(|member| member.card.gateway_endpoint.clone()).collect();
         Ok(Welcome { domain: self.grant.domain, epoch: map.collection.epoch, gateways })
     }
