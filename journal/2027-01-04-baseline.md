@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `61067e5028469045ae4fdb6b7f7758bad04f7fff`, tagged `baseline`. An otherwise idle virtual machine: 32 cores of an
+Commit `61067e5028469045ae4fdb6b7f7758bad04f7fff`. An otherwise idle virtual machine: 32 cores of an
 AMD EPYC without AVX-512, 125 GiB, Linux 6.18, ext4 on one disk that writes 1.3 GB/s and syncs in 0.27 ms. restic
 0.14.0, borg 1.2.4, Rust 1.95. The grid is 16 node processes on that one disk.
 
