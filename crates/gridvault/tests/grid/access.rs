@@ -8,7 +8,7 @@ use std::{
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -20,7 +20,7 @@ use gridvault_api::{
 use gridvault_block::{Block, Domain, Origin, Packed, Receipt};
 use gridvault_grpc::{ClientConfig, Remote};
 
-use crate::harness::{Grid, MIB, Outcome, data, recipe, wait_until};
+use crate::harness::{Grid, MIB, Outcome, PATIENCE, data, recipe, wait_until};
 
 const HOUR: Until = Until::After(Duration::from_secs(3600));
 
@@ -469,27 +469,33 @@ async fn a_full_grid_keeps_its_reserve_and_tells_no_domain_of_another() {
         secrets
             .extend(admin.write(block(Domain::SHARED, "", &secrets[secrets.len() - 1..]), Pace::Prompt).await.unwrap());
     }
-    // On a slow machine it may give up before that, and for another reason.
-    wait_until("the grid is full", || {
-        let put = grid.command("--config enemy.toml put rubbish --timeout 3s");
-        put.feed(recipe(1, 1024 * MIB).stream()).exits(75).stderr.contains("full")
-    });
-
     let is_full = async |address| {
         let guess = NewBlock { address, ..block(domain, "guess", &[]).remove(0) };
         enemy.write(vec![guess], Pace::Prompt).await == Err(Error::Full)
     };
-    let mut asked = 0;
-    for secret in secrets {
-        let mut neighbour = secret.address;
-        neighbour.0[31] ^= 1;
-        if let [true, alike, true] = [is_full(neighbour).await, is_full(secret.address).await, is_full(neighbour).await]
-        {
-            assert!(alike, "the refusal gave away that another domain has the block");
-            asked += 1;
+    // One refusal does not show that the grid stays full: journals are emptied, and full disks get stand-ins. So it is
+    // filled further, until a secret has been guessed at while its supernode was full.
+    let (mut asked, mut fillings) = (0, 1..);
+    let began = Instant::now();
+    while asked == 0 {
+        assert!(began.elapsed() < PATIENCE, "the grid never stayed full");
+        // On a slow machine it may give up before the grid is full, and for another reason.
+        let put = grid.command("--config enemy.toml put rubbish --timeout 3s");
+        let rubbish = recipe(100 + fillings.next().unwrap(), 1024 * MIB);
+        if !put.feed(rubbish.stream()).exits(75).stderr.contains("full") {
+            continue;
+        }
+        for secret in &secrets {
+            let mut neighbour = secret.address;
+            neighbour.0[31] ^= 1;
+            if let [true, alike, true] =
+                [is_full(neighbour).await, is_full(secret.address).await, is_full(neighbour).await]
+            {
+                assert!(alike, "the refusal gave away that another domain has the block");
+                asked += 1;
+            }
         }
     }
-    assert!(asked > 0);
 
     let retain = Some(Retention { receipt: own, metadata: vec![0; 8 << 10].into() });
     let pile = |number: u32| RootRequest { retain: retain.clone(), ..retention(&format!("pile/{}", number / 16), own) };
