@@ -78,6 +78,7 @@ added it. [docs/](../docs) tells of the code as it is.
 - [Directories: one stream, with its catalog at the end](2027-01-04-directories.md)
 - [A failed backup must not look like a good one](2027-01-05-failed-backups.md)
 - [One key in several domains, and where a prefix ends](2027-01-05-naming-a-backup.md)
+- [A status that is true, and a client that finds a gateway](2027-01-05-status-and-gateways.md)
 
 ## Checking
 

@@ -20,13 +20,13 @@ use gridvault_api::{
 use gridvault_block::{Block, Domain, Origin, Packed, Receipt};
 use gridvault_grpc::{ClientConfig, Remote};
 
-use crate::harness::{Grid, MIB, Outcome, PATIENCE, data, recipe, wait_until};
+use crate::harness::{Grid, MIB, Outcome, PATIENCE, Retrying, data, recipe, wait_until};
 
 const HOUR: Until = Until::After(Duration::from_secs(3600));
 
 impl Grid {
     /// Its configuration goes to `NAME.toml`.
-    pub fn token(&self, name: &str, flags: &str) -> Remote {
+    pub fn token(&self, name: &str, flags: &str) -> Retrying {
         let config = self.run(&format!("token create {name} {flags}")).succeeds().stdout;
         fs::write(self.path(&format!("{name}.toml")), config).unwrap();
         self.gateway_as(&format!("{name}.toml"))
@@ -79,7 +79,7 @@ fn is_denied<T>(outcome: Result<T, Error>) -> bool {
 }
 
 /// Every call that there is, with the least role that may make it, and its error if it had one.
-async fn try_everything(gateway: &Remote, leaf: Receipt, name: &str) -> Vec<(&'static str, Role, Option<Error>)> {
+async fn try_everything(gateway: &Retrying, leaf: Receipt, name: &str) -> Vec<(&'static str, Role, Option<Error>)> {
     let (first, all) = (Version(1), Retire::Through(Version(u64::MAX)));
     let bare = || RootRequest { retain: None, ..retention(name, leaf) };
     let lock = |version| Some(Lock { version, until: Until::At { time_ms: 1 } });

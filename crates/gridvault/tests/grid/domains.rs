@@ -6,7 +6,7 @@ use gridvault_api::{BlockApi, Error, ListRequest};
 use gridvault_block::Domain;
 use gridvault_grpc::{ClientConfig, Remote};
 
-use crate::harness::Grid;
+use crate::harness::{Grid, Retrying};
 
 /// The key `ledger` has version 1 in the default domain, 2 and 4 in `red`, and 3 in `blue`. Each holds its writer's name.
 fn grid_with_one_key_in_three_domains() -> Grid {
@@ -82,7 +82,7 @@ async fn the_api_neither_guesses_a_domain_nor_lets_a_tenant_choose_one() {
 
     let within = |config: &str, domain| {
         let pass = ClientConfig::read(&grid.path(config)).unwrap().pass().unwrap();
-        Remote::new(&grid.endpoint(), &pass.within(domain), Default::default()).unwrap()
+        Retrying(Remote::new(&grid.endpoint(), &pass.within(domain), Default::default()).unwrap())
     };
     let blue = grid.gateway_as("blue.toml").hello().await.unwrap().domain;
     assert_eq!(within("grid/client.toml", blue).look_up(ledger(), None).await.unwrap().version.0, 3);

@@ -7,7 +7,7 @@ use std::{
 
 use gridvault_grpc::ClientConfig;
 
-use crate::harness::{Grid, MIB, data, recipe};
+use crate::harness::{Grid, MIB, data, recipe, wait_until};
 
 #[test]
 fn a_new_token_restores_though_all_gateways_of_its_maker_are_dead() {
@@ -17,7 +17,7 @@ fn a_new_token_restores_though_all_gateways_of_its_maker_are_dead() {
     fs::write(grid.path("three.toml"), config.text().unwrap()).unwrap();
     grid.run("--config three.toml token create db1 --role append --prefix db1/ --out db1.toml").succeeds();
     let backup = grid.back_up("db1/monday", recipe(1, 4 * MIB));
-    let warning = grid.run("--config three.toml status").succeeds().stderr;
+    let warning = grid.run("--config three.toml status --timeout 5m").succeeds().stderr;
 
     grid.kill(&grid.names("node")[..3]);
     assert!(grid.run("--config db1.toml get db1/monday").succeeds().stdout == data(backup.recipe));
@@ -64,10 +64,10 @@ fn with_five_nodes_down_put_and_status_say_so() {
     let grid = Grid::up("");
     grid.back_up("monday", recipe(1, 4 * MIB));
     grid.kill(&grid.peers(0)[..5]);
-    crate::harness::wait_until("put names the outage", || {
+    wait_until("put names the outage", || {
         let put = grid.command("put tuesday --timeout 5s").feed(recipe(2, 4 * MIB).stream());
         put.exits(75).stderr.contains("5 of 16 nodes are down, and writing needs 12 that are up; start")
     });
-    let status = grid.run("status").succeeds().text();
+    let status = grid.run("status --timeout 5m").succeeds().text();
     assert!(status.contains("cannot finish") && !status.contains("at least"), "{status}");
 }

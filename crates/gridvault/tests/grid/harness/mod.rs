@@ -3,6 +3,7 @@
 mod command;
 mod folder;
 mod load;
+mod retrying;
 
 use std::{
     fs::{self, File},
@@ -20,6 +21,7 @@ use gridvault_api::Status;
 use gridvault_bench::Recipe;
 use gridvault_grpc::Remote;
 pub use nix::sys::signal::Signal;
+pub use retrying::Retrying;
 use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -127,8 +129,9 @@ impl Grid {
         self.run(&format!("local {line} --dir grid"))
     }
 
+    /// Without `--timeout`, it would give up if the machine were so busy that no gateway answered for some seconds.
     pub fn status(&self) -> Status {
-        serde_json::from_value(self.run("status --json").json()).unwrap()
+        serde_json::from_value(self.run("status --json --timeout 5m").json()).unwrap()
     }
 
     #[track_caller]
@@ -206,15 +209,15 @@ impl Grid {
         config["gateways"][0].as_str().unwrap().into()
     }
 
-    /// The block API itself, with none of the client's checks and retries.
-    pub fn gateway(&self) -> Remote {
+    /// The block API itself, with none of the client's checks.
+    pub fn gateway(&self) -> Retrying {
         self.gateway_as("grid/client.toml")
     }
 
     /// The same, with the token in the configuration of this name.
-    pub fn gateway_as(&self, config: &str) -> Remote {
+    pub fn gateway_as(&self, config: &str) -> Retrying {
         let pass = gridvault_grpc::ClientConfig::read(&self.path(config)).unwrap().pass().unwrap();
-        Remote::new(&self.endpoint(), &pass, Arc::default()).unwrap()
+        Retrying(Remote::new(&self.endpoint(), &pass, Arc::default()).unwrap())
     }
 }
 

@@ -1,0 +1,85 @@
+//! The block API at one gateway, for tests that are about its answers and not about when they come.
+
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use gridvault_api::{
+    AdminApi, Answer, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Root, RootRequest,
+    Status, StoredBlock, Ticket, Version, Welcome,
+};
+use gridvault_block::{Address, Epoch, Receipt};
+use gridvault_grpc::Remote;
+
+use super::PATIENCE;
+
+/// Repeats a call that fails as `Unavailable`, which any may on a busy machine (P4). Every other answer is passed on.
+pub struct Retrying(pub Remote);
+
+async fn repeat<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
+    let started = Instant::now();
+    loop {
+        match call().await {
+            Err(Error::Unavailable(why)) => assert!(started.elapsed() < PATIENCE, "gave up on a call: {why}"),
+            answer => return answer,
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[async_trait]
+impl BlockApi for Retrying {
+    async fn hello(&self) -> Result<Welcome> {
+        repeat(|| self.0.hello()).await
+    }
+
+    async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
+        repeat(|| self.0.query(addresses.clone())).await
+    }
+
+    async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
+        repeat(|| self.0.announce(addresses.clone())).await
+    }
+
+    async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
+        repeat(|| self.0.write(blocks.clone(), pace)).await
+    }
+
+    async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
+        repeat(|| self.0.renew(receipts.clone())).await
+    }
+
+    async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
+        repeat(|| self.0.postpone(oldest)).await
+    }
+
+    async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
+        repeat(|| self.0.read(addresses.clone())).await
+    }
+
+    async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
+        repeat(|| self.0.write_root(request.clone())).await
+    }
+
+    async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
+        repeat(|| self.0.look_up(key.clone(), version)).await
+    }
+
+    async fn list(&self, request: ListRequest) -> Result<Listing> {
+        repeat(|| self.0.list(request.clone())).await
+    }
+}
+
+#[async_trait]
+impl AdminApi for Retrying {
+    async fn status(&self) -> Result<Status> {
+        repeat(|| self.0.status()).await
+    }
+
+    async fn view(&self) -> Result<Status> {
+        repeat(|| self.0.view()).await
+    }
+
+    async fn order(&self, order: Order) -> Result<Ticket> {
+        repeat(|| self.0.order(order.clone())).await
+    }
+}
