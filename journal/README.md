@@ -74,6 +74,7 @@ added it. [docs/](../docs) tells of the code as it is.
 - [What a status knows](2027-01-04-what-a-status-knows.md)
 - [Out of whose reach?](2027-01-04-out-of-whose-reach.md)
 - [Where the S3 endpoint runs, and what it rests on](2027-01-04-s3-endpoint.md)
+- [S3 refuses what it does not understand](2027-01-05-s3-allow-list.md)
 - [Cutting the seams of a multipart upload again](2027-01-04-s3-multipart.md)
 - [Directories: one stream, with its catalog at the end](2027-01-04-directories.md)
 - [A failed backup must not look like a good one](2027-01-05-failed-backups.md)

@@ -56,11 +56,14 @@ impl Algorithm {
 
     /// The one for which a request brings a value, or else the one that it names for the endpoint to compute.
     pub fn requested(headers: &HeaderMap) -> S3Result<Option<Self>> {
-        let named = |header: &str| {
-            let name = headers.get(header).filter(|name| !name.is_empty());
-            name.map(|name| Self::named(&String::from_utf8_lossy(name.as_bytes()))).transpose()
-        };
-        Ok(Self::sent(headers)?.or(named("x-amz-checksum-algorithm")?).or(named("x-amz-sdk-checksum-algorithm")?))
+        let [named, by_sdk] =
+            ["x-amz-checksum-algorithm", "x-amz-sdk-checksum-algorithm"].map(|it| Self::named_in(headers, it));
+        Ok(Self::sent(headers)?.or(named?).or(by_sdk?))
+    }
+
+    pub fn named_in(headers: &HeaderMap, header: &str) -> S3Result<Option<Self>> {
+        let name = headers.get(header).filter(|name| !name.is_empty());
+        name.map(|name| Self::named(&String::from_utf8_lossy(name.as_bytes()))).transpose()
     }
 
     /// Only these can be had for a whole object from those of its parts.

@@ -169,7 +169,7 @@ impl AdminApi for Agreeable {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let object = [&b"gvo\x01"[..], &[0; 19], b"\x01\0\x04abcd\0\x01\x07expires\x01x\0\0\0\x01\x02\x09\0"].concat();
+    let object = [&b"gvo\x01"[..], &[0; 19], b"\x01\0\x04abcd\0\x01\x07expires\x01x\0\x01\x02\x09\0"].concat();
     let upload = [&b"gvu\x01"[..], &object[4..], &[0; 4]].concat();
     let (id, part) = (format!("uploadId={:032}", 0), format!("partNumber=1&uploadId={:032}", 0));
     let parts = format!(

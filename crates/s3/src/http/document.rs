@@ -61,8 +61,7 @@ fn check_elements(document: &[u8], allowed: &str) -> S3Result<()> {
                 }
             }
             Event::End(_) => drop(open.pop()),
-            // Before the root there may be a byte order mark.
-            Event::Text(text) if open.is_empty() || text.trim_ascii().is_empty() => {}
+            Event::Text(text) if text.trim_ascii().is_empty() => {}
             Event::Text(_) | Event::GeneralRef(_) if leaves.iter().any(|leaf| open.get(1..) == Some(leaf)) => {}
             Event::Text(_) | Event::GeneralRef(_) => return Err(s3_error!(MalformedXML, "there is stray text")),
             Event::CData(_) | Event::DocType(_) => {

@@ -1,4 +1,4 @@
-//! Checks a request's head: before `s3s` sees it, and again once `s3s` has checked its signature and named its operation.
+//! Checks a request's head: before `s3s` sees it, and again once `s3s` has verified it and named its operation.
 
 use std::collections::BTreeMap;
 

@@ -182,7 +182,7 @@ fn check_claims(
     if input.mpu_object_size.is_some_and(|said| said != length(bytes)) {
         return Err(s3_error!(InvalidRequest, "the parts add up to {bytes} bytes"));
     }
-    if let Some(sent) = Algorithm::sent(headers)? {
+    if let Some(sent) = Algorithm::sent(headers)?.or(Algorithm::named_in(headers, "x-amz-checksum-algorithm")?) {
         checksum.filter(|it| it.algorithm == sent).ok_or_else(another_algorithm)?.check(headers)?;
     }
     check_type(headers, checksum.map(Checksum::kind))

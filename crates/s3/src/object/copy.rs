@@ -40,7 +40,7 @@ pub async fn source(caller: &Caller, source: &CopySource, preconditions: Precond
             S3ErrorCode::MethodNotAllowed => s3_error!(InvalidRequest, "a delete marker cannot be copied"),
             _ => error,
         })?;
-    // Such as a directory backup, which cannot be restored without its metadata. A move would then delete the original.
+    // A directory backup, for one, cannot be restored without its metadata, and a move goes on to delete the original.
     if !object.root.metadata.is_empty() && Description::of(&object.root).is_none() {
         return Err(s3_error!(
             InvalidObjectState,
