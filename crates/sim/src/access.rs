@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// Every key of a storm begins with one of these.
-pub const PREFIXES: [&str; 2] = ["db/", "web/"];
+pub const PREFIXES: [&str; 2] = ["db/", "db2/"];
 
 #[derive(Clone, Copy, Debug)]
 pub enum AccessChore {
@@ -94,7 +94,7 @@ pub fn any_token(dice: &Dice, name: String) -> NewToken {
         request: dice.any(),
         name,
         role,
-        prefix: dice.pick(PREFIXES).filter(|_| confined(0.3)).unwrap_or_default().into(),
+        prefix: dice.pick(PREFIXES.into_iter().chain(["db"])).filter(|_| confined(0.3)).unwrap_or_default().into(),
         domain: dice.pick(["acme", "globex"]).filter(|_| confined(0.7)).map(Into::into),
         longest_lock: dice.chance(0.3).then(|| dice.millis(1_000..=100_000)),
         room_bytes: None,

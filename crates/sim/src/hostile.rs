@@ -161,7 +161,7 @@ async fn overreach(user: &User, own_key: Key) -> Result<()> {
     join_all(requests.into_iter().map(|request| link.write_root(request))).await;
     let revocation = Order::RevokeToken { name: Grant::founder().name, serial: Some(Grant::founder().serial) };
     join_all([Order::Scrub, Order::ListTokens, revocation].map(|order| link.order(order))).await;
-    drop(link.list(ListRequest { prefix: "web/key".into(), ..ListRequest::default() }).await);
+    drop(link.list(ListRequest { prefix: "db2/key".into(), ..ListRequest::default() }).await);
     link.view().await.map(drop)
 }
 

@@ -27,11 +27,19 @@ pub fn sees(grant: &Grant, domain: Domain) -> bool {
 }
 
 pub fn may_name(grant: &Grant, key: &Key) -> bool {
-    key.as_str().starts_with(&grant.prefix)
+    reaches(&grant.prefix, key.as_str())
+}
+
+/// A prefix that ends in a letter or a digit is a whole name: `db` reaches `db` and `db/1`, and not `db2`.
+fn reaches(prefix: &str, name: &str) -> bool {
+    match prefix.ends_with(char::is_alphanumeric) {
+        true => name == prefix || name.starts_with(&format!("{prefix}/")),
+        false => name.starts_with(prefix),
+    }
 }
 
 pub fn to_list(grant: &Grant, prefix: &str) -> Right {
-    Right::only_if(grant.role >= Role::Read && (prefix.starts_with(&grant.prefix) || grant.prefix.starts_with(prefix)))
+    Right::only_if(grant.role >= Role::Read && (reaches(&grant.prefix, prefix) || grant.prefix.starts_with(prefix)))
 }
 
 pub fn to_watch(grant: &Grant) -> Right {

@@ -54,6 +54,7 @@ fn reads_that_fail_on_every_disk_leave_enough_checkpoints_for_three_more_failure
         grid.order(Order::Scrub);
         grid.wait(2 * A_WHILE);
     }
+    grid.assert_reached("a checkpoint that is too scarce to drop");
     for prefix in grid.map().supernodes.keys() {
         let has_state = |node: &&String| grid.platter(node).state(*prefix).is_ok_and(|it| it.is_some_and(has_blocks));
         assert!(grid.nodes().iter().filter(has_state).count() > 3);

@@ -1,9 +1,11 @@
 //! Some hundreds of seeds. `gridvault-sim` runs as many as you like.
 
+use std::{collections::BTreeSet, fs, path::Path};
+
 use gridvault_sim::{Marks, growth_steps, run_seed, run_seeds};
 use tracing::level_filters::LevelFilter;
 
-/// A run that never came near these would prove nothing about them.
+/// The storms must reach these themselves, whether or not a story does.
 const RACES: &[&str] = &[
     "a hit in the condemning epoch",
     "a revived subtree",
@@ -37,6 +39,49 @@ const RACES: &[&str] = &[
     "a pull in several parts",
 ];
 
+/// The text of each Rust file under a folder.
+fn sources(path: &Path) -> Vec<String> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| sources(&entry.unwrap().path())).collect(),
+        Err(_) if path.extension().is_some_and(|it| it == "rs") => vec![fs::read_to_string(path).unwrap()],
+        Err(_) => Vec::new(),
+    }
+}
+
+/// What follows each call of `function` in `text`, from its first argument on.
+fn calls<'a>(text: &'a str, function: &'a str) -> impl Iterator<Item = &'a str> {
+    let is_whole_name = |at: usize| !text[..at].ends_with(|before: char| before.is_alphanumeric() || before == '_');
+    let calls = text.match_indices(function).filter(move |(at, _)| is_whole_name(*at) && !text[..*at].ends_with("fn "));
+    calls.filter_map(|(at, _)| text[at + function.len()..].strip_prefix('(')).map(str::trim_start)
+}
+
+/// The string with which `code` begins: a literal, or a constant that `file` defines.
+fn string<'a>(code: &'a str, file: &'a str) -> Option<&'a str> {
+    let constant = || file.split_once(&format!("const {}: &str = ", code.split_once(')')?.0)).map(|(_, value)| value);
+    let literal = code.strip_prefix('"').or_else(|| constant()?.strip_prefix('"'))?;
+    literal.split_once('"').map(|(text, _)| text)
+}
+
+/// Every mark in the code that ships, but for those that a story asserts that it has reached.
+fn marks_without_a_story() -> BTreeSet<String> {
+    let own = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let others = fs::read_dir(own.join("..")).unwrap().map(|entry| entry.unwrap().path());
+    let mut marks = BTreeSet::new();
+    for file in others.filter(|other| !other.ends_with("sim")).flat_map(|other| sources(&other.join("src"))) {
+        // A method of that name is something else.
+        let file = file.replace(".mark(", ".other(");
+        let name = |code| string(code, &file).unwrap_or_else(|| panic!("a mark must be a constant: {code:.60}"));
+        marks.extend(calls(&file, "mark").map(|code| name(code).to_owned()));
+    }
+    assert!(marks.contains("a retried root"), "the marks are no longer found in the source");
+    for file in sources(&own.join("tests")) {
+        for told in calls(&file, "assert_reached").filter_map(|code| string(code, &file)) {
+            marks.remove(told);
+        }
+    }
+    marks
+}
+
 #[test]
 fn the_promises_hold_through_storms_that_reach_the_races() {
     let (mut failures, mut reached) = (Vec::new(), Marks::new());
@@ -46,9 +91,9 @@ fn the_promises_hold_through_storms_that_reach_the_races() {
     });
     assert!(failures.is_empty(), "replay with `gridvault-sim --seed N --log`: {failures:#?}");
     let ambushes = growth_steps().into_iter().map(|step| format!("ambush: {step:?}"));
-    let races = RACES.iter().map(|race| race.to_string()).chain(ambushes);
+    let races = RACES.iter().map(|race| race.to_string()).chain(ambushes).chain(marks_without_a_story());
     let missed: Vec<_> = races.filter(|race| !reached.contains_key(race)).collect();
-    assert!(missed.is_empty(), "no seed reached {missed:?}");
+    assert!(missed.is_empty(), "no seed reached {missed:?}; a mark that is too rare for them needs a story");
 }
 
 #[test]

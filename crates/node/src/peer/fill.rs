@@ -30,7 +30,7 @@ use super::{
 use crate::{
     context::within,
     gather::{self, Purpose, gather},
-    store::{FileName, Volume},
+    store::{FileName, Salvaged, Volume},
 };
 
 /// For each urgency, so that what is most endangered never queues behind the rest.
@@ -69,7 +69,7 @@ struct Image {
     /// Indexes into `wanted`.
     missing: Vec<usize>,
     changed: bool,
-    /// The disk has a file, and failed to read it.
+    /// The disk has a file, and failed to read it for a reason that may pass. Bad sectors are not such a reason.
     unread: bool,
     in_doubt: bool,
     /// Formers that a decoding has waited for in vain. Waiting at every step would outlast the leader's patience.
@@ -81,9 +81,9 @@ impl Image {
     fn from_disk(volume: &Volume, Fill { seat, container, length, wanted, .. }: Fill) -> Self {
         // Bytes that nobody asked for stay too: a block may have been healed into them since the leader looked.
         let file = container_file(volume, seat.prefix, container, seat.slot);
-        let read = file.map_or(Ok(Vec::new()), |file| volume.read_all(file));
-        let (unread, mut bytes) = (read.is_err(), read.unwrap_or_default());
-        let changed = bytes.len() < length as usize;
+        let read = file.map_or(Ok(Salvaged::default()), |file| volume.salvage_all(file));
+        let (unread, Salvaged { mut bytes, has_bad_sectors }) = (read.is_err(), read.unwrap_or_default());
+        let changed = has_bad_sectors || bytes.len() < length as usize;
         bytes.resize(bytes.len().max(length as usize), 0);
 
         let slot = usize::from(seat.slot);

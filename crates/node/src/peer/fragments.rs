@@ -75,12 +75,17 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> Fragment
     volume.read_scattered(&mut reads, reach);
 
     let (mut places, mut filled) = (vec![None; spans.len()], 0);
-    for ((stretch, group), read) in all_groups().zip(reads.into_iter().flat_map(|(_, stretches)| stretches)) {
+    let reads = files.iter().zip(reads).flat_map(|((file, _), (_, reads))| reads.into_iter().map(|read| (*file, read)));
+    for ((stretch, group), (file, read)) in all_groups().zip(reads) {
         let place = |offset: u64| (filled + offset - stretch.start) as u32;
         for (index, range) in group {
             places[*index] = match read.outcome {
                 Some(Ok(count)) => {
                     (range.end <= stretch.start + count as u64).then(|| place(range.start)..place(range.end))
+                }
+                // One bad sector fails the read of a whole group, and most of its fragments lie elsewhere.
+                _ if group.len() > 1 && read_into(volume, file, range, stretch.start, read.buffer) => {
+                    Some(place(range.start)..place(range.end))
                 }
                 _ => Some(0..0),
             };
@@ -88,6 +93,13 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> Fragment
         filled += stretch.end - stretch.start;
     }
     FragmentsRead { places, bytes: bytes.into() }
+}
+
+/// Reads `range` of a file into its place in `buffer`, which stands for the file from `start` on. Says if it could.
+fn read_into(volume: &Volume, file: FileName, range: &Range<u64>, start: u64, buffer: &mut [u8]) -> bool {
+    let place = &mut buffer[(range.start - start) as usize..(range.end - start) as usize];
+    let bytes = volume.read(file, range.start, place.len()).ok().filter(|bytes| bytes.len() == place.len());
+    bytes.map(|bytes| place.copy_from_slice(&bytes)).is_some()
 }
 
 /// One slot's bytes at each location, unchecked.

@@ -48,7 +48,7 @@ impl Log {
 
     /// Reads as much of the file as is whole. A log that has rotted is taken for one that is behind.
     pub fn load(volume: &Volume, chain: Prefix) -> Self {
-        let read = |offset, length| volume.read(log_file(chain), offset, length).unwrap_or_default();
+        let read = |offset, length| volume.salvage(log_file(chain), offset, length).unwrap_or_default().bytes;
         volume.length(log_file(chain)).map(|length| Self::parse(length, read)).unwrap_or_default()
     }
 

@@ -72,7 +72,7 @@ impl Replica {
     }
 
     pub fn load(volume: &Volume, chain: Prefix) -> Self {
-        let bytes = volume.read_all(FileName::Chain(chain, ChainFile::Promise));
+        let bytes = volume.salvage_all(FileName::Chain(chain, ChainFile::Promise)).map(|salvaged| salvaged.bytes);
         let promise = match bytes.as_deref() {
             Ok([]) => Promise::default(),
             // Only on a disk that has failed. Not knowing what it has promised, it takes part in no term.

@@ -21,7 +21,7 @@ use super::{
     replica::Replica,
     supernode_of,
 };
-use crate::store::{Edit, Volume};
+use crate::store::{Edit, Volume, is_for_want_of_resources};
 
 /// Three of them may be dropping theirs at the same time, and three more may then fail.
 const MIN_OTHER_CHECKPOINTS: usize = 7;
@@ -131,22 +131,15 @@ impl Peer {
         Ok(())
     }
 
-    /// Whether the log's last batch reads back wrong. Fails if it cannot be read at all.
+    /// Whether the log's last batch reads back wrong, or lies in a bad sector. Fails if the disk cannot tell.
     pub(super) async fn has_rotten_end(&self, replica: &Replica) -> Result<bool, Fault> {
         let (log, file) = (replica.log(), log_file(replica.chain));
         let span = log.latest().nth(1).and_then(|before| log.span(before, log.last(), u64::MAX));
         let Some(span) = span else { return Ok(false) };
         let read = move |volume: &Volume| {
-            let bytes = volume.read(file, span.start, (span.end - span.start) as usize)?;
+            let bytes = volume.salvage(file, span.start, (span.end - span.start) as usize)?.bytes;
             Ok(frame::take_body(&mut &bytes[..]).is_err())
         };
         self.store.run(read).await
     }
-}
-
-/// Such an error says nothing about the file, and may strike all twelve peers at once.
-fn is_for_want_of_resources(error: &io::Error) -> bool {
-    const TOO_MANY_OPEN_FILES: [i32; 2] = [23, 24];
-    error.kind() == io::ErrorKind::OutOfMemory
-        || error.raw_os_error().is_some_and(|code| TOO_MANY_OPEN_FILES.contains(&code))
 }

@@ -28,7 +28,7 @@ impl Store {
 }
 
 pub fn read_identity(volume: &Volume) -> io::Result<Option<DiskId>> {
-    let bytes = volume.read_all(FileName::Identity)?;
+    let bytes = volume.salvage_all(FileName::Identity)?.bytes;
     // The number alone comes first, since in another format anything may follow it.
     let Ok(format) = frame::decode_either::<u32>(&bytes) else { return Ok(None) };
     OtherVersion::check("the disk's format", format, FORMAT)?;
@@ -37,16 +37,19 @@ pub fn read_identity(volume: &Volume) -> io::Result<Option<DiskId>> {
 
 /// A disk that cannot tell what it has promised must not answer under the name that it promised it in.
 pub(super) fn keep_or_renew(volume: &Volume, known: Option<DiskId>, fresh: DiskId) -> io::Result<DiskId> {
-    match known.filter(|_| volume.failure().is_some() || illegible_promises(volume).is_empty()) {
-        Some(id) => Ok(id),
-        None => write_identity(volume, fresh),
+    match known {
+        Some(id) if volume.failure().is_some() || illegible_promises(volume)?.is_empty() => Ok(id),
+        _ => write_identity(volume, fresh),
     }
 }
 
-fn illegible_promises(volume: &Volume) -> Vec<FileName> {
-    let legible = |name| volume.read_all(name).is_ok_and(|bytes| frame::decode_either::<()>(&bytes).is_ok());
-    let promises = volume.names().into_iter().filter(|name| matches!(name, FileName::Chain(_, ChainFile::Promise)));
-    promises.filter(|name| !legible(*name)).collect()
+/// Fails on a read error that may pass, which is no reason for a disk to give up its name.
+fn illegible_promises(volume: &Volume) -> io::Result<Vec<FileName>> {
+    let mut illegible = Vec::new();
+    for name in volume.names().into_iter().filter(|name| matches!(name, FileName::Chain(_, ChainFile::Promise))) {
+        illegible.extend(frame::decode_either::<()>(&volume.salvage_all(name)?.bytes).is_err().then_some(name));
+    }
+    Ok(illegible)
 }
 
 /// R8: the disk starts anew. Fragments that it may have are kept until they are released, like any others.
@@ -54,6 +57,6 @@ fn write_identity(volume: &Volume, disk: DiskId) -> io::Result<DiskId> {
     let draft = FileName::Draft(disk.0);
     volume.write(draft, 0, &frame::encode_twice(&Identity { format: FORMAT, disk }))?;
     volume.install(draft, FileName::Identity)?;
-    illegible_promises(volume).into_iter().try_for_each(|name| volume.remove(name))?;
+    illegible_promises(volume)?.into_iter().try_for_each(|name| volume.remove(name))?;
     Ok(disk)
 }

@@ -3,6 +3,7 @@
 //! Small changes are committed through the journal. Large files are written as drafts and then installed.
 //! A store knows nothing of terms or blocks.
 
+mod bad_sectors;
 mod edit;
 mod generation;
 mod identity;
@@ -25,6 +26,7 @@ use gridvault_wire::Fault;
 use tokio::sync::{RwLock, Semaphore, mpsc, oneshot};
 
 pub use self::{
+    bad_sectors::{Salvaged, is_for_want_of_resources},
     edit::{Edit, Slab},
     identity::read_identity,
     journal::replay,

@@ -149,11 +149,13 @@ impl Volume {
 
     /// Nothing, if there is no such file.
     pub fn read_all(&self, name: FileName) -> io::Result<Vec<u8>> {
-        match self.length(name) {
-            None => Ok(Vec::new()),
-            Some(length @ ..=MAX_WHOLE_BYTES) => self.read(name, 0, length as usize),
-            Some(length) => Err(too_long(name, length)),
-        }
+        self.whole_length(name)?.map_or(Ok(Vec::new()), |length| self.read(name, 0, length))
+    }
+
+    /// The length of a file that is to be read whole, if it exists.
+    pub(super) fn whole_length(&self, name: FileName) -> io::Result<Option<usize>> {
+        let fits = |length| if length <= MAX_WHOLE_BYTES { Ok(length as usize) } else { Err(too_long(name, length)) };
+        self.length(name).map(fits).transpose()
     }
 
     pub fn write(&self, name: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {

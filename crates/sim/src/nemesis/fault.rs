@@ -35,6 +35,8 @@ pub enum Fault {
 #[derive(Clone, Copy, Debug)]
 pub enum Harm {
     Rot,
+    /// Some sectors fail every read until they are written again.
+    BadSectors,
     Wipe,
     RollBack,
     FailingDisk,
@@ -44,7 +46,7 @@ pub enum Harm {
 }
 
 impl Fault {
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 24] = [
         Self::Strike(Blow::Freeze),
         Self::Strike(Blow::Kill),
         Self::Strike(Blow::PowerOff),
@@ -63,6 +65,7 @@ impl Fault {
         Self::AddNodes,
         Self::Drain,
         Self::Harm(Harm::Rot),
+        Self::Harm(Harm::BadSectors),
         Self::Harm(Harm::Wipe),
         Self::Harm(Harm::RollBack),
         Self::Harm(Harm::FailingDisk),

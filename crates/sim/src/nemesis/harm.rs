@@ -105,10 +105,20 @@ impl Nemesis {
             }
             books.harmed.insert(node.clone());
             books.harms_begun += 1;
-            books.hidden |= matches!(harm, Harm::Rot);
+            books.hidden |= matches!(harm, Harm::Rot | Harm::BadSectors);
         }
         match harm {
             Harm::Rot => disks.iter().for_each(|disk| disk.rot(dice.scale(1..=8) as usize)),
+            Harm::BadSectors => {
+                // A disk none of whose files can be read is a dead disk, which is another harm. So each node always
+                // keeps one file, and nodes differ in which.
+                let spared = if node.ends_with(['0', '2', '4', '6', '8']) { "identity" } else { "map" };
+                disks.iter().for_each(|disk| disk.spoil(dice.scale(1..=8) as usize, spared));
+                // Some files are read only when a disk is mounted.
+                if dice.chance(0.5) {
+                    self.strike(&[node], self.any_blow()).await;
+                }
+            }
             Harm::Wipe | Harm::RollBack => {
                 grid.strike(&node, Blow::PowerOff);
                 disks.iter().zip(snapshots).for_each(|(disk, snapshot)| disk.roll_back(snapshot));

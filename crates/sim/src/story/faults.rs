@@ -136,6 +136,11 @@ impl SimGrid {
         self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.rot_each("drafts")));
     }
 
+    /// Makes the sector at `offset` bad in each file of these nodes that has `part` in its name.
+    pub fn spoil(&self, nodes: &[String], part: &str, offset: u64) {
+        self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.spoil_each(part, offset)));
+    }
+
     pub fn rot_last_batch(&self, node: &str) {
         self.act(|grid| grid.disks(node).iter().for_each(|disk| disk.rot_end_of_each("/log")));
     }

@@ -97,6 +97,23 @@ impl SimDisk {
         }
     }
 
+    /// Makes `count` short runs of sectors bad, in any file but `spared`. A small one is as likely to be hit as a large.
+    pub fn spoil(&self, count: usize, spared: &str) {
+        let (dice, files) = (&self.world.dice, &mut self.state.lock().files);
+        for _ in 0..count {
+            let Some((name, file)) = dice.pick(files.iter_mut().filter(|(name, _)| *name != spared)) else { return };
+            let (offset, sectors) = (dice.within(0..file.length().max(1)), dice.scale(1..=8));
+            tracing::info!("Spoil {sectors} sectors of {}/{name} at {offset} of {}", self.label, file.length());
+            file.spoil(offset, sectors);
+        }
+    }
+
+    /// Makes the sector at `offset` bad in each file that has `part` in its name.
+    pub fn spoil_each(&self, part: &str, offset: u64) {
+        let files = &mut self.state.lock().files;
+        files.iter_mut().filter(|(name, _)| name.contains(part)).for_each(|(_, file)| file.spoil(offset, 1));
+    }
+
     /// Flips one bit in each file that has `part` in its name.
     pub fn rot_each(&self, part: &str) {
         for (name, file) in self.state.lock().files.iter_mut().filter(|(name, _)| name.contains(part)) {
@@ -225,6 +242,7 @@ impl Files for Mounted {
             Some(Ailment::RunsUnreadable(chance)) if name.contains("run") && self.disk.world.dice.chance(chance) => {
                 Err(broken())
             }
+            _ if state.files.get(name).is_some_and(|file| !file.is_readable(offset, length)) => Err(broken()),
             _ => Ok(state.files.get(name).ok_or(io::ErrorKind::NotFound)?.read(offset, length)),
         })
     }

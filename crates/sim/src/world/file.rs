@@ -1,6 +1,6 @@
 //! One file: what a reader sees, what is on the platter, and the changes that lie between the two.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use super::Dice;
 
@@ -14,6 +14,8 @@ pub struct File {
     /// `None` until its name is durable.
     durable: Option<Image>,
     unsynced: Vec<Change>,
+    /// What lies in bad sectors. These bytes fail every read, until they are written again or cut off.
+    bad: Vec<Range<u64>>,
 }
 
 /// Sparse, and cheap to copy.
@@ -49,6 +51,7 @@ impl File {
             return;
         }
         let end = offset + bytes.len() as u64;
+        self.heal(offset..end);
         if end > self.length() {
             self.set_length(end);
         }
@@ -61,6 +64,7 @@ impl File {
     }
 
     pub fn set_length(&mut self, length: u64) {
+        self.heal(length..u64::MAX);
         self.change(Change::Length(length));
     }
 
@@ -85,6 +89,7 @@ impl File {
         }
         self.write_back(|| dice.chance(luck));
         self.cached = self.durable.clone().unwrap_or_default();
+        self.heal(self.length()..u64::MAX);
         true
     }
 
@@ -102,6 +107,22 @@ impl File {
                 Arc::make_mut(sector)[(offset % SECTOR_BYTES) as usize] ^= bit;
             }
         }
+    }
+
+    /// Makes `count` sectors bad, from the one that has `offset`.
+    pub fn spoil(&mut self, offset: u64, count: u64) {
+        let start = offset / SECTOR_BYTES * SECTOR_BYTES;
+        let end = self.length().min(start + count * SECTOR_BYTES);
+        self.bad.extend((start < end).then_some(start..end));
+    }
+
+    pub fn is_readable(&self, offset: u64, length: usize) -> bool {
+        !self.bad.iter().any(|bad| bad.start.max(offset) < bad.end.min(offset.saturating_add(length as u64)))
+    }
+
+    fn heal(&mut self, range: Range<u64>) {
+        let rest = |bad: &Range<u64>| [bad.start..bad.end.min(range.start), bad.start.max(range.end)..bad.end];
+        self.bad = self.bad.iter().flat_map(rest).filter(|bad| !bad.is_empty()).collect();
     }
 
     fn change(&mut self, change: Change) {
@@ -179,6 +200,19 @@ mod tests {
         assert_eq!(file.read(0, 20_000), [1; 20_000]);
         file.lose_power(&dice, 1.0);
         assert_ne!(file.read(0, 20_000), [1; 20_000]);
+    }
+
+    #[test]
+    fn a_bad_sector_fails_every_read_until_all_of_it_is_written_again() {
+        let mut file = File::default();
+        file.write(0, &[1; 2000]);
+        file.sync();
+        file.spoil(600, 1);
+        file.write(512, &[2; 500]);
+        file.lose_power(&Dice::new(1), 1.0);
+        assert_eq!([0, 512, 1024].map(|offset| file.is_readable(offset, 512)), [true, false, true]);
+        file.write(1000, &[2; 24]);
+        assert!(file.is_readable(0, 2000));
     }
 
     #[test]

@@ -54,7 +54,7 @@ fn read_frames(
     length: u64,
     limits: &Limits,
 ) -> frame::Reader<impl FnMut(u64, usize) -> io::Result<Vec<u8>>> {
-    let read = move |offset, length| volume.read(segment, offset, length);
+    let read = move |offset, length| volume.salvage(segment, offset, length).map(|salvaged| salvaged.bytes);
     frame::Reader::new(read, 0..length, limits.piece_bytes, limits.piece_bytes + FRAME_OVERHEAD_BYTES)
 }
 
@@ -99,7 +99,7 @@ impl Committed {
     fn scan(&mut self, volume: &Volume, segment: FileName, limits: &Limits) -> io::Result<()> {
         let mut frames = read_frames(volume, segment, volume.length(segment).unwrap_or(0), limits);
         let (mut end, mut synced, mut bypassed) = (0, Vec::new(), Vec::new());
-        // A bad frame is the torn end of the segment. If it is rot instead, this is a disk that has been rolled back.
+        // A bad frame is the torn end of the segment. If it is rot or a bad sector, the disk has been rolled back.
         while let Some(entry) = frames.take()? {
             match entry {
                 Entry::Edit(Edit::Synced { name }) => synced.push((name, (segment, frames.offset()))),

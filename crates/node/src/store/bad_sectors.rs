@@ -1,0 +1,100 @@
+//! Reading a file that may have bad sectors, which fail every read until they are written again.
+//!
+//! A bad sector reads as zeros here, so that the checksums treat it as they treat rot, and the same repairs mend it.
+//! Those repairs give up what lay in the sector. So it must not be confused with a read that fails for a while, or with
+//! a disk that fails as a whole: after either of those, the bytes may still be there.
+
+use std::io;
+
+use super::{FileName, Volume};
+
+const SECTOR_BYTES: usize = 512;
+/// A read that has failed is repeated in pieces of this size, and only a piece that fails is read sector by sector.
+const PIECE_BYTES: usize = 64 << 10;
+/// A sector is bad once it has failed this often, while another file could be read each time. On a disk whose reads
+/// fail at random, at whatever rate, that happens by chance less than once in 65,000 times.
+const TRIES: usize = 8;
+/// If none of this many other files can be read, the whole disk is failing.
+const MAX_CONTROL_FILES: usize = 16;
+
+#[derive(Default)]
+pub struct Salvaged {
+    /// With zeros in place of bad sectors.
+    pub bytes: Vec<u8>,
+    pub has_bad_sectors: bool,
+}
+
+impl Volume {
+    /// Like [`Self::read`], but fails only if the failure is not that of a few sectors, or may pass.
+    pub fn salvage(&self, name: FileName, offset: u64, length: usize) -> io::Result<Salvaged> {
+        let mut salvaged = Salvaged::default();
+        match self.read(name, offset, length) {
+            Ok(bytes) => salvaged.bytes = bytes,
+            Err(error) if !may_be_a_bad_sector(&error) => return Err(error),
+            Err(error) => {
+                let end = self.length(name).ok_or(error)?.min(offset.saturating_add(length as u64));
+                for (offset, length) in aligned(offset, end, PIECE_BYTES) {
+                    match self.read(name, offset, length) {
+                        Ok(bytes) => salvaged.bytes.extend(bytes),
+                        Err(_) => self.salvage_sectors(name, offset, length, &mut salvaged)?,
+                    }
+                }
+            }
+        }
+        Ok(salvaged)
+    }
+
+    /// The same for [`Self::read_all`].
+    pub fn salvage_all(&self, name: FileName) -> io::Result<Salvaged> {
+        self.whole_length(name)?.map_or(Ok(Salvaged::default()), |length| self.salvage(name, 0, length))
+    }
+
+    fn salvage_sectors(&self, name: FileName, offset: u64, length: usize, salvaged: &mut Salvaged) -> io::Result<()> {
+        for (offset, length) in aligned(offset, offset + length as u64, SECTOR_BYTES) {
+            match self.read(name, offset, length) {
+                Ok(bytes) => salvaged.bytes.extend(bytes),
+                Err(error) => {
+                    // A failed read can take a disk seconds, so only the first bad sector is tried in full.
+                    let tries = if salvaged.has_bad_sectors { 1 } else { TRIES };
+                    if !may_be_a_bad_sector(&error) || !self.fails_alone(name, offset, length, tries) {
+                        return Err(error);
+                    }
+                    if !std::mem::replace(&mut salvaged.has_bad_sectors, true) {
+                        tracing::warn!(file = %name, offset, %error, "a disk has a bad sector");
+                        gridvault_protocol::mark("a bad sector");
+                    }
+                    salvaged.bytes.resize(salvaged.bytes.len() + length, 0);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether this read fails each of `tries` times, while a read of some other file succeeds each time.
+    fn fails_alone(&self, name: FileName, offset: u64, length: usize, tries: usize) -> bool {
+        let is_readable = |other: &FileName| self.read(*other, 0, 1).is_ok();
+        let others = self.names().into_iter().filter(|other| *other != name && self.length(*other) > Some(0));
+        let others: Vec<_> = others.take(MAX_CONTROL_FILES).collect();
+        // A disk that has no other file has nothing to lose.
+        let Some(control) = others.iter().find(|other| is_readable(other)) else { return others.is_empty() };
+        (0..tries).all(|_| self.read(name, offset, length).is_err() && is_readable(control))
+    }
+}
+
+/// The offset and the length of each part of `start..end`, cut at the multiples of `unit`.
+fn aligned(start: u64, end: u64, unit: usize) -> impl Iterator<Item = (u64, usize)> {
+    let part = move |from: u64| (from.max(start), end.min(from + unit as u64).saturating_sub(from.max(start)) as usize);
+    (start - start % unit as u64..end).step_by(unit).map(part)
+}
+
+fn may_be_a_bad_sector(error: &io::Error) -> bool {
+    !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied)
+        && !is_for_want_of_resources(error)
+}
+
+/// Such an error says nothing about the file, and may strike all twelve peers at once.
+pub fn is_for_want_of_resources(error: &io::Error) -> bool {
+    const TOO_MANY_OPEN_FILES: [i32; 2] = [23, 24];
+    error.kind() == io::ErrorKind::OutOfMemory
+        || error.raw_os_error().is_some_and(|code| TOO_MANY_OPEN_FILES.contains(&code))
+}

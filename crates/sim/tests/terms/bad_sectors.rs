@@ -1,0 +1,90 @@
+//! Sectors that fail every read until they are written again cost what lay in them, and nothing else.
+
+use std::time::Duration;
+
+use gridvault_api::{NewBlock, Order};
+use gridvault_block::Packed;
+use gridvault_sim::{Ailment, Blow, Shape, SimGrid};
+
+use crate::{leaf, write};
+
+const A_WHILE: Duration = Duration::from_secs(30);
+/// A block of nine times this has fragments that are a little longer.
+const FRAGMENT_BYTES: u64 = 2048;
+
+/// Twelve nodes, so that no other can take the place of one, with `count` blocks side by side in one container.
+fn grid_with_blocks(count: usize) -> (SimGrid, Vec<String>, Vec<NewBlock>) {
+    let mut shape = Shape { nodes: 12, ..Shape::default() };
+    shape.settings.container_bytes = 1 << 20;
+    let grid = SimGrid::new(7, shape);
+    let (peers, data) = (grid.peers(), (0..count).map(|_| grid.data(9 * FRAGMENT_BYTES as usize)));
+    let blocks: Vec<_> = data.map(|data| leaf(&data, Packed::raw(data.clone()))).collect();
+    blocks.iter().for_each(|block| write(&grid, &peers[0], block).unwrap());
+    // Until the journals are empty, and cannot write the fragments again.
+    grid.wait(Duration::from_secs(3));
+    (grid, peers, blocks)
+}
+
+fn spoil_block(grid: &SimGrid, nodes: &[String], block: usize) {
+    grid.spoil(nodes, "container", block as u64 * FRAGMENT_BYTES + FRAGMENT_BYTES / 2);
+}
+
+fn fragments(grid: &SimGrid, blocks: &[NewBlock]) -> Vec<usize> {
+    blocks.iter().map(|block| grid.holders_of(block.address).len()).collect()
+}
+
+#[test]
+fn r11_a_bad_sector_beside_a_lost_block_is_mended_and_the_lost_block_keeps_its_fragments() {
+    let (grid, peers, blocks) = grid_with_blocks(2);
+    spoil_block(&grid, &peers[1..5], 0);
+    // One of these has no readable fragment of the lost block, and the other has one of the last eight.
+    spoil_block(&grid, &peers[4..6], 1);
+    assert_eq!(fragments(&grid, &blocks), [8, 10]);
+    grid.order(Order::Scrub);
+    grid.wait(A_WHILE);
+    assert_eq!(fragments(&grid, &blocks), [8, 12]);
+    assert_eq!(grid.status().lost_blocks, 1);
+    grid.assert_reached("a bad sector");
+}
+
+#[test]
+fn p1_bad_sectors_under_different_blocks_of_one_container_lose_none() {
+    let (grid, peers, blocks) = grid_with_blocks(4);
+    (0..4).for_each(|block| spoil_block(&grid, &peers[3 * block..][..3], block));
+    let addresses = blocks.iter().map(|block| block.address).collect();
+    let read = grid.call(&peers[0], async |gateway| gateway.read(addresses).await);
+    assert_eq!(read.map(|blocks| blocks.len()), Ok(4));
+    grid.carry_out(Order::Scrub);
+    assert_eq!(fragments(&grid, &blocks), [12; 4]);
+}
+
+#[test]
+fn a_node_starts_and_heals_with_a_bad_sector_in_any_kind_of_file() {
+    for file in ["identity", "journal", "map", "promise", "/log", "/run", "container"] {
+        let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+        let (peers, ledger) = (grid.peers(), grid.data(100_000));
+        grid.back_up("monday", &ledger);
+        grid.wait(Duration::from_secs(3));
+        grid.back_up("tuesday", &grid.data(100));
+        grid.strike(&peers[1..2], Blow::PowerOff);
+        grid.spoil(&peers[1..2], file, 0);
+        grid.calm();
+        grid.wait(A_WHILE);
+        assert!(grid.status().writable, "with a bad sector in {file}");
+        grid.settle();
+        grid.strike(&peers[2..5], Blow::PowerOff);
+        assert_eq!(grid.restore("monday"), Ok(ledger), "with a bad sector in {file}");
+    }
+}
+
+#[test]
+fn r11_reads_that_fail_now_and_then_are_not_taken_for_bad_sectors() {
+    for chance in [0.5, 0.9] {
+        let (grid, peers, blocks) = grid_with_blocks(4);
+        grid.ail(&peers, Ailment::Unreadable(chance));
+        grid.order(Order::Scrub);
+        grid.wait(A_WHILE);
+        grid.calm();
+        assert_eq!(fragments(&grid, &blocks), [12; 4]);
+    }
+}
