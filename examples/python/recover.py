@@ -228,8 +228,9 @@ class Grid:
                 self.note(address, location_in(entry))
         for address, children in rows(run, directory["children"]):
             self.children[address] = [children[at : at + 32] for at in range(0, len(children), 32)]
-        if body := next(frames(run[:directory_offset], directory["state_offset"]), None):
-            for root in (it["root"] for key in decode("State", body)["roots"]["keys"] for it in key["live"]):
+        for page in directory["roots"]:
+            body = next(frames(run, page["start"]), b"\0")
+            for root in (row for kind, row in decode("RootPage", body) if kind == "Live"):
                 self.roots.add((root["key"], root["time_ms"], root["address"], root["bytes"], root["domain"]))
 
     def note(self, address, location):

@@ -3,12 +3,14 @@
 use std::{io::Read, sync::Arc, time::Duration};
 
 use gridvault_platform::{MAX_MESSAGE_BYTES, OtherVersion, Registry, RegistryError, Revision};
-use gridvault_protocol::map::Map;
+use gridvault_protocol::{limits::MAX_MAP_BYTES, map::Map};
 
 pub const MAP_KEY: &str = "map";
 const FORMAT: u8 = 2;
 /// A map names the same disks again and again. Below this level, zstd cannot remember thousands of them.
 const LEVEL: i32 = 3;
+// A whole map goes to a node in one message, with room to spare for the rest of that.
+const _: () = assert!(MAX_MAP_BYTES <= MAX_MESSAGE_BYTES / 4 * 3);
 const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Store {
@@ -27,6 +29,8 @@ pub enum StoreError {
     Registry(#[from] RegistryError),
     #[error("the map in the registry cannot be read: {0}")]
     Format(String),
+    #[error("a map of {0} bytes is not stored, since none of over {MAX_MAP_BYTES} can be read back")]
+    TooLong(usize),
 }
 
 impl Store {
@@ -63,17 +67,20 @@ impl Store {
 
 /// What the registry holds under [`MAP_KEY`].
 pub fn encode_map(map: &Map) -> Result<Vec<u8>, StoreError> {
-    let packed = zstd::bulk::compress(&postcard::to_stdvec(map).map_err(format_error)?, LEVEL).map_err(format_error)?;
+    let unpacked = postcard::to_stdvec(map).map_err(format_error)?;
+    if unpacked.len() > MAX_MAP_BYTES {
+        return Err(StoreError::TooLong(unpacked.len()));
+    }
+    let packed = zstd::bulk::compress(&unpacked, LEVEL).map_err(format_error)?;
     Ok([&[FORMAT], &packed[..]].concat())
 }
 
 pub fn decode_map(bytes: &[u8]) -> Result<Arc<Map>, StoreError> {
     let (format, packed) = bytes.split_first().ok_or_else(|| format_error("it is empty"))?;
     OtherVersion::check("its format", *format, FORMAT).map_err(format_error)?;
-    // A longer map could not be sent to a node.
-    let mut unpacker = zstd::Decoder::with_buffer(packed).map_err(format_error)?.take(MAX_MESSAGE_BYTES as u64);
+    let mut unpacker = zstd::Decoder::with_buffer(packed).map_err(format_error)?.take(MAX_MAP_BYTES as u64 + 1);
     let mut unpacked = Vec::new();
-    if unpacker.read_to_end(&mut unpacked).map_err(format_error)? == MAX_MESSAGE_BYTES {
+    if unpacker.read_to_end(&mut unpacked).map_err(format_error)? > MAX_MAP_BYTES {
         return Err(format_error("it is too long"));
     }
     postcard::from_bytes(&unpacked).map_err(format_error)

@@ -3,7 +3,10 @@
 //! The node's census, behind `gridvault inspect`, counts much the same. This shares only the reading of a disk with it, on
 //! purpose: it judges a running grid, counts formers too, and takes the live blocks from the transcript, not from the grid.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::ErrorKind,
+};
 
 use gridvault_block::Address;
 use gridvault_node::inspect::Inspector;
@@ -13,7 +16,7 @@ use gridvault_protocol::{
     state::State,
 };
 
-use crate::{Check, grid::Grid};
+use crate::{Check, grid::Grid, world::SimDisk};
 
 struct Platters<'a> {
     map: &'a Map,
@@ -99,12 +102,15 @@ pub fn holders_of(grid: &Grid, address: &Address) -> Option<BTreeMap<String, Vec
 
 impl<'a> Platters<'a> {
     fn of(grid: &Grid, map: &'a Map) -> Self {
-        let open = |node: &str| {
-            grid.disks(node)
-                .iter()
-                .filter_map(|disk| Inspector::recover_with(disk.platter(), &grid.shape.limits).ok())
-                .collect()
+        let recover = |node: &str, disk: &SimDisk| {
+            let recovered = Inspector::recover_with(disk.platter(), &grid.shape.limits);
+            // A replay stops at rot. So if it refuses what it reads, the node has written what it cannot read back.
+            if let Some(error) = recovered.as_ref().err().filter(|error| error.kind() == ErrorKind::InvalidData) {
+                grid.world.fail(format!("R19: {node} could not start from its disk: {error}"));
+            }
+            recovered.ok()
         };
+        let open = |node: &str| grid.disks(node).iter().filter_map(|disk| recover(node, disk)).collect();
         Self { map, disks: grid.nodes().into_iter().map(|node| (node.clone(), open(&node))).collect() }
     }
 

@@ -1,8 +1,14 @@
-//! R19: stories in which logs grow far beyond the size limits, which are scaled down for that.
+//! R19: what is written can be read back. Most of these stories scale the size limits down, to get far beyond them.
 
 use std::time::Duration;
 
-use gridvault_protocol::limits::Limits;
+use gridvault_api::Order;
+use gridvault_coordinator::{decode_map, encode_map};
+use gridvault_protocol::{
+    limits::{Limits, MAX_MAP_BYTES},
+    map::Map,
+    prefix::Prefix,
+};
 use gridvault_sim::{Leg, Shape, SimGrid};
 use gridvault_wire::peer::{CheckpointStep, Checkpointing};
 
@@ -24,21 +30,25 @@ fn wait_for(grid: &SimGrid, mark: &str) {
 }
 
 #[test]
-fn r19_no_backup_is_lost_when_the_power_fails_just_after_a_trim_has_left_a_long_log() {
+fn r19_a_power_cut_at_any_moment_of_a_long_trim_costs_no_disk_its_log() {
     let grid = grid_with(Limits { piece_bytes: 512, ..Limits::default() });
     grid.hold(Leg::Request, |_, Checkpointing(_, step)| matches!(step, CheckpointStep::Trim(_)));
-    let [monday, tuesday, wednesday] = [10_000, 40_000, 500].map(|length| grid.data(length));
+    let [monday, tuesday] = [10_000, 40_000].map(|length| grid.data(length));
     grid.back_up("monday", &monday);
     wait_for(&grid, "a held request");
     grid.back_up("tuesday", &tuesday);
+    let acknowledged = grid.platter(&grid.peers()[0]).last(Prefix::ALL);
 
     grid.let_go();
-    // Each journal then keeps the trim, and the batches that follow it, until the disk has been idle for a second.
-    wait_for(&grid, "a trimmed log");
-    grid.assert_reached("a log that is trimmed in several pieces");
-    grid.back_up("wednesday", &wednesday);
+    wait_for(&grid, "a trim that leaves a long log");
+    // The other disks are each at some other step of the same trim.
+    for _ in 0..50 {
+        grid.wait(Duration::from_millis(1));
+        assert!(grid.nodes().iter().all(|node| grid.platter(node).last(Prefix::ALL) >= acknowledged));
+    }
     grid.blackout();
-    assert_eq!(["monday", "tuesday", "wednesday"].map(|day| grid.restore(day)), [monday, tuesday, wednesday].map(Ok));
+    grid.settle();
+    assert_eq!(["monday", "tuesday"].map(|day| grid.restore(day)), [monday, tuesday].map(Ok));
 }
 
 #[test]
@@ -51,11 +61,23 @@ fn r19_backups_wait_while_checkpoints_are_stuck_and_deletions_and_rounds_do_not(
 
     grid.retire("0");
     let epoch = grid.epoch();
-    grid.order(gridvault_api::Order::Collect { audit: false });
+    grid.order(Order::Collect { audit: false });
     grid.wait_for_map(|map| map.collection.epoch > epoch.next());
 
     grid.let_go();
     let ledger = grid.data(40_000);
     grid.back_up("monday", &ledger);
     assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn r19_no_map_is_stored_that_could_not_be_read_back() {
+    let map = grid_with(Limits::default()).map();
+    let stored_with_rack_of = |bytes| {
+        let (mut map, node) = (Map::clone(&map), map.nodes.keys().next().unwrap());
+        map.nodes[node].card.rack = "r".repeat(bytes);
+        encode_map(&map)
+    };
+    assert!(decode_map(&stored_with_rack_of(MAX_MAP_BYTES - (64 << 10)).unwrap()).is_ok());
+    assert!(stored_with_rack_of(MAX_MAP_BYTES).is_err());
 }

@@ -24,8 +24,8 @@ use crate::input::{decode, encode, join, seal, split};
 type Files = Vec<Vec<u8>>;
 
 pub fn run(input: &[u8]) {
-    let [entries, children, rest, directory, batches @ ..] = &split(input)[..] else { return };
-    let mut files = vec![[entries, children, rest, directory].map(|part| seal(part)).concat()];
+    let [entries, children, roots, rest, directory, batches @ ..] = &split(input)[..] else { return };
+    let mut files = vec![[entries, children, roots, rest, directory].map(|part| seal(part)).concat()];
     let loaded = open(&files, rest, seal(directory).len());
     let mut kept = usize::from(loaded.is_some());
     let (mut state, last) = loaded.unwrap_or_default();
@@ -86,7 +86,7 @@ fn parts_of(state: &State, log: &[&Manifest]) -> Option<Vec<Vec<u8>>> {
     write(Writer::new(0, state.clone(), Reader::default(), 0, delta), &mut files)?;
     let mut file = &files[0][..];
     let bodies: Vec<_> = std::iter::from_fn(|| Some(frame::take_body(&mut file).ok()?.to_vec())).collect();
-    (bodies.len() == 4).then_some(bodies)
+    (bodies.len() == 5).then_some(bodies)
 }
 
 /// All that a leader works out from a state.
@@ -123,9 +123,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let (mut state, mut log, mut seeds) = (State::default(), Vec::new(), Vec::new());
     let mut loadable = 0;
     for (index, manifest) in batches.iter().enumerate() {
-        let parts = parts_of(&state, &log).unwrap_or(vec![Vec::new(); 4]);
+        let parts = parts_of(&state, &log).unwrap_or(vec![Vec::new(); 5]);
         let files = vec![parts.iter().flat_map(|part| seal(part)).collect()];
-        loadable += usize::from(open(&files, &parts[2], seal(&parts[3]).len()).is_some());
+        loadable += usize::from(open(&files, &parts[3], seal(&parts[4]).len()).is_some());
         let next = batches[index..].iter().take(4).map(|manifest| encode(&manifest.records));
         seeds.push(join(parts.into_iter().chain(next)));
         if manifest.link.previous == state.position {

@@ -51,7 +51,6 @@ impl Peer {
             self.store.remove(file).await?;
             return Err(fault);
         }
-        gridvault_protocol::mark("a trimmed log");
         // Deleting a large file takes a while, and batches need not wait for that.
         replica.forget_finds();
         self.remove_other_runs(replica, None).await
@@ -79,7 +78,6 @@ impl Peer {
         // While the disk stays in its term, the log only grows. So most of it can be copied without the pen.
         let mut is_sound = true;
         while is_sound && self.is_pieces_behind(replica, &draft) {
-            gridvault_protocol::mark("a log that is trimmed in several pieces");
             is_sound = self.copy_piece(replica, &mut draft).await?;
         }
         let file = draft.file;
@@ -97,6 +95,9 @@ impl Peer {
             return Err(self.drop_rotten_log(replica).await);
         }
         self.store.install_promptly(draft.file, log_file(seat.prefix)).await?;
+        if draft.log.bytes() > self.context.limits.piece_bytes as u64 {
+            gridvault_protocol::mark("a trim that leaves a long log");
+        }
         let mut notes = replica.notes.lock();
         if !draft.log.runs().iter().any(|run| old.runs().contains(run)) {
             notes.checked = Some(draft.pass);

@@ -6,14 +6,14 @@ use gridvault_block::Address;
 
 use super::{
     Checkpoint, ReadAt, Run,
-    run::{Directory, Section, rows_of},
+    run::{Directory, PAGE_BYTES, Section, rows_of},
 };
 use crate::{
     frame::{self, Corrupt},
     locate::{Whereabouts, pointers_among},
     prefix::Prefix,
     rows::{Row, leading, overlay},
-    state::{Calendar, Entry, Shards, State},
+    state::{Calendar, Entry, RootRow, Shards, State},
 };
 
 /// Enough that a hard disk spends most of its time reading, and little enough that several can be in memory.
@@ -83,7 +83,15 @@ impl Checkpoint {
     /// The state without its entries, which [`Reader::load`] adds.
     pub fn rest(&self, reader: &Reader, read: &impl ReadAt) -> io::Result<State> {
         let (run, directory) = reader.runs.last().ok_or(Corrupt)?;
-        let state: State = frame::decode(&run.read(read, directory.rest_offset..run.directory_offset)?)?;
+        let mut state: State = frame::decode(&run.read(read, directory.state_offset..run.directory_offset)?)?;
+        // Many pages to a read, since a hard disk would seek for each.
+        for pages in directory.roots.chunks(PART_BYTES as usize / PAGE_BYTES) {
+            let bytes = run.read(read, pages[0].start..pages[pages.len() - 1].end)?;
+            let mut pages = &bytes[..];
+            while !pages.is_empty() {
+                frame::take::<Vec<RootRow>>(&mut pages)?.into_iter().for_each(|row| state.roots.restore(row));
+            }
+        }
         if state.position == self.position { Ok(state) } else { Err(Corrupt.into()) }
     }
 

@@ -1,6 +1,7 @@
-//! One file of a checkpoint: pages of entries, pages of children, the rest of the state, and a directory.
+//! One file of a checkpoint: pages of entries, of children and of roots, the rest of the state, and a directory.
 //!
-//! Each is a frame. A page is rows in the order of their addresses: the address, a length, and so many bytes.
+//! Each is a frame. A page of entries or children is rows in the order of their addresses: the address, a length, and
+//! so many bytes.
 
 use std::{io, ops::Range};
 
@@ -17,7 +18,7 @@ use crate::{
 };
 
 /// A hard disk reads this in a thirtieth of a seek.
-const PAGE_BYTES: usize = 32 << 10;
+pub const PAGE_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
@@ -86,7 +87,9 @@ pub struct Directory {
     pub entries: Section,
     /// Of the pointer blocks that were stored in the time that the run covers.
     pub children: Section,
-    pub rest_offset: u64,
+    /// Where each page of roots lies. Every run has all of them.
+    pub roots: Vec<Range<u64>>,
+    pub state_offset: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]

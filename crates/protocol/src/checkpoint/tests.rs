@@ -21,6 +21,7 @@ struct TestDisk {
 impl TestDisk {
     fn read(&self) -> impl ReadAt {
         |run: &Run, offset, length| {
+            assert!(length < 10 << 20, "R19: a read of {length} bytes, which grows with what clients have sent");
             let rest = self.files[&run.id].get(offset as usize..).unwrap_or_default();
             Ok(rest[..rest.len().min(length)].to_vec())
         }
@@ -84,6 +85,17 @@ fn the_whole_state_comes_back() {
     for chain in [Chain::new(), busy_chain(4), busy_chain(90_000), many_roots] {
         TestDisk::default().write(&chain, 0);
     }
+}
+
+#[test]
+fn r19_many_roots_are_written_and_read_in_pieces() {
+    let mut chain = Chain::new();
+    for id in 0..2000 {
+        let mut request = chain.retention(if id % 2 == 0 { "ledger" } else { "diary" }, id);
+        request.retain.as_mut().unwrap().metadata = vec![7; MAX_METADATA_BYTES].into();
+        chain.request(&request);
+    }
+    assert!(TestDisk::default().write(&chain, 0) > 2000 * MAX_METADATA_BYTES);
 }
 
 #[test]

@@ -11,14 +11,14 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::{
     Checkpoint, Part, ReadAt, Reader, Run,
     reader::{CHILDREN, ENTRIES, merge},
-    run::Directory,
+    run::{Directory, PAGE_BYTES},
 };
 use crate::{
     frame,
     manifest::{Manifest, Record},
     rows::{leading, overlay},
     spill::{Cursor, Page, Sorter, Workspace},
-    state::{Entry, State, index_bytes},
+    state::{Entry, RootRow, State, index_bytes},
 };
 
 /// What a stretch of the log has changed. The blocks that it has killed need no mention: their entries tell.
@@ -64,7 +64,8 @@ impl Delta {
 enum Step {
     Entries(Part),
     Children(Part),
-    Rest,
+    Roots(Box<dyn Iterator<Item = RootRow> + Send>),
+    State,
 }
 
 /// Writes one run, a piece at a time.
@@ -86,7 +87,7 @@ pub struct Writer {
 
 impl Writer {
     /// `delta` must cover all of the log from the `last` checkpoint to `state`.
-    pub fn new(id: u64, state: State, last: Reader, kept: usize, delta: Delta) -> io::Result<Self> {
+    pub fn new(id: u64, mut state: State, last: Reader, kept: usize, delta: Delta) -> io::Result<Self> {
         let (changed, new_children) = (delta.addresses.into_list()?, delta.children);
         let entries = match kept {
             0 => Part::cut(state.prefix, state.index.pages()),
@@ -99,8 +100,8 @@ impl Writer {
             new_children.iter().map(|(address, page)| (leading(address), index_bytes(1, 0) + page.length() as u64));
         let children = Part::cut(state.prefix, last.page_sizes(kept, CHILDREN).chain(new));
         let steps = entries.into_iter().map(Step::Entries).chain(children.into_iter().map(Step::Children));
-        let (steps, changed) =
-            (steps.chain([Step::Rest]).collect(), changed.rows_from(*state.prefix.addresses().start())?);
+        let steps = steps.chain([Step::Roots(Box::new(state.roots.take_rows())), Step::State]).collect();
+        let changed = changed.rows_from(*state.prefix.addresses().start())?;
         let run = Run { id, bytes: 0, rows: 0, children: 0, directory_offset: 0, digest: 0 };
         let (directory, digest, pending) = Default::default();
         Ok(Self { steps, state, last, kept, changed, new_children, directory, run, digest, pending })
@@ -115,9 +116,17 @@ impl Writer {
             match step {
                 Step::Entries(part) => self.write_entries(read, part, &mut bytes, offset)?,
                 Step::Children(part) => self.write_children(read, part, &mut bytes, offset)?,
-                Step::Rest => {
+                Step::Roots(mut rows) => {
+                    let page = next_page(&mut rows);
+                    if !page.is_empty() {
+                        frame::append(&mut bytes, &page);
+                        self.directory.roots.push(offset..offset + bytes.len() as u64);
+                        self.steps.push_front(Step::Roots(rows));
+                    }
+                }
+                Step::State => {
                     frame::append(&mut bytes, &self.state);
-                    (self.directory.rest_offset, self.run.directory_offset) = (offset, offset + bytes.len() as u64);
+                    (self.directory.state_offset, self.run.directory_offset) = (offset, offset + bytes.len() as u64);
                     frame::append(&mut bytes, &self.directory);
                 }
             }
@@ -136,10 +145,11 @@ impl Writer {
             crate::mark("a checkpoint that keeps older runs");
         }
         let kept = self.last.runs.iter().take(self.kept).map(|(run, _)| *run);
+        let rest_offset = self.directory.roots.first().map_or(self.directory.state_offset, |page| page.start);
         Checkpoint {
             position: self.state.position,
             runs: kept.chain([Run { digest: self.digest.digest(), ..self.run }]).collect(),
-            rest_bytes: self.run.directory_offset - self.directory.rest_offset,
+            rest_bytes: self.run.directory_offset - rest_offset,
         }
     }
 
@@ -178,4 +188,15 @@ impl Writer {
         self.directory.children.append(live, to, offset);
         Ok(())
     }
+}
+
+fn next_page(rows: &mut impl Iterator<Item = RootRow>) -> Vec<RootRow> {
+    let (mut page, mut bytes) = (Vec::new(), 0);
+    while bytes < PAGE_BYTES
+        && let Some(row) = rows.next()
+    {
+        bytes += frame::body_bytes(&row);
+        page.push(row);
+    }
+    page
 }

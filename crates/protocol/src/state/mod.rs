@@ -32,7 +32,7 @@ pub use self::{
     index::{Damage, Index, index_bytes},
     key_sizes::KeySizes,
     requests::Requests,
-    roots::Roots,
+    roots::{RootRow, Roots},
     sums::{Container, Recount},
     table::Shards,
     tokens::{OFFICE, Tokens},

@@ -34,7 +34,7 @@ struct Account {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Answered {
+pub(super) struct Answered {
     epoch: Epoch,
     account: Account,
     bytes: u64,
@@ -104,10 +104,15 @@ impl Requests {
         self.insert((request.key.clone(), request.id), answered);
     }
 
-    fn insert(&mut self, id: (Key, RequestId), answered: Answered) {
+    pub(super) fn insert(&mut self, id: (Key, RequestId), answered: Answered) {
         let charged = self.account_bytes.entry(answered.account).or_default();
         *charged = charged.saturating_add(answered.bytes);
         self.answers.insert(id, answered);
+    }
+
+    /// All that [`Self::insert`] needs to make the same table again.
+    pub(super) fn into_answers(self) -> impl Iterator<Item = ((Key, RequestId), Answered)> {
+        self.answers.into_iter()
     }
 
     /// Forgets those whose key and epoch do not pass `keep`.

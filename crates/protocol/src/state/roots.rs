@@ -3,6 +3,8 @@
 //! Every version belongs to a domain, and to the token that wrote it. A caller sees the versions of its own domain.
 //! An administrator sees those of all domains, so a key that several have does not by itself name a backup to it.
 
+mod rows;
+
 use std::{collections::BTreeSet, ops::Bound};
 
 use bytes::Bytes;
@@ -14,6 +16,7 @@ use gridvault_block::{Address, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+pub use self::rows::RootRow;
 use super::{Deeds, KeySizes, Outcome, Requests, filtered, requests::weight};
 use crate::{manifest::Stamp, prefix::Prefix};
 

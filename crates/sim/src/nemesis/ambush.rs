@@ -59,7 +59,8 @@ impl Nemesis {
         self.pause().await;
         grid.world.wires.let_go();
         let blow = if dice.chance(0.5) { Blow::Kill } else { Blow::PowerOff };
-        let step = if dice.chance(0.5) { Step::Mark("a trimmed log".into()) } else { Step::Disk("rename") };
+        let step =
+            if dice.chance(0.7) { Step::Mark("a trim that leaves a long log".into()) } else { Step::Disk("rename") };
         if let Some(victim) = self.ambush_at(vec![step], 12, blow).await {
             self.strike(&if dice.chance(0.5) { grid.machines() } else { vec![victim] }, blow).await;
         }

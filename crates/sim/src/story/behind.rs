@@ -65,7 +65,8 @@ impl SimGrid {
 
     /// What a power cut would leave for certain on a node's first disk.
     pub fn platter(&self, node: &str) -> Inspector {
-        self.act(|grid| Inspector::recover(grid.disks(node)[0].platter())).expect("a copy can be recovered")
+        self.act(|grid| Inspector::recover_with(grid.disks(node)[0].platter(), &grid.shape.limits))
+            .expect("a copy can be recovered")
     }
 
     /// The nodes on whose platters a block has a good fragment.

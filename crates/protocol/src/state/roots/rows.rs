@@ -1,0 +1,54 @@
+//! The tables of [`Roots`] that clients can make large, as rows. A checkpoint stores those a page at a time (R19).
+
+use std::mem::take;
+
+use gridvault_api::{Key, RequestId, Root, Version};
+use gridvault_block::Address;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::{History, Roots};
+use crate::state::requests::Answered;
+
+/// One row of any of those tables.
+#[derive(Serialize, Deserialize)]
+pub struct RootRow(Row);
+
+#[derive(Serialize, Deserialize)]
+enum Row {
+    /// A key's history without its live versions, which follow it.
+    Key {
+        key: Key,
+        last: Version,
+        bytes: u64,
+    },
+    Live(Root),
+    Change((Key, Address), i64),
+    FrozenChange((Key, Address), i64),
+    Answer((Key, RequestId), Answered),
+}
+
+impl Roots {
+    /// Empties the large tables, and yields their rows. [`Self::restore`] puts them back.
+    pub fn take_rows(&mut self) -> impl Iterator<Item = RootRow> + Send + use<> {
+        let keys = take(&mut self.keys).into_iter().flat_map(|(key, History { last, live, bytes })| {
+            std::iter::once(Row::Key { key, last, bytes }).chain(live.into_iter().map(|(_, root)| Row::Live(root)))
+        });
+        let changes = take(&mut self.changes).into_iter().map(|(id, change)| Row::Change(id, change));
+        let frozen = take(&mut self.frozen_changes).into_iter().map(|(id, change)| Row::FrozenChange(id, change));
+        let answers = take(&mut self.requests).into_answers().map(|(id, answered)| Row::Answer(id, answered));
+        keys.chain(changes).chain(frozen).chain(answers).map(RootRow)
+    }
+
+    pub fn restore(&mut self, RootRow(row): RootRow) {
+        match row {
+            Row::Key { key, last, bytes } => drop(self.keys.insert(key, History { last, live: OrdMap::new(), bytes })),
+            Row::Live(root) => {
+                drop(self.keys.get_mut(&root.key).map(|history| history.live.insert(root.version, root)))
+            }
+            Row::Change(id, change) => drop(self.changes.insert(id, change)),
+            Row::FrozenChange(id, change) => drop(self.frozen_changes.insert(id, change)),
+            Row::Answer(id, answered) => self.requests.insert(id, answered),
+        }
+    }
+}
