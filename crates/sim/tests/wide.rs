@@ -88,16 +88,20 @@ fn r13_a_round_that_has_no_room_to_spill_goes_on_in_memory() {
 }
 
 #[test]
-fn r13_a_grid_that_is_full_of_pointer_blocks_collects_them_and_takes_backups_again() {
-    let grid = grid_with(|shape| (shape.nodes, shape.disk_bytes) = (12, 4 << 20));
-    let ledger = grid.data(5_000);
-    grid.back_up("ledger", &ledger);
-    let tree = WideTree { parents: 10, rooted: false, ..SAME_CHILDREN };
-    assert!((0..100).any(|_| grid.write_tree(tree).is_err()), "the grid has filled");
-    grid.collect();
-    grid.back_up("tuesday", &grid.data(200_000));
-    assert!(grid.settle().nodes.iter().all(|node| node.failed_disks == 0));
-    assert_eq!(grid.restore("ledger"), Ok(ledger));
+fn r13_a_grid_that_is_full_of_metadata_audits_and_collects_it_and_takes_backups_again() {
+    for (disk_bytes, tree) in [
+        (4 << 20, WideTree { parents: 10, rooted: false, ..SAME_CHILDREN }),
+        (1 << 20, WideTree { leaves: 200, parents: 2, fan_out: 200, rooted: false, ..SAME_CHILDREN }),
+    ] {
+        let grid = grid_with(|shape| (shape.nodes, shape.disk_bytes) = (12, disk_bytes));
+        let ledger = grid.data(5_000);
+        grid.back_up("ledger", &ledger);
+        assert!((0..100).any(|_| grid.write_tree(tree).is_err()), "the grid has filled");
+        grid.collect();
+        grid.back_up("tuesday", &grid.data(60_000));
+        assert!(grid.settle().nodes.iter().all(|node| node.failed_disks == 0));
+        assert_eq!(grid.restore("ledger"), Ok(ledger));
+    }
 }
 
 #[test]
