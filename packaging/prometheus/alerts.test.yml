@@ -97,7 +97,17 @@ tests:
     interval: 1m
     input_series:
       - { series: 'gridvault_ready{job="g",instance="c1"}', values: 1 0x9 }
+      - { series: 'gridvault_coordinator_needs_rebuild{job="g",instance="c1"}', values: 0 1x9 }
     alert_rule_test:
+      - { eval_time: 1m, alertname: GridvaultRegistryNeedsRebuild, exp_alerts: [] }
+      - eval_time: 2m
+        alertname: GridvaultRegistryNeedsRebuild
+        exp_alerts:
+          - exp_labels: { job: g, severity: critical, instance: c1 }
+            exp_annotations:
+              summary: >-
+                c1 governs nothing: its registry is empty, old or another grid's.
+                Run `gridvault coordinator rebuild`.
       - { eval_time: 5m, alertname: GridvaultNotReady, exp_alerts: [] }
       - eval_time: 6m
         alertname: GridvaultNotReady

@@ -51,6 +51,15 @@ groups:
         annotations:
           summary: No coordinator is active, so there is no failover, and other alerts cannot fire.
 
+      - alert: GridvaultRegistryNeedsRebuild
+        expr: gridvault_coordinator_needs_rebuild == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            {{ $labels.instance }} governs nothing: its registry is empty, old or another grid's.
+            Run `gridvault coordinator rebuild`.
+
       - alert: GridvaultNotScraped
         expr: absent(gridvault_ready)
         for: 5m

@@ -25,7 +25,10 @@ pub use root::{
     MAX_KEY_BYTES, MAX_LISTED, MAX_LISTING_BYTES, MAX_METADATA_BYTES, RESERVED_KEYS, RequestId, Retention, Retire,
     Root, RootRequest, Until, Version, is_under, rfc3339,
 };
-pub use status::{CollectionStatus, Health, Margin, NodeStatus, Obstacle, Planned, Status, SupernodeStatus, Usage};
+pub use status::{
+    CollectionStatus, Health, Margin, NodeStatus, Obstacle, Planned, RegistryFault, Status, SupernodeStatus,
+    Ungoverned, Usage,
+};
 pub use token::{Issued, NewToken, Secret, Token, TokenKey};
 
 /// All that a gateway serves.

@@ -44,6 +44,8 @@ pub struct Status {
     pub budget_bytes_per_second: u64,
     /// The active coordinator, if nodes have heard from one lately.
     pub coordinator: Option<String>,
+    /// A coordinator runs, but governs nothing, because the nodes do not take its registry's map.
+    pub ungoverned: Option<Ungoverned>,
     pub nodes: Vec<NodeStatus>,
     pub supernodes: Vec<SupernodeStatus>,
 }
@@ -57,6 +59,40 @@ impl Status {
     pub fn may_be_cut_off(&self) -> bool {
         self.health == Health::Unavailable && 2 * self.nodes_up() <= self.nodes.len()
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ungoverned {
+    pub coordinator: String,
+    pub reason: RegistryFault,
+    /// The same in words, with the command that mends it.
+    pub advice: String,
+}
+
+impl Ungoverned {
+    pub fn new(coordinator: &str, reason: RegistryFault) -> Self {
+        let advice = format!(
+            "Coordinator {coordinator} governs nothing: {reason}. Failover, repair and collection wait until you run \
+             `gridvault coordinator rebuild` with that coordinator's configuration."
+        );
+        Self { coordinator: coordinator.into(), reason, advice }
+    }
+}
+
+/// Why a coordinator cannot govern by its registry. A rebuild mends each of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum RegistryFault {
+    #[error("its registry is empty")]
+    Empty,
+    #[error("the map in its registry cannot be read")]
+    Unreadable,
+    #[error("its registry is another grid's")]
+    OtherGrid,
+    #[error("its registry is old, or the grid has gone on with another")]
+    Outdated,
+    #[error("a rebuild has stopped half way, or went into another registry")]
+    NotRebuilt,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

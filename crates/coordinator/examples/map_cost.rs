@@ -116,7 +116,7 @@ fn node(number: u64, disks: u64) -> NodeReport {
         served,
         unreached: Vec::new(),
         testimony: Vec::new(),
-        reserved_generation: 0,
+        governance: Default::default(),
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::Order;
+use gridvault_api::{Order, RegistryFault};
 use gridvault_block::Epoch;
 use gridvault_protocol::{
     map::{Map, NodeId, Position, Settings, Supernode},
@@ -23,7 +23,7 @@ use tokio::{
 };
 
 use crate::{
-    Coordinator, REBUILD_ADVICE,
+    Coordinator,
     balancer::Balancer,
     delivery,
     orders::{self, Answer, Orders, Reply},
@@ -31,7 +31,7 @@ use crate::{
     round::{self, Outcome},
     schedule::Schedule,
     shared::{Shared, TICK},
-    store::Stored,
+    store::{StoreError, Stored},
     terms::{self, Terms},
 };
 
@@ -41,8 +41,6 @@ const CALM_TICK: Duration = Duration::from_secs(1);
 const REST_PER_NODE: Duration = Duration::from_micros(150);
 const REREAD_EVERY: Duration = Duration::from_secs(2);
 const MAX_EVENTS: usize = 1024;
-const REBUILD_UNFINISHED: &str = "a rebuild has stopped half way, or went into another registry, and nodes may refuse \
-    this one's maps; run `gridvault coordinator rebuild` with this registry";
 
 pub enum Event {
     /// An attempt to end a term is over, with the end if it succeeded.
@@ -57,6 +55,8 @@ pub struct Active {
     stored: Stored,
     /// When the map was last read, or `None` if it may have changed since.
     read_at: Option<Instant>,
+    /// A map whose swap may or may not have happened. It is tried again as it is, since no other may get its version.
+    unsettled: Option<Map>,
     probed: BTreeSet<NodeId>,
     /// Every node has been probed once.
     informed: bool,
@@ -67,15 +67,16 @@ pub struct Active {
     losses: Losses,
 }
 
-/// The registry is empty, or has gone back in time. All that was known is to be learnt again.
-struct RegistryLost;
+/// The registry no longer holds this loop's map: it is empty, has gone back in time, or has had another writer. All that
+/// was known is to be learnt again.
+struct RegistryChanged;
 
 impl Active {
-    /// Returns only if the registry has lost the map.
-    pub async fn run(coordinator: Arc<Coordinator>, stored: Stored) {
+    /// Writes one generation of maps, as `author`. Returns only if the registry has been changed by anything else.
+    pub async fn run(coordinator: Arc<Coordinator>, stored: Stored, author: u64) {
         let (events, mut inbox) = mpsc::channel(MAX_EVENTS);
         *coordinator.events.lock() = events.downgrade();
-        let shared = Arc::new(Shared::new(coordinator, stored.map.clone()));
+        let shared = Arc::new(Shared::new(coordinator, stored.map.clone(), author));
         let _end_tasks = shared.over.clone().drop_guard();
         *shared.coordinator.active.lock() = Arc::downgrade(&shared);
         shared.spawn(pulse(shared.clone(), Instant::now()));
@@ -83,6 +84,7 @@ impl Active {
             shared: shared.clone(),
             events,
             read_at: Some(Instant::now()),
+            unsettled: None,
             probed: BTreeSet::new(),
             informed: false,
             orders: Orders::default(),
@@ -139,14 +141,14 @@ impl Active {
         }
     }
 
-    async fn step(&mut self) -> Result<(), RegistryLost> {
+    async fn step(&mut self) -> Result<(), RegistryChanged> {
         let shared = self.shared.clone();
         for &node in self.stored.map.nodes.keys() {
             if self.probed.insert(node) {
                 shared.spawn(tend(shared.clone(), node));
             }
         }
-        if !self.is_current().await? {
+        if !self.may_govern().await? {
             self.orders = Orders::default();
             return Ok(());
         }
@@ -154,15 +156,15 @@ impl Active {
         if !self.informed {
             return Ok(());
         }
+        shared.coordinator.note_fault(None);
 
-        let (mut draft, answers) = self.draft();
-        if draft != *self.stored.map {
-            (draft.version, draft.stamp) = (draft.version.saturating_add(1), shared.coordinator.platform.host.random());
-            match shared.coordinator.store.swap(Some(self.stored.revision), draft).await {
+        let (draft, answers) = self.unsettled.take().map_or_else(|| self.draft(), |map| (map, Vec::new()));
+        if draft.version != self.stored.map.version {
+            match shared.coordinator.store.swap(Some(self.stored.revision), draft.clone()).await {
                 Ok(Some(stored)) => self.adopt(stored),
                 outcome => {
                     outcome.err().into_iter().for_each(|error| self.complain(error));
-                    self.read_at = None;
+                    (self.unsettled, self.read_at) = (Some(draft), None);
                     return Ok(());
                 }
             }
@@ -173,33 +175,37 @@ impl Active {
         self.begin_work().await
     }
 
-    /// Whether the map in hand is the registry's, and no node has a newer one.
-    async fn is_current(&mut self) -> Result<bool, RegistryLost> {
-        let shown = self.shared.watch.lock().newest_version;
+    /// R8: whether the map in hand is the registry's, and the nodes would take the next.
+    async fn may_govern(&mut self) -> Result<bool, RegistryChanged> {
+        // The registry is read after the objection, which may only mean that another coordinator has taken over.
+        let objection = self.objection();
         let due = self.read_at.is_none_or(|at| at.elapsed() > REREAD_EVERY);
-        if (due || shown > self.stored.map.version) && !self.reread().await? {
+        if (due || objection.is_some()) && !self.reread().await? {
             return Ok(false);
         }
-        if shown > self.stored.map.version {
-            self.complain(format!("a node has a newer map than the registry; {REBUILD_ADVICE}"));
-        } else if self.shared.watch.lock().awaits_rebuild(&self.stored.map) {
-            self.complain(REBUILD_UNFINISHED);
+        if objection.is_some() {
+            self.shared.coordinator.note_fault(objection);
         }
-        Ok(self.shared.watch.lock().newest_version <= self.stored.map.version)
+        Ok(objection.is_none() && self.shared.governs())
+    }
+
+    /// One member's refusal is enough. Nodes that the map does not lead to count only if they outnumber those it does.
+    fn objection(&self) -> Option<RegistryFault> {
+        let strangers = self.shared.coordinator.registrations.objections(&self.stored.map);
+        let watch = self.shared.watch.lock();
+        let are_many = watch.knows_all(&self.stored.map) && strangers.len() > watch.reports.len();
+        watch.objection.or(strangers.first().copied().filter(|_| are_many))
     }
 
     /// Returns whether the registry answered.
-    async fn reread(&mut self) -> Result<bool, RegistryLost> {
+    async fn reread(&mut self) -> Result<bool, RegistryChanged> {
         self.read_at = None;
-        let known = &self.stored.map;
         match self.shared.coordinator.store.read(Some(&self.stored)).await {
-            Ok(Some(stored)) if stored.map.grid == known.grid && stored.map.version >= known.version => {
-                if stored.map.loss_suspected && !known.loss_suspected {
-                    self.losses = Losses::new(&stored.map);
-                }
-                self.adopt(stored);
+            Ok(Some(stored)) if stored.revision == self.stored.revision || stored.map == self.stored.map => {
+                self.adopt(stored)
             }
-            Ok(_) => return Err(RegistryLost),
+            Ok(Some(stored)) if self.unsettled.take_if(|map| *map == *stored.map).is_some() => self.adopt(stored),
+            Ok(_) | Err(StoreError::Format(_)) => return Err(RegistryChanged),
             Err(error) => self.complain(error),
         }
         Ok(self.read_at.is_some())
@@ -232,7 +238,7 @@ impl Active {
         for refusal in steering::refresh(&mut map, &watch.reports) {
             coordinator.warn(refusal.to_string());
         }
-        for report in coordinator.registrations.take() {
+        for report in coordinator.registrations.take(&map) {
             if let Err(refusal) = steering::admit(&mut map, &report, |node| !watch.is_down(node)) {
                 coordinator.warn(refusal.to_string());
             }
@@ -247,10 +253,19 @@ impl Active {
         self.terms.draft(&mut map, &outlook, &watch);
         map.loss_suspected = self.losses.review(&map, &outlook);
         coordinator.blind.store(is_blind(&map, &outlook), Ordering::Relaxed);
+
+        let is_own = map.lineage.author == shared.author;
+        if !map.is_confirmed() && map.supernodes.values().all(|supernode| watch.has_quorum(&map, supernode)) {
+            map.confirm();
+        }
+        // The first map is written even if nothing else changes, since no term can end until the nodes are bound to it.
+        if map != *self.stored.map || (!is_own && !watch.reports.is_empty()) {
+            map.advance(shared.author);
+        }
         (map, answers)
     }
 
-    async fn begin_work(&mut self) -> Result<(), RegistryLost> {
+    async fn begin_work(&mut self) -> Result<(), RegistryChanged> {
         let (shared, map) = (self.shared.clone(), self.stored.map.clone());
         let watch = shared.snapshot();
         let outlook = watch.outlook(&map);

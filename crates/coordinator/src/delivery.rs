@@ -25,6 +25,10 @@ pub async fn keep_current(shared: &Shared, node: NodeId, outdated: &Notify) {
             () = outdated.notified() => delivered = 0,
         }
         let map = maps.borrow_and_update().clone();
+        // A map that was merely found in the registry has not yet been compared with what all the nodes have.
+        if map.lineage.author != shared.author || !shared.governs() {
+            continue;
+        }
         let reported = shared.watch.lock().reports.get(&node).map(version);
         if let Some(has) = reported.map(|reported| reported.max(delivered)).filter(|has| *has < map.version) {
             delivered = shared.unless_down(node, deliver(shared, node, has, &map)).await.unwrap_or(0);

@@ -2,7 +2,8 @@
 //!
 //! What to change is decided in [`gridvault_protocol::steering`]; this crate adds patience and performs the calls. One
 //! coordinator is active and the others stand by, but nothing depends on that: two at once would only get in each
-//! other's way, since every change is a compare-and-swap of the whole map, and only committed maps are sent out.
+//! other's way, since every change is a compare-and-swap of the whole map, and only committed maps are sent out. Nor does
+//! anything depend on there being one registry: see [`gridvault_protocol::lineage`].
 
 mod active;
 mod balancer;
@@ -31,12 +32,13 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
-use gridvault_api::{Status, Ticket};
+use gridvault_api::{RegistryFault, Status, Ticket, Ungoverned};
 use gridvault_block::ReceiptKey;
 use gridvault_platform::{Platform, Registry, Service};
 use gridvault_protocol::{
     SLOTS,
     map::{GridId, Map, Settings},
+    report::NodeReport,
     steering,
     trend::{Sample, Span},
 };
@@ -64,7 +66,6 @@ const FOUNDER_PATIENCE: Duration = Duration::from_secs(3);
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// Longer than one call to the registry may take.
 const FAILURE_LASTS: Duration = Duration::from_secs(4);
-const REBUILD_ADVICE: &str = "nothing is changed until the registry is rebuilt: run `gridvault coordinator rebuild`";
 
 #[derive(Clone, Debug)]
 pub struct CoordinatorConfig {
@@ -89,6 +90,8 @@ pub struct Coordinator {
     blind: AtomicBool,
     warned: Mutex<BTreeMap<String, Instant>>,
     registry_failed: Mutex<Option<Instant>>,
+    /// Why it governs nothing, though it has the lease.
+    fault: Mutex<Option<RegistryFault>>,
 }
 
 impl Coordinator {
@@ -105,6 +108,7 @@ impl Coordinator {
             blind: AtomicBool::new(false),
             warned: Mutex::default(),
             registry_failed: Mutex::default(),
+            fault: Mutex::default(),
         });
         coordinator.platform.host.spawn(coordinator.clone().run(lease));
         coordinator
@@ -112,7 +116,12 @@ impl Coordinator {
 
     /// Whether its registry answers, and holds a map that it could govern by.
     pub fn is_ready(&self) -> bool {
-        self.registry_failed.lock().is_none_or(|at| at.elapsed() > FAILURE_LASTS)
+        self.fault.lock().is_none() && self.registry_failed.lock().is_none_or(|at| at.elapsed() > FAILURE_LASTS)
+    }
+
+    /// `Some` while this coordinator has the lease, and a registry that it cannot govern by (R8).
+    pub fn ungoverned(&self) -> Option<Ungoverned> {
+        self.fault.lock().map(|fault| Ungoverned::new(&self.config.name, fault))
     }
 
     /// `None` unless this coordinator is active.
@@ -120,9 +129,9 @@ impl Coordinator {
         Some(self.active.lock().upgrade()?.map())
     }
 
-    /// The grid as the last probes showed it. `None` unless this coordinator is active, and has probed every node.
+    /// The grid as the last probes showed it. `None` unless this coordinator governs, and has probed every node.
     pub async fn status(&self) -> Option<Status> {
-        let shared = self.active.lock().upgrade()?;
+        let shared = self.active.lock().upgrade().filter(|shared| shared.governs() && self.ungoverned().is_none())?;
         let map = shared.map();
         let reports = Some(shared.watch.lock()).filter(|watch| watch.knows_all(&map))?.reports.clone();
         let rebuild_in = shared.bulletin.lock().rebuild_in;
@@ -143,32 +152,35 @@ impl Coordinator {
                 () = lease.keep(&self.blind) => tracing::info!("this coordinator now stands by"),
                 () = self.govern() => {}
             }
+            self.note_fault(None);
         }
     }
 
     async fn govern(self: &Arc<Self>) {
         loop {
             match self.load_or_form().await {
-                Ok(Some(stored)) => Active::run(self.clone(), stored).await,
+                Ok(Some((stored, author))) => Active::run(self.clone(), stored, author).await,
                 Ok(None) => {}
-                Err(error) => self.warn_of_registry(error.to_string()),
+                Err(error) => {
+                    if let StoreError::Format(_) = error {
+                        self.note_fault(Some(RegistryFault::Unreadable));
+                    }
+                    self.warn_of_registry(error.to_string());
+                }
             }
             sleep(Duration::from_millis(100)).await;
         }
     }
 
-    async fn load_or_form(&self) -> Result<Option<Stored>, StoreError> {
+    /// The registry's map, and the author of those that are to follow it.
+    async fn load_or_form(&self) -> Result<Option<(Stored, u64)>, StoreError> {
         if let Some(stored) = self.store.read(None).await? {
-            return Ok(Some(stored));
+            return Ok(Some((stored, self.platform.host.random())));
         }
         // A second grid must never be formed over the first.
-        let nodes = match self.registrations.founders() {
-            Ok(nodes) => nodes,
-            Err(node) => {
-                self.warn_of_registry(format!("the registry is empty, but {node} belongs to a grid; {REBUILD_ADVICE}"));
-                return Ok(None);
-            }
-        };
+        let founders = self.registrations.founders();
+        self.note_fault(founders.is_none().then_some(RegistryFault::Empty));
+        let nodes = founders.unwrap_or_default();
         if nodes.len() < self.config.form_at.max(SLOTS) {
             return Ok(None);
         }
@@ -185,7 +197,21 @@ impl Coordinator {
             return Ok(None);
         };
         tracing::info!(nodes = map.nodes.len(), supernodes = map.supernodes.len(), "forming a new grid");
-        self.store.swap(None, map).await
+        let author = map.lineage.author;
+        Ok(self.store.swap(None, map).await?.map(|stored| (stored, author)))
+    }
+
+    /// Returns why this coordinator cannot govern the node, if its registry is the reason.
+    fn register(&self, report: NodeReport) -> Option<Ungoverned> {
+        let (fault, objection) = (*self.fault.lock(), self.map().and_then(|map| report.objection(&map)));
+        if let (None, Some(objection)) = (fault, objection) {
+            let name = &report.card.name;
+            self.warn(format!("{name} is not let in: it refuses this coordinator, because {objection}"));
+        }
+        self.registrations.note(report);
+        // A coordinator that has just been replaced has an outdated map too, and its registry is in good order.
+        let fault = fault.or(objection.filter(|objection| *objection == RegistryFault::OtherGrid));
+        fault.map(|fault| Ungoverned::new(&self.config.name, fault))
     }
 
     async fn submit(&self, order: Submit) -> Result<Ticket, Fault> {
@@ -195,6 +221,11 @@ impl Coordinator {
         events.try_send(Event::Ordered(order, reply)).map_err(|_| not_now("is busy"))?;
         drop(events);
         Ok(ticket.await.map_err(|_| not_now("cannot change the map just now"))??)
+    }
+
+    fn note_fault(&self, fault: Option<RegistryFault>) {
+        *self.fault.lock() = fault;
+        self.ungoverned().into_iter().for_each(|ungoverned| self.warn(ungoverned.advice));
     }
 
     fn warn_of_registry(&self, message: String) {
@@ -222,13 +253,7 @@ impl Service for Coordinator {
         };
         let stands_by = || Fault::NotNow(format!("coordinator {} stands by", self.config.name));
         match request.kind {
-            Register::KIND => {
-                let register = |Register(report)| {
-                    self.registrations.note(report);
-                    std::future::ready(Ok(()))
-                };
-                request.serve(register).await
-            }
+            Register::KIND => request.serve(async |Register(report)| Ok(self.register(report))).await,
             Submit::KIND => request.serve(|order| self.submit(order)).await,
             Recall::KIND => request.serve(async |Recall(span)| self.recall(span).ok_or_else(stands_by)).await,
             AskAfter::KIND => {

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use gridvault_api::{Error, Order, Ticket};
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    map::{GENERATION, Map},
+    lineage::MapId,
+    map::Map,
     steering::{self, Refusal},
 };
 use gridvault_wire::control::Submit;
@@ -15,7 +16,6 @@ use tokio::{
 };
 
 use crate::{
-    probe,
     schedule::Schedule,
     shared::{Shared, TICK},
     watch::Watch,
@@ -69,18 +69,19 @@ impl Orders {
 }
 
 /// A rebuild goes by the nodes' maps, and misses at most three. So it is best if more than three have the order's `map`.
-/// Failing that the registry's word will do, unless the nodes refuse it because a rebuild is about to replace it.
+/// Failing that the registry's word will do, unless some node refuses it.
 pub async fn answer_once_spread(shared: Arc<Shared>, map: Arc<Map>, answers: Vec<(Reply, Answer)>) {
     let has_spread = || {
         let reports = &shared.watch.lock().reports;
-        let has_it = |version: &u64| *version >= map.version && version / GENERATION == map.generation();
-        reports.values().map(probe::version).filter(has_it).count() >= reports.len().min(SLOTS - QUORUM + 1)
+        let has_it = |id: &MapId| id.is_at_or_after(map.id());
+        reports.values().map(|report| report.governance.acceptor.map).filter(has_it).count()
+            >= reports.len().min(SLOTS - QUORUM + 1)
     };
     let began = Instant::now();
     while !has_spread() && began.elapsed() < SPREAD_PATIENCE {
         sleep(TICK).await;
     }
-    if has_spread() || !shared.watch.lock().awaits_rebuild(&map) {
+    if has_spread() || shared.governs() {
         answers.into_iter().for_each(|(reply, answer)| _ = reply.send(answer));
     }
 }

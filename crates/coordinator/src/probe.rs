@@ -45,7 +45,8 @@ pub async fn probe(shared: &Arc<Shared>, node: NodeId, outdated: &Notify) {
         match answer {
             Ok(report) => {
                 let version = version(&report);
-                shared.watch.lock().heard(node, sent, report);
+                let now = shared.map();
+                shared.watch.lock().heard(node, sent, report, &now);
                 if version < map.version {
                     outdated.notify_one();
                 }
@@ -71,7 +72,8 @@ pub async fn probe(shared: &Arc<Shared>, node: NodeId, outdated: &Notify) {
 /// Notes how late the answer is, and what it says of other nodes.
 async fn heartbeat(shared: Arc<Shared>, node: NodeId, is_up: bool) -> Result<NodeReport, Fault> {
     // A stranger at a dead node's address must not think itself probed, or it would never register.
-    let coordinator = is_up.then(|| shared.coordinator.config.name.clone());
+    // Nor must a node that this coordinator does not govern: it learns why by registering.
+    let coordinator = (is_up && shared.governs()).then(|| shared.coordinator.config.name.clone());
     let (slack, sent) = (shared.watch.lock().slack.factor(), Instant::now());
     let (doubted, bulletin) = (shared.watch.lock().doubts.to_ask_about(), *shared.bulletin.lock());
     let probe = Probe { coordinator, map: None, slack, doubted, bulletin };

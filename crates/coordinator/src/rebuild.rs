@@ -1,15 +1,13 @@
-//! Rebuilds a lost registry from the maps that the nodes have saved (R8).
+//! Makes a registry anew from the maps that the nodes have saved, whatever it held before (R8).
 //!
 //! No peer joins a term before it has saved a map that names it. So a term that acknowledged anything is known to 12
-//! nodes, and one that confirmed a lookup to 9: hearing from all but 3 misses neither. What those 3 know beyond that
-//! must never come to anything, and two steps see to that before the map is stored:
+//! nodes, and one that confirmed a lookup to 9: hearing from all but 3 misses neither. As in the first phase of Paxos,
+//! the nodes first promise, durably, to take no map that the rebuild could have missed. Then their maps are merged.
 //!
-//! 1. The nodes *reserve* a generation, durably, so that no other rebuild numbers its maps and terms like this one.
-//! 2. In a *last look*, they pledge to take no map from before that generation.
-//!
-//! A rebuild can stop at any step, and is then mended by running another.
+//! A rebuild can stop at any step, or go into the wrong registry. The next one mends that.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -19,42 +17,40 @@ use futures::future::join_all;
 use gridvault_platform::{Endpoint, Network, Platform, Registry};
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    map::{GENERATION, Map, Standing},
+    lineage::Acceptor,
+    map::{Map, Standing},
+    steering,
 };
 use gridvault_wire::{
     Request, ask,
-    control::{LastLook, Probe, Reserve, SavedMap},
+    control::{Prepare, Probe, SavedMap},
 };
 
 use crate::store::{Store, StoreError};
 
-const PATIENCE: Duration = Duration::from_secs(5);
-const LAST_LOOK_PATIENCE: Duration = Duration::from_secs(1);
-/// Each attempt takes one generation. A node that is further ahead of the map than this is not believed, or it could
-/// use up all the generations that there are.
-const MAX_ATTEMPTS: u64 = 1 << 20;
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// Rebuilds that meet can defeat each other. Each then tries again, after a random pause of up to a second.
+const ATTEMPTS: usize = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RebuildError {
     #[error("none of these nodes answered with a map")]
     NoMap,
-    #[error("these nodes, or the registry, belong to different grids")]
+    #[error("these nodes belong to different grids")]
     MixedGrids,
     #[error(
-        "these nodes are silent, or have no map, or no disk that can be written: {}; \
-         bring them back, or force the rebuild and risk losing the latest backups",
+        "these nodes are silent, or have no map, or no disk that can be written: {}; bring them back, or use --force, \
+         and rebuild again if they ever return",
         .0.join(", ")
     )]
     TooFewAnswers(Vec<String>),
-    #[error("the registry already has the newest map")]
-    NotNeeded,
-    #[error("the grid changed during the rebuild; try again")]
+    #[error("other rebuilds keep getting in the way of this one; let them end, and run one more")]
     Overtaken,
     #[error(transparent)]
     Registry(#[from] StoreError),
 }
 
-/// Puts the newest map that the nodes have saved into the registry. One live node is enough to find the others.
+/// Replaces the registry's map by one that the nodes will take. One live node is enough to find the others.
 pub async fn rebuild(
     platform: Platform,
     registry: Arc<dyn Registry>,
@@ -62,139 +58,141 @@ pub async fn rebuild(
     force: bool,
 ) -> Result<Arc<Map>, RebuildError> {
     let store = Store::new(registry);
-    // First, so that the swap fails if a coordinator has been at work while the nodes were being asked.
-    let mut present = store.read(None).await?;
-    let mut poll = Poll::take(&*platform.network, nodes, BTreeSet::new(), force).await?;
-    // Only a rebuild ends the nodes' wait for one, and a registry in use will have changed while the silent had their time.
-    if present.as_ref().is_some_and(|it| it.map.generation() < poll.highest_generation()) && !poll.silent.is_empty() {
-        present = store.read(present.as_ref()).await?;
-        poll = poll.again_without_the_silent().await?;
+    // Promises stop failover, so none is asked for while the registry could not take the result.
+    store.revision().await?;
+    let mut poll = Poll::take(&*platform.network, nodes).await?;
+    for _ in 0..ATTEMPTS {
+        match attempt(&mut poll, &store, platform.host.random(), force).await {
+            Err(RebuildError::Overtaken) => {}
+            outcome => return outcome,
+        }
+        tokio::time::sleep(Duration::from_millis(platform.host.random() % 1000)).await;
     }
-    poll.check_enough(poll.heard.keys())?;
+    Err(RebuildError::Overtaken)
+}
 
-    let revision = match present {
-        None => store.blank().await?,
-        Some(present) if present.map.grid != poll.newest.grid && !force => return Err(RebuildError::MixedGrids),
-        Some(present) if poll.agrees_with(&present.map) => return Err(RebuildError::NotNeeded),
-        // A pledge stops failover, so a registry that only seemed old, because it is in use, must be found out by now.
-        Some(present) => store.read(Some(&present)).await?.map(|now| now.revision).filter(|it| *it == present.revision),
-    };
-    let revision = revision.ok_or(RebuildError::Overtaken)?;
-    let version = poll.reserve().await?.saturating_mul(GENERATION);
-    poll.look_last(version).await?;
+async fn attempt(poll: &mut Poll<'_>, store: &Store, author: u64, force: bool) -> Result<Arc<Map>, RebuildError> {
+    poll.refresh().await;
+    poll.merge(force).await?;
+    let generation = poll.highest_generation() + 1;
+    poll.update(&Prepare { generation }, |before| before).await;
+    if poll.nodes.values().any(|node| node.acceptor.highest_generation() >= generation) {
+        return Err(RebuildError::Overtaken);
+    }
 
-    let mut map = Map { version, stamp: platform.host.random(), ..Arc::unwrap_or_clone(poll.newest) };
+    let mut map = poll.merge(force).await?;
+    map.begin_generation(generation, author, &poll.tips.iter().map(Arc::as_ref).collect::<Vec<_>>());
+    map.lineage.rebuilt = generation;
     // The lost map may have known of a loss. Fresh surveys will tell.
     map.loss_suspected = true;
-    let stored = store.swap(Some(revision), map).await?;
-    Ok(stored.ok_or(RebuildError::Overtaken)?.map)
+    if poll.tips.len() > 1 {
+        gridvault_protocol::mark("a rebuild that merged two branches");
+    }
+    // A forced rebuild may have missed terms, so it must not replace the maps of the nodes that it did not hear.
+    if poll.has_enough(&map).is_ok() {
+        map.confirm();
+    }
+    let stored = store.swap(store.revision().await?, map).await?.ok_or(RebuildError::Overtaken)?;
+
+    // This map may have overwritten that of a later rebuild.
+    poll.refresh().await;
+    match poll.nodes.values().any(|node| node.acceptor.promised > generation) {
+        true => Err(RebuildError::Overtaken),
+        false => Ok(stored.map),
+    }
 }
 
 /// What the nodes have said.
 struct Poll<'a> {
     network: &'a dyn Network,
-    force: bool,
-    newest: Arc<Map>,
-    /// The highest version that a node first spoke of. In a grid at work, the map that it then sent may be far newer.
-    reported: u64,
-    /// The members of that map that have answered, by name.
-    heard: BTreeMap<String, Heard>,
-    silent: BTreeSet<Endpoint>,
+    /// The nodes of the grid that have answered every request so far.
+    nodes: BTreeMap<Endpoint, Heard>,
+    /// Those of their maps that no other covers. There are several only if two registries have been in use.
+    tips: Vec<Arc<Map>>,
 }
 
 struct Heard {
-    endpoint: Endpoint,
-    reserved_generation: u64,
+    name: String,
+    acceptor: Acceptor,
 }
 
 impl<'a> Poll<'a> {
-    /// Asks `nodes`, then those that the newest map names, and so on until it names no other. The `silent` are skipped.
-    async fn take(
-        network: &'a dyn Network,
-        nodes: Vec<Endpoint>,
-        mut silent: BTreeSet<Endpoint>,
-        force: bool,
-    ) -> Result<Self, RebuildError> {
-        let (mut to_ask, mut asked) = (BTreeSet::from_iter(nodes), silent.clone());
-        let (mut newest, mut reported, mut heard) = (None::<Arc<Map>>, 0, BTreeMap::new());
+    /// Asks `given`, then the nodes that their maps name, and so on until those name no other.
+    async fn take(network: &'a dyn Network, given: Vec<Endpoint>) -> Result<Self, RebuildError> {
+        let mut poll = Self { network, nodes: BTreeMap::new(), tips: Vec::new() };
+        let (mut to_ask, mut asked, mut grid) = (BTreeSet::from_iter(given), BTreeSet::new(), None);
         while !to_ask.is_empty() {
             let probe = Probe::default();
-            let reports = join_all(to_ask.iter().map(|endpoint| ask(network, endpoint, &probe, PATIENCE))).await;
+            let reports = join_all(to_ask.iter().map(|endpoint| ask(network, endpoint, &probe, TIMEOUT))).await;
             for (endpoint, report) in to_ask.iter().zip(reports) {
-                let Ok(report) = report else {
-                    silent.insert(endpoint.clone());
-                    continue;
-                };
-                let Some((grid, version)) = report.map else { continue };
-                if newest.as_ref().is_some_and(|newest| newest.grid != grid) {
+                let Some(((theirs, _), report)) = report.ok().and_then(|it| Some((it.map?, it))) else { continue };
+                // The given nodes say which grid is meant. Later, a stranger may answer at a dead node's address.
+                if *grid.get_or_insert(theirs) == theirs {
+                    let node = Heard { name: report.card.name, acceptor: report.governance.acceptor };
+                    poll.nodes.insert(endpoint.clone(), node);
+                } else if asked.is_empty() {
                     return Err(RebuildError::MixedGrids);
                 }
-                reported = reported.max(version);
-                if newest.as_ref().is_none_or(|newest| newest.version < version) {
-                    let Ok(Some(map)) = ask(network, endpoint, &SavedMap::default(), PATIENCE).await else { continue };
-                    newest = newest.filter(|newest| newest.version > map.version).or(Some(map));
-                }
-                let node = Heard { endpoint: endpoint.clone(), reserved_generation: report.reserved_generation };
-                heard.insert(report.card.name, node);
             }
+            poll.fetch_tips().await;
             asked.append(&mut to_ask);
-            let named = newest.iter().flat_map(|map| map.nodes.values()).map(|member| &member.card.peer_endpoint);
+            let named = poll.tips.iter().flat_map(|map| map.nodes.values()).map(|member| &member.card.peer_endpoint);
             to_ask = named.filter(|endpoint| !asked.contains(*endpoint)).cloned().collect();
         }
-
-        let newest = newest.ok_or(RebuildError::NoMap)?;
-        let mut heard: BTreeMap<_, _> = members(&newest).filter_map(|name| heard.remove_entry(name)).collect();
-        heard.retain(|_, node| node.reserved_generation <= newest.generation() + MAX_ATTEMPTS);
-        Ok(Self { network, force, newest, reported, heard, silent })
+        Ok(poll)
     }
 
-    async fn again_without_the_silent(self) -> Result<Self, RebuildError> {
-        let nodes = self.heard.into_values().map(|node| node.endpoint).collect();
-        Self::take(self.network, nodes, self.silent, self.force).await
+    async fn refresh(&mut self) {
+        self.update(&Probe::default(), |report| report.governance.acceptor).await;
     }
 
-    /// Whether the grid can go on from the registry's map.
-    ///
-    /// It cannot if a rebuild has stopped half way, and left nodes waiting for a later generation. Nor is a map of a
-    /// generation that no node has taken known to be newer: the grid may have gone on with another registry.
-    fn agrees_with(&self, map: &Map) -> bool {
-        let is_current = map.generation() == self.newest.generation() && map.version >= self.reported;
-        map.grid == self.newest.grid && is_current && self.highest_generation() == map.generation()
+    /// Sends `request` to all the nodes, and drops those that do not answer it.
+    async fn update<R: Request>(&mut self, request: &R, acceptor_in: impl Fn(R::Reply) -> Acceptor) {
+        let replies = join_all(self.nodes.keys().map(|endpoint| ask(self.network, endpoint, request, TIMEOUT))).await;
+        let nodes = std::mem::take(&mut self.nodes).into_iter().zip(replies).filter_map(|((endpoint, node), reply)| {
+            Some((endpoint, Heard { acceptor: acceptor_in(reply.ok()?), ..node }))
+        });
+        self.nodes = nodes.collect();
+    }
+
+    /// Afterwards some tip covers the map of each node. The newest is fetched first, and mostly covers the rest.
+    async fn fetch_tips(&mut self) {
+        let mut held: Vec<_> =
+            self.nodes.iter().map(|(endpoint, node)| (node.acceptor.map, endpoint.clone())).collect();
+        held.sort_by_key(|(id, _)| Reverse(*id));
+        for (id, endpoint) in held {
+            if self.tips.iter().any(|tip| tip.covers(id)) {
+                continue;
+            }
+            match ask(self.network, &endpoint, &SavedMap::default(), TIMEOUT).await {
+                Ok(Some(map)) if map.covers(id) => {
+                    self.tips.retain(|tip| !map.covers(tip.id()));
+                    self.tips.push(map);
+                }
+                _ => drop(self.nodes.remove(&endpoint)),
+            }
+        }
+    }
+
+    async fn merge(&mut self, force: bool) -> Result<Map, RebuildError> {
+        self.fetch_tips().await;
+        let held: Vec<_> = self.nodes.values().map(|node| node.acceptor.map).collect();
+        let map = steering::merge(&self.tips, &held).ok_or(RebuildError::NoMap)?;
+        if !force {
+            self.has_enough(&map)?;
+        }
+        Ok(map)
     }
 
     fn highest_generation(&self) -> u64 {
-        self.heard.values().map(|node| node.reserved_generation).fold(self.newest.generation(), u64::max)
+        let of_nodes = self.nodes.values().map(|node| node.acceptor.highest_generation());
+        of_nodes.chain(self.tips.iter().map(|tip| tip.generation())).max().unwrap_or(0)
     }
 
-    /// An earlier rebuild's map may have reached only nodes that are silent now. Were its generation used again, so
-    /// would its terms be, with other leaders. So each is made durable on all but three nodes before it is used.
-    async fn reserve(&self) -> Result<u64, RebuildError> {
-        let generation = self.highest_generation() + 1;
-        let before = self.ask_all(&Reserve(generation), PATIENCE).await;
-        self.check_enough(before.keys().copied())?;
-        if before.values().all(|before| *before < generation) { Ok(generation) } else { Err(RebuildError::Overtaken) }
+    fn has_enough(&self, map: &Map) -> Result<(), RebuildError> {
+        let heard: BTreeSet<_> = self.nodes.values().map(|node| &node.name).collect();
+        let members = map.nodes.values().filter(|member| member.standing != Standing::Forgotten);
+        let silent: Vec<_> = members.map(|it| &it.card.name).filter(|name| !heard.contains(name)).cloned().collect();
+        if silent.len() <= SLOTS - QUORUM { Ok(()) } else { Err(RebuildError::TooFewAnswers(silent)) }
     }
-
-    /// Waiting for the silent took long, and a map may have been on its way. Ours must not take a term back.
-    async fn look_last(&self, rebuilt: u64) -> Result<(), RebuildError> {
-        let versions = self.ask_all(&LastLook { rebuilt }, LAST_LOOK_PATIENCE).await;
-        let unchanged = versions.values().filter(|version| **version <= self.newest.version);
-        if unchanged.count() == self.heard.len() { Ok(()) } else { Err(RebuildError::Overtaken) }
-    }
-
-    /// The replies that come, by name.
-    async fn ask_all<R: Request>(&self, request: &R, patience: Duration) -> BTreeMap<&String, R::Reply> {
-        let calls = self.heard.values().map(|node| ask(self.network, &node.endpoint, request, patience));
-        self.heard.keys().zip(join_all(calls).await).filter_map(|(name, reply)| Some((name, reply.ok()?))).collect()
-    }
-
-    fn check_enough<'n>(&self, answered: impl Iterator<Item = &'n String>) -> Result<(), RebuildError> {
-        let answered: BTreeSet<_> = answered.collect();
-        let silent: Vec<_> = members(&self.newest).filter(|name| !answered.contains(name)).cloned().collect();
-        if silent.len() <= SLOTS - QUORUM || self.force { Ok(()) } else { Err(RebuildError::TooFewAnswers(silent)) }
-    }
-}
-
-fn members(map: &Map) -> impl Iterator<Item = &String> {
-    map.nodes.values().filter(|member| member.standing != Standing::Forgotten).map(|member| &member.card.name)
 }

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridvault_protocol::report::NodeReport;
+use gridvault_api::RegistryFault;
+use gridvault_protocol::{map::Map, report::NodeReport};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -29,18 +30,22 @@ impl Registrations {
         self.0.lock().is_empty()
     }
 
-    /// The recent ones. Unless some node has said that it belongs to a grid, however long ago: the error is its name.
-    pub fn founders(&self) -> Result<Vec<NodeReport>, String> {
+    /// The recent ones. `None` if some node has said that it belongs to a grid, however long ago.
+    pub fn founders(&self) -> Option<Vec<NodeReport>> {
         let all = self.0.lock();
-        match all.values().find(|(_, report)| report.map.is_some()) {
-            Some((_, member)) => Err(member.card.name.clone()),
-            None => Ok(recent(all.clone())),
-        }
+        all.values().all(|(_, report)| report.map.is_none()).then(|| recent(all.clone()))
     }
 
-    /// The recent ones. None are left.
-    pub fn take(&self) -> Vec<NodeReport> {
-        recent(std::mem::take(&mut self.0.lock()))
+    /// Why each of the recent ones would not take `map`, if it would not.
+    pub fn objections(&self, map: &Map) -> Vec<RegistryFault> {
+        let mut all = self.0.lock();
+        all.retain(|_, (at, _)| at.elapsed() < LASTS);
+        all.values().filter_map(|(_, report)| report.objection(map)).collect()
+    }
+
+    /// Removes the recent ones that would take `map`, and returns them.
+    pub fn take(&self, map: &Map) -> Vec<NodeReport> {
+        recent(self.0.lock().extract_if(.., |_, (_, report)| report.objection(map).is_none()).collect())
     }
 }
 

@@ -23,6 +23,8 @@ const MAX_DELIVERIES: usize = 64;
 
 pub struct Shared {
     pub coordinator: Arc<Coordinator>,
+    /// Drawn for each run of the loop, which writes one generation of maps.
+    pub author: u64,
     /// Committed maps only.
     pub maps: watch::Sender<Arc<Map>>,
     pub history: Mutex<History>,
@@ -37,12 +39,13 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(coordinator: Arc<Coordinator>, map: Arc<Map>) -> Self {
+    pub fn new(coordinator: Arc<Coordinator>, map: Arc<Map>, author: u64) -> Self {
         Self {
             coordinator,
+            author,
             maps: watch::Sender::new(map),
             history: Mutex::default(),
-            watch: Mutex::new(Watch::new()),
+            watch: Mutex::new(Watch::new(author)),
             trend: Mutex::default(),
             bulletin: Mutex::default(),
             wake: Notify::new(),
@@ -53,6 +56,11 @@ impl Shared {
 
     pub fn map(&self) -> Arc<Map> {
         self.maps.borrow().clone()
+    }
+
+    /// R8: no member has refused this coordinator's maps.
+    pub fn governs(&self) -> bool {
+        self.watch.lock().objection.is_none()
     }
 
     /// For a look at every slot, during which heartbeats must go on.

@@ -41,21 +41,16 @@ impl Store {
     /// `known` saves decoding a map that has not changed.
     pub async fn read(&self, known: Option<&Stored>) -> Result<Option<Stored>, StoreError> {
         let value = patiently(self.registry.get(MAP_KEY)).await?;
-        let Some((revision, bytes)) = value.filter(|(_, bytes)| !bytes.is_empty()) else { return Ok(None) };
+        let Some((revision, bytes)) = value else { return Ok(None) };
         if let Some(known) = known.filter(|known| known.revision == revision) {
             return Ok(Some(known.clone()));
         }
         Ok(Some(Stored { revision, map: decode_map(&bytes)? }))
     }
 
-    /// Gives a registry that has no map a revision to swap against: unlike absence, that cannot come about twice.
-    pub async fn blank(&self) -> Result<Option<Revision>, StoreError> {
-        match patiently(self.registry.get(MAP_KEY)).await? {
-            Some((_, bytes)) if !bytes.is_empty() => Ok(None),
-            // Writing it again would defeat another rebuild, which might be the only one to have got a generation.
-            Some((revision, _)) => Ok(Some(revision)),
-            None => Ok(patiently(self.registry.swap(MAP_KEY, None, Default::default())).await?),
-        }
+    /// What to swap against, to replace whatever the registry holds.
+    pub async fn revision(&self) -> Result<Option<Revision>, StoreError> {
+        Ok(patiently(self.registry.get(MAP_KEY)).await?.map(|(revision, _)| revision))
     }
 
     /// `None` if the registry has moved on. After an error the swap may still happen, but never after a later one.

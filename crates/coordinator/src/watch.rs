@@ -1,13 +1,16 @@
 //! What the active coordinator has heard of the nodes.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
+use gridvault_api::RegistryFault;
 use gridvault_block::Epoch;
 use gridvault_protocol::{
-    QUORUM, SLOTS,
     map::{Holder, Map, NodeId, Slot, Standing, Supernode},
     report::NodeReport,
-    steering::Outlook,
+    steering::{Ending, Outlook},
 };
 use tokio::time::Instant;
 
@@ -36,8 +39,11 @@ pub struct Watch {
     down_since: BTreeMap<NodeId, Instant>,
     /// The oldest receipts that were told to gateways which have died or restarted, and when they did.
     orphaned_postponements: BTreeMap<NodeId, (Epoch, Instant)>,
-    /// The highest version of this grid's map that any node has shown.
-    pub newest_version: u64,
+    /// R8: why some member refuses this coordinator's maps. That stands even if the node goes down again.
+    pub objection: Option<RegistryFault>,
+    /// This coordinator's number as the author of maps, and the disks whose nodes are bound to its generation.
+    author: u64,
+    bound: BTreeSet<Holder>,
     /// When something last happened that may call for a new map.
     news: Instant,
     /// When a gateway last served a client.
@@ -47,7 +53,7 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn new() -> Self {
+    pub fn new(author: u64) -> Self {
         Self {
             reports: BTreeMap::new(),
             slack: Slack::default(),
@@ -56,7 +62,9 @@ impl Watch {
             heard: BTreeMap::new(),
             down_since: BTreeMap::new(),
             orphaned_postponements: BTreeMap::new(),
-            newest_version: 0,
+            objection: None,
+            author,
+            bound: BTreeSet::new(),
             news: Instant::now(),
             used: Instant::now(),
             pulse: Instant::now(),
@@ -64,7 +72,8 @@ impl Watch {
         }
     }
 
-    pub fn heard(&mut self, node: NodeId, probed: Instant, report: NodeReport) {
+    /// `map` must be no older than the report.
+    pub fn heard(&mut self, node: NodeId, probed: Instant, report: NodeReport, map: &Map) {
         let now = Instant::now();
         let returned = self.down_since.remove(&node).is_some();
         if returned {
@@ -75,7 +84,10 @@ impl Watch {
                 self.orphan_postponement(node);
             }
         }
-        self.newest_version = self.newest_version.max(report.map.map_or(0, |(_, version)| version));
+        self.objection = self.objection.or(report.objection(map));
+        if report.governance.is_bound && report.governance.acceptor.map.author == self.author {
+            self.bound.extend(report.disks.iter().map(|disk| Holder { node, disk: disk.id }));
+        }
         match self.reports.get(&node) {
             Some(before) if !report.is_news_since(before) && report.served == before.served => {}
             Some(before) if !report.is_news_since(before) => self.used = now,
@@ -138,10 +150,11 @@ impl Watch {
         members.all(|(node, _)| self.reports.contains_key(node) || self.is_down(*node))
     }
 
-    /// Whether nodes may have pledged to take no more maps like this one. A rebuild asks that of them only once nearly
-    /// all have reserved its generation.
-    pub fn awaits_rebuild(&self, map: &Map) -> bool {
-        self.reports.values().filter(|report| report.reserved_generation > map.generation()).count() > SLOTS - QUORUM
+    /// R8: whether so many of the supernode's peers are bound to this coordinator that one with another registry cannot
+    /// end its term. Only then may this one name a successor.
+    pub fn has_quorum(&self, map: &Map, supernode: &Supernode) -> bool {
+        let is_bound = |slot: &&Slot| self.bound.contains(&slot.owner) && !map.is_forgotten(slot.owner);
+        Ending::of(map, supernode).is_possible_with(supernode.slots.iter().filter(is_bound).count())
     }
 
     /// Only if it was made after `then`.

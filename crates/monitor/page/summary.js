@@ -39,11 +39,12 @@ function advice(status) {
   const full = status.nodes.filter(node => fullness(node) >= NEARLY_FULL);
   const drained = status.nodes.filter(node => node.drained);
   return [
+    status.ungoverned?.advice,
     status.lost_blocks && `${count(status.lost_blocks, 'block')} out of reach. \`gridvault verify\` names the backups.`,
     status.doubtful_blocks && `${count(status.doubtful_blocks, 'block')} cannot be checked. Look at the network.`,
     status.nodes.length < SLOTS && `Writes need ${SLOTS} nodes, and fewer are left. Add new ones.`,
     status.collection.audit_failed && 'An audit disagreed with the counts, so nothing is deleted. Keep the logs.',
-    !status.coordinator && 'No coordinator is active, so failover and collection wait. Start one.',
+    !status.coordinator && !status.ungoverned && 'No coordinator is active, so failover and collection wait. Start one.',
     down.length && `${count(down.length, 'node')} down (${some(down)}). Restart, or \`gridvault node forget\`.`,
     status.obstacle && `Repair cannot finish: ${OBSTACLES[status.obstacle]}.`,
     failing.length && `${count(failing.length, 'node')} with a failed disk (${some(failing)}). Replace it.`,

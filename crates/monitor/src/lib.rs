@@ -52,4 +52,6 @@ pub enum Readings {
     /// The active coordinator speaks for the whole grid, so that each of its figures is one series.
     Active(Box<Status>),
     StandingBy,
+    /// It has the lease, and a registry that it cannot govern by.
+    Ungoverned,
 }

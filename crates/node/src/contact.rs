@@ -21,6 +21,11 @@ impl Node {
             let (network, register) = (&*self.context.network, Register(self.report()));
             let tell = |coordinator| gridvault_wire::ask(network, coordinator, &register, FORSAKEN_AFTER);
             let answers = join_all(self.config.coordinators.iter().map(String::as_str).map(tell)).await;
+            let ungoverned = answers.iter().flatten().flatten().next().filter(|_| self.context.coordinator().is_none());
+            let before = std::mem::replace(&mut *self.context.ungoverned.lock(), ungoverned.cloned());
+            if let Some(ungoverned) = ungoverned.filter(|_| before.is_none()) {
+                tracing::warn!("{}", ungoverned.advice);
+            }
             // A wrong address, certificate or version would otherwise show nowhere.
             if answers.iter().all(Result::is_err) && warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
                 warned_at = Some(Instant::now());
@@ -42,7 +47,7 @@ impl Node {
             self.context.until_forsaken().await;
             let map = self.context.map_after(0).await;
             let pick = |_| map.nodes.keys().nth(self.context.host.random() as usize % map.nodes.len().max(1));
-            let request = SavedMap { after: map.version };
+            let request = SavedMap { asker: self.context.acceptor() };
             let ask = async |node: &NodeId| {
                 if let Ok(Some(newer)) = self.context.ask(*node, &request, FORSAKEN_AFTER).await {
                     gridvault_protocol::mark("a map that came from another node");

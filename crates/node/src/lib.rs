@@ -35,7 +35,7 @@ use gridvault_platform::{Disk, Endpoint, Platform};
 use gridvault_protocol::{
     limits::Limits,
     map::{Card, Holder, Map},
-    report::NodeReport,
+    report::{Governance, NodeReport},
     spill::Memory,
     trend::{Sample, Span},
 };
@@ -140,10 +140,12 @@ impl Node {
 
     pub fn report(&self) -> NodeReport {
         let (peers, process) = (self.peers(), self.context.host.usage());
+        let acceptor = self.context.acceptor();
+        let is_bound = peers.iter().any(|peer| peer.has_saved_a_map_by(acceptor.map.author));
         NodeReport {
             card: self.config.card.clone(),
             map: self.context.map().ok().map(|map| (map.grid, map.version)),
-            reserved_generation: peers.iter().map(|peer| peer.store.reserved_generation()).max().unwrap_or(0),
+            governance: Governance { acceptor, is_bound, ungoverned: self.context.ungoverned.lock().clone() },
             disks: peers.iter().map(|peer| peer.store.report()).collect(),
             leading: self.roster.reports(),
             oldest_receipt: self.postponements.oldest(),

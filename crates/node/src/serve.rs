@@ -6,11 +6,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
 use gridvault_platform::{Lane, Service};
-use gridvault_protocol::report::NodeReport;
+use gridvault_protocol::{lineage::Acceptor, report::NodeReport};
 use gridvault_wire::{
     Fault, Incoming, Request,
     access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadDomains, ReadTokens},
-    control::{Adopt, AskAfter, Deltas, Fence, LastLook, Probe, Reserve, SavedMap},
+    control::{Adopt, AskAfter, Deltas, Fence, Prepare, Probe, SavedMap},
     leader::{Announce, AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
         Append, AskBases, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping,
@@ -25,7 +25,7 @@ use tokio::time::timeout;
 use crate::{Node, context::within, gateway::bear_witness, peer::Peer};
 
 /// Less than a rebuild waits, so that one stalled disk does not silence its node.
-const RESERVE_PATIENCE: Duration = Duration::from_secs(3);
+const PROMISE_TIMEOUT: Duration = Duration::from_secs(3);
 const REVOCATION_PATIENCE: Duration = Duration::from_secs(3);
 
 #[async_trait]
@@ -51,9 +51,8 @@ impl Service for Node {
             ReadClock => |_request| Ok(self.context.host.wall_clock_ms()),
             KnowsRevoked => |request| self.until_revoked(request).await,
             Deltas => |request| Ok(self.context.apply_deltas(&request.0)),
-            LastLook => |request| self.context.pledge(request.rebuilt),
-            Reserve => |request| self.reserve_generation(request.0).await,
-            SavedMap => |request| Ok(self.context.map().ok().filter(|map| map.version > request.after)),
+            Prepare => |request| self.promise(request.generation).await,
+            SavedMap => |request| Ok(self.context.map().ok().filter(|map| request.asker.takes(map))),
 
             Fence => |request| self.peer(request.holder)?.fence(request).await,
             Adopt => |request| self.peer(request.holder)?.adopt(request).await,
@@ -117,12 +116,15 @@ impl Node {
         within(REVOCATION_PATIENCE, "the map", map).await.map(drop)
     }
 
-    /// On every disk that can, and at least on one.
-    async fn reserve_generation(&self, generation: u64) -> Result<u64, Fault> {
-        let reserve =
-            async |peer: Arc<Peer>| timeout(RESERVE_PATIENCE, peer.store.reserve_generation(generation)).await;
-        let before = join_all(self.peers().into_iter().map(reserve)).await.into_iter().flatten().flatten().max();
-        before.ok_or_else(|| Fault::Disk("none could record the generation".into()))
+    /// Saves the promise on every disk that can, and at least on one.
+    async fn promise(&self, generation: u64) -> Result<Acceptor, Fault> {
+        let before = self.context.promise(generation)?;
+        if generation <= before.highest_generation() {
+            return Ok(before);
+        }
+        let save = async |peer: Arc<Peer>| timeout(PROMISE_TIMEOUT, peer.store.promise_generation(generation)).await;
+        let saved = join_all(self.peers().into_iter().map(save)).await.into_iter().flatten().flatten().next();
+        saved.map(|()| before).ok_or_else(|| Fault::Disk("none could save the promise".into()))
     }
 
     /// Other kinds might wait on their own lane, or be bundles again.

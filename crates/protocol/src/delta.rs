@@ -5,13 +5,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     frame::{self, Corrupt},
+    lineage::MapId,
     map::{Map, covers_once},
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MapDelta {
-    /// The version and the stamp of the only map that it fits.
-    base: (u64, u64),
+    /// The only map that it fits.
+    base: MapId,
     /// The newer map, less the nodes and supernodes that are as they were.
     #[serde(with = "Map")]
     changed: Map,
@@ -22,12 +23,12 @@ impl MapDelta {
     pub fn between(old: &Map, new: &Map) -> Option<Self> {
         let follows = old.grid == new.grid && !old.nodes.diff(&new.nodes).any(|it| matches!(it, DiffItem::Remove(..)));
         let (nodes, supernodes) = (changed(&old.nodes, &new.nodes), changed(&old.supernodes, &new.supernodes));
-        follows.then(|| Self { base: (old.version, old.stamp), changed: new.with(nodes, supernodes) })
+        follows.then(|| Self { base: old.id(), changed: new.with(nodes, supernodes) })
     }
 
     /// The version that it applies to.
     pub fn base(&self) -> u64 {
-        self.base.0
+        self.base.version
     }
 
     /// What it changes. This is not a map to route by: its supernodes do not cover every address.
@@ -48,7 +49,7 @@ impl Map {
     /// `None` unless each delta fits what those before it have left.
     pub fn with_deltas<'a>(mut self, deltas: impl IntoIterator<Item = &'a MapDelta>) -> Option<Self> {
         for MapDelta { base, changed } in deltas {
-            if *base != (self.version, self.stamp) || changed.grid != self.grid {
+            if *base != self.id() || changed.grid != self.grid {
                 return None;
             }
             for prefix in changed.supernodes.keys() {

@@ -7,6 +7,7 @@ pub mod coding;
 pub mod delta;
 pub mod frame;
 pub mod limits;
+pub mod lineage;
 pub mod locate;
 pub mod manifest;
 pub mod map;

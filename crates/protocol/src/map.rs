@@ -9,10 +9,10 @@ use gridvault_block::{Address, Epoch, ReceiptKey};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{SLOTS, access::Access, prefix::Prefix};
+use crate::{SLOTS, access::Access, lineage::Lineage, prefix::Prefix};
 
-/// A rebuilt map's version is a new multiple of this, and its new terms begin there too: the lost registry may have
-/// handed out later numbers to nodes that were not heard, and a term must never have two authors.
+/// Each generation's map versions begin at a new multiple of this, and so do its new terms: another registry may have
+/// handed out the next numbers, and a term must never have two leaders. See [`crate::lineage`].
 pub const GENERATION: u64 = 1_000_000_000;
 
 /// Drawn at random when a grid is formed, so that two grids cannot be mixed up.
@@ -69,8 +69,8 @@ pub struct Map {
     pub grid: GridId,
     /// Rises with every change.
     pub version: u64,
-    /// Drawn anew with every change. A registry that has gone back in time can give one version to two maps.
-    pub stamp: u64,
+    /// Two registries can give one version to two maps. This tells them apart.
+    pub lineage: Lineage,
     pub receipt_key: ReceiptKey,
     pub settings: Settings,
     /// These two share with earlier maps what has not changed, so a copy or a comparison costs only what has.
@@ -109,11 +109,6 @@ pub(crate) fn covers_once(supernodes: &OrdMap<Prefix, Supernode>) -> bool {
 }
 
 impl Map {
-    /// Rises with every rebuild of the registry (R8).
-    pub fn generation(&self) -> u64 {
-        self.version / GENERATION
-    }
-
     pub fn supernode_of(&self, address: &Address) -> Option<&Supernode> {
         let (_, supernode) = self.supernodes.get_prev(&Prefix::of(address))?;
         supernode.prefix.contains(address).then_some(supernode)
@@ -147,6 +142,7 @@ impl Map {
             settings,
             collection,
             scrub,
+            lineage: self.lineage.clone(),
             access: self.access.clone(),
             receipt_key: self.receipt_key.clone(),
             ..*self

@@ -1,11 +1,12 @@
 //! What nodes say of themselves and of the supernodes that they lead. All of it is a hint, and may be stale.
 
-use gridvault_api::Usage;
+use gridvault_api::{RegistryFault, Ungoverned, Usage};
 use gridvault_block::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     QUORUM, SLOTS,
+    lineage::Acceptor,
     map::{Card, DiskId, GridId, Holder, Map, Mount, NodeId, Standing, Term},
     prefix::Prefix,
     served::Served,
@@ -16,8 +17,7 @@ pub struct NodeReport {
     pub card: Card,
     /// The grid and the version of the newest map that it has, if any.
     pub map: Option<(GridId, u64)>,
-    /// The highest that a rebuild of the registry has reserved on any of its disks (R8).
-    pub reserved_generation: u64,
+    pub governance: Governance,
     /// Those that it could open.
     pub disks: Vec<DiskReport>,
     pub leading: Vec<ChainReport>,
@@ -33,6 +33,16 @@ pub struct NodeReport {
     pub unreached: Vec<NodeId>,
     /// Of the nodes that a probe has asked about.
     pub testimony: Vec<Testimony>,
+}
+
+/// Which coordinators a node would follow, and what they have told it (R8).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Governance {
+    pub acceptor: Acceptor,
+    /// Some disk has saved a map of the same generation, so a restart would not free the node to follow another.
+    pub is_bound: bool,
+    /// What a coordinator has just answered to its registration, if that one cannot govern it.
+    pub ungoverned: Option<Ungoverned>,
 }
 
 /// What one node knows of another's life, from the calls that it makes anyway.
@@ -53,6 +63,14 @@ impl NodeReport {
             && self.map.is_none_or(|(grid, _)| grid == map.grid)
     }
 
+    /// R8: why the node would take neither `map` nor any that follows it.
+    pub fn objection(&self, map: &Map) -> Option<RegistryFault> {
+        match self.map {
+            Some((grid, _)) if grid != map.grid => Some(RegistryFault::OtherGrid),
+            _ => self.governance.acceptor.objection(map),
+        }
+    }
+
     /// Whether anything but sizes and counters has changed.
     pub fn is_news_since(&self, before: &Self) -> bool {
         let disk = |disk: &DiskReport| (disk.id, disk.mount, disk.full, disk.failed);
@@ -63,6 +81,7 @@ impl NodeReport {
                 == (standing(before), &before.laggards, &before.stragglers, &before.survey)
         };
         (&self.card, self.map, self.leading.len()) != (&before.card, before.map, before.leading.len())
+            || self.governance != before.governance
             || self.unreached != before.unreached
             || !self.disks.iter().map(disk).eq(before.disks.iter().map(disk))
             || !self.leading.iter().zip(&before.leading).all(same_chain)

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use crate::{
     oracle::Oracle,
     transcript::Transcript,
-    world::{Blow, Process, SimDisk, SimRegistry, World},
+    world::{Blow, Process, Registers, SimDisk, SimRegistry, World},
 };
 
 /// Every simulated grid asks for tokens, and signs them with this.
@@ -94,10 +94,7 @@ impl Grid {
         let (machines, known, oracle, spill_memories) = Default::default();
         let transcript = Transcript::new(world);
         let grid = Arc::new_cyclic(|grid: &Weak<Self>| {
-            let grid = grid.clone();
-            let registry = SimRegistry::new(world, move |key, value| {
-                grid.upgrade().iter().for_each(|grid| grid.observe(key, value))
-            });
+            let registry = observed_registry(world, grid.clone());
             Self { world: world.clone(), shape, registry, transcript, machines, known, oracle, spill_memories }
         });
         for name in grid.coordinators() {
@@ -177,10 +174,33 @@ impl Grid {
     }
 
     pub fn lose_registry(&self) {
-        self.known.lock().registries_lost += 1;
-        tracing::info!("Lose the registry");
+        self.restore_registry(Registers::new());
+    }
+
+    pub fn restore_registry(&self, snapshot: Registers) {
+        tracing::info!(is_empty = snapshot.is_empty(), "Replace the registry");
+        self.note_that_orders_may_be_lost();
         self.map();
-        self.registry.wipe();
+        self.registry.restore(snapshot);
+    }
+
+    pub fn note_that_orders_may_be_lost(&self) {
+        self.known.lock().registries_lost += 1;
+    }
+
+    /// A registry that the grid's own coordinators do not use.
+    pub fn stray_registry(self: &Arc<Self>, snapshot: Registers) -> Arc<SimRegistry> {
+        let registry = observed_registry(&self.world, Arc::downgrade(self));
+        registry.restore(snapshot);
+        registry
+    }
+
+    /// Starts a coordinator that no node has been told of. It runs until its process is struck.
+    pub fn start_stray_coordinator(self: &Arc<Self>, name: &str, registry: Arc<SimRegistry>) -> Arc<Process> {
+        tracing::info!("Start {name}, on a registry of its own");
+        let process = Process::new(&self.world, name);
+        process.spawn(self.clone().run_coordinator(process.clone(), registry));
+        process
     }
 
     pub fn strike(&self, name: &str, blow: Blow) {
@@ -240,6 +260,9 @@ impl Grid {
         if key == MAP_KEY
             && let Ok(map) = decode_map(value)
         {
+            let mut known = self.known.lock();
+            known.epoch = known.epoch.max(map.collection.epoch);
+            drop(known);
             let review = self.oracle.lock().review(&self.world, &|node| self.disks(node), map);
             review.and_then(|()| self.check_memory()).unwrap_or_else(|reason| self.world.fail(reason));
         }
@@ -266,17 +289,19 @@ impl Grid {
         let before = self.machines.lock().insert(name.to_owned(), machine);
         drop(before);
         if disks.is_empty() {
-            process.spawn(self.clone().run_coordinator(process.clone()));
+            process.spawn(self.clone().run_coordinator(process.clone(), self.registry.clone()));
         } else {
             process.spawn(self.clone().run_node(process.clone(), disks));
         }
     }
 
-    async fn run_coordinator(self: Arc<Self>, process: Arc<Process>) {
+    async fn run_coordinator(self: Arc<Self>, process: Arc<Process>, registry: Arc<SimRegistry>) {
         let Shape { nodes, settings, .. } = self.shape.clone();
         let config = CoordinatorConfig { name: process.name.clone(), form_at: nodes, settings };
-        let coordinator = Coordinator::start(config, process.platform(), self.registry.connect(&process));
-        self.world.wires.listen(&process, coordinator);
+        let coordinator = Coordinator::start(config, process.platform(), registry.connect(&process));
+        if self.coordinators().contains(&process.name) {
+            self.world.wires.listen(&process, coordinator);
+        }
     }
 
     async fn run_node(self: Arc<Self>, process: Arc<Process>, disks: Vec<Arc<SimDisk>>) {
@@ -309,6 +334,10 @@ impl Grid {
             }
         }
     }
+}
+
+fn observed_registry(world: &Arc<World>, grid: Weak<Grid>) -> Arc<SimRegistry> {
+    SimRegistry::new(world, move |key, value| grid.upgrade().iter().for_each(|grid| grid.observe(key, value)))
 }
 
 /// Gives `work` a bounded virtual time.

@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::ErrorKind,
+    sync::Arc,
 };
 
 use gridvault_block::Address;
@@ -14,6 +15,7 @@ use gridvault_protocol::{
     SLOTS,
     map::{Holder, Map, Supernode},
     state::State,
+    steering,
 };
 
 use crate::{Check, grid::Grid, world::SimDisk};
@@ -26,8 +28,10 @@ struct Platters<'a> {
 
 /// P1, R11, R12: each of `blocks` has a good fragment on 12 nodes that the map names, less one for each `harmed` node.
 pub fn check_fragments(grid: &Grid, blocks: &BTreeSet<Address>, harmed: usize) -> Check {
-    let Some(map) = grid.map() else { return Ok(()) };
-    let platters = Platters::of(grid, &map);
+    let Some(stored) = grid.map() else { return Ok(()) };
+    let platters = Platters::of(grid, &stored);
+    let map = platters.newer_map().unwrap_or_else(|| Map::clone(&stored));
+    let platters = Platters { map: &map, ..platters };
     for supernode in map.supernodes.values() {
         let Some(state) = platters.state(supernode) else { continue };
         let blocks: Vec<_> = blocks.range(supernode.prefix.addresses()).collect();
@@ -112,6 +116,17 @@ impl<'a> Platters<'a> {
         };
         let open = |node: &str| grid.disks(node).iter().filter_map(|disk| recover(node, disk)).collect();
         Self { map, disks: grid.nodes().into_iter().map(|node| (node.clone(), open(&node))).collect() }
+    }
+
+    /// R8: the map that the disks go by, if the registry's is not that, because it is old or one of several.
+    fn newer_map(&self) -> Option<Map> {
+        let saved = self.disks.values().flatten().filter_map(Inspector::saved_map);
+        let saved: BTreeMap<_, _> = saved.map(|map| (map.id(), map)).collect();
+        if saved.keys().all(|id| self.map.covers(*id)) {
+            return None;
+        }
+        let is_tip = |map: &&Map| saved.values().all(|other| other.id() == map.id() || !other.covers(map.id()));
+        steering::merge(&saved.values().filter(is_tip).cloned().map(Arc::new).collect::<Vec<_>>(), &[])
     }
 
     fn name(&self, holder: Holder) -> &'a str {

@@ -11,9 +11,11 @@ use std::{
 use gridvault_block::{Address, Epoch};
 use gridvault_node::inspect::Inspector;
 use gridvault_protocol::{
+    SLOTS,
     checkpoint::Children,
     manifest::Tally,
-    map::{Map, Supernode},
+    map::{Map, Mount, Supernode, Term},
+    prefix::Prefix,
     state::State,
 };
 
@@ -25,13 +27,17 @@ use crate::{
 /// A node's disks, by its name.
 type Disks<'a> = &'a dyn Fn(&str) -> Vec<Arc<SimDisk>>;
 
-/// Follows the maps that the registry takes.
+/// The slot that leads a term, and the mounts of its peers.
+type Peers = (u8, [Option<Mount>; SLOTS]);
+
+/// Follows the maps that any registry takes.
 #[derive(Default)]
 pub struct Oracle {
     last: Option<Arc<Map>>,
     /// The last that has been opened, which a rebuilt map may not know.
     epoch: Epoch,
     audit_has_failed: bool,
+    terms: BTreeMap<(Prefix, Term), Peers>,
 }
 
 /// What a round knows of a block, and what it has made of that.
@@ -48,7 +54,10 @@ impl Oracle {
         let ended = std::mem::replace(&mut self.epoch, map.collection.epoch);
         self.epoch = self.epoch.max(ended);
         self.audit_has_failed |= map.collection.audit_failed;
+        self.check_terms(&map)?;
         let Some(before) = self.last.replace(map.clone()) else { return Ok(()) };
+        // The last map may have been another registry's.
+        let before = if before.lineage.author == map.lineage.author { before } else { map.clone() };
 
         for parent in before.supernodes.values().filter(|parent| map.heirs(parent.prefix).count() > 1) {
             let state = state_where(disks, &before, parent, |state| state.position.term == parent.term);
@@ -57,6 +66,17 @@ impl Oracle {
             }
         }
         if self.epoch > ended { self.check_round(world, disks, &before, ended) } else { Ok(()) }
+    }
+
+    /// R8: however many registries there are, they never give one term to two leaders.
+    fn check_terms(&mut self, map: &Map) -> Check {
+        for Supernode { prefix, term, leader, slots, .. } in map.supernodes.values() {
+            let named = (*leader, slots.each_ref().map(|slot| slot.mount));
+            if *self.terms.entry((*prefix, *term)).or_insert(named) != named {
+                return Err(format!("R8: term {term} of {prefix:?} has been given out twice"));
+            }
+        }
+        Ok(())
     }
 
     fn check_round(&self, world: &World, disks: Disks, map: &Map, epoch: Epoch) -> Check {

@@ -15,7 +15,7 @@ use crate::{
     nemesis::Fault,
     wide::WideTree,
     workload::Chore,
-    world::Dice,
+    world::{Blow, Dice},
 };
 
 /// A change to the ordinary plan that steers a run towards something that it would otherwise meet only by chance.
@@ -37,6 +37,8 @@ pub enum Theme {
     Outage,
     /// Pointer blocks with hundreds of children, and so little memory for rounds that their lists spill to disk.
     WideTrees,
+    /// A careless operator: old snapshots of the registry, stray registries, and rebuilds in any order.
+    Registries,
 }
 
 impl Theme {
@@ -49,6 +51,7 @@ impl Theme {
         (Self::Hostile, 0.2),
         (Self::Outage, 0.12),
         (Self::WideTrees, 0.1),
+        (Self::Registries, 0.12),
     ];
 }
 
@@ -94,6 +97,7 @@ impl Plan {
                 Theme::Hostile => plan.add_attackers(&dice),
                 Theme::Outage => {}
                 Theme::WideTrees => plan.add_wide_trees(&dice),
+                Theme::Registries => plan.add_careless_operator(&dice),
             }
         }
         plan
@@ -163,6 +167,15 @@ impl Plan {
         // Children count towards splits, and a threshold that suits the other data would make dozens of supernodes.
         self.shape.settings.split_at_bytes = dice.scale(64 << 10..=1 << 20);
         self.wide_tree = Some(WideTree::draw(dice));
+    }
+
+    fn add_careless_operator(&mut self, dice: &Dice) {
+        let mishaps = [Fault::OldRegistry, Fault::CarelessRebuild, Fault::SecondRegistry, Fault::LostRegistry];
+        self.faults.truncate(8);
+        self.faults.extend(swarm(dice, &mishaps));
+        self.faults.extend(&mishaps[..3]);
+        self.faults.extend([Fault::Strike(Blow::Kill), Fault::StrikeCoordinator]);
+        self.fault_gap_ms = dice.scale(1_000..=6_000);
     }
 
     fn draw(dice: &Dice) -> Self {

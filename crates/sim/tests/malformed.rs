@@ -20,7 +20,7 @@ use gridvault_sim::{
 };
 use gridvault_wire::{
     Fault, ask,
-    control::Reserve,
+    control::{Prepare, Probe},
     peer::{Append, Fill, Fragments, Seat, Urgency},
 };
 
@@ -89,7 +89,10 @@ async fn lone_node(prepare: impl FnOnce(&dyn Files)) -> (Arc<dyn Network>, Arc<d
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_reserved_generation_is_read_from_either_copy_and_else_written_anew() {
+async fn a_promised_generation_is_read_from_either_copy_and_else_written_anew() {
+    let mut map = std::thread::spawn(|| SimGrid::new(7, Shape::default()).map()).join().unwrap();
+    // A node that has promised generation 5 takes no other first map.
+    Arc::make_mut(&mut map).lineage.rebuilt = 5;
     let whole = frame::encode_twice(&5u64);
     let (rotten, length) = ([&[0xff], &whole[1..]].concat(), whole.len() as u64);
     for (bytes, length, before) in [(&rotten, length, 5), (&rotten, length - 1, 0), (&whole, 400 << 20, 0)] {
@@ -97,7 +100,8 @@ async fn a_reserved_generation_is_read_from_either_copy_and_else_written_anew() 
             files.write("generation", 0, bytes).and_then(|()| files.set_length("generation", length)).unwrap();
         };
         let (network, files) = lone_node(prepare).await;
-        assert_eq!(ask(&*network, "node", &Reserve(7), PATIENCE).await, Ok(before));
+        ask(&*network, "node", &Probe { map: Some(map.clone()), ..Probe::default() }, PATIENCE).await.unwrap();
+        assert_eq!(ask(&*network, "node", &Prepare { generation: 7 }, PATIENCE).await.unwrap().promised, before);
         assert_eq!(files.read("generation", 0, 1000).unwrap(), frame::encode_twice(&7u64));
     }
 }

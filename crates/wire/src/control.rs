@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use gridvault_api::{Deed, Order, Ticket};
+use gridvault_api::{Deed, Order, Ticket, Ungoverned};
 use gridvault_protocol::{
     delta::MapDelta,
+    lineage::Acceptor,
     map::{Holder, Map, NodeId, Position, Term},
     prefix::Prefix,
     report::NodeReport,
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::rpc::requests;
 
 requests! {
-    1: Register => (), on Control;
+    1: Register => Option<Ungoverned>, on Control;
     2: Submit => Ticket, on Background;
     3: Probe => NodeReport, on Control;
     4: SavedMap => Option<Arc<Map>>, on Control;
@@ -24,12 +25,13 @@ requests! {
     6: Adopt => (), on Append;
     7: Deltas => u64, on Control;
     8: Recall => Vec<Sample>, on Background;
-    9: LastLook => u64, on Control;
+    9: Prepare => Acceptor, on Control;
     13: AskAfter => BTreeMap<NodeId, NodeReport>, on Background;
-    14: Reserve => u64, on Control;
 }
 
 /// To every coordinator, from a node that has not been probed lately. Those that stand by may ignore it.
+///
+/// The reply says why the active one cannot govern the node, if its registry is the reason.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Register(pub NodeReport);
 
@@ -56,9 +58,9 @@ pub struct AskAfter(pub Vec<NodeId>);
 /// The heartbeat, which can also carry a whole map. It never waits for a disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Probe {
-    /// The active coordinator's name, or `None` from a gateway that only wants the report.
+    /// The name of the coordinator that governs, or `None` from whoever only wants the report.
     pub coordinator: Option<String>,
-    /// Ignored unless it is of the node's grid and newer than the one that it has (R8).
+    /// Ignored unless it is of the node's grid, and descends from the one that it has (R8).
     pub map: Option<Arc<Map>>,
     /// From a coordinator: answers are late all over the grid, so wait so many times as long before blaming anyone.
     pub slack: u8,
@@ -75,23 +77,17 @@ pub struct Deltas(pub Vec<Arc<MapDelta>>);
 /// The newest map that a node has: for rebuilding a lost registry, and for a node that no coordinator reaches.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SavedMap {
-    /// Only if its version is higher than this.
-    pub after: u64,
+    /// Only if this node would take it. The default takes any.
+    pub asker: Acceptor,
 }
 
-/// R8: the version of a node's map, just before a lost registry is rebuilt.
+/// R8: a rebuild of the registry asks a node to promise that it takes no map from before this generation's.
 ///
-/// A node that was not heard may have a newer map, whose terms the rebuilt one lacks. So this node pledges to take only
-/// the rebuilt map, or a later. A restart may forget that: a new mount joins no older term.
+/// The reply is the node's state until then. It has promised, durably, if that state knew only lower generations.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LastLook {
-    /// The version that it is making.
-    pub rebuilt: u64,
+pub struct Prepare {
+    pub generation: u64,
 }
-
-/// R8: a rebuild claims a generation. The reply is the highest that was reserved before, and comes once this is durable.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Reserve(pub u64);
 
 /// R5: has a disk durably refuse all further batches of a term. The reply is where its log ends.
 ///

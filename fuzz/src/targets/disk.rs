@@ -14,7 +14,7 @@ use gridvault_protocol::{
 use gridvault_sim::world::{Process, SimDisk};
 use gridvault_wire::{
     Request,
-    control::{Fence, Probe, Reserve},
+    control::{Fence, Prepare, Probe},
     peer::{Find, ReadLog, Seat, TakeInventory},
 };
 
@@ -41,7 +41,7 @@ pub fn run(input: &[u8]) {
         }
         let inspector = Inspector::recover(disk.platter()).or_else(|_| Inspector::open(files)).unwrap();
         let of_chains = inspector.chains().into_iter().take(4).flat_map(|chain| questions(&inspector, chain));
-        let questions: Vec<_> = of_chains.chain([request(&Reserve(2)), request(&Probe::default())]).collect();
+        let questions: Vec<_> = of_chains.chain([request(&Prepare { generation: 2 }), request(&Probe::default())]).collect();
         Census::take(&[inspector]);
         if let Some(machine) = Machine::start(world, "n3", disk, 1, Arc::new(|_| {})).await {
             super::node::ask(&machine, &questions.iter().map(Vec::as_slice).collect::<Vec<_>>()).await;
@@ -78,6 +78,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let seed =
         |image: &Image, skipped: &str| join(image.iter().filter(|(name, _)| !name.starts_with(skipped)).flat_map(file));
-    assert!(RECORDING.images.iter().flatten().any(|(name, _)| name == "generation"), "no seed has a reservation");
+    assert!(RECORDING.images.iter().flatten().any(|(name, _)| name == "generation"), "no seed has a promise");
     RECORDING.images.iter().flat_map(|image| [seed(image, "drafts"), seed(image, "journal")]).collect()
 }

@@ -43,7 +43,10 @@ impl Terms {
             layout = Layout::new(map, outlook);
         }
         for (&prefix, case) in &mut self.cases {
+            let may_change = || map.supernodes.get(&prefix).is_some_and(|now| watch.has_quorum(map, now));
             match case.stage {
+                Stage::Running | Stage::Ending | Stage::RetryAt(_) => {}
+                _ if !may_change() => {}
                 Stage::Ended(end) => {
                     steering::end_term(map, outlook, &mut layout, (prefix, case.term), end, &case.cause)
                 }
@@ -54,7 +57,6 @@ impl Terms {
                     }
                     _ => case.stage = Stage::Running,
                 },
-                Stage::Running | Stage::Ending | Stage::RetryAt(_) => {}
             }
         }
     }

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use gridvault_api::{Order, Ticket};
 use gridvault_block::Epoch;
 use gridvault_coordinator::{RebuildError, rebuild};
-use gridvault_protocol::map::Map;
+use gridvault_protocol::map::{GENERATION, Map};
 use stage::Stage;
 use tokio::time::sleep;
 
@@ -74,7 +74,7 @@ async fn after_a_blackout_the_last_nodes_to_start_keep_their_slots() {
         stage.direct(&format!("n{number}"), |node| node.dead = false);
     }
     stage.until(|map| map.slots().all(|slot| slot.mount.is_some_and(|mount| mount.0 == 1))).await;
-    assert!(stage.map().unwrap().supernodes.values().all(|supernode| supernode.term.0 == 2));
+    assert!(stage.map().unwrap().supernodes.values().all(|supernode| supernode.term.0 == GENERATION));
     assert!(stage.map().unwrap().slots().all(|slot| slot.formers.is_empty()));
 }
 
@@ -117,7 +117,6 @@ async fn a_registry_that_is_lost_or_old_is_not_used_until_it_is_rebuilt() {
         let backup = stage.0.lock().registry.clone();
         stage.order(Order::SetBudget { bytes_per_second: 7 }).await.unwrap();
         sleep(SECOND).await;
-        assert!(matches!(rebuilt().await, Err(RebuildError::NotNeeded)));
 
         stage.0.lock().registry = if emptied { Default::default() } else { backup };
         let last = stage.map();
@@ -136,9 +135,6 @@ async fn a_registry_that_is_lost_or_old_is_not_used_until_it_is_rebuilt() {
 async fn a_coordinator_is_not_ready_while_nodes_wait_for_a_rebuild_that_went_into_another_registry() {
     let stage = Stage::formed(16, &["a"]).await;
     let rebuild_into = |registry| rebuild(stage.platform("operator"), Arc::new(registry), vec!["n9".into()], false);
-    // An attempt that reached so few has had no pledge from any.
-    (0..3).for_each(|number| stage.direct(&format!("n{number}"), |node| node.reserved_generation = 1));
-    sleep(5 * SECOND).await;
     assert!(stage.is_ready("a"));
 
     rebuild_into(Stage::default()).await.unwrap();

@@ -16,7 +16,7 @@ use gridvault_api::{Order, Ticket};
 use gridvault_block::Epoch;
 use gridvault_coordinator::{Coordinator, CoordinatorConfig};
 use gridvault_platform::*;
-use gridvault_protocol::{map::*, prefix::Prefix, region::Region, report::*};
+use gridvault_protocol::{lineage::Acceptor, map::*, prefix::Prefix, region::Region, report::*};
 use gridvault_wire::{Fault, Incoming, Request, ask, control::*, round::*};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -42,7 +42,7 @@ pub struct Script {
 #[derive(Default)]
 pub struct Actor {
     pub map: Option<Arc<Map>>,
-    pub reserved_generation: u64,
+    pub promised: u64,
     pub mount: u64,
     pub dead: bool,
     /// Every leader reports it as a laggard.
@@ -54,6 +54,12 @@ pub struct Actor {
     pub oldest_receipt: Option<Epoch>,
     pub coordinator: Option<String>,
     number: u64,
+}
+
+impl Actor {
+    fn acceptor(&self) -> Acceptor {
+        Acceptor { map: self.map.as_ref().map(|map| map.id()).unwrap_or_default(), promised: self.promised }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -175,7 +181,7 @@ impl Script {
                 rack: text(""),
             },
             map: node.map.as_ref().map(|map| (map.grid, map.version)),
-            reserved_generation: node.reserved_generation,
+            governance: Governance { acceptor: node.acceptor(), is_bound: true, ungoverned: None },
             disks: vec![DiskReport { id, mount, capacity_bytes: 1 << 40, used_bytes: 0, full: false, failed: false }],
             leading: leading.collect(),
             oldest_receipt: node.oldest_receipt,
@@ -194,15 +200,17 @@ impl Script {
         self.probed(name, Probe { map: map.map(Arc::new), ..Probe::default() }).map.map_or(0, |(_, version)| version)
     }
 
-    fn reserved(&mut self, name: &str, Reserve(generation): Reserve) -> u64 {
-        let reserved = &mut self.nodes.get_mut(name).unwrap().reserved_generation;
-        std::mem::replace(reserved, generation.max(*reserved))
+    fn prepared(&mut self, name: &str, Prepare { generation }: Prepare) -> Acceptor {
+        let node = self.nodes.get_mut(name).unwrap();
+        let before = node.acceptor();
+        node.promised = generation.max(node.promised);
+        before
     }
 
     fn probed(&mut self, name: &str, Probe { coordinator, map, .. }: Probe) -> NodeReport {
         let node = self.nodes.get_mut(name).unwrap();
         node.coordinator = coordinator.or(node.coordinator.take());
-        node.map = node.map.take().into_iter().chain(map).max_by_key(|map| map.version);
+        node.map = map.filter(|map| node.acceptor().takes(map)).or(node.map.take());
         self.report(name)
     }
 }
@@ -242,11 +250,7 @@ impl Network for Process {
             Probe::KIND => request.serve(|probe: Probe| ready(Ok(script.lock().probed(to, probe)))).await,
             Deltas::KIND => request.serve(|deltas: Deltas| ready(Ok(script.lock().with_deltas(to, deltas)))).await,
             SavedMap::KIND => request.serve(|_: SavedMap| ready(Ok(script.lock().nodes[to].map.clone()))).await,
-            Reserve::KIND => request.serve(|reserve: Reserve| ready(Ok(script.lock().reserved(to, reserve)))).await,
-            LastLook::KIND => {
-                let version = || script.lock().nodes[to].map.as_ref().map_or(0, |map| map.version);
-                request.serve(|_: LastLook| ready(Ok(version()))).await
-            }
+            Prepare::KIND => request.serve(|prepare| ready(Ok(script.lock().prepared(to, prepare)))).await,
             Fence::KIND => request.serve(|_: Fence| ready(Ok(Position::default()))).await,
             Adopt::KIND => request.serve(|_: Adopt| ready(Ok(()))).await,
             Step::KIND if round_aborts => gridvault_wire::reject(Fault::Aborted("a count is wrong".into())),

@@ -89,6 +89,7 @@ fn health(health: Health) -> &'static str {
 
 fn headline(status: &Status) -> String {
     let work = match (status.settled, status.pending_bytes) {
+        _ if status.ungoverned.is_some() => "but NOT GOVERNED".into(),
         (true, _) => "settled".into(),
         (false, 0) => "not settled".into(),
         (false, bytes) => format!("{} to rebuild or move", size(bytes)),
@@ -115,6 +116,7 @@ fn render(status: &Status, all: bool) -> String {
     let header = ["SUPERNODE", "STATE", "FRAGMENTS", "MOVING", "BLOCKS", "SIZE", "TERM", "LEADER"];
     parts.extend(listing(&header, supernodes.into_iter().map(supernode_row).collect(), &[2, 3, 4, 5, 6], all));
 
+    parts.extend(status.ungoverned.as_ref().map(|ungoverned| ungoverned.advice.clone()));
     parts.extend(advice(status).map(str::to_owned));
     parts.join("\n\n")
 }
@@ -238,7 +240,7 @@ fn advice(status: &Status) -> Option<&'static str> {
         "Some nodes that are up do not reach each other, which holds up repair. Look at the network between them."
     } else if status.collection.audit_failed {
         "An audit disagreed with the reference counts, so no block is being deleted. Keep the nodes' logs."
-    } else if status.coordinator.is_none() {
+    } else if status.coordinator.is_none() && status.ungoverned.is_none() {
         "No coordinator is active. Backups go on, but failover, repair and collection wait until one is started."
     } else if status.nodes.iter().any(is_missed) {
         "Start the nodes that are down, or give them up with `gridvault node forget NAME`."

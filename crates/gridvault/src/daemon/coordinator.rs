@@ -31,7 +31,7 @@ pub enum Command {
         #[command(flatten)]
         options: Box<Options>,
     },
-    /// Make a lost registry again from what the nodes know. Stop the coordinators first
+    /// Make the registry anew from what the nodes know, whether it is empty, old or another grid's
     Rebuild {
         /// The TOML file of a coordinator, which says where the registry is
         file: Option<PathBuf>,

@@ -80,10 +80,10 @@ impl Subject for WatchedNode {
 #[async_trait]
 impl Subject for WatchedCoordinator {
     fn readiness(&self) -> Result<(), &'static str> {
-        self.coordinator
-            .is_ready()
-            .then_some(())
-            .ok_or("the registry is out of reach, or has lost the map; see the log")
+        if self.coordinator.ungoverned().is_some() {
+            return Err("this coordinator governs nothing; run `gridvault coordinator rebuild` with its configuration");
+        }
+        self.coordinator.is_ready().then_some(()).ok_or("the registry is out of reach; see the log")
     }
 
     fn admit(&self, token: Option<&str>) -> Result<()> {
@@ -91,11 +91,13 @@ impl Subject for WatchedCoordinator {
     }
 
     async fn readings(&self) -> Result<Readings> {
-        Ok(self.coordinator.status().await.map_or(Readings::StandingBy, |status| Readings::Active(Box::new(status))))
+        let idle = self.coordinator.ungoverned().map_or(Readings::StandingBy, |_| Readings::Ungoverned);
+        Ok(self.coordinator.status().await.map_or(idle, |status| Readings::Active(Box::new(status))))
     }
 
     async fn status(&self) -> Result<Status> {
-        self.coordinator.status().await.ok_or_else(|| not_now(STANDING_BY))
+        let why = self.coordinator.ungoverned().map_or(STANDING_BY.into(), |ungoverned| ungoverned.advice);
+        self.coordinator.status().await.ok_or_else(|| not_now(&why))
     }
 
     async fn recall(&self, span: Span) -> Result<Vec<Sample>> {

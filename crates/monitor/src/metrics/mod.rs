@@ -38,13 +38,17 @@ impl Collector for Scrape {
         build.encode_info(&labels)?;
         out.flag("gridvault_ready", "It can do its job, as /readyz says.", self.ready)?;
         process(out)?;
+        if role == "coordinator" {
+            let help = "It governs nothing, because its registry is empty, old or another grid's.";
+            out.flag("gridvault_coordinator_needs_rebuild", help, matches!(self.readings, Readings::Ungoverned))?;
+        }
         let active = "This coordinator is the active one, and speaks for the grid.";
         match &self.readings {
             Readings::Node { report, missing_disks } => node::encode(out, report, *missing_disks),
             Readings::Active(status) => {
                 out.flag("gridvault_coordinator_active", active, true).and(grid::encode(out, status))
             }
-            Readings::StandingBy => out.flag("gridvault_coordinator_active", active, false),
+            Readings::StandingBy | Readings::Ungoverned => out.flag("gridvault_coordinator_active", active, false),
         }
     }
 }

@@ -25,6 +25,7 @@ pub struct Probed {
 impl Context {
     pub fn note_probe(&self, coordinator: String, slack: u8, bulletin: Bulletin) {
         *self.probed.lock() = Some(Probed { coordinator, slack: slack.max(1), bulletin, at: Instant::now() });
+        *self.ungoverned.lock() = None;
     }
 
     /// The one that has probed this node lately, and until when that counts.

@@ -5,11 +5,13 @@ mod silence;
 
 use std::{sync::Arc, time::Duration};
 
+use gridvault_api::Ungoverned;
 use gridvault_platform::{Endpoint, Host, Network, Platform};
 use gridvault_protocol::spill::Memory;
 use gridvault_protocol::{
     delta::MapDelta,
     limits::Limits,
+    lineage::Acceptor,
     map::{Map, NodeId},
 };
 use gridvault_wire::{Fault, Request};
@@ -22,6 +24,9 @@ use crate::{
     beat::Beat, budget::Budget, expected::Expected, hearing::Hearing, meter::Meter, shunned::Shunned,
     turnstile::Turnstile,
 };
+
+/// No rebuild is so many generations ahead of a node's map. A promise to one that claims to be could use them all up.
+const MAX_GENERATIONS_AHEAD: u64 = 1 << 24;
 
 pub struct Context {
     pub host: Arc<dyn Host>,
@@ -40,8 +45,10 @@ pub struct Context {
     pub meter: Meter,
     pub spill_memory: Arc<Memory>,
     map: watch::Sender<Option<Arc<Map>>>,
-    /// Pledged to a rebuild of the registry: no map below this version is taken. Locked while one is offered.
-    least_version: Mutex<u64>,
+    /// The highest generation that a rebuild of the registry has been promised. Locked while a map is offered.
+    promised: Mutex<u64>,
+    /// Why the coordinator that last answered a registration cannot govern this node.
+    pub ungoverned: Mutex<Option<Ungoverned>>,
     coordinators: Vec<Endpoint>,
     probed: Mutex<Option<Probed>>,
 }
@@ -67,7 +74,8 @@ impl Context {
             meter: Meter::default(),
             spill_memory: Arc::default(),
             map,
-            least_version: Mutex::default(),
+            promised: Mutex::default(),
+            ungoverned: Mutex::default(),
         }
     }
 
@@ -84,28 +92,42 @@ impl Context {
         self.map_where(|map| map.version > version).await
     }
 
-    /// R8: a map is taken only if it is newer than the last, and of the same grid. Nor may one that comes late, from a
-    /// coordinator or from another node, bring back a term that a rebuild has left out.
-    pub fn offer_map(&self, offered: Arc<Map>) {
-        let least_version = self.least_version.lock();
-        if offered.version < *least_version {
-            return;
-        }
-        self.map.send_if_modified(|map| {
-            let newer = map.as_ref().is_none_or(|map| map.grid == offered.grid && map.version < offered.version);
-            if newer {
-                *map = Some(offered);
-            }
-            newer
-        });
+    pub fn acceptor(&self) -> Acceptor {
+        self.acceptor_with(*self.promised.lock())
     }
 
-    /// Returns the version of the map, which stays until `rebuilt` or a later one comes.
-    pub fn pledge(&self, rebuilt: u64) -> Result<u64, Fault> {
-        let mut least_version = self.least_version.lock();
-        let version = self.map()?.version;
-        *least_version = rebuilt.max(*least_version);
-        Ok(version)
+    fn acceptor_with(&self, promised: u64) -> Acceptor {
+        Acceptor { map: self.map().map(|map| map.id()).unwrap_or_default(), promised }
+    }
+
+    /// R8: a map is taken only if it is of this node's grid, descends from its present one, and breaks no promise.
+    pub fn offer_map(&self, offered: Arc<Map>) {
+        let promised = self.promised.lock();
+        if self.map().ok().is_none_or(|map| map.grid == offered.grid) && self.acceptor_with(*promised).takes(&offered) {
+            self.map.send_replace(Some(offered));
+        }
+    }
+
+    /// Takes up what a disk has saved. The node took its maps in the order of their versions, so the highest is its last.
+    pub fn recover(&self, saved: Option<Arc<Map>>, saved_promise: u64) {
+        let mut promised = self.promised.lock();
+        *promised = saved_promise.max(*promised);
+        if let Some(saved) = saved.filter(|saved| saved.version > self.acceptor_with(*promised).map.version) {
+            self.map.send_replace(Some(saved));
+        }
+    }
+
+    /// Promises `generation` to a rebuild, unless this node knows of one as high. Returns its state until then.
+    pub fn promise(&self, generation: u64) -> Result<Acceptor, Fault> {
+        let mut promised = self.promised.lock();
+        if generation > self.map()?.generation() + MAX_GENERATIONS_AHEAD {
+            return Err(Fault::Malformed("the generation is too far ahead".into()));
+        }
+        let before = self.acceptor_with(*promised);
+        if generation > before.highest_generation() {
+            *promised = generation;
+        }
+        Ok(before)
     }
 
     /// Takes those that are news, if they fit, and returns the version of the map.

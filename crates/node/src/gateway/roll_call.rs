@@ -106,6 +106,9 @@ impl Gateway {
     async fn judge(&self, asked: &Arc<Map>, reports: Reports) -> Result<Status> {
         // Reports are judged by the map that they were made under, or a newer one.
         let newest = reports.values().filter_map(|report| report.map).map(|(_, version)| version).max().unwrap_or(0);
+        // Nodes that have followed two registries never come to one map, and the status must still say what to do.
+        let is_ungoverned = reports.values().any(|report| report.governance.ungoverned.is_some());
+        let newest = if is_ungoverned { 0 } else { newest };
         let newer = timeout(self.context.stretched(PATIENCE), self.context.map_where(|map| map.version >= newest));
         // One that came while a silent node was awaited would make all the others seem to lag. It counts only if it has
         // changed a supernode, since that may have given a slot to the silent one.

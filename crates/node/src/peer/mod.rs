@@ -85,13 +85,11 @@ impl Peer {
             Ok((volume.chains().into_iter().map(replica).collect(), map))
         };
         let (replicas, map) = store.run(load).await.map_err(io::Error::other)?;
-        if let Some(map) = &map {
-            if context.map().is_ok_and(|known| known.grid != map.grid) {
-                tasks.end();
-                return Err(io::Error::other("it belongs to another grid than this node's other disks"));
-            }
-            context.offer_map(map.clone());
+        if context.map().is_ok_and(|known| map.as_ref().is_some_and(|map: &Arc<Map>| known.grid != map.grid)) {
+            tasks.end();
+            return Err(io::Error::other("it belongs to another grid than this node's other disks"));
         }
+        context.recover(map.clone(), store.promised_generation().await);
 
         let (claims, checks, fills, sweeper) = Default::default();
         let (replicas, saved_map) = (Mutex::new(replicas), watch::Sender::new(map));

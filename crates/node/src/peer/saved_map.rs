@@ -27,6 +27,10 @@ impl File {
 }
 
 impl Peer {
+    pub fn has_saved_a_map_by(&self, author: u64) -> bool {
+        self.saved_map.borrow().as_ref().is_some_and(|map| map.lineage.author == author)
+    }
+
     pub(super) async fn keep_map_saved(self: Arc<Self>) {
         let mut file: Option<File> = None;
         loop {

@@ -166,8 +166,11 @@ impl Peer {
         let _pen = replica.pen.lock().await;
         let promise = Promise::fenced(term);
         // In a handover, a disk that has the closing batch may have joined the next term, which fences this one too.
-        let closing = self.context.map()?.closing(prefix, term);
-        if replica.promise() > promise && closing.is_none() {
+        let map = self.context.map()?;
+        let closing = map.closing(prefix, term);
+        // R8: only a coordinator with another registry fences a term that this node's map lacks. It must not count us.
+        let is_named = map.supernodes.get(&prefix).is_some_and(|supernode| supernode.term == term);
+        if (replica.promise() > promise || !is_named) && closing.is_none() {
             return Err(Fault::Fenced);
         }
         if replica.promise() == promise {

@@ -23,8 +23,9 @@ use gridvault_protocol::{
     report::DiskReport,
 };
 use gridvault_wire::Fault;
-use tokio::sync::{RwLock, Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, RwLock, Semaphore, mpsc, oneshot};
 
+use self::journal::{Journal, Request};
 pub use self::{
     bad_sectors::{Salvaged, is_for_want_of_resources},
     edit::{Edit, Slab},
@@ -32,10 +33,6 @@ pub use self::{
     journal::replay,
     name::{ChainFile, FileName},
     volume::{Booking, Counters, MAX_WHOLE_BYTES, Volume},
-};
-use self::{
-    generation::Reservation,
-    journal::{Journal, Request},
 };
 use crate::tasks::Tasks;
 
@@ -56,7 +53,8 @@ pub struct Store {
     jobs: Arc<RwLock<()>>,
     /// See [`Self::run_long`].
     long_jobs: Arc<Semaphore>,
-    reservation: Reservation,
+    /// Follows the file of that name.
+    generation: Mutex<u64>,
 }
 
 impl Store {
@@ -79,9 +77,9 @@ impl Store {
                 recovered?;
             }
             let id = identity::keep_or_renew(&volume, known, fresh)?;
-            io::Result::Ok((Reservation::load(&volume), volume, id))
+            io::Result::Ok((Mutex::new(generation::load(&volume)), volume, id))
         };
-        let (reservation, volume, id) = disk.run(recover).await?;
+        let (generation, volume, id) = disk.run(recover).await?;
 
         let (journal, requests) = mpsc::channel(MAX_WAITING_COMMITS);
         let capacity_bytes = capacity_bytes.unwrap_or(volume.space().total_bytes);
@@ -98,7 +96,7 @@ impl Store {
             journal,
             jobs,
             long_jobs,
-            reservation,
+            generation,
         });
         tasks.spawn(Journal::new(store.clone()).run(requests));
         Ok(store)

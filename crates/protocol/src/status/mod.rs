@@ -8,7 +8,7 @@ mod safety;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use gridvault_api::{CollectionStatus, Health, NodeStatus, Planned, Status, SupernodeStatus};
+use gridvault_api::{CollectionStatus, Health, NodeStatus, Planned, Status, SupernodeStatus, Ungoverned};
 
 pub use self::bulletin::{Bulletin, Outage};
 use self::{
@@ -35,7 +35,9 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
     let health = supernodes.iter().map(|supernode| supernode.health).min().unwrap_or_default();
     let plan = plan(map, &outlook);
     let unconfirmed_blocks = total(surveys().flatten().map(|survey| survey.unconfirmed_blocks));
+    let ungoverned = ungoverned(&reports);
     let settled = health == Health::Healthy
+        && ungoverned.is_none()
         && map.loss_suspected == (unconfirmed_blocks > 0)
         && supernodes.iter().all(|supernode| supernode.moving_slots == 0 && !supernode.splitting)
         && surveys().flatten().all(|survey| !survey.rewriting)
@@ -76,7 +78,8 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
         },
         scrubbed: surveys().map(|survey| Some(survey?.scrubbed)).min().flatten().unwrap_or_default(),
         budget_bytes_per_second: map.settings.budget_bytes_per_second,
-        coordinator: coordinator(&reports),
+        coordinator: coordinator(&reports).filter(|_| ungoverned.is_none()),
+        ungoverned,
         nodes,
         supernodes,
     };
@@ -102,6 +105,13 @@ fn is_swept(map: &Map, report: &NodeReport) -> bool {
 fn coordinator(reports: &BTreeMap<&NodeId, &NodeReport>) -> Option<String> {
     let names = tally(reports.values().filter_map(|report| report.coordinator.as_ref()));
     names.into_iter().max_by_key(|(_, count)| *count).map(|(name, _)| name.clone())
+}
+
+/// R8: what a coordinator that governs nothing tells the nodes, unless most of them have one that does govern.
+fn ungoverned(reports: &BTreeMap<&NodeId, &NodeReport>) -> Option<Ungoverned> {
+    let told = || reports.values().filter_map(|report| report.governance.ungoverned.as_ref());
+    let governed = reports.values().filter(|report| report.coordinator.is_some()).count();
+    told().next().filter(|_| told().count() >= governed).cloned()
 }
 
 fn tally<T: Ord>(items: impl Iterator<Item = T>) -> BTreeMap<T, usize> {

@@ -7,12 +7,13 @@ use gridvault_block::{Epoch, ReceiptKey};
 use super::{Layout, Outlook, admit, layout::order, preview::settle_at_once};
 use crate::{
     QUORUM, SLOTS,
+    lineage::Lineage,
     map::{Collection, GridId, Holder, Map, Position, Scrub, Settings, Slot, Supernode, Term},
     prefix::Prefix,
     report::NodeReport,
 };
 
-/// The first map of a grid, or `None` if fewer than 12 of `nodes` have a disk.
+/// The first map of a grid, or `None` if fewer than 12 of `nodes` have a disk. Its author is the grid's own number.
 pub fn form(
     grid: GridId,
     receipt_key: ReceiptKey,
@@ -23,7 +24,7 @@ pub fn form(
     let mut map = Map {
         grid,
         version: 1,
-        stamp: 0,
+        lineage: Lineage::first(grid.0),
         receipt_key,
         settings,
         nodes: Default::default(),

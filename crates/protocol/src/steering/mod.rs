@@ -10,6 +10,7 @@ mod handover;
 mod layout;
 mod loss;
 mod membership;
+mod merge;
 mod outlook;
 mod preview;
 mod succession;
@@ -23,6 +24,7 @@ pub use handover::{closing_position, finish_handovers, hand_over, may_hand_over,
 pub use layout::Layout;
 pub use loss::Losses;
 pub use membership::{Refusal, admit, drain, forget, refresh};
+pub use merge::merge;
 pub use outlook::Outlook;
 pub use preview::preview;
 pub(crate) use succession::ROOMY;

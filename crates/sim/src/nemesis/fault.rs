@@ -30,6 +30,12 @@ pub enum Fault {
     GeneralStall,
     /// No checkpoint gets on for a while, so logs grow to their limit. Then the power may fail just after a trim.
     HeldCheckpoints,
+    /// The registry is restored from a snapshot of itself, or of a stray one.
+    OldRegistry,
+    /// A rebuild that nobody needs: perhaps forced, into a stray registry, or interrupted.
+    CarelessRebuild,
+    /// A second coordinator runs on a stray registry, and the network may give each of the two some of the nodes.
+    SecondRegistry,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -3,17 +3,17 @@
 mod ambush;
 mod fault;
 mod harm;
+mod registry;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use gridvault_coordinator::{RebuildError, rebuild};
 use gridvault_wire::{Request, peer::Fill};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use self::harm::Books;
 pub use self::{ambush::growth_steps, fault::Fault};
+use self::{harm::Books, registry::Mishaps};
 use crate::{
     Check,
     grid::Grid,
@@ -33,13 +33,14 @@ pub struct Nemesis {
     /// Every fault ends at this.
     pub calm: CancellationToken,
     books: Mutex<Books>,
+    mishaps: Mutex<Mishaps>,
 }
 
 impl Nemesis {
     pub fn new(grid: &Arc<Grid>, users: Vec<String>) -> Self {
         let (spent, calm) = Default::default();
         let operator = User::new(grid, "operator", HEALING_TIME);
-        Self { grid: grid.clone(), operator, users, spent, calm, books: Mutex::default() }
+        Self { grid: grid.clone(), operator, users, spent, calm, books: Mutex::default(), mishaps: Mutex::default() }
     }
 
     /// Returns once the fault has been undone, as far as it can be.
@@ -81,6 +82,9 @@ impl Nemesis {
                 grid.registry.process.resume();
             }
             Fault::LostRegistry => self.lose_registry().await,
+            Fault::OldRegistry => self.restore_old_registry().await,
+            Fault::CarelessRebuild => self.rebuild_carelessly().await,
+            Fault::SecondRegistry => self.run_second_coordinator().await,
             Fault::WrongClock => {
                 for name in dice.several(dice.within(1..=8), grid.machines()) {
                     let sign = if dice.chance(0.5) { 1 } else { -1 };
@@ -152,22 +156,6 @@ impl Nemesis {
         let cuts: Vec<_> = directions.into_iter().map(|(from, to)| wires.cut(from, to)).collect();
         self.pause().await;
         cuts.into_iter().for_each(|cut| wires.mend(cut));
-    }
-
-    async fn lose_registry(&self) {
-        let (grid, process) = (&self.grid, &self.operator.process);
-        grid.lose_registry();
-        self.pause().await;
-        loop {
-            // With every node that still exists in reach, it is safe to do without the others.
-            let force = self.calm.is_cancelled()
-                && grid.nodes().iter().all(|node| grid.gateway(node).is_some() && grid.process(node).is_running());
-            match rebuild(process.platform(), grid.registry.connect(process), grid.nodes(), force).await {
-                Ok(_) | Err(RebuildError::NotNeeded) => return,
-                Err(error) => tracing::info!("no rebuild: {error}"),
-            }
-            sleep(Duration::from_secs(1)).await;
-        }
     }
 
     async fn ail(&self, nodes: &[String], ailment: Ailment) {

@@ -11,7 +11,7 @@ use super::SimGrid;
 use crate::{
     grid::Grid,
     user::User,
-    world::{Ailment, Blow, SimRegistry, Snapshot},
+    world::{Ailment, Blow, Process, Registers, SimRegistry, Snapshot},
 };
 
 /// The disks of some nodes, as they once were.
@@ -50,17 +50,25 @@ impl SimGrid {
 
     /// One attempt, into the registry as it is.
     pub fn begin_rebuild(&self) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
-        self.begin_rebuild_into(self.grid().registry.clone())
+        self.begin_rebuild_into(self.grid().registry.clone(), false)
+    }
+
+    pub fn begin_forced_rebuild(&self) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
+        self.begin_rebuild_into(self.grid().registry.clone(), true)
     }
 
     /// The same, into an empty registry that no coordinator uses.
     pub fn begin_rebuild_elsewhere(&self) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
-        self.begin_rebuild_into(self.act(|grid| SimRegistry::new(&grid.world, |_, _| {})))
+        self.begin_rebuild_into(self.act(|grid| grid.stray_registry(Registers::new())), false)
     }
 
-    fn begin_rebuild_into(&self, registry: Arc<SimRegistry>) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
+    fn begin_rebuild_into(
+        &self,
+        registry: Arc<SimRegistry>,
+        force: bool,
+    ) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
         self.begin("operator", |User { grid, process, .. }| async move {
-            rebuild(process.platform(), registry.connect(&process), grid.nodes(), false).await
+            rebuild(process.platform(), registry.connect(&process), grid.nodes(), force).await
         })
     }
 
@@ -71,6 +79,11 @@ impl SimGrid {
             grid.lose_registry();
             grid.registry.connect(process).swap(MAP_KEY, None, bytes).await.map_err(|error| error.to_string())
         });
+    }
+
+    /// Starts a second coordinator, on a copy of the registry as it is now.
+    pub fn start_stray_coordinator(&self, name: &str) -> Arc<Process> {
+        self.act(|grid| grid.start_stray_coordinator(name, grid.stray_registry(grid.registry.snapshot())))
     }
 
     pub fn scrap(&self, nodes: &[String]) {

@@ -25,7 +25,7 @@ pub use network::{Leg, Miss, Traffic, Weather, Wires};
 use parking_lot::Mutex;
 pub use process::{Blow, Process};
 pub use recorder::Recorder;
-pub use registry::SimRegistry;
+pub use registry::{Registers, SimRegistry};
 use tokio::{
     sync::{oneshot, watch},
     time::Instant,

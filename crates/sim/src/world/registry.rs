@@ -12,7 +12,7 @@ use super::{Miss, Process, Step, World};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 
-type Registers = BTreeMap<String, (Revision, Bytes)>;
+pub type Registers = BTreeMap<String, (Revision, Bytes)>;
 type Observer = Box<dyn Fn(&str, &Bytes) + Send + Sync>;
 
 pub struct SimRegistry {
@@ -40,8 +40,13 @@ impl SimRegistry {
         self.registers.lock().get(key).map(|(_, value)| value.clone())
     }
 
-    pub fn wipe(&self) {
-        self.registers.lock().clear();
+    pub fn snapshot(&self) -> Registers {
+        self.registers.lock().clone()
+    }
+
+    /// The old revisions come back too, as they do in etcd.
+    pub fn restore(&self, snapshot: Registers) {
+        *self.registers.lock() = snapshot;
     }
 }
 

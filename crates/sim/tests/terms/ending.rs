@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gridvault_api::{Error, Order};
 use gridvault_block::Packed;
+use gridvault_protocol::map::GENERATION;
 use gridvault_protocol::{frame, manifest::Manifest, steering::closing_position};
 use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
 use gridvault_wire::peer::Append;
@@ -78,7 +79,8 @@ fn r5_a_batch_past_the_end_of_a_term_is_void() {
     grid.revive(&grid.coordinators());
     grid.back_up("monday", &grid.data(100));
     assert!(grid.peers().contains(&peers[5]));
-    assert_eq!(grid.supernode().term, term.next(), "the peer that had the batch did not break the next term");
+    // The first term of the restarted coordinator's generation.
+    assert_eq!(grid.supernode().term.0, GENERATION, "the peer that had the batch did not break the next term");
     assert!(matches!(read(&grid, &peers[5], block.address), Err(Error::NotFound(_))));
 }
 

@@ -9,6 +9,7 @@ mod ending;
 mod first_look;
 mod last_copies;
 mod rebuilding;
+mod registries;
 mod returning;
 
 use std::sync::Arc;

@@ -11,20 +11,27 @@ use std::{
 use gridvault_api::Order;
 use gridvault_block::Packed;
 use gridvault_coordinator::RebuildError;
-use gridvault_protocol::map::{GENERATION, Map};
+use gridvault_protocol::{
+    lineage::Acceptor,
+    map::{GENERATION, Map},
+};
 use gridvault_sim::{Ailment, Blow, Leg, SimGrid};
-use gridvault_wire::control::{LastLook, Probe, Reserve, SavedMap};
+use gridvault_wire::control::{Prepare, Probe, SavedMap};
 
 use crate::{grid, key, leaf, read, write};
 
-/// The first rebuilt map, and what `change` makes of it, reach only the leader, which the second rebuild misses.
+type Rebuild = tokio::task::JoinHandle<Result<Arc<Map>, RebuildError>>;
+
+/// After a first rebuild and a `change`, the `hidden` maps reach only the leader, which the second rebuild misses.
 /// Returns that leader, still frozen. The coordinators are stopped.
-fn rebuild_twice(grid: &SimGrid, change: impl FnOnce()) -> String {
+fn rebuild_twice(grid: &SimGrid, hidden: fn(&Map) -> bool, change: impl FnOnce()) -> String {
     grid.back_up("ledger", &grid.data(100));
     let (leader, is_hidden) = (grid.peers()[0].clone(), Arc::new(AtomicBool::new(true)));
     let (hides_maps, hides_gossip, spared) = (is_hidden.clone(), is_hidden.clone(), leader.clone());
-    grid.hold_maps(move |to, _| hides_maps.load(SeqCst) && to != spared);
-    grid.hold(Leg::Request, move |_, request: SavedMap| request.after > 0 && hides_gossip.load(SeqCst));
+    grid.hold_maps(move |to, map| hides_maps.load(SeqCst) && hidden(map) && to != spared);
+    grid.hold(Leg::Request, move |_, request: SavedMap| {
+        request.asker != Acceptor::default() && hides_gossip.load(SeqCst)
+    });
     grid.lose_and_rebuild_registry();
     grid.wait(Duration::from_secs(5));
     change();
@@ -37,6 +44,11 @@ fn rebuild_twice(grid: &SimGrid, change: impl FnOnce()) -> String {
     leader
 }
 
+/// The maps before these have to get round, or the coordinator could name no term.
+fn has_a_new_term(map: &Map) -> bool {
+    map.supernodes.values().any(|supernode| supernode.term.0 >= GENERATION)
+}
+
 fn begin_a_term(grid: &SimGrid) {
     let (peer, term) = (&grid.peers()[5..6], grid.supernode().term);
     grid.strike(peer, Blow::Kill);
@@ -47,7 +59,7 @@ fn begin_a_term(grid: &SimGrid) {
 #[test]
 fn r8_a_term_of_a_forgotten_rebuild_is_not_taken_for_one_of_the_next() {
     let grid = grid();
-    let leader = [rebuild_twice(&grid, || begin_a_term(&grid))];
+    let leader = [rebuild_twice(&grid, has_a_new_term, || begin_a_term(&grid))];
     grid.revive(&grid.coordinators());
     let newest = grid.back_up("ledger", &grid.data(100));
     grid.cut(&leader, &grid.coordinators());
@@ -71,7 +83,7 @@ fn r8_a_map_of_a_forgotten_rebuild_does_not_outrank_the_next() {
             grid.wait(Duration::from_millis(300));
         }
     };
-    let leader = rebuild_twice(&grid, change_it_often);
+    let leader = rebuild_twice(&grid, |_| true, change_it_often);
     grid.revive(&grid.coordinators());
     let newest = grid.back_up("ledger", &grid.data(100));
     grid.revive(std::slice::from_ref(&leader));
@@ -84,7 +96,7 @@ fn r8_a_map_of_a_forgotten_rebuild_does_not_outrank_the_next() {
 #[test]
 fn r8_a_map_of_a_forgotten_rebuild_does_not_spread_before_the_coordinators_are_back() {
     let grid = grid();
-    let leader = rebuild_twice(&grid, || begin_a_term(&grid));
+    let leader = rebuild_twice(&grid, has_a_new_term, || begin_a_term(&grid));
     grid.revive(&[leader]);
     grid.wait(Duration::from_secs(20));
     grid.revive(&grid.coordinators());
@@ -92,7 +104,7 @@ fn r8_a_map_of_a_forgotten_rebuild_does_not_spread_before_the_coordinators_are_b
 }
 
 #[test]
-fn r8_a_map_that_arrives_after_the_last_look_brings_back_no_term() {
+fn r8_a_map_that_arrives_after_a_rebuild_brings_back_no_term() {
     let grid = grid();
     let old = grid.back_up("ledger", &grid.data(100));
     grid.hold_maps(|_, _| true);
@@ -107,25 +119,14 @@ fn r8_a_map_that_arrives_after_the_last_look_brings_back_no_term() {
 }
 
 /// Only a new map lets a supernode write again after it has lost a peer.
-fn assert_failover_works(grid: &SimGrid) {
+pub fn assert_failover_works(grid: &SimGrid) {
     grid.revive(&grid.coordinators());
     grid.strike(&grid.peers()[3..4], Blow::Kill);
     grid.back_up("tuesday", &grid.data(100));
 }
 
-fn reserved_generations(grid: &SimGrid) -> Vec<u64> {
-    grid.nodes().iter().map(|node| grid.ask(node, &Probe::default()).unwrap().reserved_generation).collect()
-}
-
-#[test]
-fn r8_a_rebuild_that_is_not_needed_writes_to_no_disk() {
-    let grid = grid();
-    grid.strike(&grid.coordinators(), Blow::Kill);
-    grid.wait(Duration::from_secs(10));
-    let written = |node: &String| grid.ask(node, &Probe::default()).unwrap().usage.disk_written_bytes;
-    let before: Vec<_> = grid.nodes().iter().map(written).collect();
-    assert!(matches!(grid.finish(grid.begin_rebuild()), Err(RebuildError::NotNeeded)));
-    assert_eq!(grid.nodes().iter().map(written).collect::<Vec<_>>(), before);
+fn promises(grid: &SimGrid) -> Vec<u64> {
+    grid.nodes().iter().map(|node| grid.ask(node, &Probe::default()).unwrap().governance.acceptor.promised).collect()
 }
 
 #[test]
@@ -139,94 +140,60 @@ fn r8_a_rebuild_goes_on_while_nodes_wait_for_one_that_never_came() {
 }
 
 #[test]
-fn r8_a_rebuilt_map_that_the_grid_has_gone_on_without_is_not_taken_for_the_newest() {
+fn r8_a_rebuild_of_a_registry_that_is_in_use_loses_nothing() {
     let grid = grid();
-    let astray = grid.finish(grid.begin_rebuild_elsewhere()).unwrap();
-    // That ends the pledges.
-    grid.blackout();
-    let newest = grid.back_up("ledger", &grid.data(100));
-
-    grid.strike(&grid.coordinators(), Blow::Kill);
-    grid.restore_registry(&astray);
-    drop(grid.finish(grid.begin_rebuild()));
-    grid.revive(&grid.coordinators());
-    grid.wait(Duration::from_secs(5));
-    assert_eq!(grid.call(&grid.peers()[0], async |gateway| gateway.look_up(key("ledger"), None).await), Ok(newest));
-    assert_failover_works(&grid);
-}
-
-#[test]
-fn r8_a_rebuild_leaves_a_registry_alone_that_is_in_use() {
-    let grid = grid();
-    // It reads the registry, and hears the nodes only when they have a newer map than that.
+    // It begins, and hears the nodes only when they have a newer map.
     grid.hold(Leg::Request, |_, probe: Probe| probe.coordinator.is_none());
     let rebuild = grid.begin_rebuild();
     grid.wait_for_map(|_| grid.has_reached("a held request"));
-    grid.order(Order::Scrub);
+    grid.order(Order::SetBudget { bytes_per_second: 12_345_678 });
     grid.wait(Duration::from_secs(1));
     grid.let_go();
-    assert!(matches!(grid.finish(rebuild), Err(RebuildError::Overtaken)));
+    assert_eq!(grid.finish(rebuild).unwrap().settings.budget_bytes_per_second, 12_345_678);
     assert_failover_works(&grid);
 }
 
 #[test]
-fn r8_a_registry_that_changes_while_the_silent_are_waited_for_is_found_to_need_no_rebuild() {
+fn r8_a_rebuild_gets_through_on_a_busy_grid_with_a_silent_node() {
     let grid = grid();
-    grid.strike(&grid.peers()[5..6], Blow::PowerOff);
-    grid.wait(Duration::from_secs(10));
-    let rebuild = grid.begin_rebuild();
-    grid.wait(Duration::from_secs(1));
-    grid.order(Order::Scrub);
-    assert!(matches!(grid.finish(rebuild), Err(RebuildError::NotNeeded)));
-}
-
-#[test]
-fn r8_a_rebuild_that_nodes_wait_for_gets_through_on_a_busy_grid_with_a_silent_node() {
-    let grid = grid();
-    grid.nodes().iter().for_each(|node| _ = grid.ask(node, &Reserve(1)).unwrap());
     grid.strike(&grid.peers()[5..6], Blow::PowerOff);
     grid.wait(Duration::from_secs(10));
     let rebuild = grid.begin_rebuild();
     grid.wait(Duration::from_secs(1));
     grid.order(Order::SetBudget { bytes_per_second: 12_345 });
-    let rebuilt = grid.finish(rebuild).unwrap();
-    assert_eq!((rebuilt.generation(), rebuilt.settings.budget_bytes_per_second), (2, 12_345));
+    assert_eq!(grid.finish(rebuild).unwrap().settings.budget_bytes_per_second, 12_345);
+}
+
+/// Each node gets the second request while its disk is still saving the first promise.
+fn rebuild_twice_at_once(grid: &SimGrid, begin: impl Fn() -> Rebuild) -> [Arc<Map>; 2] {
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.ail(&grid.nodes(), Ailment::Stalled);
+    let rebuilds = [begin(), begin()];
+    grid.wait(Duration::from_secs(1));
+    grid.ail(&grid.nodes(), Ailment::Quick);
+    rebuilds.map(|rebuild| grid.finish(rebuild).unwrap())
 }
 
 #[test]
 fn r8_two_rebuilds_at_once_do_not_share_a_generation() {
     let grid = grid();
-    grid.strike(&grid.coordinators(), Blow::Kill);
-    // Each node gets both reservations while its disk is still writing the first.
-    grid.ail(&grid.nodes(), Ailment::Stalled);
-    let rebuilds = [grid.begin_rebuild_elsewhere(), grid.begin_rebuild_elsewhere()];
-    grid.wait(Duration::from_secs(1));
-    grid.ail(&grid.nodes(), Ailment::Quick);
-    let outcomes = rebuilds.map(|rebuild| grid.finish(rebuild));
-    assert!(outcomes.iter().any(|outcome| matches!(outcome, Err(RebuildError::Overtaken))));
-    assert!(reserved_generations(&grid).iter().all(|generation| *generation == 1));
+    let [one, other] = rebuild_twice_at_once(&grid, || grid.begin_rebuild_elsewhere());
+    assert_ne!(one.generation(), other.generation());
 }
 
 #[test]
-fn r8_of_two_rebuilds_at_once_the_one_that_has_no_generation_does_not_defeat_the_other() {
+fn r8_two_rebuilds_at_once_into_one_registry_mend_it() {
     let grid = grid();
-    grid.strike(&grid.coordinators(), Blow::Kill);
     grid.lose_registry();
-    grid.ail(&grid.nodes(), Ailment::Stalled);
-    let first = grid.begin_rebuild();
-    grid.wait(Duration::from_millis(500));
-    let second = grid.begin_rebuild();
-    grid.wait(Duration::from_millis(500));
-    grid.ail(&grid.nodes(), Ailment::Quick);
-    assert!(grid.finish(first).is_ok() && matches!(grid.finish(second), Err(RebuildError::Overtaken)));
+    rebuild_twice_at_once(&grid, || grid.begin_rebuild());
+    assert_failover_works(&grid);
 }
 
 #[test]
 fn r8_an_order_is_not_acknowledged_while_a_rebuild_would_forget_it() {
     let grid = grid();
     for node in grid.nodes() {
-        grid.ask(&node, &Reserve(1)).unwrap();
-        grid.ask(&node, &LastLook { rebuilt: GENERATION }).unwrap();
+        grid.ask(&node, &Prepare { generation: 1 }).unwrap();
     }
     let order = Order::SetBudget { bytes_per_second: 12_345 };
     assert!(grid.call(&grid.nodes()[0], async |gateway| gateway.order(order.clone()).await).is_err());
@@ -238,30 +205,30 @@ fn r8_an_order_is_not_acknowledged_while_a_rebuild_would_forget_it() {
 }
 
 #[test]
-fn r8_a_reservation_only_rises_and_outlasts_a_power_cut() {
-    let grid = grid();
-    let node = &grid.nodes()[0];
-    assert_eq!([2, 1, 2].map(|generation| grid.ask(node, &Reserve(generation))), [Ok(0), Ok(2), Ok(2)]);
-    grid.blackout();
-    grid.settle();
-    assert_eq!(reserved_generations(&grid)[..2], [2, 0]);
-}
-
-#[test]
-fn r8_a_late_last_look_of_an_earlier_rebuild_weakens_no_pledge() {
+fn r8_a_promise_only_rises_and_outlasts_a_power_cut() {
     let grid = grid();
     grid.strike(&grid.coordinators(), Blow::Kill);
-    let node = &grid.nodes()[0];
-    let shown = [2, 1].map(|generation| grid.ask(node, &LastLook { rebuilt: generation * GENERATION }).unwrap());
-    let offer = |version| grid.offer_map(node, Arc::new(Map { version, ..Map::clone(&grid.map()) }));
-    assert_eq!(offer(GENERATION), Some(shown[0]));
-    assert_eq!(offer(2 * GENERATION), Some(2 * GENERATION));
+    let (node, map) = (&grid.nodes()[0], grid.map());
+    let before = [2, 1, 2].map(|generation| grid.ask(node, &Prepare { generation }).unwrap().promised);
+    assert_eq!(before, [0, 2, 2]);
+    grid.strike(&grid.nodes(), Blow::PowerOff);
+    grid.revive(&grid.nodes());
+    grid.wait(Duration::from_secs(5));
+    assert_eq!(promises(&grid)[..2], [2, 0]);
+
+    let offer = |generation| {
+        let mut rebuilt = Map::clone(&map);
+        rebuilt.begin_generation(generation, generation, &[]);
+        rebuilt.confirm();
+        grid.offer_map(node, Arc::new(rebuilt)) > Some(map.version)
+    };
+    assert_eq!([1, 2].map(offer), [false, true]);
 }
 
 #[test]
-fn r8_a_node_that_has_reserved_the_last_generation_blocks_no_rebuild() {
+fn r8_a_request_for_the_last_generation_blocks_no_rebuild() {
     let grid = grid();
-    grid.ask(&grid.nodes()[0], &Reserve(u64::MAX)).unwrap();
+    assert!(grid.ask(&grid.nodes()[0], &Prepare { generation: u64::MAX }).is_err());
     grid.lose_and_rebuild_registry();
     assert_eq!(grid.map().generation(), 1);
     assert_failover_works(&grid);

@@ -43,7 +43,7 @@ fn no_setting_asks_for_millions_of_supernodes() {
 #[test]
 fn a_map_that_claims_more_entries_than_memory_holds_is_not_read() {
     let map = Grid::new(alike(0..12)).map;
-    let head = (map.grid, map.version, map.stamp, &map.receipt_key, &map.settings);
+    let head = (map.grid, map.version, &map.lineage, &map.receipt_key, &map.settings);
     assert!(frame::decode::<Map>(&frame::encode(&(head, u64::MAX / 2))).is_err());
     assert!(frame::decode::<Map>(&frame::encode(&(head, &map.nodes, u64::MAX / 2))).is_err());
 }

@@ -37,7 +37,7 @@ fn node(number: u64, rack: u64, capacity_bytes: u64) -> NodeReport {
         served: Default::default(),
         unreached: Vec::new(),
         testimony: Vec::new(),
-        reserved_generation: 0,
+        governance: Default::default(),
     }
 }
 

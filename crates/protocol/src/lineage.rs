@@ -1,0 +1,140 @@
+//! R8: which maps a node takes, so that no registry can make it forget what it has acted on.
+//!
+//! A registry can be restored, copied or rebuilt, so the maps of a grid form a tree, and a higher version proves
+//! nothing. Each run of a coordinator, and each rebuild, is therefore an *author* that begins a *generation* of its own,
+//! and writes one map for each version. A map lists the generations before it, and a node takes only maps that descend
+//! from the one that it has.
+//!
+//! A generation is *confirmed* once 9 peers of every supernode are durably bound to it. No lower one can open or end a
+//! term after that, so it need not list them: it replaces them all, even the dead branch of a node that was away.
+
+use gridvault_api::RegistryFault;
+use serde::{Deserialize, Serialize};
+
+use crate::map::{GENERATION, Map};
+
+/// Ancestors gather only while some supernode lacks 9 peers. A node whose generation has been dropped needs a rebuild.
+const MAX_ANCESTORS: usize = 256;
+
+/// Names one map. The default stands for none, which every map replaces.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MapId {
+    pub version: u64,
+    pub author: u64,
+}
+
+impl MapId {
+    pub fn generation(self) -> u64 {
+        self.version / GENERATION
+    }
+
+    /// Whether this is `other`, or a later map of the same generation.
+    pub fn is_at_or_after(self, other: Self) -> bool {
+        self.author == other.author && self.version >= other.version
+    }
+}
+
+/// Where a map comes from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Drawn at random by whoever began the map's generation.
+    pub author: u64,
+    /// The first map of the last generation that was confirmed.
+    pub confirmed: MapId,
+    /// The last map of each earlier generation, from the confirmed one on, oldest first.
+    pub ancestors: Vec<MapId>,
+    /// The generation of the last rebuild. One that was forced is not confirmed.
+    pub rebuilt: u64,
+}
+
+impl Lineage {
+    /// The lineage of a grid's first map.
+    pub fn first(author: u64) -> Self {
+        Self { author, confirmed: MapId { version: 1, author }, ..Self::default() }
+    }
+}
+
+impl Map {
+    pub fn id(&self) -> MapId {
+        MapId { version: self.version, author: self.lineage.author }
+    }
+
+    pub fn generation(&self) -> u64 {
+        self.id().generation()
+    }
+
+    /// Whether `other` is this map, or one of the ancestors that it lists.
+    pub fn descends_from(&self, other: MapId) -> bool {
+        self.id().is_at_or_after(other) || self.lineage.ancestors.iter().any(|last| last.is_at_or_after(other))
+    }
+
+    /// Whether this map has every term that any node can have acted on under `other`.
+    pub fn covers(&self, other: MapId) -> bool {
+        other.version < self.lineage.confirmed.version || self.descends_from(other)
+    }
+
+    /// Makes this draft, a changed copy of a map, the next map after that one.
+    pub fn advance(&mut self, author: u64) {
+        match self.lineage.author == author {
+            true => self.version = self.version.saturating_add(1),
+            false => self.begin_generation(self.generation() + 1, author, &[]),
+        }
+    }
+
+    /// Makes this the first map of a generation, descended from what it was and from the `merged` maps.
+    pub fn begin_generation(&mut self, generation: u64, author: u64, merged: &[&Map]) {
+        let lineage_of = |map: &Map| map.lineage.ancestors.iter().copied().chain([map.id()]).collect::<Vec<_>>();
+        let mut ancestors: Vec<_> = merged.iter().copied().chain([&*self]).flat_map(lineage_of).collect();
+        ancestors.retain(|ancestor| ancestor.version >= self.lineage.confirmed.version);
+        ancestors.sort_by_key(|ancestor| (ancestor.author, std::cmp::Reverse(ancestor.version)));
+        ancestors.dedup_by_key(|ancestor| ancestor.author);
+        ancestors.sort();
+        // The oldest stays: it is what the nodes have that went down when the trouble began.
+        if ancestors.len() > MAX_ANCESTORS {
+            ancestors.drain(1..=ancestors.len() - MAX_ANCESTORS);
+        }
+        (self.version, self.lineage.author) = (generation.saturating_mul(GENERATION), author);
+        self.lineage.ancestors = ancestors;
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.lineage.confirmed.author == self.lineage.author
+    }
+
+    /// Records that 9 peers of every supernode are bound to this map's generation.
+    pub fn confirm(&mut self) {
+        self.lineage.confirmed = MapId { version: self.generation() * GENERATION, author: self.lineage.author };
+        self.lineage.ancestors.clear();
+    }
+}
+
+/// All that decides which maps of its grid a node takes. Both parts are kept on its disks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptor {
+    /// The map that it has.
+    pub map: MapId,
+    /// It has promised the rebuild of this generation to take no map that the rebuild could have missed.
+    pub promised: u64,
+}
+
+impl Acceptor {
+    /// Why the node would take neither `map` nor any that follows it.
+    pub fn objection(&self, map: &Map) -> Option<RegistryFault> {
+        if !map.covers(self.map) {
+            Some(RegistryFault::Outdated)
+        } else if self.promised > map.lineage.rebuilt.max(map.lineage.confirmed.generation()) {
+            Some(RegistryFault::NotRebuilt)
+        } else {
+            None
+        }
+    }
+
+    pub fn takes(&self, map: &Map) -> bool {
+        map.version > self.map.version && self.objection(map).is_none()
+    }
+
+    /// A rebuild needs a generation above this.
+    pub fn highest_generation(&self) -> u64 {
+        self.promised.max(self.map.generation())
+    }
+}

@@ -1,0 +1,231 @@
+//! R8: the nodes outrank a registry that is empty, old, stray or another grid's, and one rebuild mends each.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use gridvault_api::{Order, Pace, RegistryFault};
+use gridvault_block::Packed;
+use gridvault_protocol::map::{GridId, Map, Supernode};
+use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_wire::control::{Fence, SavedMap};
+
+use crate::{grid, leaf, read, rebuilding::assert_failover_works};
+
+const A_WHILE: Duration = Duration::from_secs(20);
+
+#[track_caller]
+fn assert_governs_nothing(grid: &SimGrid, reason: RegistryFault) {
+    grid.wait(A_WHILE);
+    let status = grid.status();
+    assert!(!status.settled);
+    assert_eq!(status.coordinator, None);
+    let ungoverned = status.ungoverned.expect("the status says so");
+    assert_eq!(ungoverned.reason, reason);
+    assert!(ungoverned.advice.contains("gridvault coordinator rebuild"));
+}
+
+#[track_caller]
+fn assert_one_rebuild_mends(grid: &SimGrid, ledger: Bytes) {
+    grid.finish(grid.begin_rebuild()).unwrap();
+    assert_eq!(grid.settle().ungoverned, None);
+    assert_failover_works(grid);
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
+}
+
+fn back_up_in_a_new_term(grid: &SimGrid) -> Bytes {
+    grid.blackout();
+    let ledger = grid.data(5000);
+    grid.back_up("ledger", &ledger);
+    ledger
+}
+
+#[test]
+fn r8_a_coordinator_on_an_empty_old_or_foreign_registry_governs_nothing_and_the_status_says_so() {
+    for reason in [RegistryFault::Empty, RegistryFault::Outdated, RegistryFault::OtherGrid] {
+        for is_restarted in [false, true] {
+            let grid = grid();
+            let old = grid.map();
+            let ledger = back_up_in_a_new_term(&grid);
+            if is_restarted {
+                grid.strike(&grid.coordinators(), Blow::Kill);
+            }
+            match reason {
+                RegistryFault::Empty => grid.lose_registry(),
+                RegistryFault::Outdated => grid.restore_registry(&old),
+                _ => grid.restore_registry(&Map { grid: GridId(7), ..Map::clone(&grid.map()) }),
+            }
+            grid.revive(&grid.coordinators());
+            assert_governs_nothing(&grid, reason);
+            assert_eq!(grid.restore("ledger"), Ok(ledger.clone()));
+            assert_one_rebuild_mends(&grid, ledger);
+        }
+    }
+}
+
+#[test]
+fn r8_a_coordinator_on_a_stray_rebuilt_registry_puts_no_backup_out_of_reach() {
+    let grid = grid();
+    let stray = grid.finish(grid.begin_rebuild_elsewhere()).unwrap();
+    grid.blackout();
+    assert_governs_nothing(&grid, RegistryFault::NotRebuilt);
+    grid.finish(grid.begin_rebuild()).unwrap();
+    let ledger = back_up_in_a_new_term(&grid);
+
+    grid.restore_registry(&stray);
+    assert_governs_nothing(&grid, RegistryFault::Outdated);
+    assert_eq!(grid.restore("ledger"), Ok(ledger.clone()));
+    assert_one_rebuild_mends(&grid, ledger);
+}
+
+#[test]
+fn r8_a_higher_version_is_no_proof_that_a_map_descends_from_the_nodes_own() {
+    let grid = grid();
+    let mut stray = Map::clone(&grid.map());
+    let ledger = back_up_in_a_new_term(&grid);
+    // What a coordinator writes that runs on an old snapshot, out of the nodes' sight, and is restarted now and then.
+    (1..10).for_each(|author| stray.advance(author));
+    for node in grid.nodes() {
+        assert!(grid.offer_map(&node, Arc::new(stray.clone())) < Some(stray.version));
+    }
+    grid.restore_registry(&stray);
+    assert_governs_nothing(&grid, RegistryFault::Outdated);
+    assert_one_rebuild_mends(&grid, ledger);
+}
+
+#[test]
+fn r8_a_forced_rebuild_from_one_old_node_does_not_outrank_the_nodes_that_were_away() {
+    let grid = grid();
+    let (old, others) = (&grid.nodes()[..1], &grid.nodes()[1..]);
+    let past = grid.snapshot(old);
+    grid.strike(&grid.peers()[5..7], Blow::Kill);
+    let ledger = grid.data(5000);
+    grid.back_up("ledger", &ledger);
+    grid.strike(others, Blow::PowerOff);
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.roll_back(past);
+    grid.revive(old);
+    grid.wait(Duration::from_secs(1));
+    grid.finish(grid.begin_forced_rebuild()).unwrap();
+    grid.revive(&grid.coordinators());
+    grid.wait(A_WHILE);
+
+    grid.calm();
+    assert_governs_nothing(&grid, RegistryFault::Outdated);
+    assert_one_rebuild_mends(&grid, ledger);
+}
+
+#[test]
+fn r8_a_node_that_was_away_for_many_generations_needs_no_rebuild() {
+    let grid = grid();
+    grid.strike(&grid.peers()[5..6], Blow::PowerOff);
+    for _ in 0..3 {
+        grid.strike(&grid.coordinators(), Blow::Kill);
+        grid.revive(&grid.coordinators());
+        grid.wait(Duration::from_secs(5));
+    }
+    assert_eq!((grid.map().generation(), grid.map().lineage.ancestors.len()), (3, 0));
+    grid.calm();
+    grid.settle();
+    assert_failover_works(&grid);
+}
+
+fn owners(map: &Map, supernode: &Supernode) -> Vec<String> {
+    supernode.slots.iter().map(|slot| map.nodes[&slot.owner.node].card.name.clone()).collect()
+}
+
+/// Starts a second coordinator on a copy of the registry. It reaches only `theirs`, and the first only the rest.
+fn split_between_two_coordinators(grid: &SimGrid, theirs: &[String]) -> impl FnOnce() + use<> {
+    let ours: Vec<_> = grid.nodes().into_iter().filter(|node| !theirs.contains(node)).collect();
+    grid.cut(&[theirs, &["stray".into()]].concat(), &[ours, grid.coordinators()].concat());
+    let stray = grid.start_stray_coordinator("stray");
+    move || stray.strike(Blow::Kill)
+}
+
+#[test]
+fn r8_a_rebuild_keeps_what_was_written_on_both_sides_under_two_registries() {
+    let mut shape = Shape { nodes: 48, ..Shape::default() };
+    shape.settings.slots_per_node = 1;
+    let grid = SimGrid::new(7, shape);
+    let map = grid.map();
+    let supernodes: Vec<_> = map.supernodes.values().collect();
+    let sides = [&supernodes[..2], &supernodes[2..]].map(|side| side.iter().flat_map(|it| owners(&map, it)));
+    let sides = sides.map(Vec::from_iter);
+    assert!(sides[0].iter().all(|node| !sides[1].contains(node)));
+    let stop_the_stray = split_between_two_coordinators(&grid, &sides[1]);
+
+    // On each side a supernode loses a peer, begins a new term, and takes a block in it.
+    let blocks = [supernodes[0], supernodes[2]].map(|supernode| {
+        let peers = owners(&map, supernode);
+        grid.strike(&peers[5..6], Blow::Kill);
+        grid.wait(A_WHILE);
+        let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| leaf(&data, Packed::raw(data.clone())));
+        let block = leaves.find(|block| supernode.prefix.contains(&block.address)).unwrap();
+        grid.call(&peers[0], async |gateway| gateway.write(vec![block.clone()], Pace::Prompt).await).unwrap();
+        block.address
+    });
+    stop_the_stray();
+    grid.calm();
+    assert_governs_nothing(&grid, RegistryFault::Outdated);
+
+    grid.finish(grid.begin_rebuild()).unwrap();
+    grid.assert_reached("a rebuild that merged two branches");
+    assert_eq!(grid.settle().blocks, 2);
+    assert!(blocks.iter().all(|block| read(&grid, &sides[0][0], *block).is_ok()));
+}
+
+#[test]
+fn r8_two_coordinators_on_two_registries_never_give_out_the_same_term() {
+    let grid = grid();
+    let (ledger, peers) = (grid.data(5000), grid.peers());
+    grid.back_up("ledger", &ledger);
+    // Both begin the same generation, hear all the nodes, and end the term before any has had a map from either.
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.hold_maps(|_, _| true);
+    grid.strike(&peers[5..6], Blow::Kill);
+    grid.cut(&["stray".into()], &peers[..1]);
+    let stray = grid.start_stray_coordinator("stray");
+    grid.revive(&grid.coordinators());
+    grid.wait(Duration::from_secs(10));
+    grid.calm();
+    grid.wait(A_WHILE);
+    stray.strike(Blow::Kill);
+    assert_one_rebuild_mends(&grid, ledger);
+}
+
+#[test]
+fn r8_no_disk_is_fenced_for_a_term_that_its_map_has_left_out() {
+    let grid = grid();
+    let (Supernode { prefix, term, slots, .. }, map) = (grid.supernode(), grid.map());
+    let spare = map.nodes.iter().find(|(node, _)| slots.iter().all(|slot| slot.owner.node != **node)).unwrap();
+    grid.strike(&grid.peers()[5..6], Blow::Kill);
+    grid.revive(&grid.peers()[5..6]);
+    grid.settle();
+    let holder = gridvault_protocol::map::Holder { node: *spare.0, disk: *spare.1.disks.keys().next().unwrap() };
+    assert!(grid.ask(&spare.1.card.name, &Fence { holder, prefix, term }).is_err());
+}
+
+#[test]
+fn r8_a_leader_does_not_begin_again_a_term_that_a_rebuild_has_brought_back() {
+    let grid = grid();
+    let (peers, before) = (grid.peers(), grid.supernode());
+    grid.back_up("ledger", &grid.data(100));
+    // Only the leader learns of a next term, in which it has no part, and the rebuild misses it.
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.hold(Leg::Request, |_, request: SavedMap| request.asker != Default::default());
+    let (mut missed, mut next) = (Map::clone(&grid.map()), before.clone());
+    (next.term, next.slots[usize::from(next.leader)].mount) = (before.term.next(), None);
+    missed.supernodes.insert(next.prefix, next);
+    missed.version += 1;
+    grid.offer_map(&peers[0], Arc::new(missed));
+    grid.strike(&peers[..1], Blow::Freeze);
+    grid.lose_and_rebuild_registry();
+    grid.revive(&peers[..1]);
+    grid.calm();
+    grid.wait(Duration::from_secs(2));
+
+    let ledger = grid.data(5000);
+    grid.back_up("ledger", &ledger);
+    grid.blackout();
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
+    grid.carry_out(Order::Scrub);
+}
