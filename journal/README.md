@@ -24,6 +24,7 @@ added it. [docs/](../docs) tells of the code as it is.
 - [A stand-in joins with the log alone](2027-01-04-joining-without-the-checkpoint.md)
 - [The registry: a file for each register, and a small etcd client of our own](2027-01-04-registry-and-etcd-client.md)
 - [Gossip and a rebuilt registry](2027-01-04-gossip-and-a-rebuild.md)
+- [The nodes outrank the registry](2027-01-05-the-nodes-outrank-the-registry.md)
 - [Mistakes about a sound disk](2027-01-04-mistakes-about-a-sound-disk.md)
 - [A twelfth node after a loss](2027-01-04-a-twelfth-node-after-a-loss.md)
 - [Failures, measured](2027-01-04-failures-measured.md)

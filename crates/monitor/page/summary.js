@@ -31,6 +31,8 @@ export function showSummary(status) {
   showCollection(status);
 }
 
+const UNGOVERNED = ['warn', 'Not governed', 'Every block has all its fragments, but no failure would be made good.'];
+
 // What needs doing, the most urgent first. Commands stand between backticks.
 function advice(status) {
   const some = nodes => nodes.slice(0, 3).map(node => node.name).join(', ') + (nodes.length > 3 ? ', …' : '');
@@ -54,7 +56,8 @@ function advice(status) {
 }
 
 function showHealth(status) {
-  const [tone, word, meaning] = HEADLINES[status.health];
+  const onlyUngoverned = status.ungoverned && status.health === 'healthy';
+  const [tone, word, meaning] = onlyUngoverned ? UNGOVERNED : HEADLINES[status.health];
   const withCode = text => text.split('`').map((part, at) => (at % 2 ? html('code', {}, part) : part));
   const margin = (left, thing, tone) =>
     html('span', {}, html('b', { class: tone }, left), left === 1 ? thing : `${thing}s`);

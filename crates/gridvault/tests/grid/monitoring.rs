@@ -10,7 +10,7 @@ use std::{
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
-use crate::harness::{Grid, MIB, recipe, wait_until};
+use crate::harness::{Grid, MIB, copy_folder, recipe, wait_until, wipe};
 
 #[path = "../../../monitor/tests/port/chromium.rs"]
 mod chromium;
@@ -123,4 +123,43 @@ fn the_page_shows_the_grid_to_a_watcher_and_not_to_a_tenant() {
         let page = open(&watcher);
         expected.iter().all(|part| page.contains(part))
     });
+}
+
+#[test]
+fn a_coordinator_on_an_old_registry_is_shown_everywhere_until_a_rebuild() {
+    let grid = Grid::up("");
+    let coordinator = grid.names("coordinator");
+    let (registry, snapshot) = (grid.folder_of(&coordinator[0]), grid.path("snapshot"));
+    grid.kill(&coordinator);
+    copy_folder(&registry, &snapshot);
+    grid.start(&coordinator);
+    grid.kill(&grid.peers(0)[..1]);
+    let backups = grid.back_up_several("monday", 0);
+    grid.up_again();
+    grid.settle();
+    let (prometheus, watcher) = (Prometheus::watch(&grid), client(&grid, "watcher --role watch"));
+    let said = grid.local("up").succeeds().text();
+    let address = said.split([' ', ',']).find(|word| word.starts_with("http://")).unwrap();
+
+    grid.kill(&coordinator);
+    wipe(&registry);
+    copy_folder(&snapshot, &registry);
+    grid.start(&coordinator);
+    wait_until("the status says so", || grid.status().ungoverned.is_some());
+    let status = grid.run("status --json").json();
+    assert_eq!((&status["settled"], &status["ungoverned"]["reason"]), (&false.into(), &"outdated".into()));
+    let text = grid.run("status").succeeds().text();
+    assert!(text.contains("NOT GOVERNED") && text.contains("gridvault coordinator rebuild"), "{text}");
+    prometheus.sees(r#"ALERTS{alertname="GridvaultRegistryNeedsRebuild"}"#);
+    let address = format!("{address}#token={}", watcher["token"].as_str().unwrap());
+    wait_until("the page says so", || {
+        let page = chromium::open(&address, &Path::new(env!("CARGO_TARGET_TMPDIR")).join("page-not-governed.png"));
+        page.contains("governs nothing: its registry is old") && !page.contains("<title>Healthy")
+    });
+    grid.assert_restores(&backups);
+
+    grid.local("rebuild").succeeds();
+    grid.settle();
+    grid.kill(&grid.peers(0)[..1]);
+    grid.assert_restores(&[backups, grid.back_up_several("tuesday", 10)].concat());
 }
