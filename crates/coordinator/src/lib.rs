@@ -162,10 +162,10 @@ impl Coordinator {
                 Ok(Some((stored, author))) => Active::run(self.clone(), stored, author).await,
                 Ok(None) => {}
                 Err(error) => {
+                    self.warn_of_registry(error.to_string());
                     if let StoreError::Format(_) = error {
                         self.note_fault(Some(RegistryFault::Unreadable));
                     }
-                    self.warn_of_registry(error.to_string());
                 }
             }
             sleep(Duration::from_millis(100)).await;
