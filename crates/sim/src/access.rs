@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{future::join, stream};
 use gridvault_api::{
-    self as api, Amendment, BlockApi, Condition, Key, NewToken, Order, Retention, Retire, Role, Root, Ticket, Token,
-    Until,
+    self as api, Act, Amendment, BlockApi, Condition, DeedId, Key, NewToken, Order, Retention, Retire, Role, Root,
+    Ticket, Token, Until,
 };
 use gridvault_client::{Change, Error, PutOptions};
 use tokio::time::sleep;
@@ -143,6 +143,22 @@ pub async fn end_locks(administrator: &User, roots: &[Root]) -> Check {
     if let Some(last_ms) = roots.iter().map(|root| root.locked_until_ms).max().filter(|end_ms| *end_ms > 0) {
         grid.nodes().iter().for_each(|node| grid.process(node).set_clock_error(0));
         grid.world.skip_to(last_ms);
+    }
+    Ok(())
+}
+
+/// Once every version has been retired, the log has an entry for the deletion of each.
+pub async fn check_log(administrator: &User) -> Check {
+    let (mut unlogged, mut after) = (administrator.grid.transcript.roots_seen(), DeedId::default());
+    while let Some(first) = unlogged.first() {
+        let page = administrator.client.order(Order::ReadLog { after }).await;
+        let Ok(Ticket::Deeds(deeds)) = page else { return Err(format!("the log cannot be read: {page:?}")) };
+        after = deeds.last().ok_or_else(|| format!("{first:?} has been retired, and the log does not say so"))?.id;
+        for deed in deeds {
+            let Act::Retired { key, domain, first, last, .. } = deed.act else { continue };
+            unlogged
+                .retain(|root| (&root.key, root.domain) != (&key, domain) || !(first..=last).contains(&root.version));
+        }
     }
     Ok(())
 }

@@ -43,6 +43,8 @@ pub enum Attack {
     Snoop,
     /// Sends the id of a request that has been answered again, with another request.
     ReplayOwnId,
+    /// Sends the id of another token's request.
+    ReplayOthersId,
     /// Many calls at once, which leave garbage, postpone epochs, and announce blocks that never come.
     Flood,
 }
@@ -59,6 +61,7 @@ impl Attack {
         Self::ExtremeSizes,
         Self::Snoop,
         Self::ReplayOwnId,
+        Self::ReplayOthersId,
         Self::Flood,
     ];
 
@@ -79,6 +82,7 @@ impl Attack {
             Self::ExtremeSizes => send_extremes(user, key).await,
             Self::Snoop => snoop(user).await,
             Self::ReplayOwnId => replay_own_id(user, key).await,
+            Self::ReplayOthersId => replay_others_id(user).await,
             Self::Flood => flood(user).await,
         }
     }
@@ -287,6 +291,17 @@ async fn replay_own_id(user: &User, key: Key) -> Result<()> {
     write_root(user, RootRequest { retain: None, retire: Some(Retire::Through(Version(u64::MAX))), ..answered })
         .await?;
     Ok(())
+}
+
+/// It must be taken for a request of its own: the attacker learns nothing, and the other's retry is not disturbed.
+async fn replay_others_id(user: &User) -> Result<()> {
+    let others = user.grid.transcript.root_requests().into_iter().filter(|(by, _)| by.serial != user.grant.serial);
+    let Some((_, other)) = user.grid.world.dice.pick(others.filter(|(_, it)| it.epoch >= user.grid.epoch())) else {
+        return Ok(());
+    };
+    let tag = user.grid.transcript.begin_backup(None);
+    let request = &RootRequest { id: other.id, ..retention(user, other.key, new_leaf(user).await?, tag).await? };
+    user.call(|link| async move { link.write_root(request.clone()).await }).await.map(drop)
 }
 
 async fn flood(user: &User) -> Result<()> {

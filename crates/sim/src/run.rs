@@ -83,6 +83,7 @@ async fn weather(grid: &Arc<Grid>, plan: &Plan) -> Check {
         disaster(grid).await?;
     }
     reckon(grid).await?;
+    access::check_log(&User::new(grid, "checker", PATIENCE)).await?;
     grid.transcript.check_histories()
 }
 

@@ -147,6 +147,11 @@ impl Transcript {
         Ok(())
     }
 
+    /// Those that have been sent so far, with their senders.
+    pub fn root_requests(&self) -> Vec<(Grant, RootRequest)> {
+        self.0.lock().requests.values().map(|asked| (asked.by.clone(), asked.request.clone())).collect()
+    }
+
     pub fn looked_up(&self, by: &Grant, began: Tick, key: &Key, asked: Option<Version>, found: Option<&Root>) -> Check {
         found.map_or(Ok(()), |root| self.saw(by, key, root))?;
         self.read(by, began, key, Action::LookUp { asked, found: found.cloned() });
@@ -179,8 +184,11 @@ impl Transcript {
     }
 
     pub fn certainly_live(&self) -> Vec<Root> {
-        let seen: Vec<_> = self.0.lock().backups.values().filter_map(|backup| backup.root.clone()).collect();
-        seen.into_iter().filter(|root| !self.may_be_retired(root)).collect()
+        self.roots_seen().into_iter().filter(|root| !self.may_be_retired(root)).collect()
+    }
+
+    pub fn roots_seen(&self) -> Vec<Root> {
+        self.0.lock().backups.values().filter_map(|backup| backup.root.clone()).collect()
     }
 
     /// More than 3 nodes have been destroyed, so that blocks may be lost.

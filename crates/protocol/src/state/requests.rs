@@ -19,10 +19,17 @@ const MAX_CHANGE_BYTES: u64 = 256 << 20;
 /// The limit on each account while a disk is full, so that its reserve is left for freeing space (R13).
 const MAX_BYTES_WHEN_FULL: u64 = 64 << 10;
 
+/// Each token has request ids of its own. Otherwise it could be handed another's answer, or decide what that is.
+pub(super) type Name = (Key, Serial, RequestId);
+
+fn name_of(request: &RootRequest, by: &Grant) -> Name {
+    (request.key.clone(), by.serial, request.id)
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Requests {
     #[serde(deserialize_with = "super::read_map")]
-    answers: OrdMap<(Key, RequestId), Answered>,
+    answers: OrdMap<Name, Answered>,
     #[serde(deserialize_with = "super::read_map")]
     account_bytes: OrdMap<Account, u64>,
 }
@@ -43,18 +50,18 @@ pub(super) struct Answered {
 
 impl Requests {
     /// What the request came to, if it has been applied.
-    pub fn answer(&self, request: &RootRequest) -> Option<&Result<Option<Root>>> {
-        self.answers.get(&(request.key.clone(), request.id)).map(|answered| &answered.answer)
+    pub fn answer(&self, request: &RootRequest, by: &Grant) -> Option<&Result<Option<Root>>> {
+        self.answers.get(&name_of(request, by)).map(|answered| &answered.answer)
     }
 
     /// Whether the request has been applied, and changed something.
-    pub(super) fn changed(&self, request: &RootRequest) -> bool {
-        self.answers.get(&(request.key.clone(), request.id)).is_some_and(|answered| answered.account.changed)
+    pub(super) fn changed(&self, request: &RootRequest, by: &Grant) -> bool {
+        self.answers.get(&name_of(request, by)).is_some_and(|answered| answered.account.changed)
     }
 
     /// The token and the key of each request that is remembered.
     pub fn senders(&self) -> impl Iterator<Item = (Serial, &Key)> {
-        self.answers.iter().map(|((key, _), answered)| (answered.account.token, key))
+        self.answers.keys().map(|(key, token, _)| (*token, key))
     }
 
     /// Roughly the memory that they all take.
@@ -101,17 +108,17 @@ impl Requests {
         let answer_bytes = answer.as_ref().ok().and_then(Option::as_ref).map_or(0, Root::variable_bytes);
         let bytes = weight(&request.key, request.variable_bytes().max(answer_bytes));
         let answered = Answered { epoch: request.epoch, account: Account { token: by.serial, changed }, bytes, answer };
-        self.insert((request.key.clone(), request.id), answered);
+        self.insert(name_of(request, by), answered);
     }
 
-    pub(super) fn insert(&mut self, id: (Key, RequestId), answered: Answered) {
+    pub(super) fn insert(&mut self, id: Name, answered: Answered) {
         let charged = self.account_bytes.entry(answered.account).or_default();
         *charged = charged.saturating_add(answered.bytes);
         self.answers.insert(id, answered);
     }
 
     /// All that [`Self::insert`] needs to make the same table again.
-    pub(super) fn into_answers(self) -> impl Iterator<Item = ((Key, RequestId), Answered)> {
+    pub(super) fn into_answers(self) -> impl Iterator<Item = (Name, Answered)> {
         self.answers.into_iter()
     }
 

@@ -158,12 +158,12 @@ impl Roots {
         epoch: Epoch,
         is_full: bool,
     ) -> Result<Self, Box<Outcome>> {
-        if let Some(outcome) = self.foregone(request, epoch) {
+        if let Some(outcome) = self.foregone(request, &stamp.by, epoch) {
             return Err(outcome.into());
         }
         let mut next = self.clone();
         next.apply(request, stamp, epoch);
-        let changed = next.requests.changed(request);
+        let changed = next.requests.changed(request, &stamp.by);
         if !(changed && self.frees_space(&stamp.by, request)) {
             self.requests.check_room_to_remember(&stamp.by, changed, is_full).map_err(Outcome::Refused)?;
         }
@@ -171,8 +171,8 @@ impl Roots {
     }
 
     /// The outcome of a request that has been applied before, or that is not honoured.
-    fn foregone(&self, request: &RootRequest, epoch: Epoch) -> Option<Outcome> {
-        if let Some(answer) = self.requests.answer(request) {
+    fn foregone(&self, request: &RootRequest, by: &Grant, epoch: Epoch) -> Option<Outcome> {
+        if let Some(answer) = self.requests.answer(request, by) {
             crate::mark("a retried root");
             return Some(answer.clone().map_or_else(Outcome::Refused, Outcome::Rooted));
         }
@@ -192,7 +192,7 @@ impl Roots {
     }
 
     pub(super) fn apply(&mut self, request: &RootRequest, stamp: &Stamp, epoch: Epoch) -> Outcome {
-        if let Some(outcome) = self.foregone(request, epoch) {
+        if let Some(outcome) = self.foregone(request, &stamp.by, epoch) {
             return outcome;
         }
         let retires = !self.doomed(&stamp.by, request).is_empty();
@@ -301,7 +301,13 @@ impl Roots {
     fn log(&mut self, request: &RootRequest, stamp: &Stamp, act: Act) {
         // Not the request's id alone, with which a client could make one entry overwrite another.
         // An amendment may make two entries, of which one is for the hold.
-        let seed = [&request.key.address().0[..], &request.id.0, &[matches!(act, Act::Held { .. }).into()]].concat();
+        let seed = [
+            &request.key.address().0[..],
+            &stamp.by.serial.0.to_le_bytes(),
+            &request.id.0,
+            &[matches!(act, Act::Held { .. }).into()],
+        ]
+        .concat();
         let nonce = blake3::hash(&seed).as_bytes().first_chunk().copied().map_or(0, u64::from_le_bytes);
         self.deeds.add(Deed::new(DeedId { time_ms: stamp.time_ms, nonce }, &stamp.by, act));
     }

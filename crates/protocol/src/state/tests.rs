@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use gridvault_api::{
-    Act, Amendment, Condition, Key, ListRequest, Lock, RequestId, Retention, Retire, RootRequest, Until, Version,
+    Act, Amendment, Condition, Key, ListRequest, Lock, RequestId, Retention, Retire, Role, RootRequest, Serial, Until,
+    Version,
 };
 use gridvault_block::{Codec, Origin, ReceiptKey, Subtree};
 
@@ -236,6 +237,17 @@ fn send(chain: &mut Chain, by: &Grant, request: RootRequest, is_full: bool) -> O
         Ok(_) => chain.append([Record::Root { request: request.into(), stamp }]).remove(0),
         Err(outcome) => *outcome,
     }
+}
+
+#[test]
+fn r2_a_token_that_uses_anothers_request_id_neither_sees_nor_decides_its_answer() {
+    let (mut chain, founder) = (Chain::new(), Grant::founder());
+    let other = Grant { serial: Serial(1), role: Role::Write, domain: Domain(1), ..founder.clone() };
+    let request = chain.retention("ledger", 1);
+    let deletion = RootRequest { retain: None, retire: Some(Retire::Only(Version(1))), ..request.clone() };
+    assert_eq!(send(&mut chain, &other, deletion.clone(), false), Outcome::Rooted(None));
+    assert!(matches!(send(&mut chain, &founder, request, false), Outcome::Rooted(Some(_))));
+    assert_eq!(send(&mut chain, &other, deletion, false), Outcome::Rooted(None));
 }
 
 #[test]

@@ -2,13 +2,13 @@
 
 use std::mem::take;
 
-use gridvault_api::{Key, RequestId, Root, Version};
+use gridvault_api::{Key, Root, Version};
 use gridvault_block::Address;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::{History, Roots};
-use crate::state::requests::Answered;
+use crate::state::requests::{Answered, Name};
 
 /// One row of any of those tables.
 #[derive(Serialize, Deserialize)]
@@ -25,7 +25,7 @@ enum Row {
     Live(Root),
     Change((Key, Address), i64),
     FrozenChange((Key, Address), i64),
-    Answer((Key, RequestId), Answered),
+    Answer(Name, Answered),
 }
 
 impl Roots {
