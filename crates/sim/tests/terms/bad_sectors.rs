@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use gridvault_api::{NewBlock, Order};
 use gridvault_block::Packed;
-use gridvault_sim::{Ailment, Blow, Shape, SimGrid};
+use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_wire::peer::Fill;
 
-use crate::{leaf, write};
+use crate::{leaf, read, write};
 
 const A_WHILE: Duration = Duration::from_secs(30);
 /// A block of nine times this has fragments that are a little longer.
@@ -50,10 +51,13 @@ fn r11_a_bad_sector_beside_a_lost_block_is_mended_and_the_lost_block_keeps_its_f
 #[test]
 fn p1_bad_sectors_under_different_blocks_of_one_container_lose_none() {
     let (grid, peers, blocks) = grid_with_blocks(4);
+    // The read must not have to wait for a repair.
+    grid.hold(Leg::Request, |_, _: Fill| true);
     (0..4).for_each(|block| spoil_block(&grid, &peers[3 * block..][..3], block));
     let addresses = blocks.iter().map(|block| block.address).collect();
     let read = grid.call(&peers[0], async |gateway| gateway.read(addresses).await);
     assert_eq!(read.map(|blocks| blocks.len()), Ok(4));
+    grid.let_go();
     grid.carry_out(Order::Scrub);
     assert_eq!(fragments(&grid, &blocks), [12; 4]);
 }
@@ -79,12 +83,27 @@ fn a_node_starts_and_heals_with_a_bad_sector_in_any_kind_of_file() {
 
 #[test]
 fn r11_reads_that_fail_now_and_then_are_not_taken_for_bad_sectors() {
-    for chance in [0.5, 0.9] {
+    for chance in [0.5, 0.7, 0.9] {
         let (grid, peers, blocks) = grid_with_blocks(4);
-        grid.ail(&peers, Ailment::Unreadable(chance));
-        grid.order(Order::Scrub);
-        grid.wait(A_WHILE);
+        grid.ail(&peers[1..9], Ailment::Unreadable(chance));
+        for block in blocks.iter().cycle().take(12) {
+            drop(read(&grid, &peers[0], block.address));
+            grid.wait(Duration::from_secs(1));
+        }
         grid.calm();
-        assert_eq!(fragments(&grid, &blocks), [12; 4]);
+        assert_eq!(fragments(&grid, &blocks), [12; 4], "with {chance} of the reads failing");
     }
+}
+
+#[test]
+fn r8_a_disk_keeps_its_name_though_reads_fail_now_and_then_while_it_is_mounted() {
+    let (grid, peers, _) = grid_with_blocks(1);
+    let (node, name) = (&peers[1..2], grid.platter(&peers[1]).id());
+    grid.ail(node, Ailment::Unreadable(0.5));
+    for _ in 0..20 {
+        grid.strike(node, Blow::Kill);
+        grid.revive(node);
+        grid.wait(Duration::from_millis(100));
+    }
+    assert_eq!(grid.platter(&peers[1]).id(), name);
 }
