@@ -158,9 +158,9 @@ impl Contents {
 pub struct Survey {
     /// Each different way in which containers are spread.
     pub spreads: Vec<Spread>,
-    /// The owners that had joined the term when they were asked. Others may have joined since, or have the log from
-    /// the term before, so a gap here does not show that anything is missing.
-    pub log: Option<Spread>,
+    /// Slots whose owners had not joined the term when they were asked. They may have joined since, or have the log
+    /// from the term before, so this does not show that anything is missing.
+    pub unjoined: Vec<u8>,
     /// For each slot, whether its owner has joined the term and holds, checked, all that it should.
     pub caught_up: [bool; SLOTS],
     /// Slots whose homes did not answer the leader. To hand one of those back would only stall the chain again.

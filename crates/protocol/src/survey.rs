@@ -160,8 +160,6 @@ pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS
 /// The part of a leader's report that follows from its findings alone.
 pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS], findings: &[Finding]) -> Survey {
     let joined = |slot: usize| holdings[slot].owner.as_ref().filter(|owner| owner.joined);
-    // Roots are in the log, and new blocks will be spread as it is.
-    let log: Spread = std::array::from_fn(|slot| Some((supernode.slots[slot].owner, joined(slot)?.mount)));
     let spreads: BTreeSet<_> = findings.iter().map(|finding| finding.spread).collect();
 
     let caught_up = std::array::from_fn(|slot| {
@@ -194,7 +192,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         unreached_homes: (0..SLOTS as u8).filter(home_unreached).collect(),
         inherits: state.contents().inherited_bytes > 0,
         spreads: spreads.into_iter().collect(),
-        log: Some(log),
+        unjoined: (0..SLOTS as u8).filter(|slot| joined(usize::from(*slot)).is_none()).collect(),
         caught_up,
         pending_bytes: findings.iter().map(pending).sum(),
         lost_blocks: recorded + doubts.iter().map(|doubt| doubt.blocks).sum::<u64>(),

@@ -57,7 +57,7 @@ fn has_shrunk(survey: &Survey, outlook: &Outlook) -> bool {
 /// Each set of nodes on which some of the supernode's blocks depend.
 fn holdings(supernode: &Supernode, outlook: &Outlook) -> Vec<Vec<NodeId>> {
     let survey = outlook.survey(supernode);
-    let has_joined = |index: usize| survey.and_then(|survey| survey.log?[index]).is_some();
+    let has_joined = |index: usize| survey.is_some_and(|survey| !survey.unjoined.contains(&(index as u8)));
     // Roots are in the log. An owner that has not been seen to join has it too, unless the map shows it as behind.
     let has_log =
         |(index, slot): &(usize, &Slot)| outlook.serves(slot) && (has_joined(*index) || !outlook.is_behind(slot));

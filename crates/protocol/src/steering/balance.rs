@@ -127,7 +127,9 @@ fn is_whole(supernode: &Supernode, outlook: &Outlook) -> bool {
     let survey = outlook.survey(supernode);
     outlook.is_open(supernode)
         && supernode.slots.iter().all(|slot| outlook.serves(slot) && slot.home.is_none())
-        && survey.is_some_and(|survey| survey.lost_blocks == 0 && !survey.mending && outlook.fragments(survey) == SLOTS)
+        && survey.is_some_and(|survey| {
+            survey.lost_blocks == 0 && !survey.mending && outlook.fragments(supernode, survey) == SLOTS
+        })
 }
 
 fn is_movable(slot: &Slot, outlook: &Outlook) -> bool {

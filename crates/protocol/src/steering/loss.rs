@@ -26,7 +26,7 @@ impl Losses {
             match outlook.survey(supernode) {
                 Some(survey) if survey.suspects_a_loss() || (survey.undecided && was_suspected()) => true,
                 // A survey may be older than the latest failure, but it says who holds what.
-                Some(survey) => exposed && outlook.fragments(survey) < QUORUM,
+                Some(survey) => exposed && outlook.fragments(supernode, survey) < QUORUM,
                 None => exposed || was_suspected(),
             }
         });

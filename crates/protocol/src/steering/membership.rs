@@ -174,8 +174,8 @@ pub fn forget(map: &mut Map, outlook: &Outlook, name: &str, accept_data_loss: bo
 fn cost_of_forgetting(map: &Map, outlook: &Outlook, disks: &[Holder]) -> ForgetCost {
     let counts_on_them = |it: &&Supernode| it.slots.iter().flat_map(Slot::holders).any(|it| disks.contains(&it));
     let fragments_left = |supernode: &Supernode| match outlook.survey(supernode) {
-        Some(survey) if survey.lost_blocks > 0 => outlook.fragments(survey).min(QUORUM - 1),
-        Some(survey) => outlook.fragments(survey),
+        Some(survey) if survey.lost_blocks > 0 => outlook.fragments(supernode, survey).min(QUORUM - 1),
+        Some(survey) => outlook.fragments(supernode, survey),
         // No leader has looked, so any holder of a slot may be the one that has a fragment.
         None => supernode.slots.iter().filter(|slot| slot.holders().all(|it| outlook.disk(it).is_some())).count(),
     };

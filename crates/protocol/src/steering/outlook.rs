@@ -113,9 +113,10 @@ impl Outlook {
     }
 
     /// The fewest fragments that any surveyed container has left, or the copies of the log if those are fewer.
-    pub fn fragments(&self, survey: &Survey) -> usize {
-        let spreads = survey.spreads.iter().chain(&survey.log);
-        spreads.map(|spread| self.holding(spread).count()).min().unwrap_or(crate::SLOTS)
+    pub fn fragments(&self, supernode: &Supernode, survey: &Survey) -> usize {
+        let slots = (0..).zip(&supernode.slots);
+        let logs = slots.filter(|(index, slot)| self.serves(slot) && !survey.unjoined.contains(index)).count();
+        survey.spreads.iter().map(|spread| self.holding(spread).count()).fold(logs, usize::min)
     }
 
     /// Whether the slot's owner is down, or may lack some of its fragments.

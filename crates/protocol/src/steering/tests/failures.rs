@@ -242,9 +242,7 @@ fn a_grid_is_not_healthy_until_adopted_blocks_have_been_looked_at() {
 fn a_term_that_few_peers_have_joined_yet_is_not_reported_as_a_loss() {
     let mut grid = Grid::new(alike(0..12));
     for survey in grid.up.values_mut().flat_map(|node| &mut node.leading).flat_map(|chain| &mut chain.survey) {
-        let mut log = survey.spreads[0];
-        log[2..].fill(None);
-        survey.log = Some(log);
+        survey.unjoined = (2..12).collect();
         survey.caught_up[2..].fill(false);
     }
     assert_eq!(grid.status().health, Health::Degraded);
