@@ -295,10 +295,12 @@ async fn replay_own_id(user: &User, key: Key) -> Result<()> {
 
 /// It must be taken for a request of its own: the attacker learns nothing, and the other's retry is not disturbed.
 async fn replay_others_id(user: &User) -> Result<()> {
-    let others = user.grid.transcript.root_requests().into_iter().filter(|(by, _)| by.serial != user.grant.serial);
-    let Some((_, other)) = user.grid.world.dice.pick(others.filter(|(_, it)| it.epoch >= user.grid.epoch())) else {
-        return Ok(());
-    };
+    let requests = user.grid.transcript.root_requests().into_iter();
+    let (own, others): (Vec<_>, Vec<_>) = requests.partition(|(by, _)| by.serial == user.grant.serial);
+    // An id that it has taken before is its own by now.
+    let unused = others.into_iter().filter(|(_, other)| own.iter().all(|(_, it)| it.id != other.id));
+    let recent = unused.filter(|(_, other)| other.epoch >= user.grid.epoch());
+    let Some((_, other)) = user.grid.world.dice.pick(recent) else { return Ok(()) };
     let tag = user.grid.transcript.begin_backup(None);
     let request = &RootRequest { id: other.id, ..retention(user, other.key, new_leaf(user).await?, tag).await? };
     user.call(|link| async move { link.write_root(request.clone()).await }).await.map(drop)
