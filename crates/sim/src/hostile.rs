@@ -12,8 +12,9 @@ use std::{fmt::Debug, sync::Arc};
 use bytes::Bytes;
 use futures::future::join_all;
 use gridvault_api::{
-    AdminApi, Amendment, BlockApi, DELETE_MARKER, Error, Gateway, Grant, Key, ListRequest, Lock, MAX_ADDRESSES,
-    MAX_METADATA_BYTES, NewBlock, Order, Pace, Result, Retention, Retire, Role, RootRequest, Token, Until, Version,
+    AdminApi, Amendment, BlockApi, Condition, DELETE_MARKER, Error, Gateway, Grant, Key, ListRequest, Lock,
+    MAX_ADDRESSES, MAX_METADATA_BYTES, NewBlock, Order, Pace, RequestId, Result, Retention, Retire, Role, RootRequest,
+    Serial, Token, Until, Version,
 };
 use gridvault_block::{
     Address, Block, Codec, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Origin, Packed, Receipt, Subtree,
@@ -24,6 +25,10 @@ use crate::{
     user::{User, key},
     workload::{await_epoch, blank_request, retain, store},
 };
+
+/// The token that [`Attack::PileUpRefusals`] uses, and its room. Nothing else is sent under that number.
+pub const CRAMPED: Serial = Serial(u32::MAX - 1);
+pub const CRAMPED_ROOM_BYTES: u64 = 1 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Attack {
@@ -47,6 +52,8 @@ pub enum Attack {
     ReplayOthersId,
     /// Many calls at once, which leave garbage, postpone epochs, and announce blocks that never come.
     Flood,
+    /// Many root requests at once that are refused, by a token with little room. The oracle checks how many are kept.
+    PileUpRefusals,
 }
 
 impl Attack {
@@ -63,6 +70,7 @@ impl Attack {
         Self::ReplayOwnId,
         Self::ReplayOthersId,
         Self::Flood,
+        Self::PileUpRefusals,
     ];
 
     /// An error only means that the attack did not get far. A broken promise ends the run.
@@ -84,6 +92,7 @@ impl Attack {
             Self::ReplayOwnId => replay_own_id(user, key).await,
             Self::ReplayOthersId => replay_others_id(user).await,
             Self::Flood => flood(user).await,
+            Self::PileUpRefusals => pile_up_refusals(user, key).await,
         }
     }
 }
@@ -317,5 +326,26 @@ async fn flood(user: &User) -> Result<()> {
         _ => link.postpone(oldest).await.map(drop),
     };
     join_all((0..dice.scale(16..=256)).map(call)).await;
+    Ok(())
+}
+
+/// The deletions name a live version if there is one, since a deletion that succeeds needs no room.
+async fn pile_up_refusals(user: &User, own_key: Key) -> Result<()> {
+    let (dice, room_bytes) = (&user.grid.world.dice, Some(CRAMPED_ROOM_BYTES));
+    let grant = Grant { serial: CRAMPED, role: Role::Write, prefix: String::new(), room_bytes, ..user.grant.clone() };
+    let cramped = user.with_token(TOKEN_KEY.sign(&grant));
+    let live = dice.pick(user.grid.transcript.certainly_live().into_iter().filter(|root| root.domain == grant.domain));
+    let (key, version) = live.map_or((own_key, Version(1)), |root| (root.key, root.version));
+    let (never, missing) = (Some(Condition::Newest(Version(u64::MAX))), Some(Version(u64::MAX)));
+    let sound = retention(user, key, new_leaf(user).await?, Bytes::new()).await?;
+    let bare = RootRequest { retain: None, ..sound.clone() };
+    let deletion = RootRequest { retire: Some(Retire::Only(version)), only_if: never, ..bare.clone() };
+    let lock = RootRequest { lock: Some(Lock { version: missing, until: Until::At { time_ms: 0 } }), ..bare };
+    let kinds = [deletion.clone(), deletion, lock, RootRequest { only_if: never, ..sound }];
+    let Some(kind) = dice.pick(kinds) else { return Ok(()) };
+    let request = |_| RootRequest { id: RequestId(u128::from(dice.any()).to_le_bytes()), ..kind.clone() };
+    for outcome in join_all((0..dice.scale(16..=128)).map(request).map(|it| write_root(&cramped, it))).await {
+        must_refuse(user, "a root request that cannot succeed", outcome);
+    }
     Ok(())
 }

@@ -21,6 +21,7 @@ use gridvault_protocol::{
 
 use crate::{
     Check,
+    hostile::{CRAMPED, CRAMPED_ROOM_BYTES},
     world::{SimDisk, World},
 };
 
@@ -85,6 +86,7 @@ impl Oracle {
             let (prefix, judged) = (supernode.prefix, |it: &State| it.epoch() == epoch && it.collection.has_verdict());
             let (mut state, children) = state_where(disks, map, supernode, judged)
                 .ok_or_else(|| format!("R17: epoch {epoch} has ended, and no disk has the verdict of {prefix:?}"))?;
+            check_remembered_requests(&state)?;
             // It is its parent's, if the supernode has written nothing yet.
             state.roots.narrow(prefix);
             state.roots.frozen().for_each(|(top, change)| *counts.entry(top).or_default() += change);
@@ -126,6 +128,16 @@ impl Oracle {
         }
         world.mark("a round that agrees with mark and sweep");
         Ok(())
+    }
+}
+
+/// R2: a token's room bounds what is remembered of its requests. This counts less for each than any could take, and so
+/// does not rest on the state's own accounts.
+fn check_remembered_requests(state: &State) -> Check {
+    let keys = state.roots.requests.senders().filter(|(token, _)| *token == CRAMPED);
+    match keys.map(|(_, key)| 64 + key.as_str().len() as u64).sum() {
+        ..=CRAMPED_ROOM_BYTES => Ok(()),
+        bytes => Err(format!("R2: {bytes} bytes of requests are remembered for a room of {CRAMPED_ROOM_BYTES}")),
     }
 }
 

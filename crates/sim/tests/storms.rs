@@ -14,6 +14,7 @@ const RACES: &[&str] = &[
     "a kill during a rewrite",
     "a split that meets a verdict",
     "a retried root",
+    "a refusal that there is no room to remember",
     "an unconfirmed batch",
     "a healed block",
     "a hedged read",

@@ -64,11 +64,6 @@ impl Requests {
         self.answers.keys().map(|(key, token, _)| (*token, key))
     }
 
-    /// Roughly the memory that they all take.
-    pub fn bytes(&self) -> u64 {
-        self.account_bytes.values().fold(0, |sum, bytes| sum.saturating_add(*bytes))
-    }
-
     fn bytes_of(&self, token: Serial, changed: bool) -> u64 {
         self.account_bytes.get(&Account { token, changed }).copied().unwrap_or(0)
     }
