@@ -120,3 +120,16 @@ fn a_read_does_not_wait_for_a_frozen_leader_to_be_given_up() {
     assert!(matches!(grid.call(&gateway, read), Ok(Ok(Ok(_)))));
     grid.assert_reached("a hedged search");
 }
+
+#[test]
+fn a_gateway_reserves_memory_for_a_reply_and_fetches_nothing_without_it() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (top, node) = (grid.back_up("ledger", &grid.data(3000)).address, &grid.peers()[0]);
+    let read = |room: usize| {
+        let reserve = move |bytes| if bytes <= room { Ok(()) } else { Err(gridvault_api::Error::Overloaded) };
+        grid.call(node, async |gateway| gateway.read_within(vec![top; 10], &reserve).await)
+    };
+    let bytes =
+        read(usize::MAX).unwrap().iter().map(|block| block.packed.bytes.len() + 32 * block.children.len()).sum();
+    assert_eq!(read(bytes), Err(gridvault_api::Error::Overloaded));
+}
