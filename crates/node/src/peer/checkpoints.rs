@@ -14,7 +14,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    peer::{AskBases, CheckpointStep, Checkpointing, ReadRun, Seat, Urgency},
+    peer::{AskBases, CheckpointStep, Checkpointing, ReadLog, ReadRun, Seat, Urgency},
 };
 
 use super::{
@@ -113,12 +113,16 @@ impl Peer {
         &self,
         replica: &Replica,
         seat: Seat,
-        source: Source,
+        source @ (holder, prefix): Source,
         base: Option<Checkpoint>,
         urgency: Option<Urgency>,
     ) -> Result<(), Fault> {
         let (own, start) = (replica.log(), base.as_ref().map(|base| base.position).unwrap_or_default());
-        if start >= own.start() && !own.contains(start) {
+        if start < own.start() {
+            // Before any run is fetched, see that the source's log leads from its checkpoint to this log.
+            let request = ReadLog { holder, prefix, after: start, end: own.start() };
+            self.context.ask(holder.node, &request, PATIENCE).await?;
+        } else if !own.contains(start) {
             return Err(Fault::Misdirected);
         }
         if let Some(base) = &base {
