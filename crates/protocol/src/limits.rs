@@ -1,7 +1,7 @@
 //! The size limits of what a node writes, in one place, so that each writer and its reader use the same number (R19).
 //!
-//! Most things have no largest size, and are cut into pieces instead. [`Limits`] says where, and the simulator scales it
-//! down until its small data is cut too. The constants bound the few things that cannot be cut.
+//! Most things have no largest size, and are cut into pieces instead. [`Limits`] says where, and the simulator scales
+//! it down until its small data is cut too. The constants bound the few things that cannot be cut.
 
 /// The default of [`Limits::piece_bytes`].
 pub const PIECE_BYTES: usize = 1 << 20;
