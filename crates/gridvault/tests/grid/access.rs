@@ -340,7 +340,9 @@ async fn refused_deletions_take_no_more_than_a_tokens_room_however_many_come_at_
     let leaf = enemy.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     let name = "k".repeat(2000);
     enemy.write_root(retention(&name, leaf)).await.unwrap();
-    let delete = |only_if| enemy.write_root(RootRequest { only_if, ..deletion(&name, leaf, Retire::Only(Version(1))) });
+    // Not repeated: a request that finds no room is told to try again, and those answers are counted.
+    let delete =
+        |only_if| enemy.0.write_root(RootRequest { only_if, ..deletion(&name, leaf, Retire::Only(Version(1))) });
     let answers = futures::future::join_all((0..200).map(|_| delete(Some(Condition::Absent)))).await;
     // Each conflict is remembered, with its key.
     let conflicts = answers.iter().filter(|answer| **answer == Err(Error::Conflict)).count();

@@ -89,5 +89,5 @@ async fn the_api_neither_guesses_a_domain_nor_lets_a_tenant_choose_one() {
     for domain in [blue, Domain::SHARED] {
         assert!(matches!(within("red.toml", domain).look_up(ledger(), None).await, Err(Error::Denied(_))));
     }
-    assert!(within("red.toml", Domain::ANY).look_up(ledger(), None).await.is_err());
+    assert!(within("red.toml", Domain::ANY).0.look_up(ledger(), None).await.is_err());
 }
