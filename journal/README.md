@@ -96,6 +96,8 @@ added it. [docs/](../docs) tells of the code as it is.
 - [The fault test](2027-01-04-the-fault-test.md)
 - [The hour, judged](2027-01-04-the-judged-hour.md)
 - [The last check, with S3, locks and tokens](2027-01-04-the-last-check.md)
+- [Tokens, locks and hostile clients in random runs](2027-01-05-tokens-in-random-runs.md)
+- [Bad sectors](2027-01-05-bad-sectors.md)
 
 ## Reading it all again
 
