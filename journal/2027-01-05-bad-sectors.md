@@ -16,7 +16,7 @@ how real disks most often fail. With such sectors, four things went wrong:
 |---|---|
 | Mend a file in place, and leave the rest alone | It destroys nothing, but cannot heal a sector that a lost fragment shares with sound ones, nor an inherited file. It does not help the journal. |
 | Keep the unreadable file beside the new one | A second file for every reader, survey and release to know of. |
-| Take every failed read for rot | With half of the reads of 8 disks failing for 12 s, fills destroyed fragments for good. It is now a mutation. |
+| Take every failed read for rot | With half of the reads of 8 disks failing for a while, fills destroyed fragments for good. It is now a mutation. |
 | **Tell a bad sector from a passing failure, and then treat it as rot** | Chosen. One function, `Volume::salvage`, and the repairs that exist already. |
 
 A sector is bad if it fails eight times while a read of another file succeeds between each two. If reads fail at random
@@ -28,8 +28,8 @@ an error, after which nothing is replaced. Only a read that has failed pays for 
 - The other file may be answered from the kernel's cache, so a controller that fails all reads for a moment can pass for
   bad sectors. The repair then still has to write and sync on that disk before anything is given up.
 - Both copies of the identity lie in one sector, as do both of a promise. If that goes bad, the disk comes back as a
-  new one and is rebuilt. Parting the copies would double some hundreds of small files against a chance of about one in
-  ten million for each bad sector of a large disk.
+  new one and is rebuilt. Parting the copies would double some hundreds of small files, which are a megabyte or so of a
+  disk's terabytes.
 - A disk none of whose files can be read is taken for dead, and not mounted. Random runs therefore spare one file.
 - The simulator lets a write to part of a bad sector succeed. A real file system may fail it, and the disk then counts
   as failed. No real disk with bad sectors was tried.

@@ -97,7 +97,7 @@ impl SimDisk {
         }
     }
 
-    /// Makes `count` short runs of sectors bad, in any file but `spared`. A small one is as likely to be hit as a large.
+    /// Makes `count` short runs of sectors bad, in any file but `spared`. Small files are hit as often as large.
     pub fn spoil(&self, count: usize, spared: &str) {
         let (dice, files) = (&self.world.dice, &mut self.state.lock().files);
         for _ in 0..count {
