@@ -20,7 +20,8 @@ same entry made it say that no node may be lost, when three could be.
 The coordinator's decisions (R10, and when to move slots) still count only the peers that have joined: there, caution
 costs nothing. In the simulator, with three nodes dying and returning under writes, the old code failed at the 32nd
 seed, and the new passed 600. My first version kept the log as a second list of holders, which took an
-average probe from under 1,000 bytes to 1,054; a report now names only the slots that have not joined.
+average probe from under 1,000 bytes to 1,054; a report now names only the slots that have not joined. On the real
+grid, with smaller backups, none of 12,687 polls over 23 kills said `unavailable`.
 
 ## The estimate of repair
 
