@@ -150,6 +150,7 @@ impl Active {
         }
         if !self.may_govern().await? {
             self.orders = Orders::default();
+            shared.withdraw_bulletin();
             return Ok(());
         }
         self.informed |= shared.watch.lock().knows_all(&self.stored.map);
@@ -165,6 +166,7 @@ impl Active {
                 outcome => {
                     outcome.err().into_iter().for_each(|error| self.complain(error));
                     (self.unsettled, self.read_at) = (Some(draft), None);
+                    shared.withdraw_bulletin();
                     return Ok(());
                 }
             }

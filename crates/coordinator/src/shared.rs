@@ -68,6 +68,11 @@ impl Shared {
         self.watch.lock().clone()
     }
 
+    /// For when the loop cannot keep it up to date. Nodes would go on telling clients of an outage that is over.
+    pub fn withdraw_bulletin(&self) {
+        *self.bulletin.lock() = Bulletin::default();
+    }
+
     pub fn network(&self) -> &dyn Network {
         &*self.coordinator.platform.network
     }
