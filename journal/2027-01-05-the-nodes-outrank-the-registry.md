@@ -41,14 +41,17 @@ None of these was built, so there are no numbers for them.
 
 - A coordinator that starts writes two maps, and names no term until a heartbeat has shown the first to be saved.
 - Term numbers jump to the next billion after each start of a coordinator, as they did after a rebuild.
-- A rebuild into the wrong registry stops failover until the next one. A restart of the nodes no longer hides that.
+- A rebuild into the wrong registry stops failover for 6 to 12 s, until the coordinator runs one itself. We first left
+  that to the operator. In the review's script a `put` then gave up after five minutes, and no backup could be looked up,
+  though the coordinator's registry lacked nothing.
 - One member that refuses is enough to stop a coordinator. We chose that over a threshold: it takes a mishap with the
   registry to get there, and `status` names the cure.
 
-## Found on the way
+## Wrong guesses
 
-A leader that alone had seen a map which a rebuild missed would start its old term a second time when the rebuilt map
-brought that term back. Each node now remembers the last term that it began for each chain.
+We thought that a leader would start its old term a second time if a rebuild brought that term back, and made each node
+remember the terms that it had begun. The story passed without that: a leader already refuses a log that goes past its
+term's start. We took it out again.
 
 Our first random runs failed with "the live block is in no index". That was the checker, which went by the registry's
 old map. It now goes by the disks' maps whenever the registry's does not cover them.

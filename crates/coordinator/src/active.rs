@@ -27,7 +27,7 @@ use crate::{
     balancer::Balancer,
     delivery,
     orders::{self, Answer, Orders, Reply},
-    probe,
+    probe, rebuild,
     round::{self, Outcome},
     schedule::Schedule,
     shared::{Shared, TICK},
@@ -80,6 +80,7 @@ impl Active {
         let _end_tasks = shared.over.clone().drop_guard();
         *shared.coordinator.active.lock() = Arc::downgrade(&shared);
         shared.spawn(pulse(shared.clone(), Instant::now()));
+        shared.spawn(rebuild::finish_abandoned(shared.clone()));
         let mut active = Self {
             shared: shared.clone(),
             events,

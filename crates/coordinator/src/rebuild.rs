@@ -14,6 +14,7 @@ use std::{
 };
 
 use futures::future::join_all;
+use gridvault_api::RegistryFault;
 use gridvault_platform::{Endpoint, Network, Platform, Registry};
 use gridvault_protocol::{
     QUORUM, SLOTS,
@@ -25,10 +26,17 @@ use gridvault_wire::{
     Request, ask,
     control::{Prepare, Probe, SavedMap},
 };
+use tokio::time::sleep;
 
-use crate::store::{Store, StoreError};
+use crate::{
+    Coordinator,
+    shared::Shared,
+    store::{Store, StoreError},
+};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// Longer than a rebuild mostly takes from the promises to its swap. If it is still at work, one of the two tries again.
+const ABANDONED_AFTER: Duration = Duration::from_secs(6);
 /// Rebuilds that meet can defeat each other. Each then tries again, after a random pause of up to a second.
 const ATTEMPTS: usize = 5;
 
@@ -57,16 +65,43 @@ pub async fn rebuild(
     nodes: Vec<Endpoint>,
     force: bool,
 ) -> Result<Arc<Map>, RebuildError> {
-    let store = Store::new(registry);
+    rebuild_into(&Store::new(registry), &platform, nodes, force).await
+}
+
+/// Runs the rebuild again that has left the nodes waiting, if that is all that they have against this coordinator.
+///
+/// Its registry then has every map that they have, so no operator need say that it is the one to keep.
+pub async fn finish_abandoned(shared: Arc<Shared>) {
+    let is_awaited = || shared.watch.lock().objection == Some(RegistryFault::NotRebuilt);
+    loop {
+        let was_awaited = is_awaited();
+        sleep(ABANDONED_AFTER).await;
+        if was_awaited && is_awaited() {
+            gridvault_protocol::mark("an abandoned rebuild");
+            let nodes = shared.map().nodes.values().map(|member| member.card.peer_endpoint.clone()).collect();
+            let Coordinator { store, platform, .. } = &*shared.coordinator;
+            if let Err(error) = rebuild_into(store, platform, nodes, false).await {
+                shared.coordinator.warn(format!("cannot finish a rebuild that was left half done: {error}"));
+            }
+        }
+    }
+}
+
+async fn rebuild_into(
+    store: &Store,
+    platform: &Platform,
+    nodes: Vec<Endpoint>,
+    force: bool,
+) -> Result<Arc<Map>, RebuildError> {
     // Promises stop failover, so none is asked for while the registry could not take the result.
     store.revision().await?;
     let mut poll = Poll::take(&*platform.network, nodes).await?;
     for _ in 0..ATTEMPTS {
-        match attempt(&mut poll, &store, platform.host.random(), force).await {
+        match attempt(&mut poll, store, platform.host.random(), force).await {
             Err(RebuildError::Overtaken) => {}
             outcome => return outcome,
         }
-        tokio::time::sleep(Duration::from_millis(platform.host.random() % 1000)).await;
+        sleep(Duration::from_millis(platform.host.random() % 1000)).await;
     }
     Err(RebuildError::Overtaken)
 }
@@ -74,7 +109,7 @@ pub async fn rebuild(
 async fn attempt(poll: &mut Poll<'_>, store: &Store, author: u64, force: bool) -> Result<Arc<Map>, RebuildError> {
     poll.refresh().await;
     poll.merge(force).await?;
-    let generation = poll.highest_generation() + 1;
+    let generation = poll.highest_generation().saturating_add(1);
     poll.update(&Prepare { generation }, |before| before).await;
     if poll.nodes.values().any(|node| node.acceptor.highest_generation() >= generation) {
         return Err(RebuildError::Overtaken);

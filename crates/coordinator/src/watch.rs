@@ -84,7 +84,9 @@ impl Watch {
                 self.orphan_postponement(node);
             }
         }
-        self.objection = self.objection.or(report.objection(map));
+        // A promise that is waiting for its rebuild is the lesser objection.
+        let graver = self.objection.filter(|objection| *objection != RegistryFault::NotRebuilt);
+        self.objection = graver.or(report.objection(map)).or(self.objection);
         if report.governance.is_bound && report.governance.acceptor.map.author == self.author {
             self.bound.extend(report.disks.iter().map(|disk| Holder { node, disk: disk.id }));
         }

@@ -43,8 +43,9 @@ impl Context {
 
     /// In an outage each request fails in its own way, and the client is better told of the cause.
     pub fn explain(&self, error: Error) -> Error {
-        match (error, self.bulletin().outage) {
-            (Error::Unavailable(_), Some(outage)) => Error::Unavailable(outage.to_string()),
+        let ungoverned = || self.ungoverned.lock().as_ref().map(|ungoverned| ungoverned.advice.clone());
+        match (error, self.bulletin().outage.map(|outage| outage.to_string()).or_else(ungoverned)) {
+            (Error::Unavailable(_), Some(cause)) => Error::Unavailable(cause),
             (error, _) => error,
         }
     }

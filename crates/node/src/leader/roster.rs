@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use gridvault_protocol::{
-    map::{self, GENERATION, Map, Supernode, Term},
+    map::{self, GENERATION, Map, Supernode},
     prefix::Prefix,
     report::ChainReport,
 };
@@ -13,15 +13,12 @@ use parking_lot::Mutex;
 use super::Leader;
 use crate::{context::Context, peer::Peer};
 
-/// A term is started at most once: it names a mount, which does not outlast this process.
+/// A term is started at most once: it names a mount, and its leader stays here for as long as the map has it.
 #[derive(Default)]
 pub struct Roster {
     leaders: Mutex<BTreeMap<Prefix, Arc<Leader>>>,
     /// Those whose terms are being handed over. They answer nobody, and have only their closing batch left to write.
     closing: Mutex<Vec<Arc<Leader>>>,
-    /// The last term that this node has begun to lead, for each chain. A rebuilt map can bring back one that has ended
-    /// here, and a second leader of it would write over the first one's batches.
-    started: Mutex<BTreeMap<Prefix, Term>>,
 }
 
 impl Roster {
@@ -42,16 +39,13 @@ impl Roster {
             position.is_some()
         });
 
-        let mut started = self.started.lock();
         for supernode in map.supernodes.values() {
             let mount = supernode.leading_slot().mount;
             let Some(disk) = disks.iter().find(|disk| Some(disk.store.mount) == mount) else { continue };
-            if started.get(&supernode.prefix).is_some_and(|last| *last >= supernode.term) {
-                continue;
-            }
-            started.insert(supernode.prefix, supernode.term);
-            let before = ended.iter().find(|leader| follows(supernode, &leader.supernode)).map(Arc::as_ref);
-            leaders.insert(supernode.prefix, Leader::start(context.clone(), disk.clone(), supernode.clone(), before));
+            leaders.entry(supernode.prefix).or_insert_with(|| {
+                let before = ended.iter().find(|leader| follows(supernode, &leader.supernode));
+                Leader::start(context.clone(), disk.clone(), supernode.clone(), before.map(Arc::as_ref))
+            });
         }
     }
 

@@ -3,11 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use gridvault_api::{Order, Pace, RegistryFault};
+use gridvault_api::{Pace, RegistryFault};
 use gridvault_block::Packed;
-use gridvault_protocol::map::{GridId, Map, Supernode};
-use gridvault_sim::{Blow, Leg, Shape, SimGrid};
-use gridvault_wire::control::{Fence, SavedMap};
+use gridvault_protocol::map::{GridId, Holder, Map, Supernode};
+use gridvault_sim::{Blow, Shape, SimGrid};
+use gridvault_wire::control::Fence;
 
 use crate::{grid, leaf, read, rebuilding::assert_failover_works};
 
@@ -66,15 +66,25 @@ fn r8_a_coordinator_on_an_empty_old_or_foreign_registry_governs_nothing_and_the_
 fn r8_a_coordinator_on_a_stray_rebuilt_registry_puts_no_backup_out_of_reach() {
     let grid = grid();
     let stray = grid.finish(grid.begin_rebuild_elsewhere()).unwrap();
-    grid.blackout();
-    assert_governs_nothing(&grid, RegistryFault::NotRebuilt);
-    grid.finish(grid.begin_rebuild()).unwrap();
     let ledger = back_up_in_a_new_term(&grid);
+    grid.assert_reached("an abandoned rebuild");
 
     grid.restore_registry(&stray);
     assert_governs_nothing(&grid, RegistryFault::Outdated);
     assert_eq!(grid.restore("ledger"), Ok(ledger.clone()));
     assert_one_rebuild_mends(&grid, ledger);
+}
+
+#[test]
+fn r8_a_coordinator_that_cannot_finish_an_abandoned_rebuild_says_so() {
+    let grid = grid();
+    let ledger = back_up_in_a_new_term(&grid);
+    grid.finish(grid.begin_rebuild_elsewhere()).unwrap();
+    grid.strike(&grid.nodes()[..4], Blow::Kill);
+    assert_governs_nothing(&grid, RegistryFault::NotRebuilt);
+    grid.calm();
+    assert_failover_works(&grid);
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
 }
 
 #[test]
@@ -200,32 +210,6 @@ fn r8_no_disk_is_fenced_for_a_term_that_its_map_has_left_out() {
     grid.strike(&grid.peers()[5..6], Blow::Kill);
     grid.revive(&grid.peers()[5..6]);
     grid.settle();
-    let holder = gridvault_protocol::map::Holder { node: *spare.0, disk: *spare.1.disks.keys().next().unwrap() };
+    let holder = Holder { node: *spare.0, disk: *spare.1.disks.keys().next().unwrap() };
     assert!(grid.ask(&spare.1.card.name, &Fence { holder, prefix, term }).is_err());
-}
-
-#[test]
-fn r8_a_leader_does_not_begin_again_a_term_that_a_rebuild_has_brought_back() {
-    let grid = grid();
-    let (peers, before) = (grid.peers(), grid.supernode());
-    grid.back_up("ledger", &grid.data(100));
-    // Only the leader learns of a next term, in which it has no part, and the rebuild misses it.
-    grid.strike(&grid.coordinators(), Blow::Kill);
-    grid.hold(Leg::Request, |_, request: SavedMap| request.asker != Default::default());
-    let (mut missed, mut next) = (Map::clone(&grid.map()), before.clone());
-    (next.term, next.slots[usize::from(next.leader)].mount) = (before.term.next(), None);
-    missed.supernodes.insert(next.prefix, next);
-    missed.version += 1;
-    grid.offer_map(&peers[0], Arc::new(missed));
-    grid.strike(&peers[..1], Blow::Freeze);
-    grid.lose_and_rebuild_registry();
-    grid.revive(&peers[..1]);
-    grid.calm();
-    grid.wait(Duration::from_secs(2));
-
-    let ledger = grid.data(5000);
-    grid.back_up("ledger", &ledger);
-    grid.blackout();
-    assert_eq!(grid.restore("ledger"), Ok(ledger));
-    grid.carry_out(Order::Scrub);
 }

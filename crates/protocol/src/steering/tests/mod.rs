@@ -3,6 +3,7 @@
 mod extremes;
 mod failures;
 mod growth;
+mod lineage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
