@@ -28,6 +28,7 @@ added it. [docs/](../docs) tells of the code as it is.
 - [Mistakes about a sound disk](2027-01-04-mistakes-about-a-sound-disk.md)
 - [A twelfth node after a loss](2027-01-04-a-twelfth-node-after-a-loss.md)
 - [What can be written can be read back](2027-01-05-size-limits.md)
+- [The last copies, and disks that come back](2027-01-05-the-last-copies.md)
 - [Failures, measured](2027-01-04-failures-measured.md)
 
 ## Collection, repair and growth

@@ -6,7 +6,7 @@ use gridvault_platform::{MAX_MESSAGE_BYTES, OtherVersion, Registry, RegistryErro
 use gridvault_protocol::{limits::MAX_MAP_BYTES, map::Map};
 
 pub const MAP_KEY: &str = "map";
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 /// A map names the same disks again and again. Below this level, zstd cannot remember thousands of them.
 const LEVEL: i32 = 3;
 // A whole map goes to a node in one message, with room to spare for the rest of that.

@@ -5,7 +5,7 @@ use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, Network};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// Raised with every change to a message that an older process would misread.
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 
 pub trait Request: Serialize + DeserializeOwned + Send + Sync {
     const KIND: u8;

@@ -156,6 +156,10 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
         rows.push(("To do", format!("{splitting} to split, {moving} to move or rebuild{}", left.unwrap_or_default())));
     }
     rows.extend(delay(status).map(|why| ("Repair", why)));
+    if status.unconfirmed_blocks > 0 {
+        let blocks = count(status.unconfirmed_blocks as usize, "block");
+        rows.insert(1, ("Unconfirmed", format!("{blocks} of interrupted writes, kept until sent again or collected")));
+    }
     if status.doubtful_blocks > 0 {
         rows.insert(1, ("In doubt", format!("{} cannot be checked", count(status.doubtful_blocks as usize, "block"))));
     }
@@ -231,9 +235,10 @@ fn supernode_row(supernode: &SupernodeStatus) -> Vec<String> {
 fn advice(status: &Status) -> Option<&'static str> {
     let is_missed = |node: &NodeStatus| !node.up && !node.drained;
     Some(if status.nodes.iter().filter(|node| !node.drained).count() < SLOTS {
-        "Writes need 12 nodes, and fewer are left. Add new ones, with empty disks."
+        "Writes need 12 nodes, and fewer are left. Add nodes, or start those that were given up."
     } else if !status.nodes.iter().any(is_missed) && status.lost_blocks > 0 {
-        "Some blocks are lost. `gridvault verify` names the backups affected; put them again, or retire them."
+        "Some blocks are lost; `gridvault verify` names the backups affected. Any old disk that comes back is used to \
+         mend them, and so is a new backup of the same data."
     } else if status.lost_blocks > 0 || status.health == Health::Unavailable {
         "Some data cannot be read. Bring back the nodes that are down; `gridvault verify` names the backups affected."
     } else if status.doubtful_blocks > 0 {
@@ -243,7 +248,7 @@ fn advice(status: &Status) -> Option<&'static str> {
     } else if status.coordinator.is_none() && status.ungoverned.is_none() {
         "No coordinator is active. Backups go on, but failover, repair and collection wait until one is started."
     } else if status.nodes.iter().any(is_missed) {
-        "Start the nodes that are down, or give them up with `gridvault node forget NAME`."
+        "Start the nodes that are down. One that is gone for good can be given up with `gridvault node forget NAME`."
     } else {
         return None;
     })

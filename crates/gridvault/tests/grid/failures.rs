@@ -120,7 +120,7 @@ fn beyond_three_losses_reads_fail_and_new_backups_heal_what_they_upload() {
     assert!(matches!(outcome.code, Some(1 | 75)) && data(monday.recipe).starts_with(&outcome.stdout));
     assert_eq!(grid.status().health, Health::Unavailable);
 
-    lost.iter().for_each(|node| drop(grid.run(&format!("node forget {node}")).succeeds()));
+    lost.iter().for_each(|node| drop(grid.run(&format!("node forget {node} --accept-data-loss")).succeeds()));
     assert!(grid.run("verify").exits(1).text().contains("ledger"));
     grid.run("get ledger out").exits(1);
     assert!(!grid.path("out").exists());
@@ -128,6 +128,32 @@ fn beyond_three_losses_reads_fail_and_new_backups_heal_what_they_upload() {
     let tuesday = grid.back_up("ledger", monday.recipe);
     grid.assert_restores(&[tuesday, monday]);
     grid.settle();
+    grid.run("verify").succeeds();
+}
+
+#[test]
+fn five_nodes_that_are_down_are_given_up_only_on_request_and_bring_their_backups_back() {
+    let grid = Grid::up("");
+    let backups = grid.back_up_several("monday", 0);
+    let down = &grid.peers(0)[..5];
+    grid.kill(down);
+    wait_until("the loss is seen", || grid.status().health == Health::Unavailable);
+    assert!(!grid.run("status").text().contains("forget"));
+
+    for node in down {
+        assert!(grid.run(&format!("node forget {node}")).exits(1).text().contains("--accept-data-loss"));
+    }
+    for node in down {
+        assert!(
+            grid.run(&format!("node forget {node} --accept-data-loss")).succeeds().text().contains("Keep the disks")
+        );
+    }
+    grid.local("add 1").succeeds();
+    wait_until("the grid has moved on without them", || grid.status().writable && grid.status().lost_blocks > 0);
+
+    grid.start(down);
+    grid.settle();
+    grid.assert_restores(&backups);
     grid.run("verify").succeeds();
 }
 

@@ -33,6 +33,7 @@ fn safety(out: &mut Sheet, status: &Status) -> fmt::Result {
     out.gauges("gridvault_grid_margin", "How many more may be lost, with every block still readable.", "of", margin)?;
     out.flag("gridvault_grid_writable", "Every supernode takes writes.", status.writable)?;
     out.gauge("gridvault_grid_doubtful_blocks", "Blocks that cannot be checked, because nodes do not reach each other.", status.doubtful_blocks)?;
+    out.gauge("gridvault_grid_unconfirmed_blocks", "Blocks of interrupted writes that too few disks hold.", status.unconfirmed_blocks)?;
     out.gauge("gridvault_grid_lost_blocks", "Blocks with fewer than 9 fragments on nodes that are up.", status.lost_blocks)
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{ChainFile, Edit, FileName, Store, Volume};
 
 /// Raised with every change to the files that an older node would misread.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 struct Identity {
