@@ -19,7 +19,7 @@ blocks out. All that protected those was that the map still named the disk, and 
 |---|---|
 | Record in the chain which mounts took each batch, so that "never acknowledged" can be proved | It needs a witness that has not restarted. After a power cut there is none, and that is when batches are interrupted. It would also have done nothing for the other two cases. |
 | Keep every former in the map while any block is damaged | A block that really was never acknowledged would keep the grid from settling for three epochs. And a disk that was rightly dropped a month before a loss would still be released. |
-| **Never release a file that has a damaged block, and learn of returning disks from their requests for releases** | Chosen (R19). It rests on no guess and no memory: every disk already asks before it deletes. The chain's format is unchanged. |
+| **Never release a file that has a damaged block, and learn of returning disks from their requests for releases** | Chosen (R20). It rests on no guess and no memory: every disk already asks before it deletes. The chain's format is unchanged. |
 
 A disk that is found in this way is put back into the map as a former, so reads, fills and surveys use it with no code
 of their own. Passing it to repairs alone would have left backups unreadable until the copying was over.

@@ -1,4 +1,4 @@
-//! R11 and R19: whether a holder may delete one of its files, as far as one supernode is concerned.
+//! R11 and R20: whether a holder may delete one of its files, as far as one supernode is concerned.
 
 use std::collections::BTreeSet;
 

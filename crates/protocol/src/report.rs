@@ -175,7 +175,7 @@ pub struct Survey {
     pub doubts: Vec<Doubt>,
     /// Blocks of a term's last batch that have been looked at, and cannot be read. R10 goes by this too.
     pub unconfirmed_blocks: u64,
-    /// Disks that the map does not name, and that have fragments of damaged blocks, each with their slot (R19).
+    /// Disks that the map does not name, and that have fragments of damaged blocks, each with their slot (R20).
     pub strays: Vec<(u8, Holder)>,
     /// Holders that have not told the leader what they have, each with its slot.
     pub unheard: Vec<(u8, Holder)>,

@@ -16,7 +16,7 @@ use crate::{
     world::{Ailment, Blow},
 };
 
-/// R19. `checker` is a patient client.
+/// R20. `checker` is a patient client.
 pub async fn outage(grid: &Arc<Grid>, checker: &User) -> Check {
     let dice = &grid.world.dice;
     let away_count = if dice.chance(0.6) { SLOTS - QUORUM } else { dice.within(2..=6) };
@@ -84,7 +84,7 @@ pub async fn outage(grid: &Arc<Grid>, checker: &User) -> Check {
     }
     checker.wait_until_settled().await?;
     grid.transcript.set_beyond_the_promise(false);
-    checker.restore_all().await.map(drop).map_err(|error| format!("R19: after an outage, {error}"))
+    checker.restore_all().await.map(drop).map_err(|error| format!("R20: after an outage, {error}"))
 }
 
 async fn wait_for_all_nodes(grid: &Grid, checker: &User) -> Check {

@@ -130,6 +130,6 @@ pub struct Release {
     pub log: bool,
     /// Something is kept only until the leader has seen that the owners have it.
     pub ask_again: bool,
-    /// Something is kept for a damaged block (R19). That may last hours, so the holder asks again with each new map.
+    /// Something is kept for a damaged block (R20). That may last hours, so the holder asks again with each new map.
     pub keeps_last_copies: bool,
 }

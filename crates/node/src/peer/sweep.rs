@@ -47,7 +47,7 @@ struct Progress {
 struct Swept {
     /// The supernodes that ruled on them, as they were then.
     heirs: Vec<Supernode>,
-    /// The map's version, if files were kept for damaged blocks (R19).
+    /// The map's version, if files were kept for damaged blocks (R20).
     only_under: Option<u64>,
 }
 

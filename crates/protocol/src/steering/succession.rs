@@ -114,7 +114,7 @@ pub fn drop_formers(map: &mut Map, outlook: &Outlook, layout: &Layout, overdue: 
     }
 }
 
-/// R19: disks that have turned up with fragments of damaged blocks become formers again, so that reads and repairs
+/// R20: disks that have turned up with fragments of damaged blocks become formers again, so that reads and repairs
 /// use them. This comes after [`drop_formers`], so they stay for as long as their leader asks for them.
 pub fn reinstate_formers(map: &mut Map, outlook: &Outlook) {
     let mut strays = Vec::new();

@@ -56,7 +56,7 @@ fn r11_a_damaged_block_stays_behind_with_the_fragments_that_it_has() {
     grid.watch_fragments(Duration::from_secs(3));
     grid.settle();
     grid.assert_reached("a rewritten container");
-    // A slot that has moved leaves its fragment on the old disk as well (R19), so there may be more holders than six.
+    // A slot that has moved leaves its fragment on the old disk as well (R20), so there may be more holders than six.
     let holders = grid.holders_of(block.address);
     assert!(peers[..6].iter().all(|peer| holders.contains(peer)), "{holders:?}");
     assert_eq!(grid.slots_with_a_fragment_of(block.address), 6);

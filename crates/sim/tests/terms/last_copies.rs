@@ -1,4 +1,4 @@
-//! R19: a disk that comes back keeps the fragments of damaged blocks, and the grid makes those blocks whole from them.
+//! R20: a disk that comes back keeps the fragments of damaged blocks, and the grid makes those blocks whole from them.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ fn sixteen_nodes() -> SimGrid {
 }
 
 #[test]
-fn r19_a_last_batch_survives_three_holders_that_are_away_and_a_fourth_that_is_rolled_back() {
+fn r20_a_last_batch_survives_three_holders_that_are_away_and_a_fourth_that_is_rolled_back() {
     let grid = sixteen_nodes();
     let (peers, prefix) = (grid.peers(), grid.supernode().prefix);
     // The parent's leader must not be the one that sees the damage.
@@ -44,7 +44,7 @@ fn r19_a_last_batch_survives_three_holders_that_are_away_and_a_fourth_that_is_ro
 }
 
 #[test]
-fn r19_failed_disks_that_were_given_up_make_a_lost_block_whole_when_they_work_again() {
+fn r20_failed_disks_that_were_given_up_make_a_lost_block_whole_when_they_work_again() {
     let grid = sixteen_nodes();
     let (peers, prefix) = (grid.peers(), grid.supernode().prefix);
     let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| (leaf(&data, Packed::raw(data.clone())), data));
@@ -67,7 +67,7 @@ fn r19_failed_disks_that_were_given_up_make_a_lost_block_whole_when_they_work_ag
 }
 
 #[test]
-fn r19_nodes_that_were_given_up_bring_a_lost_backup_back_one_after_another() {
+fn r20_nodes_that_were_given_up_bring_a_lost_backup_back_one_after_another() {
     let grid = sixteen_nodes();
     let ledger = grid.data(20_000);
     grid.back_up("monday", &ledger);
@@ -91,7 +91,7 @@ fn r19_nodes_that_were_given_up_bring_a_lost_backup_back_one_after_another() {
 }
 
 #[test]
-fn r19_a_disk_that_was_replaced_long_ago_mends_a_later_loss() {
+fn r20_a_disk_that_was_replaced_long_ago_mends_a_later_loss() {
     let grid = sixteen_nodes();
     let ledger = grid.data(20_000);
     grid.back_up("monday", &ledger);

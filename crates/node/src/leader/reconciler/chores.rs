@@ -98,7 +98,7 @@ impl Leader {
             return Err(Fault::NotNow("too few of the owners answered each other".into()));
         }
         // Otherwise too few fragments suggest that its batch was never acknowledged. It stays unconfirmed, which raises
-        // no alarm, but keeps its fragments (R19) and its parents from being offered (R10).
+        // no alarm, but keeps its fragments (R20) and its parents from being offered (R10).
         let follows_a_loss = self.follows_a_loss()?;
         let may_have_been_whole =
             |address: &Address| follows_a_loss || state.index.get(address).is_some_and(|entry| entry.tally.count > 0);

@@ -1,4 +1,4 @@
-//! R19: disks that the map does not name in a slot, and that have turned up with fragments of damaged blocks.
+//! R20: disks that the map does not name in a slot, and that have turned up with fragments of damaged blocks.
 //!
 //! A leader learns of such a disk when it asks whether it may delete those files. The leader then has the coordinator
 //! make the disk a former, so that reads and repairs use it. Nothing here decides what is deleted, so a mistake can only
