@@ -24,6 +24,12 @@ mod tcp {
 #[allow(dead_code)]
 #[path = "../../crates/gridvault/src/units.rs"]
 mod units;
+/// Where `units` prints its warnings, which a fuzzer has no use for.
+mod commands {
+    pub mod console {
+        pub fn note(_: impl std::fmt::Display) {}
+    }
+}
 
 use std::{env, fs, path::Path, sync::LazyLock};
 

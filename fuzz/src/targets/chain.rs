@@ -4,7 +4,7 @@
 //! the records of each batch.
 
 use gridvault_api::ListRequest;
-use gridvault_block::Domain;
+use gridvault_block::{Address, Domain};
 use gridvault_protocol::{
     checkpoint::{Checkpoint, Delta, Reader, Run, Writer},
     frame,
@@ -13,6 +13,7 @@ use gridvault_protocol::{
     manifest::{Link, Manifest, Record},
     map::Position,
     round::{Changes, Phase, Round},
+    spill::Workspace,
     state::State,
     survey,
 };
@@ -45,13 +46,13 @@ pub fn run(input: &[u8]) {
         state.apply(&manifest);
         search.scan(&manifest);
         mentions.scan(0, &manifest);
-        delta.scan(&manifest);
+        delta.scan(&manifest).unwrap();
     }
     examine(&state);
 
     // No leader widens its prefix, or stores a block that lies outside it.
     let is_sane = prefix.covers(state.prefix) && state.index.range(..).all(|(it, _)| state.prefix.contains(&it));
-    let writer = Writer::new(1, state.clone(), last, kept, delta);
+    let writer = Writer::new(1, state.clone(), last, kept, delta).unwrap();
     if let Some(checkpoint) = write(writer, &mut files).filter(|_| is_sane) {
         assert!(checkpoint.load(&reader(&files)).unwrap() == state, "R3: a checkpoint carries the whole state");
     }
@@ -62,7 +63,7 @@ fn reader(files: &Files) -> impl Fn(&Run, u64, usize) -> std::io::Result<Vec<u8>
 }
 
 fn open(files: &Files, rest: &[u8], directory_bytes: usize) -> Option<(State, Reader)> {
-    let run = [[0, files[0].len(), 0, files[0].len() - directory_bytes, 0]];
+    let run = [[0, files[0].len(), 0, 0, files[0].len() - directory_bytes, 0]];
     let checkpoint: Checkpoint = decode(&encode(&(decode::<State>(rest)?.position, &run[..], 0u64)))?;
     Some((checkpoint.load(&reader(files)).ok()?, checkpoint.open(&reader(files)).ok()?))
 }
@@ -82,8 +83,8 @@ fn write(mut writer: Writer, files: &mut Files) -> Option<Checkpoint> {
 /// The bodies of the frames of a run, if it has one page of each kind.
 fn parts_of(state: &State, log: &[&Manifest]) -> Option<Vec<Vec<u8>>> {
     let (mut delta, mut files) = (Delta::default(), Files::new());
-    log.iter().for_each(|manifest| delta.scan(manifest));
-    write(Writer::new(0, state.clone(), Reader::default(), 0, delta), &mut files)?;
+    log.iter().for_each(|manifest| delta.scan(manifest).unwrap());
+    write(Writer::new(0, state.clone(), Reader::default(), 0, delta).unwrap(), &mut files)?;
     let mut file = &files[0][..];
     let bodies: Vec<_> = std::iter::from_fn(|| Some(frame::take_body(&mut file).ok()?.to_vec())).collect();
     (bodies.len() == 5).then_some(bodies)
@@ -101,19 +102,28 @@ pub fn examine(state: &State) {
     let (supernode, holdings) = (super::map::any_supernode(), Default::default());
     survey::summarize(state, &supernode, &holdings, &survey::compare(state, &supernode, &holdings));
 
-    let mut round = Round::default();
+    let mut round = Round::new(Workspace::default());
     for phase in [Phase::Up, Phase::Down, Phase::Audit] {
-        let mut changes = Changes::new();
-        while let Ok(sent) = round.level(state, phase, changes) {
+        let mut changes = Changes::new(round.workspace());
+        while let Ok(mut sending) = round.level(state, phase, changes) {
+            // The children of pointer blocks are on disk, and not in the state.
+            while !sending.parents().is_empty() {
+                sending.add_children(&vec![Vec::new().into(); sending.parents().len()]).unwrap();
+            }
+            let mut sent = sending.finish().unwrap().rows_from(Address([0; 32])).unwrap();
             // The others would go to other supernodes.
-            changes = sent.changes.into_iter().filter(|(address, _)| state.index.get(address).is_some()).collect();
-            if changes.is_empty() {
+            let sent = std::iter::from_fn(|| sent.next_row().unwrap());
+            let ours: Vec<_> = sent.filter(|(address, _)| state.index.get(address).is_some()).collect();
+            if ours.is_empty() {
                 break;
             }
+            changes = Changes::new(round.workspace());
+            changes.add(ours).unwrap();
         }
     }
-    round.verdict().count();
-    round.disputed(state);
+    let mut verdict = round.verdict();
+    while let Ok((_, false)) = verdict.next_part(1024) {}
+    drop(round.disputed(state));
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {

@@ -227,7 +227,9 @@ impl Enemy<'_> {
             }
             Call::Remove { node, forget } => {
                 let node = node_name(usize::from(node % 16));
-                gateway.order(if forget { Order::Forget { node, accept_data_loss: true } } else { Order::Drain { node } }).await?;
+                gateway
+                    .order(if forget { Order::Forget { node, accept_data_loss: true } } else { Order::Drain { node } })
+                    .await?;
             }
             Call::Wait(time) => sleep(Duration::from_millis(time.into())).await,
             Call::Announce(byte, times) => drop(gateway.announce(vec![Address([byte; 32]); times.count()]).await?),

@@ -41,7 +41,8 @@ pub fn run(input: &[u8]) {
         }
         let inspector = Inspector::recover(disk.platter()).or_else(|_| Inspector::open(files)).unwrap();
         let of_chains = inspector.chains().into_iter().take(4).flat_map(|chain| questions(&inspector, chain));
-        let questions: Vec<_> = of_chains.chain([request(&Prepare { generation: 2 }), request(&Probe::default())]).collect();
+        let questions: Vec<_> =
+            of_chains.chain([request(&Prepare { generation: 2 }), request(&Probe::default())]).collect();
         Census::take(&[inspector]);
         if let Some(machine) = Machine::start(world, "n3", disk, 1, Arc::new(|_| {})).await {
             super::node::ask(&machine, &questions.iter().map(Vec::as_slice).collect::<Vec<_>>()).await;
