@@ -66,6 +66,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     };
     restored.with_context(|| format!("cannot restore {}", named(&root)))?;
     note(format_args!("Restored {}: {}", named(&root), pace(bytes, started.elapsed())));
+    ensure!(!root.is_incomplete(), "{} lacks something that its writer could not read", named(&root));
     Ok(())
 }
 

@@ -104,7 +104,7 @@ fn nothing_is_not_stored_on_top_of_something_unasked() {
 #[test]
 fn a_closed_stdin_or_stdout_is_an_error() {
     let grid = grid_with_a_good_dump();
-    for line in ["put dump --replace --allow-empty <&-", "put new <&-", "put new /dev/stdin <&-"] {
+    for line in ["put new <&-", "put dump --replace --allow-empty <&-", "put new /dev/stdin <&-"] {
         grid.shell(&format!("gridvault {line}")).exits(1);
     }
     assert_only_the_good_dump(&grid);
