@@ -182,7 +182,9 @@ impl Source {
         match losses.first() {
             Some(&loss) if must_be_complete => return Err(Error::Incomplete(loss.clone())),
             Some(_) => send(Some(vec![Piece::Omission]))?,
-            None if files == 0 && refuse_empty => return Err(Error::Empty),
+            None if files == 0 && refuse_empty => {
+                return Err(problems.first().cloned().map_or(Error::Empty, Error::AllLeftOut));
+            }
             None => {}
         }
 

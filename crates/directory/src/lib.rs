@@ -48,6 +48,8 @@ pub enum Error {
     Missing(Problem),
     #[error("it is empty, as a mount point is when its mount has failed; if that is meant, pass --allow-empty")]
     Empty,
+    #[error("there is nothing to store: {0}")]
+    AllLeftOut(Problem),
     #[error("bad pattern: {0}")]
     Pattern(#[from] ignore::Error),
     #[error(transparent)]

@@ -3,7 +3,10 @@
 use std::{
     fs::{self, Permissions},
     os::unix::fs::PermissionsExt,
+    sync::Arc,
 };
+
+use gridvault_client::{Client, Options, Piece, PutOptions};
 
 use crate::harness::{Grid, MIB, Outcome, Signal, data, recipe, send, wait_until};
 
@@ -200,4 +203,20 @@ fn an_incomplete_directory_is_marked_everywhere_and_is_never_the_one_to_keep() {
     grid.run("restore home whole").succeeds();
     assert!(grid.path("whole/vault/gold").exists() && grid.path("whole/open/secret").exists());
     grid.run("verify").succeeds();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn any_writer_can_mark_its_stream_as_incomplete() {
+    let (grid, key) = (grid_with_a_good_dump(), "dump".parse().unwrap());
+    let (host, gateway) = (gridvault_os::OsHost::current(), Arc::new(grid.gateway()));
+    let client = Client::new(host, vec![grid.endpoint()], move |_| Ok(gateway.clone()), Options::default());
+    let put = async |replace| {
+        let pieces = futures::stream::iter([Piece::Data("half".into()), Piece::Omission].map(Ok));
+        client.put_pieces(&key, pieces, PutOptions { replace, ..PutOptions::default() }).await
+    };
+    assert!(put(true).await.is_err());
+    assert_only_the_good_dump(&grid);
+    assert!(put(false).await.unwrap().root.is_incomplete());
+    assert_eq!(grid.run("get dump").exits(1).stdout, b"half");
+    grid.run("verify dump").exits(1);
 }

@@ -16,6 +16,7 @@ fn a_backup_does_not_store_the_grid_that_it_goes_to() {
     let files = grid.run("files home --json").json_lines();
     let paths = Vec::from_iter(files.iter().map(|file| file["path"].as_str().unwrap()));
     assert_eq!(paths, ["grid", "home.toml", "other", "other/client.toml", "other/grid.json"]);
+    assert!(grid.run("backup itself grid").exits(1).stderr.contains("left out"));
 }
 
 #[test]
