@@ -14,6 +14,8 @@ between nodes and a job that can be interrupted. Neither was built. Our own clie
 write at most, and data that compresses less than 4 to 1 takes the same path as before.
 
 With 800 reads of 1 MiB at once, the gateway's peak was 235 MiB. Under listings with a prefix of 4 MB it was 120 MiB.
+Six seconds of the largest bombs that are still allowed, hung up on at 12 gateways, cost their leader 33 s of CPU. A
+backup of 19 MiB took 0.21 s before them, and 0.28 s just after.
 
 Going through the other calls found three more, all now bounded: an order was parsed at up to 4 MiB before its sender's
 role was checked, a revocation put a name of any length into the map, and the table of tokens had no limit. A status,

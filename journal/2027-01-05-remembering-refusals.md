@@ -44,7 +44,9 @@ chain remembers.
 ## What was measured
 
 The same attack, with a room of 1 MiB, for 60 s: 247 conflicts were remembered, 14,000 requests were told to retry, and
-all 16 nodes lived within 700 MiB each. On 256 MiB disks, no disk's use grew after the first 247.
+all 16 nodes lived within 700 MiB each. On 256 MiB disks, no disk's use grew after the first 247. With the usual
+room of 64 MiB and eight keys, the refusals made those small disks full, as blocks could have. Their use then stopped at
+97 MiB, and `rm` and `gc` worked and gave all of it back.
 
 With the old exemption put back (`r2-a-refused-deletion-needs-no-room`), 10 of the seeds 0 to 299 fail. Of those 300,
 53 have hostile clients.
