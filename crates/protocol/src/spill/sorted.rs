@@ -9,6 +9,7 @@ use super::{Metered, Page, Workspace};
 /// The fractions of a job's buffer limit that are taken by one page, and by the rows that wait to be sorted.
 const PAGE_FRACTION: usize = 512;
 const SORT_FRACTION: usize = 16;
+const MERGE_AT: usize = 3;
 const ADDRESS_BYTES: usize = size_of::<Address>();
 
 /// What a row holds besides its address.
@@ -29,10 +30,12 @@ macro_rules! values_that_add_up {
         impl Value for $number {
             const BYTES: usize = size_of::<Self>();
 
+            #[inline]
             fn write(self, to: &mut Vec<u8>) {
-                to.extend(self.to_le_bytes());
+                to.extend_from_slice(&self.to_le_bytes());
             }
 
+            #[inline]
             fn read(bytes: &[u8]) -> Self {
                 bytes.try_into().map_or(0, Self::from_le_bytes)
             }
@@ -133,76 +136,93 @@ impl<V: Value> ListWriter<V> {
 /// Reads several lists as one, with a page of each in memory. It lets go of the pages that it has passed.
 pub struct Cursor<V> {
     /// The oldest first.
-    sources: Vec<Source<V>>,
+    sources: Vec<Source>,
+    value: PhantomData<V>,
 }
 
-struct Source<V> {
+struct Source {
     pages: std::vec::IntoIter<Arc<(Address, Page)>>,
-    /// The page that is being read, and how far.
-    page: Option<(Arc<[u8]>, Metered)>,
+    /// The page that is being read, and the offset of its next row.
+    page: Arc<[u8]>,
     offset: usize,
-    /// The row that comes next, if it has been read.
-    head: Option<(Address, V)>,
+    metered: Option<Metered>,
 }
 
-impl<V: Value> Source<V> {
-    /// Makes `head` the first row that is not below `first`, without reading the pages in between.
+impl Source {
     #[inline]
-    fn seek(&mut self, first: Address) -> io::Result<Option<(Address, V)>> {
-        while self.head.is_none_or(|(address, _)| address < first) {
-            let rest = self.page.as_ref().map_or(&[][..], |(bytes, _)| &bytes[self.offset..]);
-            if let Some((address, rest)) = rest.split_first_chunk() {
-                self.head = Some((Address(*address), V::read(&rest[..V::BYTES])));
-                self.offset += ADDRESS_BYTES + V::BYTES;
-                continue;
-            }
-            (self.page, self.offset, self.head) = (None, 0, None);
-            let Some(next) = self.pages.find(|page| page.0 >= first) else { break };
-            self.page = Some((next.1.read()?, next.1.workspace.meter(next.1.length)));
-        }
-        Ok(self.head)
+    fn address(&self) -> Option<Address> {
+        self.page.get(self.offset..)?.first_chunk().copied().map(Address)
+    }
+
+    /// Moves to the next page that has a row from `first` on, without reading those in between. False at the end.
+    #[cold]
+    fn turn_page(&mut self, first: Address) -> io::Result<bool> {
+        (self.page, self.offset, self.metered) = Default::default();
+        let Some(next) = self.pages.find(|page| page.0 >= first) else { return Ok(false) };
+        (self.page, self.metered) = (next.1.read()?, Some(next.1.workspace.meter(next.1.length)));
+        Ok(true)
     }
 }
 
 impl<V: Value> Cursor<V> {
+    const ROW_BYTES: usize = ADDRESS_BYTES + V::BYTES;
+
     fn over(lists: impl IntoIterator<Item = SortedList<V>>) -> Self {
-        let source = |list: SortedList<V>| Source { pages: list.pages.into_iter(), page: None, offset: 0, head: None };
-        Self { sources: lists.into_iter().map(source).collect() }
+        let source = |list: SortedList<V>| Source {
+            pages: list.pages.into_iter(),
+            page: Arc::default(),
+            offset: 0,
+            metered: None,
+        };
+        Self { sources: lists.into_iter().map(source).collect(), value: PhantomData }
     }
 
+    /// Leaves each source at its first row that is not below `first`, and drops those that have none.
+    #[inline]
     fn skip_to(&mut self, first: Address) -> io::Result<()> {
-        self.sources.iter_mut().try_for_each(|source| source.seek(first).map(drop))
+        let mut index = 0;
+        while let Some(source) = self.sources.get_mut(index) {
+            match source.address() {
+                Some(address) if address < first => source.offset += Self::ROW_BYTES,
+                Some(_) => index += 1,
+                None if source.turn_page(first)? => {}
+                None => drop(self.sources.remove(index)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the rows of `address` from the sources that are at it.
+    #[inline]
+    fn take_here(&mut self, address: Address) -> Option<V> {
+        let mut combined: Option<V> = None;
+        for source in self.sources.iter_mut().filter(|source| source.address() == Some(address)) {
+            let value = V::read(&source.page[source.offset + ADDRESS_BYTES..][..V::BYTES]);
+            combined = Some(combined.map_or(value, |older| older.combine(value)));
+            source.offset += Self::ROW_BYTES;
+        }
+        combined
     }
 
     /// Takes the value of `address`, and skips the rows before it. Addresses must be asked for in rising order.
     #[inline]
     pub fn take(&mut self, address: Address) -> io::Result<Option<V>> {
-        let mut combined: Option<V> = None;
-        for source in &mut self.sources {
-            if let Some((_, value)) = source.seek(address)?.filter(|(found, _)| *found == address) {
-                combined = Some(combined.map_or(value, |older| older.combine(value)));
-                source.head = None;
-            }
-        }
-        Ok(combined)
+        self.skip_to(address)?;
+        Ok(self.take_here(address))
     }
 
     /// The address of the next row.
     #[inline]
     pub fn peek(&mut self) -> io::Result<Option<Address>> {
-        let mut least: Option<Address> = None;
-        for source in &mut self.sources {
-            if let Some((address, _)) = source.seek(Address([0; 32]))? {
-                least = Some(least.map_or(address, |least| least.min(address)));
-            }
+        if self.sources.iter().any(|source| source.offset == source.page.len()) {
+            self.skip_to(Address([0; 32]))?;
         }
-        Ok(least)
+        Ok(self.sources.iter().filter_map(Source::address).min())
     }
 
     #[inline]
     pub fn next_row(&mut self) -> io::Result<Option<(Address, V)>> {
-        let Some(address) = self.peek()? else { return Ok(None) };
-        Ok(self.take(address)?.map(|value| (address, value)))
+        Ok(self.peek()?.and_then(|address| Some((address, self.take_here(address)?))))
     }
 
     pub fn into_list(mut self, workspace: &Workspace) -> io::Result<SortedList<V>> {
@@ -216,13 +236,15 @@ impl<V: Value> Cursor<V> {
 
 /// Gathers rows in any order.
 ///
-/// They are kept as a stack of sorted lists, each of which has over half as many rows as all the newer ones together.
-/// So the lists are few, and have fewer than three rows for each distinct address, however often each was added.
+/// They are kept as a stack of sorted lists. The newest few are merged once they have [`MERGE_AT`] times the rows of
+/// the longest of them. So the lists are few, and have fewer than that many rows for each distinct address, however
+/// often each was added.
 pub struct Sorter<V> {
     workspace: Workspace,
     /// The oldest first.
     lists: Vec<SortedList<V>>,
     unsorted: Vec<(Address, V)>,
+    max_unsorted: usize,
     metered: Metered,
 }
 
@@ -236,10 +258,13 @@ impl<V: Value> Clone for Sorter<V> {
 
 impl<V: Value> Sorter<V> {
     pub fn new(workspace: &Workspace) -> Self {
-        Self { workspace: workspace.clone(), lists: Vec::new(), unsorted: Vec::new(), metered: workspace.meter(0) }
+        let (max_unsorted, metered) =
+            (workspace.buffer_items(SORT_FRACTION, size_of::<(Address, V)>()), workspace.meter(0));
+        Self { workspace: workspace.clone(), lists: Vec::new(), unsorted: Vec::new(), max_unsorted, metered }
     }
 
     /// Never blocks, and so leaves it to the caller to [`Self::flush`] a sorter that [`Self::is_full`].
+    #[inline]
     pub fn extend(&mut self, rows: impl IntoIterator<Item = (Address, V)>) {
         let capacity = self.unsorted.capacity();
         self.unsorted.extend(rows);
@@ -249,10 +274,11 @@ impl<V: Value> Sorter<V> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.unsorted.len() >= self.workspace.buffer_items(SORT_FRACTION, size_of::<(Address, V)>())
+        self.unsorted.len() >= self.max_unsorted
     }
 
     /// Adds a few rows, and flushes if that is due.
+    #[inline]
     pub fn add(&mut self, rows: impl IntoIterator<Item = (Address, V)>) -> io::Result<()> {
         self.extend(rows);
         if self.is_full() { self.flush() } else { Ok(()) }
@@ -273,19 +299,16 @@ impl<V: Value> Sorter<V> {
     /// Its rows are newer than all that have been flushed.
     pub fn add_list(&mut self, list: SortedList<V>) -> io::Result<()> {
         self.lists.extend((!list.is_empty()).then_some(list));
-        let mut newer_rows: usize = self.lists.iter().map(|list| list.rows).sum();
-        let is_outweighed = |list: &SortedList<V>| {
-            newer_rows -= list.rows;
-            newer_rows >= 2 * list.rows
-        };
-        match self.lists.iter().position(is_outweighed) {
-            None => Ok(()),
-            Some(first) => {
-                let merged = Cursor::over(self.lists.drain(first..)).into_list(&self.workspace)?;
-                self.lists.push(merged);
-                Ok(())
-            }
+        let (mut rows, mut longest, mut merge_from) = (0, 0, None);
+        for (index, list) in self.lists.iter().enumerate().rev() {
+            (rows, longest) = (rows + list.rows, longest.max(list.rows));
+            merge_from = (rows >= MERGE_AT * longest).then_some(index).or(merge_from);
         }
+        if let Some(first) = merge_from {
+            let merged = Cursor::over(self.lists.drain(first..)).into_list(&self.workspace)?;
+            return self.add_list(merged);
+        }
+        Ok(())
     }
 
     /// The rows that have been flushed, or added as lists.
