@@ -36,6 +36,7 @@ added it. [docs/](../docs) tells of the code as it is.
 - [Rounds are pulled level by level, and have no attempts](2027-01-04-rounds-without-attempts.md)
 - [Trying collection on the real code](2027-01-04-collection-on-the-real-code.md)
 - [Collection, measured](2027-01-04-collection-measured.md)
+- [Rounds spill to disk, and metadata counts](2027-01-05-rounds-spill.md)
 - [The reconciler remembers nothing, and holders ask before they delete](2027-01-04-one-reconciler.md)
 - [Placement: a greedy balancer over shares, with quotas for hosts and racks](2027-01-04-placement.md)
 - [Growth, measured](2027-01-04-growth-measured.md)

@@ -271,12 +271,14 @@ impl Grid {
     /// No round or checkpoint has ever held more than its limits allow, whatever clients wrote.
     fn check_memory(&self) -> crate::Check {
         let limit = self.shape.limits.spill_after_bytes;
+        let buffer_limit = Workspace::buffer_limit(limit);
         for (node, memory) in self.spill_memories.lock().iter() {
             let (pages, buffers) = (memory.peak_page_bytes(), memory.peak_buffer_bytes());
-            if pages > limit || buffers > Workspace::buffer_limit(limit) {
-                return Err(format!(
-                    "R19: {node} held {pages} bytes of pages and {buffers} of buffers, against {limit}"
-                ));
+            if pages > limit {
+                return Err(format!("R19: {node} held {pages} bytes of pages, over the limit of {limit}"));
+            }
+            if buffers > buffer_limit {
+                return Err(format!("R19: a job on {node} held {buffers} bytes of buffers, over {buffer_limit}"));
             }
         }
         Ok(())

@@ -39,7 +39,7 @@ fn merge(under: &mut Table, over: Table) {
 #[serde(default, deny_unknown_fields)]
 #[command(next_help_heading = "Settings of the grid")]
 pub struct SettingsOptions {
-    /// The size at which a supernode splits, before erasure coding [default: 1TiB]
+    /// The size at which a supernode splits: its blocks before erasure coding, and its metadata [default: 1TiB]
     #[arg(long, value_name = "SIZE")]
     split_at: Option<Size>,
     /// Supernodes also split until each node can have this many slots, up to 256 [default: 12]

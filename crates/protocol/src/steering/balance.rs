@@ -250,6 +250,7 @@ impl Planner<'_> {
         })
     }
 
+    /// R19: metadata counts too, or tiny blocks, pointer blocks or roots could make a supernode that never splits.
     fn split_the_large(&mut self, map: &Map) {
         for supernode in map.supernodes.values() {
             let contents = self.outlook.contents(supernode).unwrap_or_default();

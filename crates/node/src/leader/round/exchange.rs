@@ -138,7 +138,7 @@ impl Roster {
     }
 }
 
-/// Adds the changes under `prefix`, from an address on. Returns the address of the first that the reply has no room for.
+/// Adds the changes under `prefix`, from an address on. Returns the address of the first that did not fit.
 fn read_share(
     sent: &Sent,
     prefix: Prefix,
