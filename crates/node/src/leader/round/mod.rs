@@ -123,8 +123,8 @@ impl Leader {
     ) -> Result<Conclusion, Fault> {
         let held = self.work_through(epoch, &levels).await?;
         let round = held.clone().ok_or_else(moved_on)?;
-        let state = self.frozen(epoch).await?;
-        if state.collection.has_verdict() {
+        // The state is not held meanwhile: a verdict may replace every page of the index, which would then be kept twice.
+        if self.frozen(epoch).await?.collection.has_verdict() {
             gridvault_protocol::mark("a rerun round");
         } else {
             let most = round.workspace().buffer_items(VERDICT_FRACTION, size_of::<(Address, Tally)>());
