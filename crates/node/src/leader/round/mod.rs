@@ -123,7 +123,7 @@ impl Leader {
     ) -> Result<Conclusion, Fault> {
         let held = self.work_through(epoch, &levels).await?;
         let round = held.clone().ok_or_else(moved_on)?;
-        // The state is not held meanwhile: a verdict may replace every page of the index, which would then be kept twice.
+        // The state is not held meanwhile: a verdict may replace every page of the index, and both would be kept.
         if self.frozen(epoch).await?.collection.has_verdict() {
             gridvault_protocol::mark("a rerun round");
         } else {
