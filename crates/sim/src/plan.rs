@@ -171,6 +171,10 @@ impl Plan {
 
     fn add_careless_operator(&mut self, dice: &Dice) {
         let mishaps = [Fault::OldRegistry, Fault::CarelessRebuild, Fault::SecondRegistry, Fault::LostRegistry];
+        if dice.chance(0.15) {
+            // Room for each of two coordinators to have 12 nodes.
+            (self.shape.nodes, self.shape.settings.slots_per_node) = (dice.within(26..=34), dice.within(0..=1));
+        }
         self.faults.truncate(8);
         self.faults.extend(swarm(dice, &mishaps));
         self.faults.extend(&mishaps[..3]);
