@@ -17,9 +17,9 @@ its second read of the registry, the blank key, and the coordinator's taking up 
   registry holds anything else, the coordinator starts over as a new author.
 - **A term number is given out once.** It is named by a generation to which 9 of the last term's peers are durably
   bound, and lies in that generation's range. A node's generations only rise, so two of one number cannot both have 9.
-- **Only one successor comes to anything.** If two generations each had 9 of a term's peers, one descends from the other.
-  Those 9 never see the elder's successor, which so lacks the 12 that it needs to write, and the 9 that it needs to be
-  confirmed or ended. That counts on a term keeping 7 of the peers before it. We know of no limit in the code that
+- **Only one successor comes to anything.** If two generations each had 9 of a term's peers, one descends from the
+  other. Those 9 never see the elder's successor, which so lacks the 12 that it needs to write, and the 9 that it needs
+  to be confirmed or ended. That counts on a term keeping 7 of the peers before it. We know of no limit in the code that
   assures this, though moves and slow owners stop at 3, and at most 3 can be dead.
 - **So a merge can take the highest term** of each supernode, among the branches that descend from the last confirmed
   generation. Members and orders come from the branch that most nodes followed.
@@ -42,8 +42,8 @@ None of these was built, so there are no numbers for them.
 - A coordinator that starts writes two maps, and names no term until a heartbeat has shown the first to be saved.
 - Term numbers jump to the next billion after each start of a coordinator, as they did after a rebuild.
 - A rebuild into the wrong registry stops failover for 6 to 12 s, until the coordinator runs one itself. We first left
-  that to the operator. In the review's script a `put` then gave up after five minutes, and no backup could be looked up,
-  though the coordinator's registry lacked nothing.
+  that to the operator. In the review's script a `put` then gave up after five minutes, and no backup could be looked
+  up, though the coordinator's registry lacked nothing.
 - One member that refuses is enough to stop a coordinator. We chose that over a threshold: it takes a mishap with the
   registry to get there, and `status` names the cure.
 
@@ -55,3 +55,9 @@ term's start. We took it out again.
 
 Our first random runs failed with "the live block is in no index". That was the checker, which went by the registry's
 old map. It now goes by the disks' maps whenever the registry's does not cover them.
+
+## Checked
+
+`gridvault-sim --theme registries` passed 477 seeds from 10,000 on, and then, with some grids of 26 to 34 nodes, 568
+from 20,000 on. In 68 of them a rebuild met more than one branch. The review's script, with real etcd, now restores both of
+its backups at each of its three steps.

@@ -189,7 +189,7 @@ class Grid:
         self.roots, self.children, self.locations = set(), {}, collections.defaultdict(list)
         self.containers = collections.defaultdict(list)
         for disk in map(Disk, folders):
-            if any(identity["format"] != 3 for identity in disk.decode("identity", "Identity")):
+            if any(identity["format"] != 4 for identity in disk.decode("identity", "Identity")):
                 sys.exit(f"{disk.folder} is of another format")
             # Of no use here, but for showing that their layouts are right.
             disk.decode("map", "Map", "MapDelta"), disk.decode("generation", "Generation")

@@ -67,8 +67,8 @@ pub struct Active {
     losses: Losses,
 }
 
-/// The registry no longer holds this loop's map: it is empty, has gone back in time, or has had another writer. All that
-/// was known is to be learnt again.
+/// The registry no longer holds this loop's map: it is empty, has gone back in time, or has had another writer. All
+/// that was known is to be learnt again.
 struct RegistryChanged;
 
 impl Active {

@@ -2,8 +2,8 @@
 //!
 //! What to change is decided in [`gridvault_protocol::steering`]; this crate adds patience and performs the calls. One
 //! coordinator is active and the others stand by, but nothing depends on that: two at once would only get in each
-//! other's way, since every change is a compare-and-swap of the whole map, and only committed maps are sent out. Nor does
-//! anything depend on there being one registry: see [`gridvault_protocol::lineage`].
+//! other's way, since every change is a compare-and-swap of the whole map, and only committed maps are sent out. Nor
+//! does anything depend on there being one registry: see [`gridvault_protocol::lineage`].
 
 mod active;
 mod balancer;

@@ -35,7 +35,8 @@ use crate::{
 };
 
 const TIMEOUT: Duration = Duration::from_secs(5);
-/// Longer than a rebuild mostly takes from the promises to its swap. If it is still at work, one of the two tries again.
+/// Longer than a rebuild mostly takes from the promises to its swap. If it is still at work, one of the two tries
+/// again.
 const ABANDONED_AFTER: Duration = Duration::from_secs(6);
 /// Rebuilds that meet can defeat each other. Each then tries again, after a random pause of up to a second.
 const ATTEMPTS: usize = 5;

@@ -46,7 +46,8 @@ function advice(status) {
     status.doubtful_blocks && `${count(status.doubtful_blocks, 'block')} cannot be checked. Look at the network.`,
     status.nodes.length < SLOTS && `Writes need ${SLOTS} nodes, and fewer are left. Add new ones.`,
     status.collection.audit_failed && 'An audit disagreed with the counts, so nothing is deleted. Keep the logs.',
-    !status.coordinator && !status.ungoverned && 'No coordinator is active, so failover and collection wait. Start one.',
+    !status.coordinator && !status.ungoverned &&
+      'No coordinator is active, so failover and collection wait. Start one.',
     down.length && `${count(down.length, 'node')} down (${some(down)}). Start ${down.length > 1 ? 'them' : 'it'} again.`,
     status.obstacle && `Repair cannot finish: ${OBSTACLES[status.obstacle]}.`,
     failing.length && `${count(failing.length, 'node')} with a failed disk (${some(failing)}). Replace it.`,

@@ -1,9 +1,9 @@
 //! R8: which maps a node takes, so that no registry can make it forget what it has acted on.
 //!
 //! A registry can be restored, copied or rebuilt, so the maps of a grid form a tree, and a higher version proves
-//! nothing. Each run of a coordinator, and each rebuild, is therefore an *author* that begins a *generation* of its own,
-//! and writes one map for each version. A map lists the generations before it, and a node takes only maps that descend
-//! from the one that it has.
+//! nothing. Each run of a coordinator, and each rebuild, is therefore an *author* that begins a *generation* of its
+//! own, and writes one map for each version. A map lists the generations before it, and a node takes only maps that
+//! descend from the one that it has.
 //!
 //! A generation is *confirmed* once 9 peers of every supernode are durably bound to it. No lower one can open or end a
 //! term after that, so it need not list them: it replaces them all, even the dead branch of a node that was away.

@@ -108,7 +108,8 @@ impl Context {
         }
     }
 
-    /// Takes up what a disk has saved. The node took its maps in the order of their versions, so the highest is its last.
+    /// Takes up what a disk has saved. The node took its maps in the order of their versions, so the highest is its
+    /// last.
     pub fn recover(&self, saved: Option<Arc<Map>>, saved_promise: u64) {
         let mut promised = self.promised.lock();
         *promised = saved_promise.max(*promised);

@@ -1,9 +1,9 @@
 //! R8: one map from those that the nodes hold, for a rebuild of the registry.
 //!
 //! Mostly one of them descends from all the others. But two coordinators on two registries can each have ended the
-//! terms of different supernodes. No term has gone on in both branches: a coordinator names its successor only once 9 of
-//! its peers are bound to that coordinator's generation, and numbers it from there. So the highest term is the one that
-//! counts, for each supernode by itself.
+//! terms of different supernodes. No term has gone on in both branches: a coordinator names its successor only once 9
+//! of its peers are bound to that coordinator's generation, and numbers it from there. So the highest term is the one
+//! that counts, for each supernode by itself.
 
 use std::{cmp::Reverse, sync::Arc};
 
