@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use gridvault_api::Root;
+use gridvault_api::{DELETE_MARKER, Root};
 use time::{Date, UtcDateTime};
 
 /// Each rule keeps the newest backup in each of so many periods. Periods without a backup are not counted, so a series
@@ -10,6 +10,7 @@ use time::{Date, UtcDateTime};
 ///
 /// An incomplete backup never takes the place of a complete one: the complete ones are judged as if they were alone. An
 /// incomplete one is kept besides, while it is the newest of a period, since it may be the only copy of what it has.
+/// The same goes for S3's delete markers, which hold no backup at all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Policy {
     pub last: usize,
@@ -37,7 +38,8 @@ impl Policy {
                 let period = period(place, date(root));
                 let takes_a_place = |periods: &mut BTreeSet<i64>| periods.len() < count && periods.insert(period);
                 let is_among_newest = takes_a_place(&mut with_any);
-                let is_kept = if root.is_incomplete() { is_among_newest } else { takes_a_place(&mut with_complete) };
+                let is_complete = !root.is_incomplete() && !root.metadata.starts_with(DELETE_MARKER);
+                let is_kept = if is_complete { takes_a_place(&mut with_complete) } else { is_among_newest };
                 if is_kept {
                     reasons[place].push(name);
                 }
@@ -67,6 +69,15 @@ mod tests {
     }
 
     fn kept_if_incomplete(policy: Policy, hours: impl IntoIterator<Item = u64>, incomplete: &[u64]) -> Vec<u64> {
+        kept_if_marked(policy, hours, INCOMPLETE_MARKER, incomplete)
+    }
+
+    fn kept_if_marked(
+        policy: Policy,
+        hours: impl IntoIterator<Item = u64>,
+        mark: &'static [u8],
+        marked: &[u64],
+    ) -> Vec<u64> {
         let root = |hour| Root {
             domain: Default::default(),
             token: Default::default(),
@@ -78,7 +89,7 @@ mod tests {
             address: Address([0; 32]),
             bytes: 0,
             time_ms: START_MS.saturating_add(hour.saturating_mul(3_600_000)),
-            metadata: if incomplete.contains(&hour) { INCOMPLETE_MARKER.into() } else { Default::default() },
+            metadata: if marked.contains(&hour) { mark.into() } else { Default::default() },
         };
         let series: Vec<_> = hours.into_iter().map(root).collect();
         let judged = series.iter().zip(policy.reasons(&series));
@@ -106,6 +117,11 @@ mod tests {
         assert_eq!(kept_if_incomplete(Policy { last: 1, ..none }, 0..3, &[1]), [2]);
         assert_eq!(kept_if_incomplete(Policy { daily: 1, ..none }, [1, 2, 3, 30], &[3, 30]), [2, 30]);
         assert_eq!(kept_if_incomplete(Policy { last: 1, ..none }, 0..3, &[0, 1, 2]), [2]);
+    }
+
+    #[test]
+    fn a_delete_marker_never_takes_the_place_of_a_backup() {
+        assert_eq!(kept_if_marked(Policy { last: 1, ..Policy::default() }, 0..4, DELETE_MARKER, &[2, 3]), [1, 3]);
     }
 
     #[test]
