@@ -55,3 +55,21 @@ one of them to another node, or does without it.
 
 Only fragments on disks that are up. Counting those that are merely down would let the first three of five be given up
 with no warning, at the very moment when an operator should be looking for them.
+
+## What a second attack found
+
+Each of these was reproduced as a story before it was mended.
+
+- **A survey can be older than a failure.** With four peers dead no term can end, so the leader stays, and its last
+  survey says that all twelve have caught up. An old disk that was plugged in then, as the guide advises, was released
+  at once, and took the ninth fragment with it. Now the leader first has the slot's owner read from its disk. Asking for
+  its inventory would not do, since that comes from memory. Verifying the whole slot again would also catch fresh rot,
+  but would read every slot that moves a second time.
+- **The test for a bad sector read its control file through the kernel's cache,** which answers for a device that does
+  not. So every sector of such a device passed for bad, and was given up. In the simulator, with eight such disks, a
+  scrub left 4 of 12 fragments. The control read now goes to the device, where the file system allows that.
+- **`node forget` succeeded while blocks were lost:** for a disk that the map no longer named, and for any disk between
+  the start of a term and its first survey.
+
+In 64 runs, 4 to 12 peers were given up and came back, amid splits, rounds, drains, swapped disks and rebuilds of the
+registry. None lost anything.

@@ -13,7 +13,7 @@ use gridvault_wire::{
     control::{Adopt, AskAfter, Deltas, Fence, Prepare, Probe, SavedMap},
     leader::{Announce, AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
-        Append, AskBases, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping,
+        Append, AskBases, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping,
         ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
     },
     reject,
@@ -69,6 +69,7 @@ impl Service for Node {
             CopyFragments => |request| self.peer(request.0.holder)?.copy_fragments(request).await,
             TakeInventory => |request| self.peer(request.0.holder)?.take_inventory(request).await,
             Fill => |request| self.peer(request.seat.holder)?.fill(request).await,
+            CheckDisk => |request| self.peer(request.0.holder)?.check_disk(request).await,
             CheckLog => |request| self.peer(request.0.holder)?.check_log(request).await,
             Sweep => |request| self.peer(request.0.holder)?.sweep_soon(request).await,
 

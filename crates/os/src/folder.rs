@@ -11,9 +11,11 @@ use std::{
 };
 
 use gridvault_platform::{Files, Reach, Space, Stretch};
+use memmap2::MmapMut;
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
+    kernel::open_past_the_cache,
     open_files::{OpenFile, OpenFiles},
     reading::{fill, prefetch},
     shelf::Shelf,
@@ -25,6 +27,7 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 const PLAUSIBLE_READ_BYTES: usize = 1 << 20;
 /// Kept open by one scattered read.
 const FILES_AT_ONCE: usize = 128;
+const PAGE_BYTES: usize = 4096;
 
 pub(crate) struct Folder {
     root: PathBuf,
@@ -201,6 +204,16 @@ impl Files for Folder {
         let filled = fill(file, offset, &mut bytes)?;
         bytes.truncate(filled);
         Ok(bytes)
+    }
+
+    fn read_uncached(&self, name: &str) -> io::Result<()> {
+        let open = self.file(name, false)?;
+        // Not every file system can bypass the cache. Where one can, the buffer must be a whole page.
+        let file = open.direct.get_or_init(|| open_past_the_cache(&open.file).ok()).as_ref().unwrap_or(&open.file);
+        match file.read_at(&mut MmapMut::map_anon(PAGE_BYTES)?, 0) {
+            Err(error) if error.kind() == ErrorKind::InvalidInput => self.read(name, 0, 1).map(drop),
+            outcome => outcome.map(drop),
+        }
     }
 
     fn read_scattered(&self, files: &mut [(String, Vec<Stretch>)], reach: Reach) -> usize {

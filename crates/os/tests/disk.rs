@@ -137,6 +137,16 @@ fn read_cold(folder: &TempDir, files: &dyn Files, ranges: &[Range<usize>], reach
 }
 
 #[test]
+fn an_uncached_read_works_on_a_short_file_in_any_file_system() {
+    for folder in [tempdir().unwrap(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()] {
+        let files = OsDisk::open(folder.path()).unwrap().files();
+        files.write("file", 0, b"short").unwrap();
+        files.read_uncached("file").unwrap();
+        assert_eq!(files.read_uncached("none").unwrap_err().kind(), ErrorKind::NotFound);
+    }
+}
+
+#[test]
 fn scattered_reads_give_what_the_file_has_now() {
     // More than a restore keeps at hand, with a ragged end.
     const LENGTH: usize = (40 << 20) + 1234;

@@ -35,6 +35,11 @@ pub trait Files: Send + Sync {
     /// Fewer bytes than asked for only at the end of the file.
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
+    /// Reads the start of a file from the device itself. A cache would go on answering for a device that has failed.
+    fn read_uncached(&self, name: &str) -> io::Result<()> {
+        self.read(name, 0, 1).map(drop)
+    }
+
     /// Reads many stretches, which are in order within each file, in whatever way suits the disk. Each gets its outcome.
     /// Returns how many reads it took, leaving out those that a cache answered.
     fn read_scattered(&self, files: &mut [(String, Vec<Stretch>)], _reach: Reach) -> usize {

@@ -26,7 +26,7 @@ pub struct Releaser<'a> {
     /// New containers that the state may yet come to name. They must be from no later than the state.
     pub pinned: &'a BTreeSet<ContainerId>,
     pub state: &'a State,
-    /// The slots whose owners this leader has seen with verified copies of all that they should have.
+    /// The slots whose owners this leader has seen with verified copies of all that they should have, and still work.
     pub caught_up: [bool; SLOTS],
     /// The containers that have damaged blocks, of which `caught_up` says nothing.
     pub damaged: &'a BTreeSet<ContainerId>,

@@ -11,8 +11,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Check,
-    grid::Grid,
-    user::{User, key},
+    grid::{Grid, within},
+    inspector,
+    user::{HEALING_TIME, User, key},
     world::{Ailment, Blow},
 };
 
@@ -79,12 +80,22 @@ pub async fn outage(grid: &Arc<Grid>, checker: &User) -> Check {
     }
     wait_for_all_nodes(grid, checker).await?;
     if given_up {
+        // The collection below must not be what brings a backup back.
+        within(HEALING_TIME, "R20: mending every backup", wait_for_all_fragments(grid, checker)).await?;
         // R6: with four holders given up, even a block that was never acknowledged counts as lost until it is collected.
         checker.carry_out(Order::Collect { audit: true }).await?;
     }
     checker.wait_until_settled().await?;
     grid.transcript.set_beyond_the_promise(false);
     checker.restore_all().await.map(drop).map_err(|error| format!("R20: after an outage, {error}"))
+}
+
+async fn wait_for_all_fragments(grid: &Grid, checker: &User) -> Check {
+    let blocks = grid.transcript.reachable_from(&checker.roots().await?);
+    while checker.restore_all().await.is_err() || inspector::check_fragments(grid, &blocks, 0).is_err() {
+        sleep(Duration::from_secs(1)).await;
+    }
+    Ok(())
 }
 
 async fn wait_for_all_nodes(grid: &Grid, checker: &User) -> Check {

@@ -85,7 +85,7 @@ fn marks_without_a_story() -> BTreeSet<String> {
 #[test]
 fn the_promises_hold_through_storms_that_reach_the_races() {
     let (mut failures, mut reached) = (Vec::new(), Marks::new());
-    run_seeds(0..900, None, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
+    run_seeds(0..1000, None, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
         failures.extend(outcome.verdict.err().map(|reason| (outcome.seed, reason)));
         reached.extend(outcome.marks);
     });

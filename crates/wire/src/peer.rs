@@ -39,6 +39,7 @@ requests! {
     32: CheckLog => (), on Background;
     33: Sweep => (), on Control;
     34: Ping => (), on Control;
+    35: CheckDisk => (), on Read;
     39: AskBases => Vec<(Prefix, Option<Checkpoint>)>, on Read;
 }
 
@@ -272,6 +273,10 @@ pub struct Filled {
 /// them, and leaves the term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckLog(pub Seat);
+
+/// Succeeds if an owner is still in the term, and its disk answers a read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckDisk(pub Seat);
 
 /// Tells a holder that it has files which it would be allowed to delete, if it asked.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -134,7 +134,8 @@ async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow
     else {
         anyhow::bail!("the grid did not say what it gave up");
     };
-    let is_up = client.status().await.is_ok_and(|now| now.nodes.iter().any(|it| it.name == name && it.up));
+    let status = client.status().await.ok();
+    let is_up = status.as_ref().is_some_and(|now| now.nodes.iter().any(|it| it.name == name && it.up));
     let what = if is_up { format!("the failed disks of {name}") } else { name };
     let supernodes = |number: u32| count(number as usize, "supernode");
     match cost {
@@ -149,6 +150,13 @@ async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow
              Keep the disks: if they ever work again, in any node, the grid mends those blocks from them.",
             supernodes(unreadable_supernodes)
         )),
+    }
+    // R6: that such blocks were never acknowledged is a guess, which must not lead anybody to wipe a disk.
+    if cost.unreadable_supernodes == 0 && status.is_some_and(|status| status.unconfirmed_blocks > 0) {
+        note(format_args!(
+            "That leaves out some blocks of an interrupted write, which cannot be read. Keep the disks until \
+             `gridvault verify` has shown that no backup needs them."
+        ));
     }
     Ok(())
 }

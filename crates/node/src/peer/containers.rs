@@ -6,7 +6,7 @@ use gridvault_platform::MAX_MESSAGE_BYTES;
 use gridvault_protocol::{SLOTS, manifest::ContainerId, map::Term, prefix::Prefix};
 use gridvault_wire::{
     Fault,
-    peer::{Held, Inventory, Seat, TakeInventory},
+    peer::{CheckDisk, Held, Inventory, Seat, TakeInventory},
 };
 use parking_lot::Mutex;
 
@@ -93,6 +93,12 @@ impl Peer {
             inventory.checkpoint = log.base.map(|base| base.weight()).unwrap_or_default();
         }
         Ok(inventory)
+    }
+
+    pub async fn check_disk(self: Arc<Self>, CheckDisk(seat): CheckDisk) -> Result<(), Fault> {
+        self.known_replica(seat.prefix)?.check_joined(seat.term)?;
+        let works = self.read(|volume| Ok(volume.failure().is_none() && volume.answers_reads())).await?;
+        works.then_some(()).ok_or_else(|| Fault::NotNow("the disk has failed, or answers no read".into()))
     }
 }
 

@@ -72,12 +72,21 @@ impl Volume {
 
     /// Whether this read fails each of `tries` times, while a read of some other file succeeds each time.
     fn fails_alone(&self, name: FileName, offset: u64, length: usize, tries: usize) -> bool {
-        let is_readable = |other: &FileName| self.read(*other, 0, 1).is_ok();
-        let others = self.names().into_iter().filter(|other| *other != name && self.length(*other) > Some(0));
-        let others: Vec<_> = others.take(MAX_CONTROL_FILES).collect();
+        let others = self.control_files(Some(name));
         // A disk that has no other file has nothing to lose.
-        let Some(control) = others.iter().find(|other| is_readable(other)) else { return others.is_empty() };
-        (0..tries).all(|_| self.read(name, offset, length).is_err() && is_readable(control))
+        let Some(&control) = others.iter().find(|other| self.is_readable(**other)) else { return others.is_empty() };
+        (0..tries).all(|_| self.read(name, offset, length).is_err() && self.is_readable(control))
+    }
+
+    /// Whether the device answers reads just now. One that has died may not have been asked for anything since.
+    pub fn answers_reads(&self) -> bool {
+        self.control_files(None).into_iter().any(|file| self.is_readable(file))
+    }
+
+    /// The files by which to tell whether the disk as a whole works.
+    fn control_files(&self, except: Option<FileName>) -> Vec<FileName> {
+        let files = self.names().into_iter().filter(|file| Some(*file) != except && self.length(*file) > Some(0));
+        files.take(MAX_CONTROL_FILES).collect()
     }
 }
 

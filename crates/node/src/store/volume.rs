@@ -142,6 +142,12 @@ impl Volume {
         self.files.read(&name.to_string(), offset, length)
     }
 
+    /// Whether the start of a file can be read from the device, and not just from a cache.
+    pub(super) fn is_readable(&self, name: FileName) -> bool {
+        self.counters.reads.fetch_add(1, Relaxed);
+        self.files.read_uncached(&name.to_string()).is_ok()
+    }
+
     /// See [`Files::read_scattered`].
     pub fn read_scattered(&self, files: &mut [(String, Vec<Stretch>)], reach: Reach) {
         self.counters.reads.fetch_add(self.files.read_scattered(files, reach) as u64, Relaxed);

@@ -20,7 +20,7 @@ pub enum Refusal {
     #[error("{name} has a copy of a disk that {owner} is using, so the copy is not used")]
     DiskInUse { name: String, owner: String },
     #[error(
-        "that could lose data: in {} of the {} supernodes that count on {name}, the disks that are up have under 9 \
+        "that could lose data: in {} of the {} supernodes that may need {name}, the disks that are up have under 9 \
          fragments of some blocks (at worst only {} of 12). Start the nodes that are down, or put their disks into \
          other nodes. If those disks are destroyed, pass --accept-data-loss",
         cost.unreadable_supernodes, cost.supernodes, cost.fewest_fragments
@@ -172,14 +172,20 @@ pub fn forget(map: &mut Map, outlook: &Outlook, name: &str, accept_data_loss: bo
 
 /// Other disks that are down are not counted on, since nobody knows that they will return.
 fn cost_of_forgetting(map: &Map, outlook: &Outlook, disks: &[Holder]) -> ForgetCost {
-    let counts_on_them = |it: &&Supernode| it.slots.iter().flat_map(Slot::holders).any(|it| disks.contains(&it));
-    let fragments_left = |supernode: &Supernode| match outlook.survey(supernode) {
-        Some(survey) if survey.lost_blocks > 0 => outlook.fragments(supernode, survey).min(QUORUM - 1),
-        Some(survey) => outlook.fragments(supernode, survey),
-        // No leader has looked, so any holder of a slot may be the one that has a fragment.
-        None => supernode.slots.iter().filter(|slot| slot.holders().all(|it| outlook.disk(it).is_some())).count(),
+    let fragments_left = |supernode: &Supernode| {
+        let survey = outlook.survey(supernode);
+        // Until a leader has looked, any holder of a slot may be the one that has a fragment.
+        let all_up = || supernode.slots.iter().filter(|slot| slot.holders().all(|it| outlook.disk(it).is_some()));
+        let left = survey.map_or_else(|| all_up().count(), |survey| outlook.fragments(supernode, survey));
+        let may_have_lost_blocks = survey.map_or(map.loss_suspected, |survey| survey.lost_blocks > 0);
+        if may_have_lost_blocks { left.min(QUORUM - 1) } else { left }
     };
-    let left: Vec<_> = map.supernodes.values().filter(counts_on_them).map(fragments_left).collect();
+    // R20: a disk that was replaced long ago is in no slot, and may still have the fragments that a lost block lacks.
+    let may_need_them = |supernode: &&Supernode| {
+        supernode.slots.iter().flat_map(Slot::holders).any(|it| disks.contains(&it))
+            || (!disks.is_empty() && fragments_left(supernode) < QUORUM)
+    };
+    let left: Vec<_> = map.supernodes.values().filter(may_need_them).map(fragments_left).collect();
     ForgetCost {
         supernodes: left.len() as u32,
         unreadable_supernodes: left.iter().filter(|fragments| **fragments < QUORUM).count() as u32,

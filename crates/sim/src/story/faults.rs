@@ -100,9 +100,15 @@ impl SimGrid {
         self.act(|grid| grid.swap_disks(one, other));
     }
 
-    /// Gives these nodes up, or their failed disks, whatever that costs.
+    /// Gives these nodes up, or their failed disks. The grid must agree that this loses nothing.
     #[track_caller]
     pub fn forget(&self, nodes: &[String]) {
+        nodes.iter().for_each(|node| self.order(Order::Forget { node: node.clone(), accept_data_loss: false }));
+    }
+
+    /// The same, whatever it costs.
+    #[track_caller]
+    pub fn forget_accepting_loss(&self, nodes: &[String]) {
         nodes.iter().for_each(|node| self.order(Order::Forget { node: node.clone(), accept_data_loss: true }));
     }
 

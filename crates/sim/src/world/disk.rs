@@ -33,6 +33,8 @@ pub enum Ailment {
     Unreadable(f64),
     /// Only those of checkpoints do. A real one takes thousands of reads, so a rare fault strikes it and spares the log.
     RunsUnreadable(f64),
+    /// Every read of the device fails, but the kernel's cache has all files except the containers.
+    OnlyCached,
     /// Everything fails.
     Dead,
 }
@@ -242,9 +244,17 @@ impl Files for Mounted {
             Some(Ailment::RunsUnreadable(chance)) if name.contains("run") && self.disk.world.dice.chance(chance) => {
                 Err(broken())
             }
+            Some(Ailment::OnlyCached) if name.contains("container") => Err(broken()),
             _ if state.files.get(name).is_some_and(|file| !file.is_readable(offset, length)) => Err(broken()),
             _ => Ok(state.files.get(name).ok_or(io::ErrorKind::NotFound)?.read(offset, length)),
         })
+    }
+
+    fn read_uncached(&self, name: &str) -> io::Result<()> {
+        match self.disk.ailment() {
+            Some(Ailment::OnlyCached) => Err(broken()),
+            _ => self.read(name, 0, 1).map(drop),
+        }
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

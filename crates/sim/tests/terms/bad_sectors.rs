@@ -64,20 +64,21 @@ fn p1_bad_sectors_under_different_blocks_of_one_container_lose_none() {
 
 #[test]
 fn a_node_starts_and_heals_with_a_bad_sector_in_any_kind_of_file() {
-    for file in ["identity", "journal", "map", "promise", "/log", "/run", "container"] {
+    // Random runs always spare one of the last two.
+    for files in ["identity", "journal", "map", "promise", "/log", "/run", "container", "identity map"] {
         let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
         let (peers, ledger) = (grid.peers(), grid.data(100_000));
         grid.back_up("monday", &ledger);
         grid.wait(Duration::from_secs(3));
         grid.back_up("tuesday", &grid.data(100));
         grid.strike(&peers[1..2], Blow::PowerOff);
-        grid.spoil(&peers[1..2], file, 0);
+        files.split(' ').for_each(|file| grid.spoil(&peers[1..2], file, 0));
         grid.calm();
         grid.wait(A_WHILE);
-        assert!(grid.status().writable, "with a bad sector in {file}");
+        assert!(grid.status().writable, "with a bad sector in {files}");
         grid.settle();
         grid.strike(&peers[2..5], Blow::PowerOff);
-        assert_eq!(grid.restore("monday"), Ok(ledger), "with a bad sector in {file}");
+        assert_eq!(grid.restore("monday"), Ok(ledger), "with a bad sector in {files}");
     }
 }
 
@@ -93,6 +94,16 @@ fn r11_reads_that_fail_now_and_then_are_not_taken_for_bad_sectors() {
         grid.calm();
         assert_eq!(fragments(&grid, &blocks), [12; 4], "with {chance} of the reads failing");
     }
+}
+
+#[test]
+fn r11_a_disk_that_answers_only_from_the_cache_is_not_taken_for_one_with_bad_sectors() {
+    let (grid, peers, blocks) = grid_with_blocks(4);
+    grid.ail(&peers[1..9], Ailment::OnlyCached);
+    grid.order(Order::Scrub);
+    grid.wait(A_WHILE);
+    grid.calm();
+    assert_eq!(fragments(&grid, &blocks), [12; 4]);
 }
 
 #[test]

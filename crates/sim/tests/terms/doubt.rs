@@ -135,7 +135,7 @@ fn r6_an_adopted_block_is_not_given_up_because_one_of_four_holders_that_are_away
     grid.scrap(&peers[..1]);
     grid.strike(&peers[1..4], Blow::Kill);
     grid.wait(Duration::from_secs(3));
-    grid.forget(&peers[..1]);
+    grid.forget_accepting_loss(&peers[..1]);
     grid.wait(Duration::from_secs(60));
     grid.calm();
     grid.settle();
@@ -165,7 +165,7 @@ fn r10_a_block_of_a_terms_last_batch_counts_as_lost_once_four_holders_are_given_
     let receipts = grid.call(&peers[11], async |gateway| gateway.write(vec![child], Pace::Prompt).await).unwrap();
     grid.scrap(&peers[..4]);
     grid.wait(Duration::from_secs(5));
-    grid.forget(&peers[..4]);
+    grid.forget_accepting_loss(&peers[..4]);
     grid.wait(Duration::from_secs(30));
 
     let parent = parent_of(receipts[0]);

@@ -162,7 +162,7 @@ fn twelve_nodes_take_backups_after_a_loss_though_one_is_a_former() {
     grid.scrap(&peers[1..5]);
     grid.calm();
     grid.wait(Duration::from_secs(5));
-    grid.forget(&peers[1..5]);
+    grid.forget_accepting_loss(&peers[1..5]);
     (0..3).for_each(|_| grid.add_node());
     grid.back_up("tuesday", &ledger);
     grid.settle();

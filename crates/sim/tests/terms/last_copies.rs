@@ -54,7 +54,7 @@ fn r20_failed_disks_that_were_given_up_make_a_lost_block_whole_when_they_work_ag
     grid.ail(&peers[1..4], Ailment::Dead);
     grid.back_up("something else", &grid.data(10));
     grid.wait(Duration::from_secs(5));
-    grid.forget(&peers[1..4]);
+    grid.forget_accepting_loss(&peers[1..4]);
     grid.wait(A_MINUTE);
     assert_eq!((grid.status().lost_blocks, grid.holders_of(block.address).len()), (1, 11));
 
@@ -75,7 +75,7 @@ fn r20_nodes_that_were_given_up_bring_a_lost_backup_back_one_after_another() {
     grid.settle();
     let peers = grid.peers();
     grid.strike(&peers[..5], Blow::PowerOff);
-    grid.forget(&peers[..5]);
+    grid.forget_accepting_loss(&peers[..5]);
     grid.wait(A_MINUTE);
     assert!(grid.restore("monday").is_err());
 
@@ -106,7 +106,7 @@ fn r20_a_disk_that_was_replaced_long_ago_mends_a_later_loss() {
     slots.rotate_left(slot);
     let dead: Vec<_> = slots[..4].iter().map(|slot| map.nodes[&slot.owner.node].card.name.clone()).collect();
     grid.scrap(&dead);
-    grid.forget(&dead);
+    grid.forget_accepting_loss(&dead);
     grid.add_node();
     grid.wait(A_MINUTE);
     assert!(grid.status().lost_blocks > 0);
@@ -119,14 +119,73 @@ fn r20_a_disk_that_was_replaced_long_ago_mends_a_later_loss() {
 }
 
 #[test]
+fn r20_a_disk_that_was_replaced_long_ago_keeps_its_files_if_it_returns_before_a_loss_has_been_noticed() {
+    for only_disks_fail in [false, true] {
+        let mut shape = Shape { nodes: 18, ..Shape::default() };
+        shape.settings.rebuild_after = Duration::from_secs(2);
+        let grid = SimGrid::new(7, shape);
+        let ledger = grid.data(20_000);
+        grid.back_up("monday", &ledger);
+        let first = grid.peers()[1..2].to_vec();
+        grid.strike(&first, Blow::PowerOff);
+        grid.settle();
+
+        // Its successor dies with three others. Eight cannot end the term, so the leader stays, with its last survey.
+        let dead = grid.peers()[1..5].to_vec();
+        if only_disks_fail {
+            grid.ail(&dead, Ailment::Dead)
+        } else {
+            grid.scrap(&dead)
+        }
+        grid.revive(&first);
+        grid.wait(A_MINUTE);
+        grid.scrap(&dead);
+        grid.forget_accepting_loss(&dead);
+        grid.wait(A_MINUTE);
+        assert_eq!(grid.restore("monday").map(|restored| restored == ledger), Ok(true));
+    }
+}
+
+/// Asks at a node that is up, and does not accept a loss.
+fn try_to_forget(grid: &SimGrid, gateway: &str, node: &str) -> Result<(), String> {
+    let order = Order::Forget { node: node.into(), accept_data_loss: false };
+    grid.call(gateway, async |gateway| gateway.order(order).await).map(drop).map_err(|error| error.to_string())
+}
+
+#[test]
+fn giving_a_node_up_is_refused_while_blocks_are_lost_though_the_map_no_longer_names_it() {
+    let mut shape = Shape { nodes: 18, ..Shape::default() };
+    shape.settings.rebuild_after = Duration::from_secs(2);
+    let grid = SimGrid::new(7, shape);
+    grid.back_up("monday", &grid.data(20_000));
+    let first = grid.peers()[1..2].to_vec();
+    grid.strike(&first, Blow::PowerOff);
+    grid.settle();
+    let peers = grid.peers();
+    grid.scrap(&peers[1..5]);
+    grid.forget_accepting_loss(&peers[1..5]);
+    grid.wait(A_MINUTE);
+    assert!(try_to_forget(&grid, &peers[0], &first[0]).is_err_and(|why| why.contains("--accept-data-loss")));
+}
+
+#[test]
+fn giving_a_node_up_is_refused_while_blocks_are_lost_though_the_next_leader_has_not_looked_yet() {
+    let grid = SimGrid::new(7, Shape { nodes: 18, ..Shape::default() });
+    grid.back_up("monday", &grid.data(20_000));
+    let peers = grid.peers();
+    grid.scrap(&peers[1..5]);
+    grid.forget_accepting_loss(&peers[1..5]);
+    grid.wait(A_MINUTE);
+    grid.strike(&peers[..1], Blow::Kill);
+    assert!(try_to_forget(&grid, &peers[11], &peers[0]).is_err_and(|why| why.contains("--accept-data-loss")));
+}
+
+#[test]
 fn giving_a_node_up_is_refused_while_that_would_leave_a_block_with_under_nine_fragments() {
     let grid = sixteen_nodes();
     let (peers, ledger) = (grid.peers(), grid.data(20_000));
     grid.back_up("monday", &ledger);
-    let forget = |node: &String| {
-        let order = Order::Forget { node: node.clone(), accept_data_loss: false };
-        grid.call(&peers[11], async |gateway| gateway.order(order).await).map(drop).map_err(|error| error.to_string())
-    };
+    let forget = |node: &String| try_to_forget(&grid, &peers[11], node);
     grid.strike(&peers[..5], Blow::PowerOff);
     grid.wait(Duration::from_secs(5));
     for node in &peers[..5] {

@@ -1,6 +1,9 @@
 //! Telling holders what they may delete (R11). They ask, in `peer/sweep.rs`, and are nudged when there is cause to.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use gridvault_protocol::{
@@ -14,7 +17,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     leader::{AskRelease, Release},
-    peer::{Seat, Sweep},
+    peer::{CheckDisk, Seat, Sweep},
 };
 
 use super::SHORT_REST;
@@ -22,6 +25,9 @@ use crate::{
     context::within,
     leader::{Chain, Leader, OPENING_PATIENCE},
 };
+
+/// Well within what the holder that asks for a release waits.
+const CHECK_DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Leader {
     pub async fn release(self: Arc<Self>, request: AskRelease) -> Result<Release, Fault> {
@@ -32,6 +38,14 @@ impl Leader {
         if self.supernode.predecessor.is_none() && supernode.start != self.supernode.start {
             return Err(Fault::Fenced);
         }
+        // The last survey may be from before an owner failed, and then this disk may have its slot's last copies (R20).
+        let owner_works = join_all(self.peers.seats.map(async |seat| {
+            let is_stray = !supernode.slots[usize::from(seat.slot)].names(holder.disk);
+            is_stray
+                && files.iter().any(|(_, slot)| *slot == seat.slot)
+                && self.context.ask(seat.holder.node, &CheckDisk(seat), CHECK_DISK_TIMEOUT).await.is_ok()
+        }))
+        .await;
         // In this order: a container is unpinned only after the state that names it has been published.
         let pinned = self.pins.pinned();
         let Chain { state, open } = within(OPENING_PATIENCE, "the leader", self.chain_where(|_| true)).await?;
@@ -40,7 +54,7 @@ impl Leader {
             supernode: &supernode,
             pinned: &pinned,
             state: &state,
-            caught_up: survey.caught_up.map(|caught_up| caught_up && !survey.mending),
+            caught_up: std::array::from_fn(|slot| survey.caught_up[slot] && owner_works[slot] && !survey.mending),
             damaged: &state.index.damaged().map(|(_, _, entry)| entry.location.container).collect(),
             has_lost_blocks: survey.lost_blocks > 0,
         };

@@ -223,6 +223,7 @@ fn strangers_and_doubles_are_refused_and_a_live_node_is_not_forgotten() {
     grid.up.insert(copy, double);
     assert!(matches!(refresh(&mut grid.map, &grid.up)[..], [Refusal::DiskInUse { .. }]));
     assert!(grid.map.nodes[&copy].disks.is_empty());
+    assert!(grid.map.slots().flat_map(|slot| slot.holders()).all(|it| it.node != copy && !grid.map.is_forgotten(it)));
     let stranger = NodeReport { map: Some((GridId(2), 1)), ..node(99, 0, TB) };
     assert!(matches!(admit(&mut grid.map, &stranger, |_| false), Err(Refusal::OtherGrid(_))));
     let outlook = grid.outlook();
