@@ -5,8 +5,8 @@
 //! 1799059230   1799059236 power loss on all nodes [outage]
 //! ```
 //!
-//! It can excuse slowness, and a lock that many wrong clocks have ended at the wrong time. No fault excuses another
-//! wrong answer, or lost data.
+//! It can excuse slowness, a lock that many wrong clocks have ended at the wrong time, and "lost" as the answer to a
+//! read while more than three nodes are given up. No fault excuses another wrong answer, or data that stays lost.
 
 use anyhow::{Context, Result};
 
@@ -20,6 +20,8 @@ pub const NO_WRITES: &str = "[no writes]";
 pub const UNDER_TWELVE: &str = "[under twelve]";
 /// More than four nodes' clocks were wrong, so a lock may end at any time.
 pub const WRONG_CLOCKS: &str = "[wrong clocks]";
+/// An operator gave up more than three nodes, which were started again at its end. Until then a read may say "lost".
+pub const GIVEN_UP: &str = "[given up]";
 /// Not a fault, but something wrong that only whoever injects them can see, such as a crash.
 pub const VIOLATION: &str = "[violation]";
 

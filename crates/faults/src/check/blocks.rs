@@ -4,8 +4,11 @@ use std::collections::{HashMap, HashSet};
 
 use gridvault_api::Error;
 
-use super::{Report, Rule, epochs::Epochs, roots::Life};
-use crate::record::{Entry, Event, FIRST_CLIENT, Held, Id, Time};
+use super::{Report, Rule, epochs::Epochs, roots::Life, service::READ_PATIENCE};
+use crate::{
+    faults::{Fault, GIVEN_UP},
+    record::{Entry, Event, FIRST_CLIENT, Held, Id, Time},
+};
 
 /// The graph of all blocks that were ever sent, and the claims on each.
 #[derive(Default)]
@@ -25,8 +28,9 @@ pub fn receipts_in(event: &Event) -> Vec<Held> {
     }
 }
 
-pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, report: &mut Report) {
+pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, faults: &[Fault], report: &mut Report) {
     let graph = Graph::new(entries, lives);
+    let true_losses: Vec<_> = entries.iter().filter(|entry| is_true_loss(entry, faults)).collect();
     for (index, entry) in entries.iter().enumerate() {
         for receipt in receipts_in(&entry.event) {
             if epochs.first_sent(receipt.id).is_none_or(|sent| sent > entry.end) {
@@ -39,6 +43,7 @@ pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, report: &mut Re
                     report.add(Rule::Bytes, index, format!("block {asked:?} came back as {got:?}"));
                 }
             }
+            Event::Read { .. } if is_true_loss(entry, faults) => report.count("reads of blocks that were given up", 1),
             // The error does not say which block it means, so it is wrong only if all of them had to be there.
             Event::Read { ids, answer: Err(error @ (Error::NotFound(_) | Error::Lost(_))), .. } => {
                 let claims: Option<Vec<_>> = ids.iter().map(|&id| graph.claim_on(id, entry, epochs)).collect();
@@ -50,12 +55,24 @@ pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, report: &mut Re
             Event::Restore { root, stored, answer } => match answer {
                 Ok(restored) if restored == stored => {}
                 Ok(_) => report.add(Rule::Bytes, index, format!("{root:?} was restored with other bytes")),
+                Err(_) if true_losses.iter().any(|read| is_part_of(read, entry)) => {}
                 Err(error) => report.add(Rule::Whole, index, format!("{root:?} could not be restored: {error}")),
             },
             _ => {}
         }
     }
     check_final_read(entries, &graph, report);
+}
+
+/// A read that said "lost" while its holders were given up. They get as long to start again as a read may wait.
+fn is_true_loss(entry: &Entry, faults: &[Fault]) -> bool {
+    let covers = |fault: &Fault| fault.start < entry.end && entry.start < fault.end + READ_PATIENCE;
+    matches!(entry.event, Event::Read { answer: Err(Error::Lost(_)), .. })
+        && faults.iter().any(|fault| fault.what.contains(GIVEN_UP) && covers(fault))
+}
+
+fn is_part_of(read: &Entry, restore: &Entry) -> bool {
+    read.client == restore.client && restore.start <= read.start && read.end <= restore.end
 }
 
 fn check_final_read(entries: &[Entry], graph: &Graph, report: &mut Report) {

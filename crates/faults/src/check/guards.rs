@@ -1,4 +1,5 @@
-//! A hold keeps a version until it is lifted, and a lock until its end. Neither keeps it longer.
+//! A hold keeps a version until it is lifted, and a lock until its end. Neither keeps it longer. An amendment changes
+//! nothing but what it names.
 
 use super::{Report, Rule};
 use crate::{
@@ -13,6 +14,14 @@ const CLOCKS_LAG: Time = 3 * SECOND;
 
 pub fn check(entries: &[Entry], faults: &[Fault], report: &mut Report) {
     for (index, entry) in entries.iter().enumerate() {
+        match &entry.event {
+            Event::Amended { found: Err(error), .. } if error.is_retryable() => {}
+            Event::Amended { expected, found: Ok(found) } if expected == found => report.count("annotations", 1),
+            Event::Amended { expected, found } => {
+                report.add(Rule::Roots, index, format!("an amendment should have left {expected:?}, not {found:?}"));
+            }
+            _ => {}
+        }
         let Event::Removal { ref key, guard, is_refused, is_gone } = entry.event else { continue };
         let (must_stay, must_go) = match guard {
             Guard::Held => (true, false),

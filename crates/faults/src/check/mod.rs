@@ -95,7 +95,7 @@ pub fn judge(entries: &[Entry], faults: &[Fault]) -> Report {
     let mut report = Report::default();
     let epochs = Epochs::new(entries);
     let lives = roots::check(entries, &mut report);
-    blocks::check(entries, &lives, &epochs, &mut report);
+    blocks::check(entries, &lives, &epochs, faults, &mut report);
     service::check(entries, faults, &epochs, &mut report);
     objects::check(entries, &mut report);
     guards::check(entries, faults, &mut report);

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The documents give no figures, so these are ours: far more than a failover should take.
-const READ_PATIENCE: Time = 15 * SECOND;
+pub const READ_PATIENCE: Time = 15 * SECOND;
 const WRITE_PATIENCE: Time = 30 * SECOND;
 /// A caller that has tried fewer gateways than this may have met only those that are down or retired.
 const ENOUGH_GATEWAYS: u32 = 6;

@@ -4,8 +4,8 @@
 //! answered, leaves a history that nothing explains.
 
 use gridvault_api::{
-    AdminApi, Answer, BlockApi, Error, Grant, ListRequest, NewToken, Order, Pace, Result, Retire, Role, Root, Ticket,
-    Token, TokenKey,
+    AdminApi, Amendment, Answer, BlockApi, Error, Grant, ListRequest, NewToken, Order, Pace, Result, Retire, Role,
+    Root, RootRequest, Ticket, Token, TokenKey,
 };
 use gridvault_block::{Domain, Receipt};
 use gridvault_grpc::ClientConfig;
@@ -27,6 +27,8 @@ pub struct Lesser {
     /// Claims to be an administrator, with another grid's signature.
     impostor: Account,
     anonymous: Account,
+    /// The administrator, acting in the tenant's domain alone.
+    visitor: Account,
     /// The administrator's, from which to make those of further tokens.
     pub config: ClientConfig,
 }
@@ -54,8 +56,10 @@ impl Caller {
             let domain = Token::stated_grant(&token.id)?.domain;
             account(Some(token), domain)
         };
+        let tenant = make(Role::Write, &own, true).await?;
         Ok(Lesser {
-            tenant: make(Role::Write, &own, true).await?,
+            visitor: Account::within(config, tenant.domain)?,
+            tenant,
             neighbour: make(Role::Write, &own, false).await?,
             appender: make(Role::Append, &own, false).await?,
             reader: make(Role::Read, &own, false).await?,
@@ -100,6 +104,23 @@ impl Caller {
         self.account = owner.clone();
         self.list(key.as_str()).await?;
         self.read_tree(root.address).await?;
+        self.pause(1000..3000).await;
+        Ok(())
+    }
+
+    /// An administrator who has named a domain is a stranger in every other. Nor may a lesser token amend a version.
+    pub async fn visitor(&mut self, lesser: &Lesser) -> Result<()> {
+        self.account = lesser.neighbour.clone();
+        let (key, tree) = (self.fresh_name().parse()?, self.fresh_tree(1));
+        let receipt = self.store(&tree).await?;
+        let root = self.retain(&key, receipt).await?;
+        let amend = Some(Amendment { annotation: "forged".into(), ..Amendment::hold(&root, 0) });
+        let (request, gateway) = (RootRequest { amend, ..self.request(&key, None, None) }, self.any_gateway().remote);
+        self.trespass("a write token to amend a version", gateway.write_root(request)).await;
+        self.cross_domains(&lesser.visitor, &root, receipt).await?;
+
+        self.account = lesser.neighbour.clone();
+        self.list(key.as_str()).await?;
         self.pause(1000..3000).await;
         Ok(())
     }

@@ -38,6 +38,23 @@ impl Caller {
         Ok(())
     }
 
+    /// Annotates a version twice. Each annotation must last until the next, and all else must stay as it was.
+    pub async fn annotator(&mut self) -> Result<()> {
+        let mut root = self.retain_aside(None).await?;
+        for _ in 0..2 {
+            let amendment = Amendment { annotation: self.fresh_name().into(), ..Amendment::hold(&root, 0) };
+            root.annotation = amendment.annotation.clone();
+            let request = RootRequest { amend: Some(amendment), ..self.request(&root.key, None, None) };
+            self.send_aside(&request).await?;
+            self.sleep_epochs(0..3).await;
+            let (start, key) = (now(), &root.key);
+            let look_up = |tap: Tap| async move { limited(tap.remote.look_up(key.clone(), None)).await };
+            let found = self.retry(Need::Leader, look_up).await.map(Box::new);
+            self.note(start, Event::Amended { expected: Box::new(root.clone()), found });
+        }
+        Ok(())
+    }
+
     async fn retain_aside(&mut self, lock: Option<Lock>) -> Result<Root> {
         let (name, tree) = (self.fresh_name(), self.fresh_tree(1));
         let key: Key = format!("{}guarded/{name}", self.load.aside).parse()?;

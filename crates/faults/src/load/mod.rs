@@ -77,16 +77,20 @@ enum Story {
     VersionUser,
     ObjectHolder,
     ObjectTrespasser,
+    Annotator,
+    Visitor,
+    ObjectForger,
 }
 
 impl Story {
     fn uses_s3(self) -> bool {
-        matches!(self, Self::ObjectUser | Self::VersionUser | Self::ObjectHolder | Self::ObjectTrespasser)
+        use Story::*;
+        matches!(self, ObjectUser | VersionUser | ObjectHolder | ObjectTrespasser | ObjectForger)
     }
 }
 
 /// Revenants and the tardy are many because they mostly sleep.
-const TEAM: [(Story, u32); 23] = [
+const TEAM: [(Story, u32); 26] = [
     (Story::Loose, 2),
     (Story::Writer, 6),
     (Story::Reader, 4),
@@ -110,6 +114,9 @@ const TEAM: [(Story, u32); 23] = [
     (Story::VersionUser, 3),
     (Story::ObjectHolder, 2),
     (Story::ObjectTrespasser, 1),
+    (Story::Annotator, 1),
+    (Story::Visitor, 1),
+    (Story::ObjectForger, 1),
 ];
 
 /// What the clients have in common.
@@ -217,15 +224,20 @@ async fn repeat(mut caller: Caller, story: Story, lesser: Option<Arc<Lesser>>) {
             Story::Nightly => caller.backup(false).await,
             Story::Long => caller.backup(true).await,
             Story::Forger => caller.forger().await,
-            Story::Tenant | Story::Trespasser | Story::Revoker | Story::ObjectTrespasser => match (&lesser, story) {
-                (Some(lesser), Story::Tenant) => caller.tenant(lesser).await,
-                (Some(lesser), Story::Revoker) => caller.revoker(lesser).await,
-                (Some(lesser), Story::ObjectTrespasser) => caller.object_trespasser(lesser).await,
-                (Some(lesser), _) => caller.trespasser(lesser).await,
-                // The grid asks for no tokens.
-                (None, _) => std::future::pending().await,
-            },
+            Story::Tenant | Story::Trespasser | Story::Revoker | Story::ObjectTrespasser | Story::Visitor => {
+                match (&lesser, story) {
+                    (Some(lesser), Story::Tenant) => caller.tenant(lesser).await,
+                    (Some(lesser), Story::Revoker) => caller.revoker(lesser).await,
+                    (Some(lesser), Story::ObjectTrespasser) => caller.object_trespasser(lesser).await,
+                    (Some(lesser), Story::Visitor) => caller.visitor(lesser).await,
+                    (Some(lesser), _) => caller.trespasser(lesser).await,
+                    // The grid asks for no tokens.
+                    (None, _) => std::future::pending().await,
+                }
+            }
             Story::Holder => caller.holder().await,
+            Story::Annotator => caller.annotator().await,
+            Story::ObjectForger => caller.object_forger().await,
             Story::ShortLocker => caller.short_locker().await,
             Story::ObjectUser => caller.object_user().await,
             Story::VersionUser => caller.version_user().await,

@@ -248,6 +248,11 @@ pub enum Event {
         is_refused: bool,
         is_gone: bool,
     },
+    /// A lookup of a version that only this client changes, some time after it has replaced the annotation.
+    Amended {
+        expected: Box<Root>,
+        found: Result<Box<Root>>,
+    },
     /// One range of an S3 object: the hash of those bytes in the whole, and of what came back.
     Range {
         key: String,

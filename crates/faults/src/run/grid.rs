@@ -1,6 +1,7 @@
 //! A real grid on this machine, started as an operator would: etcd, coordinators, nodes and S3 endpoints.
 
 use std::{
+    ffi::OsString,
     fs::{self, File},
     net::Ipv4Addr,
     path::{Path, PathBuf},
@@ -16,7 +17,10 @@ use nix::{
     unistd::Pid,
 };
 
-use super::{disks, network, sandbox::Abilities};
+use super::{
+    disks, network,
+    sandbox::{self, Abilities},
+};
 
 /// Where coordinators and nodes listen for one another.
 pub const INNER_PORTS: &str = "{ 7410, 7411 }";
@@ -184,6 +188,18 @@ impl Grid {
         command.env("RUST_BACKTRACE", "1").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         self.processes[index].child = Some(command.spawn().with_context(|| format!("cannot run {command:?}"))?);
         Ok(())
+    }
+
+    /// Runs `gridvault coordinator rebuild`, with a coordinator's credentials.
+    pub fn rebuild_registry(&self, node: usize) -> Result<()> {
+        let coordinator = &self.processes[self.all(Role::Coordinator)[0]].name;
+        let credentials = self.folder.join("credentials").join(coordinator);
+        let mut arguments = ["coordinator", "rebuild", "--credentials"].map(OsString::from).to_vec();
+        arguments.extend([credentials.into(), format!("--node={}:7411", self.processes[node].address).into()]);
+        for etcd in self.all(Role::Etcd) {
+            arguments.push(format!("--etcd={}:2379", self.processes[etcd].address).into());
+        }
+        sandbox::command(&self.program.to_string_lossy(), arguments)
     }
 
     fn arguments(&self, Process { name, role, address, .. }: &Process) -> String {

@@ -61,13 +61,26 @@ pub enum Kind {
     Eleven,
     /// Kill every process at once
     Blackout,
+    /// etcd returns with an old copy of its data, and the registry is rebuilt
+    OldRegistry,
+    /// etcd returns with no data, and the registry is rebuilt
+    LostRegistry,
+    /// Kill four or five peers of one supernode, forget them with `--accept-data-loss`, and start them again later
+    GiveUp,
+    /// Two nodes return with each other's disk, while a third is down
+    Swap,
 }
 
 impl Kind {
     /// Its victims count among the three nodes that may be down.
     pub fn downs_nodes(self) -> bool {
         use Kind::*;
-        !matches!(self, Clock | Skew | Coordinator | Headless | Quorum | Add | Drain | Eleven | Blackout)
+        !self.comes_alone() && !matches!(self, Clock | Skew | Coordinator | Headless | Quorum | Add | Drain | Blackout)
+    }
+
+    /// It has a course of its own, and is no part of a bout.
+    pub fn comes_alone(self) -> bool {
+        matches!(self, Self::Eleven | Self::OldRegistry | Self::LostRegistry | Self::GiveUp | Self::Swap)
     }
 
     /// Without a coordinator nobody takes the place of a node that fails.
@@ -109,13 +122,15 @@ impl Injury {
             }
             Freeze => self.signal(grid, Signal::SIGSTOP)?,
             Kill | Restart | Empty | Decay | Coordinator | Headless | Quorum | Eleven | Blackout => self.kill(grid)?,
+            OldRegistry | LostRegistry | GiveUp | Swap => self.kill(grid)?,
             Old | Rot | Full | Delay | Clock | Skew | Add | Drain => {}
         }
         for &victim in &self.victims {
             let process = &grid.processes[victim];
             match self.kind {
                 Restart | Add => grid.launch(victim)?,
-                Empty => disks::wipe(&process.disk())?,
+                Empty | LostRegistry => disks::wipe(&process.disk())?,
+                OldRegistry => disks::copy(&old_disk(grid, victim), &process.disk())?,
                 // If there is a copy from an earlier fault, it may be the one to come back.
                 Old if dice.random::<bool>() | !old_disk(grid, victim).exists() => copy_disk(grid, victim)?,
                 Rot => disks::rot(&process.disk(), "container", dice),
@@ -214,6 +229,18 @@ pub fn names(grid: &Grid, members: &[usize]) -> String {
 
 fn old_disk(grid: &Grid, node: usize) -> std::path::PathBuf {
     grid.folder.join("data").join(format!("{}.old", grid.processes[node].name))
+}
+
+/// Both nodes must be stopped. Their old copies are dropped, since a rollback to one would clone the other's disk.
+pub fn swap_disks(grid: &Grid, first: usize, second: usize) -> Result<()> {
+    for node in [first, second] {
+        disks::copy(&grid.processes[node].disk(), &old_disk(grid, node))?;
+    }
+    for (from, to) in [(first, second), (second, first)] {
+        disks::copy(&old_disk(grid, from), &grid.processes[to].disk())?;
+        std::fs::remove_dir_all(old_disk(grid, from))?;
+    }
+    Ok(())
 }
 
 /// Takes the copy that the node may later be rolled back to.

@@ -1,5 +1,6 @@
 //! The whole test on one machine: a grid, the load, the faults and the verdict.
 
+mod disasters;
 mod disks;
 mod grid;
 mod injuries;

@@ -53,9 +53,14 @@ impl Nemesis<'_> {
                 }
                 kinds.extend(deck.pop_if(|kind| !kinds.contains(kind)));
             }
-            if kinds.contains(&Kind::Eleven) {
-                kinds.retain(|&kind| kind != Kind::Eleven);
-                is_well = self.leave_eleven()?;
+            for kind in kinds.extract_if(.., |kind| kind.comes_alone()) {
+                is_well = is_well
+                    && match kind {
+                        Kind::Eleven => self.leave_eleven()?,
+                        Kind::GiveUp => self.give_up()?,
+                        Kind::Swap => self.swap()?,
+                        _ => self.spoil_registry(kind)?,
+                    };
             }
             is_well = is_well && self.bout(kinds, end)?;
         }
@@ -212,7 +217,7 @@ impl Nemesis<'_> {
         Ok(true)
     }
 
-    fn wait_until_healthy(&mut self) -> Result<bool> {
+    pub fn wait_until_healthy(&mut self) -> Result<bool> {
         let names: Vec<_> = self.grid.all(Role::Node).iter().map(|&i| self.grid.processes[i].name.clone()).collect();
         self.wait_until("healthy", |status| {
             let is_up = |name: &String| status.nodes.iter().any(|node| node.name == *name && node.up);
@@ -220,7 +225,7 @@ impl Nemesis<'_> {
         })
     }
 
-    fn wait_until(&mut self, goal: &str, is_reached: impl Fn(&Status) -> bool) -> Result<bool> {
+    pub fn wait_until(&mut self, goal: &str, is_reached: impl Fn(&Status) -> bool) -> Result<bool> {
         let (start, mut last) = (now(), None);
         while now() - start < self.options.settle_seconds * SECOND {
             for crashed in self.note_crashes()? {
@@ -239,7 +244,7 @@ impl Nemesis<'_> {
     }
 
     /// Any gateway will do. The seeded dice are not used, as how often this is called depends on timing.
-    fn ask<T, F>(&self, call: impl FnOnce(Remote) -> F) -> Option<T>
+    pub fn ask<T, F>(&self, call: impl FnOnce(Remote) -> F) -> Option<T>
     where
         F: Future<Output = gridvault_api::Result<T>>,
     {
@@ -248,11 +253,11 @@ impl Nemesis<'_> {
         self.runtime.block_on(async { limited(call(Remote::new(gateway, &pass, Arc::default())?)).await }).ok()
     }
 
-    fn status(&self) -> Option<Status> {
+    pub fn status(&self) -> Option<Status> {
         self.ask(|gateway| async move { gateway.status().await })
     }
 
-    fn order(&mut self, order: Order) -> Result<Option<Ticket>> {
+    pub fn order(&mut self, order: Order) -> Result<Option<Ticket>> {
         let (start, order) = (now(), &order);
         while now() - start < self.options.settle_seconds * SECOND {
             if let Some(ticket) = self.ask(|gateway| async move { gateway.order(order.clone()).await }) {
@@ -282,7 +287,7 @@ impl Nemesis<'_> {
         Ok(writeln!(self.list, "{}", Fault { start, end: now(), what }.line().trim_end())?)
     }
 
-    fn pause(&mut self, milliseconds: std::ops::Range<u64>) {
+    pub fn pause(&mut self, milliseconds: std::ops::Range<u64>) {
         sleep(Duration::from_millis(self.dice.random_range(milliseconds)));
     }
 }

@@ -1,11 +1,13 @@
 //! Records of holds, and of locks that end.
 
+use gridvault_api::{Result, Root, Version};
+use gridvault_block::{Address, Domain};
 use gridvault_faults::{
     check::Rule,
     record::{Event, Guard, SECOND},
 };
 
-use crate::{LEAF, Record, TOP};
+use crate::{LEAF, Record, TOP, not_found, timed_out};
 
 /// The rules that one deletion breaks, if it is tried from 100 s to 101 s.
 fn broken(guard: Guard, is_refused: bool, is_gone: bool, faults: &str) -> Vec<Rule> {
@@ -28,6 +30,31 @@ fn a_hold_lasts_until_it_is_lifted_and_no_longer() {
     assert_eq!(broken(Guard::Lifted, false, true, ""), []);
     assert_eq!(broken(Guard::Lifted, true, false, ""), [Rule::Guards]);
     assert_eq!(broken(Guard::Lifted, false, false, ""), [Rule::Guards]);
+}
+
+#[test]
+fn an_amendment_lasts_and_changes_only_the_annotation() {
+    let expected = Root {
+        key: "annotated".parse().unwrap(),
+        version: Version(1),
+        address: Address([7; 32]),
+        bytes: 1,
+        time_ms: 1,
+        metadata: "as written".into(),
+        annotation: "second".into(),
+        domain: Domain::SHARED,
+        token: Default::default(),
+        locked_until_ms: 0,
+        held_until_ms: 0,
+    };
+    let broken = |found: Result<Root>| {
+        Record::new().add(Event::Amended { expected: Box::new(expected.clone()), found: found.map(Box::new) }).broken()
+    };
+    assert_eq!(broken(Ok(expected.clone())), []);
+    assert_eq!(broken(Err(timed_out())), []);
+    assert_eq!(broken(Err(not_found())), [Rule::Roots]);
+    assert_eq!(broken(Ok(Root { annotation: "first".into(), ..expected.clone() })), [Rule::Roots]);
+    assert_eq!(broken(Ok(Root { metadata: "second".into(), ..expected.clone() })), [Rule::Roots]);
 }
 
 #[test]

@@ -138,6 +138,25 @@ fn a_sound_record_passes_and_one_cut_short_does_not() {
 }
 
 #[test]
+fn a_block_may_be_called_lost_only_while_its_holders_are_given_up() {
+    let broken = |error: Error, final_blocks: &[Id], faults: &str| {
+        let mut record = Record::new();
+        record.read(LEAF, Err(error));
+        let read = record.0.last_mut().unwrap();
+        (read.start, read.end) = (100 * SECOND, 101 * SECOND);
+        record.add(Event::Restore { root: root(1), stored: TOP, answer: Err("failed".into()) }).begun_earlier(2);
+        record.final_read(&[1], final_blocks).broken_under(faults)
+    };
+    let (lost, both) = (|| Error::Lost("too few fragments".into()), [Rule::Kept, Rule::Whole]);
+    assert_eq!(broken(lost(), &[TOP, LEAF], "90 110 four [outage] [given up]"), []);
+    assert_eq!(broken(lost(), &[TOP, LEAF], "90 110 four [outage]"), both);
+    assert_eq!(broken(lost(), &[TOP, LEAF], "50 80 four [outage] [given up]"), both);
+    assert_eq!(broken(lost(), &[TOP, LEAF], "105 110 four [outage] [given up]"), both);
+    assert_eq!(broken(not_found(), &[TOP, LEAF], "90 110 four [outage] [given up]"), both);
+    assert_eq!(broken(lost(), &[TOP], "90 110 four [outage] [given up]"), [Rule::Whole]);
+}
+
+#[test]
 fn a_stale_root_is_rejected() {
     assert_eq!(Record::new().retain(2, Ok(2)).look_up(Ok(1)).broken(), [Rule::Roots]);
     assert_eq!(Record::new().retain(2, Ok(2)).look_up(Ok(1)).begun_earlier(2).broken(), []);

@@ -58,6 +58,35 @@ impl Caller {
         self.note(start, Event::Goal { goal: "every object read through S3".into(), reached });
     }
 
+    /// Sends what an endpoint does not understand, or can see is wrong, to an object that others are using. So a request
+    /// that takes effect, whatever it was answered, leaves a history that nothing explains.
+    pub async fn object_forger(&mut self) -> Result<()> {
+        let (object, body) = (objects::key(&self.load, self.load.folder(), 0), self.fresh_name());
+        let put = || Request::new(Method::Put, &object).body(body.clone());
+        let delete = || Request::new(Method::Delete, &object);
+        for (what, request) in [
+            ("a put to an unknown subresource", put().query("unheard-of", "")),
+            ("a deletion of an unknown subresource", delete().query("unheard-of", "")),
+            ("a deletion with an unknown header", delete().header("x-amz-unheard-of", 1)),
+            ("a put with encryption in a header", put().header("x-amz-server-side-encryption", "AES256")),
+            ("a put with encryption in its query", put().query("x-amz-server-side-encryption", "AES256")),
+            ("a put with a wrong checksum in a header", put().header("x-amz-checksum-crc32", "AAAAAA==")),
+            ("a put with a wrong checksum in its query", put().query("x-amz-checksum-crc32", "AAAAAA==")),
+            ("a put for another owner", put().header("x-amz-expected-bucket-owner", "111122223333")),
+        ] {
+            let (start, answer) = (now(), self.try_s3(&request, &[400, 403, 501]).await);
+            self.note(start, Event::Forgery { what: what.into(), answer });
+        }
+        self.pause(1000..3000).await;
+        Ok(())
+    }
+
+    /// `Ok` if it was done.
+    async fn try_s3(&mut self, request: &Request, refusals: &[u16]) -> Result<()> {
+        let reply = self.ask_s3(request, refusals).await?;
+        if reply.is_success() { Ok(()) } else { Err(Error::Denied(reply.status.to_string())) }
+    }
+
     /// Tries what the present token must not do, which with no `role` in the bucket is anything.
     pub async fn trespass_s3(&mut self, who: &str, role: Option<Role>) {
         if self.load.endpoints.is_empty() {
@@ -73,11 +102,7 @@ impl Caller {
             tries.push(("list a bucket", Request::new(Method::Get, &bucket).query("max-keys", 1)));
         }
         for (act, request) in tries {
-            let (start, reply) = (now(), self.ask_s3(&request, &[400, 403, 404]).await);
-            let answer = reply.and_then(|reply| match reply.is_success() {
-                true => Ok(()),
-                false => Err(Error::Denied(reply.status.to_string())),
-            });
+            let (start, answer) = (now(), self.try_s3(&request, &[400, 403, 404]).await);
             self.note(start, Event::Trespass { what: format!("{who} to {act}"), answer });
         }
     }

@@ -1,0 +1,112 @@
+//! Faults that take an operator to mend, or that an operator causes. Each follows `docs/operations.md`, under load.
+
+use anyhow::Result;
+use gridvault_api::{AdminApi, Order, Status};
+use nix::sys::signal::Signal;
+use rand::prelude::*;
+
+use super::{
+    grid::Role,
+    injuries::{Injury, Kind, copy_disk, names, swap_disks},
+    nemesis::Nemesis,
+};
+use crate::{
+    faults::{GIVEN_UP, NO_WRITES, OUTAGE, VIOLATION, seconds},
+    record::{Time, now},
+};
+
+impl Nemesis<'_> {
+    /// R8: the status must say that such a registry governs nothing, and one rebuild must mend it.
+    ///
+    /// The coordinators may be restarted or left running, and up to three nodes may be away during the rebuild.
+    pub fn spoil_registry(&mut self, kind: Kind) -> Result<bool> {
+        let members = self.grid.all(Role::Etcd);
+        // The nodes' map is newer than the copy once it has a later epoch than any that had been opened by then.
+        if kind == Kind::OldRegistry {
+            members.iter().try_for_each(|&member| self.grid.processes[member].signal(Signal::SIGSTOP))?;
+            members.iter().try_for_each(|&member| copy_disk(self.grid, member))?;
+            let epoch = std::cell::OnceCell::new();
+            let is_later = |status: &Status| status.epoch.0 >= epoch.get_or_init(|| status.epoch.0) + 2;
+            if !self.wait_until("two epochs further", is_later)? {
+                return Ok(false);
+            }
+        }
+        let coordinators = if self.dice.random() { self.grid.all(Role::Coordinator) } else { Vec::new() };
+        let what = format!("{} {}", kind.name(), names(self.grid, &coordinators));
+        let start = self.announce(&what);
+        let injuries = [Injury { kind: Kind::Kill, victims: coordinators }, Injury { kind, victims: members }];
+        injuries.iter().try_for_each(|injury| injury.inflict(self.grid, &mut self.dice).map(drop))?;
+        injuries.iter().try_for_each(|injury| injury.heal(self.grid))?;
+        if !self.wait_until("ungoverned", |status| status.ungoverned.is_some())? {
+            return Ok(false);
+        }
+
+        let mut nodes = self.grid.all(Role::Node);
+        nodes.shuffle(&mut self.dice);
+        let away = Injury { kind: Kind::Kill, victims: nodes.drain(..self.dice.random_range(0..=3)).collect() };
+        let went = now();
+        away.inflict(self.grid, &mut self.dice)?;
+        self.pause(0..5000);
+        if let Err(error) = self.grid.rebuild_registry(nodes[0]) {
+            self.note(start, format!("{VIOLATION} the rebuild failed: {}", error.to_string().replace('\n', " ")))?;
+            away.heal(self.grid)?;
+            return Ok(false);
+        }
+        self.note(start, what)?;
+        if !away.victims.is_empty() {
+            self.note(went, format!("kill {} {NO_WRITES}", names(self.grid, &away.victims)))?;
+        }
+        self.pause(0..5000);
+        away.heal(self.grid)?;
+        let is_governed = |status: &Status| status.ungoverned.is_none() && status.coordinator.is_some();
+        Ok(self.wait_until("governed", is_governed)? && self.wait_until_healthy()?)
+    }
+
+    /// R20: forgetting refuses a loss unless it is accepted, and even then destroys nothing.
+    pub fn give_up(&mut self) -> Result<bool> {
+        let (choice, count): (u16, _) = (self.dice.random(), self.dice.random_range(4..=5));
+        let mut supernodes = self.status().unwrap_or_default().supernodes;
+        supernodes.retain(|supernode| supernode.blocks > 0);
+        let Some(supernode) = supernodes.get(usize::from(choice) % supernodes.len().max(1)) else { return Ok(true) };
+        let lost: Vec<_> = supernode.peers.iter().cycle().skip(usize::from(choice)).take(count).cloned().collect();
+        let mut victims = self.grid.all(Role::Node);
+        victims.retain(|&node| lost.contains(&self.grid.processes[node].name));
+        let what = format!("give-up {} {OUTAGE} {GIVEN_UP}", names(self.grid, &victims));
+        let (injury, start) = (Injury { kind: Kind::GiveUp, victims }, self.announce(&what));
+        injury.inflict(self.grid, &mut self.dice)?;
+
+        let are_down = |status: &Status| status.nodes.iter().all(|node| !(node.up && lost.contains(&node.name)));
+        let mut is_well = self.wait_until("without them", are_down)?;
+        let careful = Order::Forget { node: lost[0].clone(), accept_data_loss: false };
+        if is_well && let Some(ticket) = self.ask(|gateway| async move { gateway.order(careful).await }) {
+            self.note(start, format!("{VIOLATION} a loss that nobody had accepted was not refused: {ticket:?}"))?;
+        }
+        for node in lost {
+            is_well = is_well && self.order(Order::Forget { node, accept_data_loss: true })?.is_some();
+        }
+        self.pause(2000..20_000);
+        injury.heal(self.grid)?;
+        self.note(start, what)?;
+        Ok(is_well && self.wait_until_healthy()?)
+    }
+
+    /// R8 and R12: a disk keeps its slots in whichever node it is.
+    pub fn swap(&mut self) -> Result<bool> {
+        let victims: Vec<_> = self.grid.all(Role::Node).sample(&mut self.dice, 3).copied().collect();
+        let what = format!("swap {}, and kill {}", names(self.grid, &victims[..2]), names(self.grid, &victims[2..]));
+        let (injury, start) = (Injury { kind: Kind::Swap, victims }, self.announce(&what));
+        injury.inflict(self.grid, &mut self.dice)?;
+        swap_disks(self.grid, injury.victims[0], injury.victims[1])?;
+        for &victim in &injury.victims {
+            self.pause(0..4000);
+            self.grid.launch(victim)?;
+        }
+        self.note(start, what)?;
+        self.wait_until_healthy()
+    }
+
+    fn announce(&self, what: &str) -> Time {
+        eprintln!("{:6.1} s  {what}", seconds(now() - self.start));
+        now()
+    }
+}
