@@ -70,6 +70,13 @@ Each of these was reproduced as a story before it was mended.
   scrub left 4 of 12 fragments. The control read now goes to the device, where the file system allows that.
 - **`node forget` succeeded while blocks were lost:** for a disk that the map no longer named, and for any disk between
   the start of a term and its first survey.
+- **Copies of disks.** The copy of a failed disk was refused for as long as the original's node was up. And of two
+  copies, the one that was not in use asked for releases in the other's name. It could delete what the other lacked, and
+  with an unconfirmed block the two kept the map changing four times a second.
+
+Left as it is: an old copy in a running node takes over as soon as the original's node is down, which is a rollback.
+With all twelve copied so, later backups were gone and the status was healthy. The cure is for the map to remember a
+copy that was seen beside its original, but a disk that is moved quickly looks the same for a moment.
 
 In 64 runs, 4 to 12 peers were given up and came back, amid splits, rounds, drains, swapped disks and rebuilds of the
 registry. None lost anything.

@@ -78,7 +78,8 @@ pub struct Node {
 impl Node {
     /// Recovers the disks and joins the grid. A disk that cannot be opened is left out, unless it is the only one.
     pub async fn start(config: NodeConfig, platform: Platform, disks: Vec<Arc<dyn Disk>>) -> io::Result<Arc<Self>> {
-        let context = Arc::new(Context::new(platform, config.coordinators.clone(), config.limits));
+        let context =
+            Arc::new(Context::new(config.card.name.clone(), platform, config.coordinators.clone(), config.limits));
         let (counters, peers, roster, postponements) = Default::default();
         let relay = Relay::new(context.clone(), config.card.name.clone(), config.relay_from_nodes);
         let node = Arc::new(Self { config, context, relay, counters, peers, roster, postponements });

@@ -29,6 +29,8 @@ use crate::{
 const MAX_GENERATIONS_AHEAD: u64 = 1 << 24;
 
 pub struct Context {
+    /// This node's, by which the map knows it.
+    pub name: String,
     pub host: Arc<dyn Host>,
     pub network: Arc<dyn Network>,
     pub limits: Limits,
@@ -54,9 +56,15 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(Platform { host, network }: Platform, coordinators: Vec<Endpoint>, limits: Limits) -> Self {
+    pub fn new(
+        name: String,
+        Platform { host, network }: Platform,
+        coordinators: Vec<Endpoint>,
+        limits: Limits,
+    ) -> Self {
         let map = watch::Sender::new(None);
         Self {
+            name,
             host,
             network,
             limits,

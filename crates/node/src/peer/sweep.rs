@@ -84,8 +84,9 @@ impl Peer {
             let nudges = std::mem::take(&mut self.sweeper.progress.lock().nudges);
             swept
                 .retain(|chain, it| it.holds_under(&map, *chain) && !nudges.iter().any(|nudge| nudge.overlaps(*chain)));
-            // A disk that has been forgotten keeps all that it has, until it is let in again.
-            let holder = map.holder_of(self.store.id);
+            // A disk keeps all that it has while it is given up, or while another node uses a copy of it.
+            let is_here = |it: &Holder| map.nodes.get(&it.node).is_some_and(|node| node.card.name == self.context.name);
+            let holder = map.holder_of(self.store.id).filter(is_here);
             let due: Vec<_> =
                 self.store.volume.chains().into_iter().filter(|chain| !swept.contains_key(chain)).collect();
             let outcomes = join_all(due.iter().filter_map(|chain| Some(self.sweep(&map, holder?, *chain)))).await;

@@ -17,7 +17,10 @@ pub enum Refusal {
     OtherGrid(String),
     #[error("a node named {0} is already running; give the second one another name")]
     NameInUse(String),
-    #[error("{name} has a copy of a disk that {owner} is using, so the copy is not used")]
+    #[error(
+        "{name} and {owner} have copies of one disk, and that of {owner} is in use. Stop the node that has the older \
+         copy: whenever one is down, the other's is used, however old"
+    )]
     DiskInUse { name: String, owner: String },
     #[error(
         "that could lose data: in {} of the {} supernodes that may need {name}, the disks that are up have under 9 \
@@ -58,7 +61,10 @@ pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool)
 
 /// Brings the members up to date with what those that are up say of themselves. Returns the disks that were refused.
 pub fn refresh(map: &mut Map, reports: &BTreeMap<NodeId, NodeReport>) -> Vec<Refusal> {
-    let is_in_use = |holder: Holder| reports.get(&holder.node).is_some_and(|report| has(report, holder));
+    // A copy of a disk that has failed may be all that is left of it.
+    let is_in_use = |holder: Holder| {
+        reports.get(&holder.node).is_some_and(|report| report.disks.iter().any(|it| it.id == holder.disk && !it.failed))
+    };
     let (mut missing, mut refusals) = (BTreeSet::new(), Vec::new());
     for (&node, report) in reports {
         if map.nodes.get(&node).is_some_and(|member| member.standing != Standing::Forgotten) {

@@ -95,6 +95,17 @@ impl SimGrid {
         self.act(|grid| grid.salvage(from, into));
     }
 
+    /// Starts a new node on a copy of another's first disk, and returns its name.
+    pub fn copy_into_new_node(&self, from: &str) -> String {
+        self.act(|grid| {
+            let node = grid.add_node();
+            grid.strike(&node, Blow::PowerOff);
+            grid.disks(&node)[0].roll_back(grid.disks(from)[0].snapshot());
+            grid.revive(&node);
+            node
+        })
+    }
+
     /// Two nodes restart, each with the other's disks.
     pub fn swap_disks(&self, one: &str, other: &str) {
         self.act(|grid| grid.swap_disks(one, other));

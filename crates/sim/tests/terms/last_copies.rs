@@ -6,7 +6,7 @@ use gridvault_api::{Health, Order, Pace};
 use gridvault_block::{Address, Domain, Packed};
 use gridvault_sim::{Ailment, Blow, Shape, SimGrid};
 
-use crate::{is_offered, leaf, parent_of, read, write};
+use crate::{interrupt_write, is_offered, leaf, parent_of, read, write};
 
 const A_MINUTE: Duration = Duration::from_secs(60);
 
@@ -144,6 +144,34 @@ fn r20_a_disk_that_was_replaced_long_ago_keeps_its_files_if_it_returns_before_a_
         grid.wait(A_MINUTE);
         assert_eq!(grid.restore("monday").map(|restored| restored == ledger), Ok(true));
     }
+}
+
+#[test]
+fn r20_a_copy_of_a_failed_disk_takes_its_place_though_its_node_is_up() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (peers, ledger) = (grid.peers(), grid.data(20_000));
+    grid.back_up("monday", &ledger);
+    grid.scrap(&peers[2..5]);
+    grid.ail(&peers[1..2], Ailment::Dead);
+    grid.wait(A_MINUTE);
+    assert!(grid.restore("monday").is_err());
+    grid.copy_into_new_node(&peers[1]);
+    grid.wait(A_MINUTE);
+    assert_eq!(grid.restore("monday").map(|restored| restored == ledger), Ok(true));
+}
+
+#[test]
+fn r20_a_copy_of_a_disk_that_is_not_in_use_asks_for_no_release() {
+    let grid = SimGrid::new(7, Shape::default());
+    let data = grid.data(500);
+    let peers = interrupt_write(&grid, &leaf(&data, Packed::raw(data.clone())), 6);
+    grid.carry_out(Order::Drain { node: peers[1].clone() });
+    grid.copy_into_new_node(&peers[1]);
+    grid.wait(A_MINUTE);
+    // Each of the two would pass for a new mount of the other, which has to be consulted about the damaged block.
+    let version = grid.map().version;
+    grid.wait(A_MINUTE);
+    assert_eq!(grid.map().version, version);
 }
 
 /// Asks at a node that is up, and does not accept a loss.
