@@ -10,7 +10,8 @@ use time::{Date, UtcDateTime};
 ///
 /// An incomplete backup never takes the place of a complete one: the complete ones are judged as if they were alone. An
 /// incomplete one is kept besides, while it is the newest of a period, since it may be the only copy of what it has.
-/// The same goes for S3's delete markers, which hold no backup at all.
+/// The same goes for S3's delete markers, which hold no backup at all, and for an empty backup in a series of several
+/// keys: as the first of its key, it was stored without anybody saying that it was meant to be empty.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Policy {
     pub last: usize,
@@ -30,6 +31,7 @@ impl Policy {
             ("weekly", self.weekly, |_, date| (date.to_julian_day() / 7).into()),
             ("monthly", self.monthly, |_, date| i64::from(date.year()) * 12 + date.month() as i64),
         ];
+        let has_several_keys = series.windows(2).any(|pair| pair[0].key != pair[1].key);
         let mut reasons = vec![Vec::new(); series.len()];
         for (name, count, period) in rules {
             let (mut with_any, mut with_complete) = (BTreeSet::new(), BTreeSet::new());
@@ -39,7 +41,8 @@ impl Policy {
                 let takes_a_place = |periods: &mut BTreeSet<i64>| periods.len() < count && periods.insert(period);
                 let is_among_newest = takes_a_place(&mut with_any);
                 let is_complete = !root.is_incomplete() && !root.metadata.starts_with(DELETE_MARKER);
-                let is_kept = if is_complete { takes_a_place(&mut with_complete) } else { is_among_newest };
+                let is_good = is_complete && (root.bytes > 0 || !has_several_keys);
+                let is_kept = if is_good { takes_a_place(&mut with_complete) } else { is_among_newest };
                 if is_kept {
                     reasons[place].push(name);
                 }

@@ -25,7 +25,7 @@ use crate::{
 #[derive(Clone, Debug, Default)]
 pub struct BackupOptions {
     /// All but its metadata, which marks the backup as a directory. With `refuse_empty`, a backup that would hold no
-    /// name at all fails, whatever the key holds.
+    /// name at all fails, whatever the key holds. So does one of directories alone, on top of a version with files.
     pub put: PutOptions,
     pub exclusions: Exclusions,
     /// A directory that this recognises is kept as if it were empty, with a warning.
@@ -97,6 +97,17 @@ impl Backup<'_> {
         }
     }
 
+    async fn newest_has_files(&self) -> Result<bool> {
+        Ok(match self.client.newest_own(self.key).await? {
+            // One that cannot be read gets the benefit of the doubt.
+            Some(root) if is_directory(&root) => {
+                let catalog = Encoded::fetch(self.client, &root).await.and_then(|encoded| encoded.decode());
+                catalog.ok().is_none_or(|catalog| has_files(&catalog))
+            }
+            newest => newest.is_some_and(|stream| stream.bytes > 0),
+        })
+    }
+
     async fn store_after(&self, mut scanned: Scanned, (previous, old): (Root, Encoded)) -> Result<BackedUp> {
         let reused = reuse(self.client, &previous, &old, &mut scanned.0.entries).await?;
         drop(old);
@@ -106,6 +117,10 @@ impl Backup<'_> {
     async fn store(&self, (catalog, problems): Scanned, reused: Reused) -> Result<BackedUp> {
         let (sender, receiver) = mpsc::channel(2);
         let PutOptions { replace: must_be_complete, refuse_empty, .. } = self.options.put;
+        let has_losses = problems.iter().any(|problem| problem.is_loss);
+        if refuse_empty && !has_losses && !has_files(&catalog) && self.newest_has_files().await? {
+            return Err(problems.first().cloned().map_or(Error::Empty, Error::AllLeftOut));
+        }
         let source = Source { top: self.top.clone(), must_be_complete, refuse_empty, problems, sender };
         // Only the source's own word ends the stream, so that no failure of its passes for the end.
         let pieces = stream::unfold(receiver, |mut receiver| async move {
@@ -125,6 +140,11 @@ impl Backup<'_> {
             }
         }
     }
+}
+
+/// Whether it has anything but directories, which are all that is left of a tree of mount points without their mounts.
+fn has_files(catalog: &Catalog) -> bool {
+    !catalog.entries.iter().all(Entry::is_directory)
 }
 
 /// Makes the stream, on a thread of its own.

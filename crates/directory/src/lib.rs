@@ -46,7 +46,7 @@ pub enum Error {
     Incomplete(Problem),
     #[error("it could not be read when the backup was made: {0}")]
     Missing(Problem),
-    #[error("it is empty, as a mount point is when its mount has failed; if that is meant, pass --allow-empty")]
+    #[error("it has no files, like a mount point whose mount has failed; if that is meant, pass --allow-empty")]
     Empty,
     #[error("there is nothing to store: {0}")]
     AllLeftOut(Problem),

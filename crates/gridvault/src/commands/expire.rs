@@ -31,7 +31,8 @@ pub struct Args {
     domain: DomainArg,
 }
 
-/// A version stays if any rule keeps it. An incomplete one never takes the place of a complete one.
+/// A version stays if any rule keeps it. An incomplete one never takes the place of a complete one. Nor does a delete
+/// marker, or with --together an empty one.
 #[derive(clap::Args)]
 #[group(required = true)]
 struct Keep {

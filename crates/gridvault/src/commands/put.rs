@@ -1,10 +1,9 @@
 use std::{
     ffi::OsString,
     fs::File,
-    io::{IsTerminal, Seek, SeekFrom},
+    io::{self, IsTerminal, Seek, SeekFrom},
     os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
-    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -106,22 +105,46 @@ async fn put(
     options: PutOptions,
 ) -> gridvault_client::Result<Stored> {
     let piece_bytes = client.options().piece_bytes();
-    // A command that has failed ends its stream with an error, so no root is written.
-    let ending = producer.into_iter().filter_map(|producer| producer.finish().err()).map(Err);
-    if console::widen_pipe(&file) {
-        return client
-            .put_blocking(key, super::pipe::pieces(file, piece_bytes).map_err(Error::Input)?.chain(ending), options)
-            .await;
-    }
+    let opened = Opened::of(&file).map_err(Error::Input)?;
     let Some(start) = start_if_large(&file) else {
+        // A command that has failed, or a file that has shrunk, ends its stream with an error, so no root is written.
+        let finish = move || producer.map_or_else(|| opened.check_size(), Producer::finish);
+        let ending = std::iter::once_with(finish).filter_map(Result::err).map(Err);
+        if console::widen_pipe(&file) {
+            let pieces = super::pipe::pieces(file, piece_bytes).map_err(Error::Input)?;
+            return client.put_blocking(key, pieces.chain(ending), options).await;
+        }
         return client.put_blocking(key, gridvault_os::pieces(file, piece_bytes).chain(ending), options).await;
     };
-    let file = Arc::new(file);
-    let (mut shared, read) = (file.clone(), move |at, bytes| gridvault_os::piece_at(&file, start + at, bytes));
+    let read = move |at, bytes| {
+        let piece = gridvault_os::piece_at(&opened.file, start + at, bytes)?;
+        if piece.len() < bytes { opened.check_size().map(|()| piece) } else { Ok(piece) }
+    };
     let stored = client.put_seekable(key, read, options).await?;
     // Whoever reads the same stdin next must find it used up.
-    drop(shared.seek(SeekFrom::Start(start + stored.bytes)));
+    drop((&file).seek(SeekFrom::Start(start + stored.bytes)));
     Ok(stored)
+}
+
+/// The input, and its size when it was opened.
+struct Opened {
+    file: File,
+    bytes: u64,
+}
+
+impl Opened {
+    fn of(file: &File) -> io::Result<Self> {
+        let about = file.metadata()?;
+        Ok(Self { file: file.try_clone()?, bytes: if about.is_file() { about.len() } else { 0 } })
+    }
+
+    /// Call it at the end of the input. A file ends early if, say, the next dump has begun to overwrite it.
+    fn check_size(&self) -> io::Result<()> {
+        match self.file.metadata()?.len() < self.bytes {
+            true => Err(io::Error::other("the file has shrunk while it was read, so nothing is stored or retired")),
+            false => Ok(()),
+        }
+    }
 }
 
 /// Where a disk, or a file that is worth several cores, has been read to.

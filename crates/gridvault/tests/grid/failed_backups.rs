@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, Permissions},
+    io::{BufRead, BufReader},
     os::unix::fs::PermissionsExt,
     sync::Arc,
 };
@@ -219,4 +220,51 @@ async fn any_writer_can_mark_its_stream_as_incomplete() {
     assert!(put(false).await.unwrap().root.is_incomplete());
     assert_eq!(grid.run("get dump").exits(1).stdout, b"half");
     grid.run("verify dump").exits(1);
+}
+
+#[test]
+fn a_tree_of_empty_mount_points_does_not_replace_one_with_files() {
+    let grid = Grid::up("");
+    fs::create_dir_all(grid.path("srv/data")).unwrap();
+    for _ in 0..2 {
+        grid.run("backup srv srv --replace").succeeds();
+    }
+    fs::write(grid.path("srv/data/ledger"), "good").unwrap();
+    grid.run("backup srv srv --replace").succeeds();
+    fs::remove_file(grid.path("srv/data/ledger")).unwrap();
+    for flags in ["", "--replace", "--replace --read-all"] {
+        assert!(grid.run(&format!("backup srv srv {flags}")).exits(1).stderr.contains("--allow-empty"));
+    }
+    assert_eq!(grid.versions("srv"), [3]);
+    grid.run("backup srv srv --allow-empty").succeeds();
+}
+
+#[test]
+fn a_file_that_is_cut_short_while_it_is_read_is_not_stored() {
+    let grid = grid_with_a_good_dump();
+    let nodes = grid.names("node");
+    // A large file is read by several threads, and a small one as a stream.
+    for bytes in [8 * MIB, 64 << 30] {
+        let file = fs::File::create(grid.path("file")).unwrap();
+        file.set_len(bytes).unwrap();
+        // Without a gateway it opens the file, and then waits.
+        grid.kill(&nodes);
+        let mut put = grid.command("put dump file --replace").spawn();
+        let mut said = BufReader::new(put.stderr.take().unwrap()).lines().map(Result::unwrap);
+        assert!(said.any(|line| line.starts_with("Waiting for the grid")));
+        file.set_len(MIB).unwrap();
+        grid.start(&nodes);
+        assert!(said.any(|line| line.contains("has shrunk")));
+        assert_eq!(put.wait().unwrap().code(), Some(1));
+    }
+    assert_only_the_good_dump(&grid);
+}
+
+#[test]
+fn an_empty_night_with_a_key_of_its_own_is_never_the_one_to_keep() {
+    let grid = Grid::up("");
+    grid.command("put db/monday").feed(&b"good"[..]).succeeds();
+    grid.run("put db/tuesday").succeeds();
+    grid.run("expire db --together --keep-last 1").succeeds();
+    assert_eq!(grid.run("get db/monday").succeeds().stdout, b"good");
 }
