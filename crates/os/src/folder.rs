@@ -119,6 +119,11 @@ impl Folder {
         Ok(self.open.insert(name, file?))
     }
 
+    /// What we delete ourselves leaves the cache first.
+    fn was_deleted_by_another(&self, name: &str, open: &Arc<OpenFile>) -> io::Result<bool> {
+        Ok(open.file.metadata()?.nlink() == 0 && self.open.get(name).is_some_and(|now| Arc::ptr_eq(&now, open)))
+    }
+
     fn change(&self, name: &str, change: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
         let open = self.file(name, true)?;
         let outcome = change(&open.file);
@@ -196,7 +201,12 @@ impl Files for Folder {
     }
 
     fn read(&self, name: &str, offset: u64, mut length: usize) -> io::Result<Vec<u8>> {
-        let file = &self.file(name, false)?.file;
+        let open = self.file(name, false)?;
+        // A scrub must not pass a file that will be gone once it is closed. Scattered reads still serve its fragments.
+        if self.was_deleted_by_another(name, &open)? {
+            return Err(io::Error::new(ErrorKind::NotFound, vanished()));
+        }
+        let file = &open.file;
         if length > PLAUSIBLE_READ_BYTES || offset > u64::MAX >> 2 {
             length = file.metadata()?.len().saturating_sub(offset).min(length as u64) as usize;
         }
@@ -250,8 +260,8 @@ impl Files for Folder {
     fn sync(&self, name: &str) -> io::Result<()> {
         let open = self.file(name, false)?;
         self.sync_bytes(&open)?;
-        // Writing to a deleted file succeeds, and must not pass for durable. What we delete leaves the cache first.
-        if open.file.metadata()?.nlink() == 0 && self.open.get(name).is_some_and(|now| Arc::ptr_eq(&now, &open)) {
+        // Writing to a deleted file succeeds, and must not pass for durable.
+        if self.was_deleted_by_another(name, &open)? {
             return Err(vanished());
         }
         // Even a name that was found here may be one that a killed process never synced.
