@@ -77,6 +77,15 @@ impl Ungoverned {
         );
         Self { coordinator: coordinator.into(), reason, advice }
     }
+
+    /// For a node of another grid than the one that the coordinator governs, whose registry a rebuild would replace.
+    pub fn stranger(coordinator: &str) -> Self {
+        let advice = format!(
+            "Coordinator {coordinator} governs another grid than the one that this node's disks belong to. Check which \
+             disks and which coordinators the node was given. Do not rebuild that registry from this node."
+        );
+        Self { coordinator: coordinator.into(), reason: RegistryFault::OtherGrid, advice }
+    }
 }
 
 /// Why a coordinator cannot govern by its registry. A rebuild mends each of them.

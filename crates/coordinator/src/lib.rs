@@ -209,6 +209,11 @@ impl Coordinator {
             self.warn(format!("{name} is not let in: it refuses this coordinator, because {objection}"));
         }
         self.registrations.note(report);
+        let active = self.active.lock().upgrade();
+        let has_nodes = active.is_some_and(|shared| !shared.watch.lock().reports.is_empty());
+        if has_nodes && (fault, objection) == (None, Some(RegistryFault::OtherGrid)) {
+            return Some(Ungoverned::stranger(&self.config.name));
+        }
         // A coordinator that has just been replaced has an outdated map too, and its registry is in good order.
         let fault = fault.or(objection.filter(|objection| *objection == RegistryFault::OtherGrid));
         fault.map(|fault| Ungoverned::new(&self.config.name, fault))

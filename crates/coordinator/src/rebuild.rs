@@ -45,8 +45,8 @@ const ATTEMPTS: usize = 5;
 pub enum RebuildError {
     #[error("none of these nodes answered with a map")]
     NoMap,
-    #[error("these nodes belong to different grids")]
-    MixedGrids,
+    #[error("{0} and {1} belong to different grids; stop or leave out those that are not of the grid that you mean")]
+    MixedGrids(String, String),
     #[error(
         "these nodes are silent, or have no map, or no disk that can be written: {}; bring them back, or use --force, \
          and rebuild again if they ever return",
@@ -167,7 +167,8 @@ impl<'a> Poll<'a> {
                     let node = Heard { name: report.card.name, acceptor: report.governance.acceptor };
                     poll.nodes.insert(endpoint.clone(), node);
                 } else if asked.is_empty() {
-                    return Err(RebuildError::MixedGrids);
+                    let first = poll.nodes.values().next().map(|node| node.name.clone()).unwrap_or_default();
+                    return Err(RebuildError::MixedGrids(first, report.card.name));
                 }
             }
             poll.fetch_tips().await;

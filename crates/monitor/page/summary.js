@@ -40,6 +40,9 @@ function advice(status) {
   const failing = status.nodes.filter(node => node.failed_disks);
   const full = status.nodes.filter(node => fullness(node) >= NEARLY_FULL);
   const drained = status.nodes.filter(node => node.drained);
+  const forDisks = status.health === 'unavailable' || status.lost_blocks
+    ? 'It may hold the last copies: mount it again, or copy its folder to a drive that works. Wipe nothing.'
+    : 'Replace it.';
   return [
     status.ungoverned?.advice,
     status.lost_blocks && `${count(status.lost_blocks, 'block')} out of reach. \`gridvault verify\` names the backups.`,
@@ -50,7 +53,7 @@ function advice(status) {
       'No coordinator is active, so failover and collection wait. Start one.',
     down.length && `${count(down.length, 'node')} down (${some(down)}). Start ${down.length > 1 ? 'them' : 'it'} again.`,
     status.obstacle && `Repair cannot finish: ${OBSTACLES[status.obstacle]}.`,
-    failing.length && `${count(failing.length, 'node')} with a failed disk (${some(failing)}). Replace it.`,
+    failing.length && `${count(failing.length, 'node')} with a missing or failed disk (${some(failing)}). ${forDisks}`,
     full.length && `${count(full.length, 'node')} nearly full. Add nodes, or \`gridvault expire\`.`,
     drained.length && `Drained, and ready to be switched off: ${some(drained)}.`,
   ].filter(Boolean);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridvault_block::Address;
 use gridvault_protocol::{
-    SLOTS,
+    QUORUM, SLOTS,
     checkpoint::Children,
     manifest::Location,
     map::{DiskId, Map, Supernode},
@@ -27,6 +27,8 @@ pub struct Census {
     pub blocks: u64,
     /// How many blocks have no good fragment on their slots' owners, how many have one, and so on up to 12.
     pub blocks_by_fragments: [u64; SLOTS + 1],
+    /// Those of them with fewer than 9 good fragments on all the disks together, owners or not.
+    pub unreadable_blocks: u64,
     /// Known to the grid as damaged, and not counted above.
     pub damaged_blocks: u64,
     /// Those that live roots reach. The others are waiting to be collected.
@@ -51,7 +53,7 @@ impl Census {
         for supernode in map.supernodes.values() {
             let find = |slot: usize| disks.iter().find(|(id, _)| *id == supernode.slots[slot].owner.disk);
             let owners = std::array::from_fn(|slot| find(slot).map(|(_, disk)| *disk));
-            states.extend(census.count(supernode, owners, &mut children));
+            states.extend(census.count(supernode, owners, &disks, &mut children));
         }
         census.count_dangling(&map, &states, &children);
         census.leftover_files = disks.iter().map(|(id, disk)| leftovers(&map, &states, *id, disk)).sum();
@@ -68,6 +70,7 @@ impl Census {
         &mut self,
         supernode: &Supernode,
         owners: [Option<&Inspector>; SLOTS],
+        disks: &[(DiskId, &Inspector)],
         children: &mut BTreeMap<Address, Children>,
     ) -> Option<State> {
         let prefix = supernode.prefix;
@@ -75,15 +78,21 @@ impl Census {
         if supernode.slots.iter().map(|slot| slot.owner.node).collect::<BTreeSet<_>>().len() < SLOTS {
             self.complaints.push(format!("supernode {prefix:?} has two slots on one node"));
         }
-        let load = |disk: &&Inspector| {
+        let mut load = |disk: &&Inspector| {
             let state = disk.state(prefix).ok()??;
             children.extend(disk.children(prefix, &state).ok()?);
             Some(state)
         };
-        let mut logs: Vec<_> = owners.iter().flatten().filter_map(load).collect();
+        let mut logs: Vec<_> = owners.iter().flatten().filter_map(&mut load).collect();
         logs.retain(|state| state.position.term == supernode.term);
         if logs.len() < SLOTS {
             self.complaints.push(format!("only {} owners have the log of supernode {prefix:?}", logs.len()));
+        }
+        if logs.is_empty() {
+            // No term opens while too few nodes are up, so the logs are then those of an earlier one.
+            logs = disks.iter().filter_map(|(_, disk)| load(disk)).collect();
+            let newest = logs.iter().map(|state| state.position.term).max();
+            logs.retain(|state| Some(state.position.term) == newest);
         }
         // A batch that was in flight when the grid stopped is not on all of them, and was never acknowledged.
         let state = logs.iter().min_by_key(|state| state.position)?.clone();
@@ -103,7 +112,9 @@ impl Census {
                 let found = disk.has_fragments(prefix, slot, locations);
                 fragments.iter_mut().zip(found).for_each(|(count, good)| *count += usize::from(good));
             }
-            fragments.into_iter().for_each(|count| self.blocks_by_fragments[count] += 1);
+            fragments.iter().for_each(|&count| self.blocks_by_fragments[count] += 1);
+            let short = locations.iter().zip(fragments).filter(|(_, count)| *count < QUORUM);
+            self.unreadable_blocks += unreadable(prefix, &Vec::from_iter(short.map(|(at, _)| *at)), disks);
         }
         Some(state)
     }
@@ -123,6 +134,16 @@ impl Census {
         }
         self.reachable_blocks = seen.len() as u64 - self.dangling_pointers;
     }
+}
+
+/// How many of these blocks cannot be decoded from any of the disks.
+fn unreadable(prefix: Prefix, locations: &[Location], disks: &[(DiskId, &Inspector)]) -> u64 {
+    let mut slots_found = vec![BTreeSet::new(); locations.len()];
+    for (slot, (_, disk)) in (0..SLOTS as u8).flat_map(|slot| disks.iter().map(move |disk| (slot, disk))) {
+        let found = slots_found.iter_mut().zip(disk.has_fragments(prefix, slot, locations));
+        found.for_each(|(slots, is_good)| slots.extend(is_good.then_some(slot)));
+    }
+    slots_found.iter().filter(|slots| slots.len() < QUORUM).count() as u64
 }
 
 fn leftovers(map: &Map, states: &[State], id: DiskId, disk: &Inspector) -> usize {

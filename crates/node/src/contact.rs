@@ -23,7 +23,7 @@ impl Node {
             let answers = join_all(self.config.coordinators.iter().map(String::as_str).map(tell)).await;
             let ungoverned = answers.iter().flatten().flatten().next().filter(|_| self.context.coordinator().is_none());
             let before = std::mem::replace(&mut *self.context.ungoverned.lock(), ungoverned.cloned());
-            if let Some(ungoverned) = ungoverned.filter(|_| before.is_none()) {
+            if let Some(ungoverned) = ungoverned.filter(|now| before.as_ref() != Some(now)) {
                 tracing::warn!("{}", ungoverned.advice);
             }
             // A wrong address, certificate or version would otherwise show nowhere.

@@ -234,8 +234,12 @@ fn supernode_row(supernode: &SupernodeStatus) -> Vec<String> {
 /// The one thing that most needs doing.
 fn advice(status: &Status) -> Option<&'static str> {
     let is_missed = |node: &NodeStatus| !node.up && !node.drained;
+    let has_failed_disks = status.nodes.iter().any(|node| node.failed_disks > 0);
     Some(if status.nodes.iter().filter(|node| !node.drained).count() < SLOTS {
         "Writes need 12 nodes, and fewer are left. Add nodes, or start those that were given up."
+    } else if has_failed_disks && (status.lost_blocks > 0 || status.health == Health::Unavailable) {
+        "Some data cannot be read, and may be on the disks that are missing or have failed. Mount them again, or copy \
+         their folders to drives that work, and start any node that is down. Wipe nothing."
     } else if !status.nodes.iter().any(is_missed) && status.lost_blocks > 0 {
         "Some blocks are lost; `gridvault verify` names the backups affected. Any old disk that comes back is used to \
          mend them, and so is a new backup of the same data."
@@ -249,6 +253,9 @@ fn advice(status: &Status) -> Option<&'static str> {
         "No coordinator is active. Backups go on, but failover, repair and collection wait until one is started."
     } else if status.nodes.iter().any(is_missed) {
         "Start the nodes that are down. One that is gone for good can be given up with `gridvault node forget NAME`."
+    } else if has_failed_disks {
+        "Some disks are missing or have failed, and their nodes' logs say why. Mend or replace them, and restart those \
+         nodes."
     } else {
         return None;
     })

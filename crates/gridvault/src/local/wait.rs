@@ -11,7 +11,7 @@ use super::{
     grid::{GATEWAY_PORT, Grid, Member, Role},
     launch::obituary,
 };
-use crate::commands::console::note;
+use crate::commands::console::{note, waiting};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 /// How long a grid that takes writes waits for the last of its nodes, which may be frozen or forgotten.
@@ -52,6 +52,9 @@ async fn until(grid: &Grid, mut is_reached: impl FnMut(&Status) -> bool) -> anyh
         let gateway = Remote::new(&node.endpoint(GATEWAY_PORT), &pass, Default::default())?;
         let why = match timeout(ASK_PATIENCE, gateway.status()).await {
             Ok(Ok(status)) if is_reached(&status) => return Ok(()),
+            Ok(Ok(Status { ungoverned: Some(ungoverned), .. })) => {
+                format!("{} For this grid, that is `gridvault local rebuild`.", ungoverned.advice)
+            }
             Ok(Ok(status)) => format!("{} nodes are up", status.nodes.iter().filter(|node| node.up).count()),
             Ok(Err(error)) => error.to_string(),
             Err(_) => format!("{} does not answer", node.name),
@@ -62,6 +65,7 @@ async fn until(grid: &Grid, mut is_reached: impl FnMut(&Status) -> bool) -> anyh
         if started.elapsed() > PATIENCE {
             bail!(Error::Unavailable(format!("{why}; the logs are in {}", grid.dir().join("logs").display())));
         }
+        waiting(&why, started.elapsed());
         sleep(Duration::from_millis(50)).await;
     }
     bail!("no node is running")

@@ -21,3 +21,4 @@ mod s3;
 mod siege;
 mod traps;
 mod versions;
+mod wrong_disks;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     QUORUM, SLOTS,
-    map::{Map, Standing, Supernode},
+    map::{Holder, Map, Standing, Supernode},
     steering::Outlook,
 };
 
@@ -21,32 +21,54 @@ pub struct Bulletin {
 /// So few nodes work that failover cannot help, and some requests must fail until an operator acts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outage {
-    /// Nodes that do not answer, or have no working disk.
+    /// Nodes that do not answer.
     down: u32,
+    /// Nodes that answer, but have a disk that is missing or has failed.
+    short_of_disks: u32,
+    /// Nodes that answer and have a working disk.
+    working: u32,
     nodes: u32,
 }
 
 impl Outage {
     pub fn of(map: &Map, outlook: &Outlook) -> Option<Self> {
-        let nodes = map.nodes.values().filter(|member| member.standing != Standing::Forgotten).count();
+        let members = || map.nodes.iter().filter(|(_, member)| member.standing != Standing::Forgotten);
+        let up = || members().filter(|(node, _)| outlook.is_up(**node));
+        let short_of_disks = up().filter(|&(&node, member)| {
+            member.disks.is_empty() || member.disks.keys().any(|&disk| outlook.disk(Holder { node, disk }).is_none())
+        });
         let working = outlook.working_nodes().len();
         let peers_up = |it: &Supernode| it.slots.iter().filter(|slot| outlook.disk(slot.owner).is_some()).count();
         let is_outage = working < SLOTS || map.supernodes.values().any(|supernode| peers_up(supernode) < QUORUM);
-        is_outage.then_some(Self { down: nodes.saturating_sub(working) as u32, nodes: nodes as u32 })
+        is_outage.then(|| Self {
+            down: (members().count() - up().count()) as u32,
+            short_of_disks: short_of_disks.count() as u32,
+            working: working as u32,
+            nodes: members().count() as u32,
+        })
     }
 }
 
 impl fmt::Display for Outage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { down, nodes } = *self;
+        let Self { down, short_of_disks, working, nodes } = *self;
         if (nodes as usize) < SLOTS {
             return write!(f, "the grid has {nodes} nodes, and writing needs {SLOTS}; add nodes");
         }
-        write!(f, "{down} of {nodes} nodes {} down, ", if down == 1 { "is" } else { "are" })?;
-        match (nodes.saturating_sub(down) as usize) < SLOTS {
+        if down > 0 || short_of_disks == 0 {
+            write!(f, "{down} of {nodes} nodes {} down, ", if down == 1 { "is" } else { "are" })?;
+        }
+        if short_of_disks > 0 {
+            let have = if short_of_disks == 1 { "has" } else { "have" };
+            write!(f, "{short_of_disks} of {nodes} nodes {have} missing or failed disks, ")?;
+        }
+        match (working as usize) < SLOTS {
             true => write!(f, "and writing needs {SLOTS} that are up")?,
             false => write!(f, "and some supernode has fewer than {QUORUM} of its {SLOTS} peers")?,
         }
-        write!(f, "; start what is down (`gridvault status` lists it)")
+        match short_of_disks {
+            0 => write!(f, "; start what is down (`gridvault status` lists it)"),
+            _ => write!(f, "; bring back what is lacking (`gridvault status` lists it)"),
+        }
     }
 }

@@ -1,0 +1,85 @@
+//! Disks that are missing, half deleted or another grid's: the operator is told the truth, and is not led into harm.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::harness::{Grid, MIB, Outcome, copy_folder, recipe, wait_until, wipe};
+
+fn inspect(grid: &Grid, nodes: &[String]) -> Outcome {
+    let disks: Vec<_> = nodes.iter().map(|name| grid.folder_of(name).join("disk-1").display().to_string()).collect();
+    grid.run(&format!("inspect {}", disks.join(" ")))
+}
+
+#[test]
+fn a_scrub_mends_containers_that_were_deleted_while_their_node_had_them_open() {
+    let grid = Grid::up("");
+    grid.back_up("monday", recipe(1, 8 * MIB));
+    // After a restart and a scrub, the containers are open, and no journal has anything left to write to them.
+    grid.local("down").succeeds();
+    grid.up_again();
+    grid.run("verify").succeeds();
+    for node in &grid.peers(0)[..3] {
+        grid.shell(&format!("find {} -name 'container-*' -delete", grid.folder_of(node).display())).succeeds();
+    }
+    grid.run("verify").succeeds();
+    grid.settle();
+    grid.local("down").succeeds();
+    let census = serde_json::from_slice::<Value>(&inspect(&grid, &grid.names("node")).stdout).unwrap();
+    assert!(census["blocks"].as_u64() > Some(0) && census["blocks_by_fragments"][12] == census["blocks"], "{census}");
+}
+
+#[test]
+fn inspect_counts_the_blocks_of_a_grid_that_was_stopped_while_it_took_no_writes() {
+    let grid = Grid::up("--nodes 13");
+    grid.back_up("monday", recipe(1, 8 * MIB));
+    grid.settle();
+    let (blocks, nodes) = (grid.status().blocks, grid.names("node"));
+    grid.kill(&nodes[..2]);
+    wait_until("no supernode takes writes", || grid.status().supernodes.iter().all(|supernode| !supernode.writable));
+    grid.local("down").succeeds();
+
+    let census = |nodes| serde_json::from_slice::<Value>(&inspect(&grid, nodes).exits(1).stdout).unwrap();
+    // With the dead nodes' disks, whose slots have gone to stand-ins, any three others may be missing.
+    for (nodes, is_readable) in [(&nodes[2..], true), (&nodes[..10], true), (&nodes[5..], false)] {
+        let census = census(nodes);
+        assert!(census["blocks"] == blocks && census["roots"] == 1, "{census}");
+        assert_eq!(census["unreadable_blocks"] == 0, is_readable, "{census}");
+    }
+}
+
+#[test]
+fn drives_that_are_not_mounted_are_not_called_nodes_that_are_down() {
+    let grid = Grid::up("--nodes 13");
+    let backup = grid.back_up("monday", recipe(1, 8 * MIB));
+    let nodes = &grid.names("node")[..5];
+    grid.kill(nodes);
+    for node in nodes {
+        copy_folder(&grid.folder_of(node), &grid.path(node));
+        wipe(&grid.folder_of(node));
+    }
+    grid.start(nodes);
+    wait_until("get names the disks", || {
+        grid.run("get monday --timeout 2s").exits(75).stderr.contains("5 of 13 nodes have missing or failed disks")
+    });
+    wait_until("the status names them", || grid.run("status --timeout 5m").text().contains("Mount them again"));
+
+    grid.kill(nodes);
+    nodes.iter().for_each(|node| copy_folder(&grid.path(node), &grid.folder_of(node)));
+    grid.start(nodes);
+    grid.assert_restores(&[backup]);
+}
+
+#[test]
+fn a_node_with_another_grids_disk_does_not_advise_a_rebuild_of_a_sound_registry() {
+    let (grid, other) = (Grid::up("--nodes 13"), Grid::up("--nodes 12"));
+    other.local("down").succeeds();
+    let node = &grid.names("node")[..1];
+    grid.kill(node);
+    copy_folder(&other.folder_of(&node[0]), &grid.folder_of(&node[0]));
+    grid.start(node);
+    let log = || fs::read_to_string(grid.path(&format!("grid/logs/{}.log", node[0]))).unwrap();
+    wait_until("the node says why it is not let in", || log().contains("another grid"));
+    assert!(log().contains("Check which disks") && !log().contains("governs nothing"), "{}", log());
+    assert!(grid.local("rebuild").exits(1).stderr.contains(&node[0]));
+}
