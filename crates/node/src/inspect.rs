@@ -17,7 +17,7 @@ use crate::{
     peer::{
         fragments::read_fragments,
         log::{Log, run_reader},
-        replica::Replica,
+        replica::{Promise, Replica},
     },
     store::{ChainFile, FileName, Volume, read_identity, replay},
 };
@@ -59,17 +59,17 @@ impl Inspector {
 
     /// The latest term of `chain` that the disk has joined or been fenced for.
     pub fn promised(&self, chain: Prefix) -> Term {
-        Replica::load(&self.0, chain).promise().term
+        Replica::load(&self.0, chain).map_or(Promise::UNKNOWN, |replica| replica.promise()).term
     }
 
     /// Where the disk's log of `chain` ends.
     pub fn last(&self, chain: Prefix) -> Position {
-        Log::load(&self.0, chain).last()
+        Log::load(&self.0, chain).unwrap_or_default().last()
     }
 
     /// The state at the end of the disk's log of `chain`, if it has one.
     pub fn state(&self, chain: Prefix) -> io::Result<Option<State>> {
-        let log = Log::load(&self.0, chain);
+        let log = Log::load(&self.0, chain)?;
         let base = log.base.as_ref().map(|base| base.load(&run_reader(&self.0, chain))).transpose()?;
         log.exists().then(|| log.replay(&self.0, chain, base.unwrap_or_default())).transpose()
     }
@@ -78,7 +78,7 @@ impl Inspector {
     pub fn children(&self, chain: Prefix, state: &State) -> io::Result<BTreeMap<Address, Children>> {
         let pointers = state.index.range(..).filter(|(_, entry)| !entry.shape.is_leaf());
         let pointers: Vec<_> = pointers.map(|(address, _)| address).collect();
-        let children = Replica::load(&self.0, chain).children(&self.0, &pointers)?;
+        let children = Replica::load(&self.0, chain)?.children(&self.0, &pointers)?;
         let missing = |address| io::Error::other(format!("the children of block {address} are missing"));
         pointers
             .into_iter()

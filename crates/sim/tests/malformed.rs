@@ -10,6 +10,7 @@ use gridvault_platform::{Files, Network};
 use gridvault_protocol::{
     checkpoint::Checkpoint,
     frame,
+    limits::MAX_MANIFEST_BYTES,
     manifest::{ContainerId, Link},
     map::{Card, Holder, NodeId, Position, Settings, Term},
     prefix::Prefix,
@@ -123,6 +124,23 @@ async fn a_peer_refuses_places_that_no_container_has() {
             pace: Pace::Prompt,
         };
         assert!(matches!(ask(&*network, "node", &append, PATIENCE).await, Err(Fault::Malformed(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn r19_a_peer_refuses_just_the_manifests_that_it_could_not_read_back() {
+    let (network, files) = lone_node(|_| {}).await;
+    let holder = Holder { node: NodeId(0), disk: Inspector::open(files).unwrap().id().unwrap() };
+    let seat = Seat { holder, prefix: Prefix::ALL, term: Term(1), slot: 0 };
+    let (header_bytes, some_padding) = (log(&[]).len(), 16 << 20);
+    let overhead_bytes = log(&[(1, some_padding)]).len() - header_bytes - some_padding;
+    for (manifest_bytes, fits) in [(MAX_MANIFEST_BYTES, true), (MAX_MANIFEST_BYTES + 1, false)] {
+        let (file, files) = (Bytes::from(log(&[(1, manifest_bytes - overhead_bytes)])), empty_disk());
+        files.write(LOG, 0, &file).unwrap();
+        assert_eq!(Inspector::open(files).unwrap().last(Prefix::ALL).number, u64::from(fits));
+        let append = Append { seat, manifest: file.slice(header_bytes..), fragments: None, pace: Pace::Prompt };
+        // The node is in no grid, so it turns away even a manifest that fits, but for another reason.
+        assert_eq!(matches!(ask(&*network, "node", &append, PATIENCE).await, Err(Fault::Malformed(_))), !fits);
     }
 }
 

@@ -47,20 +47,22 @@ impl Log {
     }
 
     /// Reads as much of the file as is whole. A log that has rotted is taken for one that is behind.
-    pub fn load(volume: &Volume, chain: Prefix) -> Self {
-        let read = |offset, length| volume.salvage(log_file(chain), offset, length).unwrap_or_default().bytes;
-        volume.length(log_file(chain)).map(|length| Self::parse(length, read)).unwrap_or_default()
+    ///
+    /// A read error that may pass is returned instead. Were all peers to take it for the log's end, their term would
+    /// end there, and the acknowledged batches after it would be cut off (R5).
+    pub fn load(volume: &Volume, chain: Prefix) -> io::Result<Self> {
+        let read = |offset, length| Ok(volume.salvage(log_file(chain), offset, length)?.bytes);
+        Self::parse(volume.length(log_file(chain)).unwrap_or(0), read)
     }
 
-    fn parse(length: u64, mut read: impl FnMut(u64, usize) -> Vec<u8>) -> Self {
-        let read = |offset, length| Ok(read(offset, length));
+    fn parse(length: u64, read: impl FnMut(u64, usize) -> io::Result<Vec<u8>>) -> io::Result<Self> {
         let mut frames = frame::Reader::new(read, 0..length, PIECE_BYTES, MAX_MANIFEST_BYTES);
-        let Ok(Some(base)) = frames.take() else { return Self::default() };
+        let Some(base) = frames.take()? else { return Ok(Self::default()) };
         let (mut log, _) = Self::after(base);
-        while let Ok(Some(link)) = frames.take()
+        while let Some(link) = frames.take()?
             && log.follow(link, frames.offset()).is_ok()
         {}
-        log
+        Ok(log)
     }
 
     /// Notes frames that follow the last, up to the first that is bad or does not link up.
@@ -187,10 +189,8 @@ impl Log {
 
     fn verify_by(&self, read: impl Fn(u64, usize) -> io::Result<Vec<u8>>) -> io::Result<()> {
         // The caller must see why a read failed, since not every reason is the file's fault.
-        let mut failure = Corrupt.into();
-        let on_disk =
-            Self::parse(self.bytes(), |at, length| read(at, length).map_err(|it| failure = it).unwrap_or_default());
-        if self.exists() && on_disk == *self { Ok(()) } else { Err(failure) }
+        let on_disk = Self::parse(self.bytes(), read)?;
+        if self.exists() && on_disk == *self { Ok(()) } else { Err(Corrupt.into()) }
     }
 }
 

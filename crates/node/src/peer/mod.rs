@@ -80,11 +80,11 @@ impl Peer {
         let tasks = Tasks::new(context.host.clone());
         let store = Store::open(&tasks, disk, capacity_bytes, context.limits, counters).await?;
         let load = |volume: &Volume| {
-            let replica = |chain| (chain, Arc::new(Replica::load(volume, chain)));
-            let map = volume.read_all(FileName::Map).ok().and_then(|bytes| Map::from_saved(&bytes).ok()).map(Arc::new);
-            Ok((volume.chains().into_iter().map(replica).collect(), map))
+            let replica = |chain| Ok((chain, Arc::new(Replica::load(volume, chain)?)));
+            let map = Map::from_saved(&volume.salvage_or_empty(FileName::Map)?).ok().map(Arc::new);
+            Ok((volume.chains().into_iter().map(replica).collect::<io::Result<_>>()?, map))
         };
-        let (replicas, map) = store.run(load).await.map_err(io::Error::other)?;
+        let (replicas, map) = store.run(load).await.inspect_err(|_| tasks.end()).map_err(io::Error::other)?;
         if context.map().is_ok_and(|known| map.as_ref().is_some_and(|map: &Arc<Map>| known.grid != map.grid)) {
             tasks.end();
             return Err(io::Error::other("it belongs to another grid than this node's other disks"));

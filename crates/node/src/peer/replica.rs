@@ -1,6 +1,6 @@
 //! What one disk has of one chain besides fragments: its promise, and its log.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use gridvault_protocol::{
     checkpoint::Checkpoint,
@@ -71,15 +71,15 @@ impl Replica {
         Self { chain, pen, runs_lock, checking, finder, notes }
     }
 
-    pub fn load(volume: &Volume, chain: Prefix) -> Self {
-        let bytes = volume.salvage_all(FileName::Chain(chain, ChainFile::Promise)).map(|salvaged| salvaged.bytes);
-        let promise = match bytes.as_deref() {
-            Ok([]) => Promise::default(),
+    /// Fails on a read error that may pass.
+    pub fn load(volume: &Volume, chain: Prefix) -> io::Result<Self> {
+        let promise = match &volume.salvage_all(FileName::Chain(chain, ChainFile::Promise))?.bytes[..] {
+            [] => Promise::default(),
             // Only on a disk that has failed. Not knowing what it has promised, it takes part in no term.
-            bytes => bytes.ok().and_then(|bytes| frame::decode_either(bytes).ok()).unwrap_or(Promise::UNKNOWN),
+            bytes => frame::decode_either(bytes).unwrap_or(Promise::UNKNOWN),
         };
-        let notes = Notes { promise, log: Log::load(volume, chain), ..Notes::default() };
-        Self { notes: Mutex::new(notes), ..Self::new(chain) }
+        let notes = Notes { promise, log: Log::load(volume, chain)?, ..Notes::default() };
+        Ok(Self { notes: Mutex::new(notes), ..Self::new(chain) })
     }
 
     pub fn log(&self) -> Log {

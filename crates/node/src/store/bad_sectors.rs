@@ -6,7 +6,7 @@
 
 use std::io;
 
-use super::{FileName, Volume};
+use super::{FileName, MAX_WHOLE_BYTES, Volume};
 
 const SECTOR_BYTES: usize = 512;
 /// A read that has failed is repeated in pieces of this size, and only a piece that fails is read sector by sector.
@@ -47,6 +47,11 @@ impl Volume {
     /// The same for [`Self::read_all`].
     pub fn salvage_all(&self, name: FileName) -> io::Result<Salvaged> {
         self.whole_length(name)?.map_or(Ok(Salvaged::default()), |length| self.salvage(name, 0, length))
+    }
+
+    /// The same for a file that the disk can do without. One that is too long to read is damaged, and reads as empty.
+    pub fn salvage_or_empty(&self, name: FileName) -> io::Result<Vec<u8>> {
+        if self.length(name) > Some(MAX_WHOLE_BYTES) { Ok(Vec::new()) } else { Ok(self.salvage_all(name)?.bytes) }
     }
 
     fn salvage_sectors(&self, name: FileName, offset: u64, length: usize, salvaged: &mut Salvaged) -> io::Result<()> {

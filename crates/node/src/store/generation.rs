@@ -1,13 +1,15 @@
 //! The highest generation of the map that this disk's node has promised to a rebuild of the registry (R8).
 
+use std::io;
+
 use gridvault_protocol::frame;
 use gridvault_wire::Fault;
 
 use super::{Edit, FileName, Store, Volume};
 
-/// A promise that cannot be read is left to the other disks to remember.
-pub(super) fn load(volume: &Volume) -> u64 {
-    frame::decode_either(&volume.read_all(FileName::Generation).unwrap_or_default()).unwrap_or(0)
+/// A promise that has rotted is left to the other disks to remember.
+pub(super) fn load(volume: &Volume) -> io::Result<u64> {
+    Ok(frame::decode_either(&volume.salvage_or_empty(FileName::Generation)?).unwrap_or(0))
 }
 
 impl Store {

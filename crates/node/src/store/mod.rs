@@ -77,7 +77,7 @@ impl Store {
                 recovered?;
             }
             let id = identity::keep_or_renew(&volume, known, fresh)?;
-            io::Result::Ok((Mutex::new(generation::load(&volume)), volume, id))
+            io::Result::Ok((Mutex::new(generation::load(&volume)?), volume, id))
         };
         let (generation, volume, id) = disk.run(recover).await?;
 

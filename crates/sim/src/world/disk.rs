@@ -35,6 +35,8 @@ pub enum Ailment {
     RunsUnreadable(f64),
     /// Every read of the device fails, but the kernel's cache has all files except the containers.
     OnlyCached,
+    /// Each read of a file that has this in its name fails, because the machine has no memory for it.
+    OutOfMemory(&'static str),
     /// Everything fails.
     Dead,
 }
@@ -245,6 +247,7 @@ impl Files for Mounted {
                 Err(broken())
             }
             Some(Ailment::OnlyCached) if name.contains("container") => Err(broken()),
+            Some(Ailment::OutOfMemory(part)) if name.contains(part) => Err(io::ErrorKind::OutOfMemory.into()),
             _ if state.files.get(name).is_some_and(|file| !file.is_readable(offset, length)) => Err(broken()),
             _ => Ok(state.files.get(name).ok_or(io::ErrorKind::NotFound)?.read(offset, length)),
         })

@@ -118,3 +118,21 @@ fn r8_a_disk_keeps_its_name_though_reads_fail_now_and_then_while_it_is_mounted()
     }
     assert_eq!(grid.platter(&peers[1]).id(), name);
 }
+
+#[test]
+fn p1_a_read_that_fails_while_all_disks_are_being_mounted_costs_no_backup() {
+    for file in ["/log", "promise", "map"] {
+        let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+        let (nodes, ledger) = (grid.nodes(), grid.data(100));
+        grid.back_up("monday", &ledger);
+        grid.strike(&nodes, Blow::PowerOff);
+        grid.ail(&nodes, Ailment::OutOfMemory(file));
+        grid.revive(&nodes);
+        grid.wait(Duration::from_millis(50));
+        // This also starts those again that have exited, as a supervisor would.
+        grid.calm();
+        grid.wait(A_WHILE);
+        assert_eq!(grid.restore("monday"), Ok(ledger), "after reads of {file} have failed");
+        assert!(grid.status().writable, "after reads of {file} have failed");
+    }
+}
