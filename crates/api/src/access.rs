@@ -69,7 +69,7 @@ pub struct Grant {
     /// Only keys under this, as [`is_under`] has it.
     pub prefix: String,
     pub domain: Domain,
-    /// How far ahead it may lock a version, if there is a limit.
+    /// How far ahead it may lock or hold a version, if there is a limit.
     pub longest_lock: Option<Duration>,
     /// The most that its roots and its recent root requests may weigh in one supernode, if there is a limit.
     pub room_bytes: Option<u64>,
@@ -137,6 +137,14 @@ impl Grant {
     pub fn may_retire(&self, key: &Key) -> Result<()> {
         self.require(Role::Write, "retire backups")?;
         self.may_change(key)
+    }
+
+    /// For a lock or a hold that would last this long from now.
+    pub fn may_lock_for(&self, length: Duration) -> Result<()> {
+        let Some(longest) = self.longest_lock.filter(|longest| length > *longest) else { return Ok(()) };
+        let (name, hours) = (&self.name, longest.as_secs() / 3600);
+        let limit = if hours < 48 { format!("{} s", longest.as_secs()) } else { format!("{} days", hours / 24) };
+        Err(Error::Denied(format!("the token {name} may lock for {limit} at most; see `token create --longest-lock`")))
     }
 
     fn may_change(&self, key: &Key) -> Result<()> {

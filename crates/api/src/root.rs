@@ -184,6 +184,8 @@ pub struct RootRequest {
     /// Unless this holds at the request's place in the chain, nothing is done and the answer is [`Error::Conflict`].
     pub only_if: Option<Condition>,
     pub lock: Option<Lock>,
+    /// The hold on the version that it retains, or 0. [`crate::Grant::longest_lock`] bounds it as it does a lock.
+    pub held_until_ms: u64,
     /// Comes alone, and only from an administrator.
     pub amend: Option<Amendment>,
 }
@@ -191,7 +193,7 @@ pub struct RootRequest {
 impl RootRequest {
     /// One that asks for nothing yet.
     pub fn blank(id: RequestId, epoch: Epoch, key: Key) -> Self {
-        Self { id, epoch, key, retain: None, retire: None, only_if: None, lock: None, amend: None }
+        Self { id, epoch, key, retain: None, retire: None, only_if: None, lock: None, held_until_ms: 0, amend: None }
     }
 
     /// The length of its key, and of the metadata or the annotations in it. All else has a fixed size.

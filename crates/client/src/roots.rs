@@ -22,6 +22,7 @@ pub struct Change {
     pub retire: Option<Retire>,
     pub only_if: Option<Condition>,
     pub lock: Option<Lock>,
+    pub held_until_ms: u64,
     pub amend: Option<Amendment>,
 }
 
@@ -156,8 +157,8 @@ pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut()
     let mut attempts = 0u64;
     let writing = session.call(|gateway| {
         attempts += 1;
-        let Change { retain, retire, only_if, lock, amend } = change();
-        let request = RootRequest { id, epoch, key: key.clone(), retain, retire, only_if, lock, amend };
+        let Change { retain, retire, only_if, lock, held_until_ms, amend } = change();
+        let request = RootRequest { id, epoch, key: key.clone(), retain, retire, only_if, lock, held_until_ms, amend };
         async move { gateway.write_root(request).await }
     });
     // Unlike a receipt, the request's epoch cannot be renewed. Once it expires, the grid has forgotten the id.

@@ -250,6 +250,7 @@ impl Wire for RootRequest {
             key: self.key.to_string(),
             retain: self.retain.encode(),
             lock: self.lock.encode(),
+            held_until_ms: self.held_until_ms,
             amend: self.amend.encode(),
             retire: self.retire.map(|retire| match retire {
                 Retire::Only(version) => write_root_request::Retire::Only(version.0),
@@ -269,6 +270,7 @@ impl Wire for RootRequest {
             key: request.key.try_into()?,
             retain: Wire::decode(request.retain)?,
             lock: Wire::decode(request.lock)?,
+            held_until_ms: request.held_until_ms,
             amend: Wire::decode(request.amend)?,
             retire: request.retire.map(|retire| match retire {
                 write_root_request::Retire::Only(version) => Retire::Only(Version(version)),

@@ -225,8 +225,17 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                     held_until_ms: 3,
                 };
                 let amend = only_if.is_none().then_some(amendment);
-                let request =
-                    RootRequest { id, epoch: Epoch(5), key: key.clone(), retain, retire, only_if, lock, amend };
+                let request = RootRequest {
+                    id,
+                    epoch: Epoch(5),
+                    key: key.clone(),
+                    retain,
+                    retire,
+                    only_if,
+                    lock,
+                    held_until_ms: 9,
+                    amend,
+                };
                 same!(write_root(request));
             }
         }

@@ -1,6 +1,6 @@
 //! Who is asking. A token's two halves are an access key and its secret, and the endpoint calls the grid as that token.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use futures::stream;
@@ -35,11 +35,13 @@ const LANES: usize = 4;
 /// What a request for a page of a listing holds, or one with a small document.
 const REQUEST_BYTES: u64 = 1 << 20;
 
-/// All three clients bear the token's serial number and its domain, and so end when it is revoked.
+/// All its clients bear the token's serial number and its domain, and so end when it is revoked.
 pub struct Caller {
     pub grant: Grant,
     /// For objects. The grid holds it to the token's role and prefix, whatever the endpoint does.
     pub client: Client,
+    /// For a version that is written under a legal hold, which has no end. Only after [`Caller::may_lock_for`].
+    pub legal_holder: Client,
     /// For the endpoint's records, and only after [`Caller::may`].
     pub clerk: Client,
     /// For amendments, likewise.
@@ -50,9 +52,11 @@ pub struct Caller {
 impl Caller {
     fn new(grant: &Grant, key: &TokenKey, connect: &Connect, memory: Memory) -> Self {
         let client = |role, prefix: &str| connect(key.sign(&Grant { role, prefix: prefix.into(), ..grant.clone() }));
+        // An administrator would also see other domains' objects, and judge them by its own buckets' settings.
+        let role = grant.role.min(Role::Write);
         Self {
-            // An administrator would also see other domains' objects, and judge them by its own buckets' settings.
-            client: client(grant.role.min(Role::Write), &grant.prefix),
+            client: client(role, &grant.prefix),
+            legal_holder: connect(key.sign(&Grant { role, longest_lock: None, ..grant.clone() })),
             clerk: client(Role::Write, RESERVED_KEYS),
             warden: client(Role::Admin, ""),
             grant: grant.clone(),
@@ -64,6 +68,11 @@ impl Caller {
     pub fn may(&self, role: Role, key: &str) -> S3Result<()> {
         let allowed = self.grant.require(role, "do that").and_then(|()| self.grant.may_name(key));
         allowed.map_err(|why| s3_error!(AccessDenied, "{why}"))
+    }
+
+    /// For a retention in either mode.
+    pub fn may_lock_for(&self, length_ms: u64) -> S3Result<()> {
+        self.grant.may_lock_for(Duration::from_millis(length_ms)).map_err(|why| s3_error!(AccessDenied, "{why}"))
     }
 
     pub fn may_see_bucket(&self, bucket: &str) -> S3Result<()> {

@@ -47,12 +47,17 @@ fn log(batches: &[(u64, usize)]) -> Vec<u8> {
 async fn files_of_absurd_lengths_are_read_as_far_as_they_are_whole() {
     let files = empty_disk();
     files.write(LOG, 0, &log(&[(1, 700_000), (2, 700_000), (3, 9 << 20), (4, 0)])).unwrap();
+    // As postcard has it: one edit, which writes three bytes at the start of the map, and the end of its group.
+    let group = [frame::encode(&(0u8, 0u8, 1u8, 0u64, "map")), frame::encode(&2u8)].concat();
+    files.write("journal/0", 0, &group).unwrap();
     for name in [LOG, "map", "identity", "journal/0"] {
         files.set_length(name, 1 << 60).unwrap();
     }
     let inspector = Inspector::open(files.clone()).unwrap();
     assert_eq!((inspector.last(Prefix::ALL).number, inspector.saved_map(), inspector.id()), (4, None, None));
-    assert_eq!(Inspector::recover(files).unwrap().last(Prefix::ALL).number, 4);
+    assert_eq!(Inspector::recover(files.clone()).unwrap().last(Prefix::ALL).number, 4);
+    assert_eq!(files.read("map", 0, 3).unwrap(), b"map", "what the journal had committed was not replayed");
+    assert!(files.read("journal/0", 0, 1).is_err(), "the journal was not emptied");
 }
 
 #[tokio::test]

@@ -199,6 +199,7 @@ impl Enemy<'_> {
                         version: (id % 16 == 7).then_some(Version(1)),
                         until: Until::After(Duration::from_secs(epoch.get())),
                     }),
+                    held_until_ms: 0,
                     amend: None,
                 };
                 gateway.write_root(request).await?;

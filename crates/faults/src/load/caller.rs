@@ -196,6 +196,7 @@ impl Caller {
             retire,
             only_if: None,
             lock: None,
+            held_until_ms: 0,
             amend: None,
         }
     }

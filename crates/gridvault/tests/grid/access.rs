@@ -62,6 +62,7 @@ fn retention(name: &str, receipt: Receipt) -> RootRequest {
         retire: None,
         only_if: None,
         lock: None,
+        held_until_ms: 0,
         amend: None,
     }
 }

@@ -1,3 +1,4 @@
+import datetime
 import hashlib
 import io
 import os
@@ -95,6 +96,35 @@ class Tokens(Case):
                 urllib.request.urlopen(wrong)
             self.assertEqual(caught.exception.code, 403)
         self.assertEqual(self.get("a"), b"text")
+
+
+class Locks(Case):
+    bucket_options = {"ObjectLockEnabledForBucket": True}
+
+    def test_a_version_is_never_without_the_hold_that_it_was_written_with(self):
+        # Its room takes one request, so a second would be refused.
+        cramped = connect(new_token("--role", "append", "--room", "100")[2])
+        version = self.put("a", by=cramped, ObjectLockLegalHoldStatus="ON")["VersionId"]
+        self.assertEqual(self.call("get_object_legal_hold", "a")["LegalHold"]["Status"], "ON")
+        with self.refused("AccessDenied"):
+            self.call("delete_object", "a", VersionId=version)
+
+    def test_no_retention_outlasts_the_longest_lock_of_the_token_that_sets_it(self):
+        writer = connect(new_token("--role", "write", "--longest-lock", "2d")[2])
+        soon, late = (datetime.datetime.now(datetime.UTC) + datetime.timedelta(days) for days in [1, 3])
+        self.put("a", by=writer, ObjectLockMode="GOVERNANCE", ObjectLockRetainUntilDate=soon)
+        for mode in ["GOVERNANCE", "COMPLIANCE"]:
+            default = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": {"Mode": mode, "Years": 100}}}
+            retention = {"ObjectLockMode": mode, "ObjectLockRetainUntilDate": late}
+            for operation, key, more in [
+                ("put_object_lock_configuration", None, {"ObjectLockConfiguration": default}),
+                ("put_object", "b", retention),
+                ("put_object", "b", {**retention, "ObjectLockLegalHoldStatus": "ON"}),
+                ("put_object_retention", "a", {"Retention": {"Mode": mode, "RetainUntilDate": late}}),
+            ]:
+                with self.subTest(operation, mode=mode), self.refused("AccessDenied"):
+                    self.call(operation, key, by=writer, **more)
+        self.assertEqual(len(roots(self.bucket)), 1)
 
 
 class Hostile(Case):

@@ -19,6 +19,9 @@ pub fn check_form(request: &RootRequest) -> Result<()> {
     if lock.is_some_and(|lock| if lock.version.is_some() { changes_versions } else { retain.is_none() }) {
         return invalid("a lock goes with a retention, or names a version and comes alone");
     }
+    if request.held_until_ms > 0 && retain.is_none() {
+        return invalid("a hold goes with a retention, or is set by an amendment");
+    }
     let amended = amend.iter().flat_map(|amendment| [&amendment.was, &amendment.annotation]);
     if amended.chain(retain.as_ref().map(|it| &it.metadata)).any(|it| it.len() > MAX_METADATA_BYTES) {
         return invalid(&format!("a root's metadata or annotation is over the limit of {MAX_METADATA_BYTES} bytes"));

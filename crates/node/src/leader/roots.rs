@@ -28,7 +28,8 @@ impl Leader {
         }
         let doomed = state.roots.doomed(&by, &request);
         let retired_bytes = doomed.iter().map(|root| root.bytes).max().unwrap_or(0);
-        let meets_a_lock = request.lock.is_some() || doomed.iter().any(|root| root.is_locked(0));
+        let meets_a_lock =
+            request.lock.is_some() || request.held_until_ms > 0 || doomed.iter().any(|root| root.is_locked(0));
         let witnessed_ms = if meets_a_lock { Some(self.witnessed_time_ms().await?) } else { None };
         let stamp = Stamp { by, time_ms: self.date_ms().await?, witnessed_ms };
         let bytes = request.retain.as_ref().map_or(retired_bytes, |retain| retain.receipt.subtree.bytes);

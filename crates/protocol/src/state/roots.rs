@@ -5,12 +5,12 @@
 
 mod rows;
 
-use std::{collections::BTreeSet, ops::Bound};
+use std::{collections::BTreeSet, ops::Bound, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::{
-    Act, Amendment, Condition, Deed, DeedId, Error, Grant, Key, ListRequest, Listing, Lock, Result, Retention, Retire,
-    Root, RootRequest, Serial, Until, Version, is_under,
+    Act, Amendment, Condition, Deed, DeedId, Error, Grant, Key, ListRequest, Listing, Result, Retention, Retire, Root,
+    RootRequest, Serial, Until, Version, is_under,
 };
 use gridvault_block::{Address, Epoch};
 use imbl::OrdMap;
@@ -215,10 +215,14 @@ impl Roots {
         if let Some(amendment) = &request.amend {
             return self.amend(request, stamp, amendment).map(Some);
         }
-        let locked_until_ms = request.lock.map_or(Ok(0), |lock| end_of(lock, stamp))?;
+        let locked_until_ms = request.lock.map_or(Ok(0), |lock| end_of(lock.until, stamp))?;
         if let Some(version) = request.lock.and_then(|lock| lock.version) {
             return self.extend_lock(request, stamp, version, locked_until_ms).map(Some);
         }
+        let held_until_ms = match request.held_until_ms {
+            0 => 0,
+            time_ms => end_of(Until::At { time_ms }, stamp)?,
+        };
         self.retire(request, stamp)?;
         let Some(Retention { receipt, metadata }) = request.retain.clone() else { return Ok(None) };
         let history =
@@ -235,11 +239,15 @@ impl Roots {
             domain: receipt.domain,
             token: by.serial,
             locked_until_ms,
-            held_until_ms: 0,
+            held_until_ms,
         };
         history.live.insert(root.version, root.clone());
         self.count(&root, 1);
         self.note_change(&root, 1);
+        if held_until_ms > 0 {
+            let Root { domain, version, .. } = root;
+            self.log(request, stamp, Act::Held { key: key.clone(), domain, version, until_ms: held_until_ms });
+        }
         Ok(Some(root))
     }
 
@@ -300,7 +308,7 @@ impl Roots {
 
     fn log(&mut self, request: &RootRequest, stamp: &Stamp, act: Act) {
         // Not the request's id alone, with which a client could make one entry overwrite another.
-        // An amendment may make two entries, of which one is for the hold.
+        // A request may make two entries, of which one is for the hold.
         let seed = [
             &request.key.address().0[..],
             &stamp.by.serial.0.to_le_bytes(),
@@ -361,22 +369,13 @@ impl Roots {
     }
 }
 
-/// A lock that is given as a length begins at the witnessed time, so a slow clock cannot shorten it.
-fn end_of(lock: Lock, stamp: &Stamp) -> Result<u64> {
+/// When a lock or a hold ends, if its sender may set it. One that is given as a length begins at the witnessed time, so
+/// a slow clock cannot shorten it.
+fn end_of(until: Until, stamp: &Stamp) -> Result<u64> {
     let now_ms = stamp.witnessed_ms.ok_or_else(|| Error::Invalid("a lock needs a witnessed time".into()))?;
-    let after = |length: std::time::Duration| now_ms.saturating_add(length.as_millis().try_into().unwrap_or(u64::MAX));
-    let end_ms = match lock.until {
-        Until::After(length) => after(length),
+    let end_ms = match until {
+        Until::After(length) => now_ms.saturating_add(length.as_millis().try_into().unwrap_or(u64::MAX)),
         Until::At { time_ms } => time_ms,
     };
-    match stamp.by.longest_lock {
-        Some(longest) if end_ms > after(longest) => {
-            let (name, hours) = (&stamp.by.name, longest.as_secs() / 3600);
-            let limit = if hours < 48 { format!("{} s", longest.as_secs()) } else { format!("{} days", hours / 24) };
-            Err(Error::Denied(format!(
-                "the token {name} may lock for {limit} at most; see `token create --longest-lock`"
-            )))
-        }
-        _ => Ok(end_ms),
-    }
+    stamp.by.may_lock_for(Duration::from_millis(end_ms.saturating_sub(now_ms))).map(|()| end_ms)
 }

@@ -240,6 +240,22 @@ fn send(chain: &mut Chain, by: &Grant, request: RootRequest, is_full: bool) -> O
 }
 
 #[test]
+fn a_version_is_held_by_the_request_that_writes_it_and_no_longer_than_its_token_may_lock() {
+    let mut chain = Chain::new();
+    let by = Grant { role: Role::Write, longest_lock: Some(std::time::Duration::from_secs(1)), ..Grant::founder() };
+    let [too_long, held] =
+        [1001, 1000].map(|until| RootRequest { held_until_ms: until.into(), ..chain.retention("evidence", until) });
+    assert!(matches!(send(&mut chain, &by, too_long, false), Outcome::Refused(Error::Denied(_))));
+    assert_eq!(chain.newest("evidence"), None);
+    assert!(matches!(send(&mut chain, &by, held, false), Outcome::Rooted(Some(Root { held_until_ms: 1000, .. }))));
+    let log = chain.state.roots.deeds.page(Default::default());
+    assert!(log.iter().any(|deed| matches!(deed.act, Act::Held { until_ms: 1000, .. })));
+    let retire = Some(Retire::Only(Version(1)));
+    let deletion = RootRequest { retain: None, retire, ..chain.retention("evidence", 1) };
+    assert!(matches!(send(&mut chain, &by, deletion, false), Outcome::Refused(Error::Denied(_))));
+}
+
+#[test]
 fn r2_a_token_that_uses_anothers_request_id_neither_sees_nor_decides_its_answer() {
     let (mut chain, founder) = (Chain::new(), Grant::founder());
     let other = Grant { serial: Serial(1), role: Role::Write, domain: Domain(1), ..founder.clone() };

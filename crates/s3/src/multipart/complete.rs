@@ -96,7 +96,7 @@ async fn join(caller: &Caller, input: &CompleteMultipartUploadInput, headers: &H
         Ok(object) => object,
         // An earlier attempt may have got there first, and taken the parts away or spoilt the expectation.
         Err(error) => match made().await {
-            Ok(Some(object)) => object.hold(caller, upload.protection.within(&bucket)?.1).await?,
+            Ok(Some(object)) => object,
             _ => return Err(error),
         },
     };

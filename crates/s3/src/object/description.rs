@@ -42,8 +42,7 @@ pub struct Description {
     pub headers: Vec<(String, Bytes)>,
     /// Those that it was written with, unless an [`Annotation`] has replaced them.
     pub tags: Vec<(String, String)>,
-    /// Kept only in the [`Annotation`].
-    #[serde(skip)]
+    /// Likewise.
     pub holds: Holds,
     /// Runs of parts of one size: how many, and the bytes of each.
     pub parts: Vec<(u16, u64)>,

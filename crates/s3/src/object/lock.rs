@@ -39,11 +39,13 @@ impl Protection {
         Ok(Self { retention: retention(text("x-amz-object-lock-mode"), until)?, legal_hold })
     }
 
-    /// What the version gets in this bucket.
-    pub fn within(self, bucket: &Settings) -> S3Result<(Option<Lock>, Holds)> {
+    /// What the version gets in this bucket, if the caller may give it that.
+    pub fn within(self, caller: &Caller, bucket: &Settings) -> S3Result<(Option<Lock>, Holds)> {
         if self.retention.is_some() || self.legal_hold.is_some() {
             check_enabled(bucket)?;
         }
+        let asked_ms = self.retention.map(|(_, until_ms)| until_ms.saturating_sub(now_ms()));
+        caller.may_lock_for(asked_ms.or(bucket.default_lock.map(|lock| lock.days() * DAY_MS)).unwrap_or(0))?;
         let (until, governed_until_ms) = match (self.retention, bucket.default_lock) {
             (Some((Mode::Compliance, until_ms)), _) => (Some(Until::At { time_ms: until_ms }), 0),
             (Some((Mode::Governance, until_ms)), _) => (None, until_ms),
@@ -78,17 +80,6 @@ fn check_enabled(bucket: &Settings) -> S3Result<()> {
 }
 
 impl Object {
-    /// Gives a new version its holds, before its writer is answered.
-    pub async fn hold(self, caller: &Caller, holds: Holds) -> S3Result<Self> {
-        let add = |object: &Self| {
-            let old = object.description.holds;
-            let governed_until_ms = old.governed_until_ms.max(holds.governed_until_ms);
-            let holds = Holds { governed_until_ms, legal: old.legal.max(holds.legal) };
-            Ok(Description { holds, ..object.description.clone() })
-        };
-        self.amend(caller, add).await
-    }
-
     pub fn retention(&self) -> ObjectLockRetention {
         let (locked, governed) = (self.root.locked_until_ms, self.description.holds.governed_until_ms);
         let mode = if locked >= governed { Mode::Compliance } else { Mode::Governance };
@@ -109,6 +100,7 @@ pub async fn set_retention(caller: &Caller, input: PutObjectRetentionInput) -> S
     let ObjectLockRetention { mode, retain_until_date } = input.retention.unwrap_or_default();
     let retention = retention(mode.as_ref().map(ObjectLockRetentionMode::as_str), retain_until_date)?;
     let (mode, until_ms) = retention.unwrap_or((Mode::Governance, 0));
+    caller.may_lock_for(until_ms.saturating_sub(now_ms()))?;
     let locked_until_ms = object.root.locked_until_ms;
     if locked_until_ms > now_ms() && (mode != Mode::Compliance || until_ms < locked_until_ms) {
         return Err(s3_error!(AccessDenied, "a retention in compliance mode can only be extended"));
@@ -158,6 +150,8 @@ pub async fn configure(caller: &Caller, input: PutObjectLockConfigurationInput) 
         return Err(s3_error!(MalformedXML, "Object Lock can only be Enabled"));
     }
     let default_lock = rule.and_then(|rule| rule.default_retention).map(DefaultLock::given).transpose()?;
+    // Others' writes will carry it out, so it would otherwise be a way round the caller's own limit.
+    caller.may_lock_for(default_lock.map_or(0, |lock| lock.days() * DAY_MS))?;
     let set = |settings: &mut Settings| {
         if settings.versioning != Versioning::Enabled {
             return Err(s3_error!(InvalidBucketState, "Object Lock needs versioning to be enabled"));

@@ -73,12 +73,13 @@ impl Draft {
     pub async fn commit(mut self, caller: &Caller, bucket: &Settings, receipt: Receipt) -> S3Result<Object> {
         let (lock, holds) = match self.description.is_delete_marker {
             true => Default::default(),
-            false => self.protection.within(bucket)?,
+            false => self.protection.within(caller, bucket)?,
         };
+        self.description.holds = holds;
         self.description.is_null = bucket.versioning != Versioning::Enabled;
         let retain = Some(Retention { receipt, metadata: self.description.encode()? });
-        let object = self.place(caller, bucket.versioning, Change { retain, lock, ..Change::default() }).await?;
-        object.hold(caller, holds).await
+        let change = Change { retain, lock, held_until_ms: holds.until_ms(), ..Change::default() };
+        self.place(caller, bucket.versioning, change).await
     }
 
     /// The expectation is checked against one version, and the grid takes the root only if that is still the newest.
@@ -86,6 +87,7 @@ impl Draft {
         let is_conditional = !matches!(self.expectation, Expectation::Anything);
         // What cannot be retired stays behind as an older version, and the write goes ahead.
         let mut replaces = versioning != Versioning::Enabled && caller.grant.role >= Role::Write;
+        let client = if self.description.holds.is_legal() { &caller.legal_holder } else { &caller.client };
         for attempt in 0..MAX_ATTEMPTS {
             // Most keys are new, and a wrong guess is only a conflict.
             let newest = match attempt > 0 || matches!(self.expectation, Expectation::Matching(_)) {
@@ -107,7 +109,7 @@ impl Draft {
             // A plain write to a key that many fight over stops insisting on being the only version.
             let insists = is_conditional || replaces && attempt < MAX_ATTEMPTS / 2;
             change.only_if = insists.then(|| Condition::still(version));
-            match caller.client.change(&self.key, change.clone()).await {
+            match client.change(&self.key, change.clone()).await {
                 Err(Error::Refused(api::Error::Conflict)) => {}
                 Err(Error::Refused(api::Error::Denied(_))) if change.retire.is_some() => replaces = false,
                 made => return made.s3()?.map(Object::from).ok_or_else(|| s3_error!(InternalError)),
@@ -127,7 +129,7 @@ pub async fn put(caller: &Caller, mut request: S3Request<PutObjectInput>) -> S3R
 
     let bucket = async {
         let bucket = bucket::settings(caller, &input.bucket).await?;
-        draft.protection.within(&bucket)?;
+        draft.protection.within(caller, &bucket)?;
         if is_large && !matches!(draft.expectation, Expectation::Anything) {
             draft.expectation.check(Object::look_up(caller, &draft.key, None).await?.as_ref())?;
         }
