@@ -26,15 +26,14 @@ impl Leader {
         if !state.prefix.contains(&request.key.address()) {
             return Err(Fault::Misdirected);
         }
-        let doomed = state.roots.doomed(&by, &request);
-        let retired_bytes = doomed.iter().map(|root| root.bytes).max().unwrap_or(0);
+        let retired_bytes = state.roots.doomed(&by, &request).next().map_or(0, |root| root.bytes);
         let meets_a_lock =
-            request.lock.is_some() || request.held_until_ms > 0 || doomed.iter().any(|root| root.is_locked(0));
+            request.lock.is_some() || request.held_until_ms > 0 || state.roots.first_locked(&by, &request, 0).is_some();
         let witnessed_ms = if meets_a_lock { Some(self.witnessed_time_ms().await?) } else { None };
         let stamp = Stamp { by, time_ms: self.date_ms().await?, witnessed_ms };
         let bytes = request.retain.as_ref().map_or(retired_bytes, |retain| retain.receipt.subtree.bytes);
         let pace = if bytes >= LARGE_BYTES { Pace::Bulk } else { Pace::Prompt };
-        let outcome = match state.roots.screen(&request, &stamp, state.epoch(), self.peers.any_full()).map(drop) {
+        let outcome = match state.roots.screen_on_arrival(&request, &stamp, state.epoch(), self.peers.any_full()) {
             Ok(()) => self.record_at(pace, Record::Root { request: Box::new(request), stamp }).await?,
             // R7: like a lookup, this answer has no batch to show that the term has not ended.
             Err(outcome) => self.peers.confirm().await.map(|()| *outcome)?,

@@ -4,19 +4,25 @@
 //! An administrator sees those of all domains, so a key that several have does not by itself name a backup to it.
 
 mod rows;
+mod versions;
 
-use std::{collections::BTreeSet, ops::Bound, time::Duration};
+use std::{
+    collections::BTreeSet,
+    ops::{Bound, RangeInclusive},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use gridvault_api::{
     Act, Amendment, Condition, Deed, DeedId, Error, Grant, Key, ListRequest, Listing, Result, Retention, Retire, Root,
     RootRequest, Serial, Until, Version, is_under,
 };
-use gridvault_block::{Address, Epoch};
+use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::rows::RootRow;
+use self::versions::Versions;
 use super::{Deeds, KeySizes, Outcome, Requests, filtered, requests::weight};
 use crate::{manifest::Stamp, prefix::Prefix};
 
@@ -48,8 +54,7 @@ pub struct Roots {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct History {
     last: Version,
-    #[serde(deserialize_with = "super::read_map")]
-    live: OrdMap<Version, Root>,
+    live: Versions,
     /// Roughly what those take.
     bytes: u64,
 }
@@ -80,11 +85,11 @@ impl History {
     }
 
     /// All of one domain: that of the version which `retire` names, or else the caller's.
-    fn named(&self, by: &Grant, retire: Retire) -> Vec<&Root> {
+    fn named(&self, by: &Grant, retire: Retire) -> (Domain, RangeInclusive<Version>) {
         let (Retire::Only(last) | Retire::Through(last)) = retire;
         let domain = self.version(by, last).map_or(by.domain, |root| root.domain);
         let first = if retire == Retire::Only(last) { last } else { Version::default() };
-        self.live.range(first..=last).map(|(_, root)| root).filter(|root| root.domain == domain).collect()
+        (domain, first..=last)
     }
 }
 
@@ -131,9 +136,19 @@ impl Roots {
     }
 
     /// The versions that the request would retire, unless one of them is locked.
-    pub fn doomed(&self, by: &Grant, request: &RootRequest) -> Vec<&Root> {
-        let both = self.keys.get(&request.key).zip(request.retire);
-        both.map(|(history, retire)| history.named(by, retire)).unwrap_or_default()
+    pub fn doomed<'a>(&'a self, by: &Grant, request: &RootRequest) -> impl Iterator<Item = &'a Root> + use<'a> {
+        let named = self.keys.get(&request.key).zip(request.retire).map(|(history, retire)| {
+            let (domain, versions) = history.named(by, retire);
+            history.live.range(versions).map(|(_, root)| root).filter(move |root| root.domain == domain)
+        });
+        named.into_iter().flatten()
+    }
+
+    /// The oldest of those that is locked or held at this time.
+    pub fn first_locked(&self, by: &Grant, request: &RootRequest, now_ms: u64) -> Option<&Root> {
+        let history = self.keys.get(&request.key)?;
+        let (domain, versions) = history.named(by, request.retire?);
+        history.live.first_locked(domain, versions, now_ms)
     }
 
     /// How the roots that were frozen when this epoch began differ from those that the counts know.
@@ -170,6 +185,20 @@ impl Roots {
         Ok(next)
     }
 
+    /// Decides as [`Self::screen`] does, but takes no longer if the request names many versions, since it tries only
+    /// the one that decides. Thousands of copies of a request may arrive before the first is written.
+    pub fn screen_on_arrival(
+        &self,
+        request: &RootRequest,
+        stamp: &Stamp,
+        epoch: Epoch,
+        is_full: bool,
+    ) -> Result<(), Box<Outcome>> {
+        let locked = self.first_locked(&stamp.by, request, stamp.witnessed_ms.unwrap_or(0));
+        let retire = locked.or_else(|| self.doomed(&stamp.by, request).next()).map(|root| Retire::Only(root.version));
+        self.screen(&RootRequest { retire, ..request.clone() }, stamp, epoch, is_full).map(drop)
+    }
+
     /// The outcome of a request that has been applied before, or that is not honoured.
     fn foregone(&self, request: &RootRequest, by: &Grant, epoch: Epoch) -> Option<Outcome> {
         if let Some(answer) = self.requests.answer(request, by) {
@@ -195,7 +224,7 @@ impl Roots {
         if let Some(outcome) = self.foregone(request, &stamp.by, epoch) {
             return outcome;
         }
-        let retires = !self.doomed(&stamp.by, request).is_empty();
+        let retires = self.doomed(&stamp.by, request).next().is_some();
         let answer = self.decide(request, stamp);
         let changed = answer.as_ref().is_ok_and(|root| root.is_some() || retires);
         self.requests.remember(request, &stamp.by, changed, answer.clone());
@@ -226,7 +255,7 @@ impl Roots {
         self.retire(request, stamp)?;
         let Some(Retention { receipt, metadata }) = request.retain.clone() else { return Ok(None) };
         let history =
-            self.keys.entry(key.clone()).or_insert(History { last: self.floor, live: OrdMap::new(), bytes: 0 });
+            self.keys.entry(key.clone()).or_insert(History { last: self.floor, live: Versions::default(), bytes: 0 });
         history.last.0 = history.last.0.saturating_add(1);
         let root = Root {
             key: key.clone(),
@@ -241,7 +270,7 @@ impl Roots {
             locked_until_ms,
             held_until_ms,
         };
-        history.live.insert(root.version, root.clone());
+        history.live.insert(root.clone());
         self.count(&root, 1);
         self.note_change(&root, 1);
         if held_until_ms > 0 {
@@ -252,16 +281,17 @@ impl Roots {
     }
 
     fn retire(&mut self, request: &RootRequest, stamp: &Stamp) -> Result<()> {
-        let doomed: Vec<Root> = self.doomed(&stamp.by, request).into_iter().cloned().collect();
-        let (Some(first), Some(last)) = (doomed.first(), doomed.last()) else { return Ok(()) };
-        let (key, domain) = (request.key.clone(), first.domain);
+        let key = request.key.clone();
         // With no witnessed time, every lock stands.
-        if let Some(locked) = doomed.iter().find(|root| root.is_locked(stamp.witnessed_ms.unwrap_or(0))) {
-            self.log(request, stamp, Act::Thwarted { key, domain, version: locked.version });
+        if let Some(locked) = self.first_locked(&stamp.by, request, stamp.witnessed_ms.unwrap_or(0)).cloned() {
+            self.log(request, stamp, Act::Thwarted { key, domain: locked.domain, version: locked.version });
             return Err(locked.refusal());
         }
+        let doomed: Vec<Root> = self.doomed(&stamp.by, request).cloned().collect();
+        let (Some(first), Some(last)) = (doomed.first(), doomed.last()) else { return Ok(()) };
+        let domain = first.domain;
         for root in &doomed {
-            self.keys.get_mut(&key).and_then(|history| history.live.remove(&root.version));
+            self.keys.get_mut(&key).into_iter().for_each(|history| history.live.remove(root.version));
             self.count(root, -1);
             self.note_change(root, -1);
         }
@@ -282,7 +312,7 @@ impl Roots {
             return Err(Error::Denied(format!("the lock lasts until {}, and cannot be shortened", root.lock_ends())));
         }
         let root = Root { locked_until_ms: until_ms, ..root.clone() };
-        self.keys.get_mut(&key).and_then(|history| history.live.insert(version, root.clone()));
+        self.keys.get_mut(&key).into_iter().for_each(|history| history.live.insert(root.clone()));
         self.log(request, stamp, Act::Locked { key, domain: root.domain, version, until_ms });
         Ok(root)
     }
@@ -294,7 +324,7 @@ impl Roots {
         let old = old.filter(|root| was_held_until_ms.is_none_or(|was| was == root.held_until_ms));
         let old = old.ok_or(Error::Conflict)?.clone();
         let root = Root { annotation, held_until_ms, ..old.clone() };
-        self.keys.get_mut(&key).and_then(|history| history.live.insert(version, root.clone()));
+        self.keys.get_mut(&key).into_iter().for_each(|history| history.live.insert(root.clone()));
         self.count(&old, -1);
         self.count(&root, 1);
         if root.annotation != old.annotation {

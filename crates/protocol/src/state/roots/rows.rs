@@ -4,10 +4,9 @@ use std::mem::take;
 
 use gridvault_api::{Key, Root, Version};
 use gridvault_block::Address;
-use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{History, Roots};
+use super::{History, Roots, Versions};
 use crate::state::requests::{Answered, Name};
 
 /// One row of any of those tables.
@@ -32,7 +31,8 @@ impl Roots {
     /// Empties the large tables, and yields their rows. [`Self::restore`] puts them back.
     pub fn take_rows(&mut self) -> impl Iterator<Item = RootRow> + Send + use<> {
         let keys = take(&mut self.keys).into_iter().flat_map(|(key, History { last, live, bytes })| {
-            std::iter::once(Row::Key { key, last, bytes }).chain(live.into_iter().map(|(_, root)| Row::Live(root)))
+            std::iter::once(Row::Key { key, last, bytes })
+                .chain((*live).clone().into_iter().map(|(_, root)| Row::Live(root)))
         });
         let changes = take(&mut self.changes).into_iter().map(|(id, change)| Row::Change(id, change));
         let frozen = take(&mut self.frozen_changes).into_iter().map(|(id, change)| Row::FrozenChange(id, change));
@@ -42,9 +42,13 @@ impl Roots {
 
     pub fn restore(&mut self, RootRow(row): RootRow) {
         match row {
-            Row::Key { key, last, bytes } => drop(self.keys.insert(key, History { last, live: OrdMap::new(), bytes })),
+            Row::Key { key, last, bytes } => {
+                drop(self.keys.insert(key, History { last, live: Versions::default(), bytes }))
+            }
             Row::Live(root) => {
-                drop(self.keys.get_mut(&root.key).map(|history| history.live.insert(root.version, root)))
+                if let Some(history) = self.keys.get_mut(&root.key) {
+                    history.live.insert(root);
+                }
             }
             Row::Change(id, change) => drop(self.changes.insert(id, change)),
             Row::FrozenChange(id, change) => drop(self.frozen_changes.insert(id, change)),

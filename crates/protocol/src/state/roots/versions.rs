@@ -1,0 +1,159 @@
+//! The live versions of one key, with an index of their locks.
+//!
+//! A deletion may name a hundred thousand versions, and be refused for the lock on one. It can be sent again without
+//! end, so refusing it must not take a look at each of them.
+
+use std::{
+    ops::{Deref, RangeInclusive},
+    sync::Arc,
+};
+
+use gridvault_api::{Root, Version};
+use gridvault_block::Domain;
+use imbl::OrdMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Versions {
+    roots: OrdMap<Version, Root>,
+    /// Those that have had a lock or have a hold. It is not stored, since it follows from `roots`.
+    locks: Locks,
+}
+
+impl Versions {
+    /// Replaces the root that had its version, if there was one.
+    pub fn insert(&mut self, root: Root) {
+        self.remove(root.version);
+        let until_ms = root.locked_until_ms.max(root.held_until_ms);
+        if until_ms > 0 {
+            self.locks = set(self.locks.take(), place(root.domain, root.version), until_ms);
+        }
+        self.roots.insert(root.version, root);
+    }
+
+    pub fn remove(&mut self, version: Version) {
+        if let Some(root) = self.roots.remove(&version) {
+            self.locks = set(self.locks.take(), place(root.domain, version), 0);
+        }
+    }
+
+    /// The oldest of these versions that is in this domain, and is locked or held at this time.
+    pub fn first_locked(&self, domain: Domain, versions: RangeInclusive<Version>, now_ms: u64) -> Option<&Root> {
+        let places = place(domain, *versions.start())..=place(domain, *versions.end());
+        let found = self.locks.as_ref()?.first_locked(&places, now_ms)?;
+        self.roots.get(&Version(found as u64))
+    }
+}
+
+impl Deref for Versions {
+    type Target = OrdMap<Version, Root>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.roots
+    }
+}
+
+impl Serialize for Versions {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.roots.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Versions {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (roots, mut versions): (OrdMap<Version, Root>, _) =
+            (crate::state::read_map(deserializer)?, Self::default());
+        roots.into_iter().for_each(|(_, root)| versions.insert(root));
+        Ok(versions)
+    }
+}
+
+/// Orders versions by their domains, and then by their numbers.
+fn place(domain: Domain, version: Version) -> u128 {
+    u128::from(domain.0) << 64 | u128::from(version.0)
+}
+
+/// A radix tree over places, whose nodes are shared between snapshots.
+type Locks = Option<Arc<Node>>;
+
+#[derive(Debug, PartialEq)]
+struct Node {
+    first: u128,
+    last: u128,
+    /// When the last of the locks under this node ends.
+    until_ms: u64,
+    /// They part at the highest bit in which `first` and `last` differ. A leaf has none.
+    halves: Option<[Arc<Node>; 2]>,
+}
+
+impl Node {
+    fn first_locked(&self, places: &RangeInclusive<u128>, now_ms: u64) -> Option<u128> {
+        if self.until_ms <= now_ms || self.last < *places.start() || self.first > *places.end() {
+            return None;
+        }
+        let Some(halves) = &self.halves else { return Some(self.first) };
+        halves.iter().find_map(|half| half.first_locked(places, now_ms))
+    }
+}
+
+/// Sets the end of one lock, or with 0 removes it.
+fn set(locks: Locks, place: u128, until_ms: u64) -> Locks {
+    let leaf = || (until_ms > 0).then(|| Arc::new(Node { first: place, last: place, until_ms, halves: None }));
+    let Some(node) = locks else { return leaf() };
+    let shared_bits = (node.first ^ node.last).leading_zeros();
+    if (node.first ^ place).leading_zeros() < shared_bits {
+        return if place < node.first { join(leaf(), Some(node)) } else { join(Some(node), leaf()) };
+    }
+    match node.halves.clone() {
+        None => leaf(),
+        Some([low, high]) if (place << shared_bits) >> 127 == 0 => join(set(Some(low), place, until_ms), Some(high)),
+        Some([low, high]) => join(Some(low), set(Some(high), place, until_ms)),
+    }
+}
+
+fn join(low: Locks, high: Locks) -> Locks {
+    match (low, high) {
+        (Some(low), Some(high)) => {
+            let (first, last, until_ms) = (low.first, high.last, low.until_ms.max(high.until_ms));
+            Some(Arc::new(Node { first, last, until_ms, halves: Some([low, high]) }))
+        }
+        (low, high) => low.or(high),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridvault_block::Address;
+
+    use super::*;
+
+    #[test]
+    fn the_index_finds_the_lock_that_a_look_at_each_version_would_and_is_the_same_when_read_back() {
+        let mut versions = Versions::default();
+        for step in 0..5000u32 {
+            let dice = blake3::hash(&step.to_le_bytes()).as_bytes().map(u64::from);
+            let (version, domain) = (Version(dice[0] % 100), Domain(dice[1] as u32 % 3));
+            match dice[2] % 3 {
+                0 => versions.remove(version),
+                _ => versions.insert(Root {
+                    key: "key".parse().unwrap(),
+                    version,
+                    address: Address([0; 32]),
+                    bytes: 0,
+                    time_ms: 0,
+                    metadata: Default::default(),
+                    annotation: Default::default(),
+                    domain,
+                    token: Default::default(),
+                    locked_until_ms: dice[3].saturating_sub(128),
+                    held_until_ms: dice[4].saturating_sub(128),
+                }),
+            }
+            let (named, now_ms) = (Version(dice[5] % 50)..=Version(dice[5] % 50 + dice[6] % 50), dice[7] / 2);
+            let mut roots = versions.range(named.clone()).map(|(_, root)| root);
+            let expected = roots.find(|root| root.domain == domain && root.is_locked(now_ms));
+            assert_eq!(versions.first_locked(domain, named, now_ms), expected);
+        }
+        assert_eq!(postcard::from_bytes::<Versions>(&postcard::to_stdvec(&versions).unwrap()).unwrap(), versions);
+    }
+}
