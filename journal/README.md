@@ -76,6 +76,7 @@ added it. [docs/](../docs) tells of the code as it is.
 - [Metadata never changes](2027-01-05-metadata-never-changes.md)
 - [Remembering refusals, within a limit](2027-01-05-remembering-refusals.md)
 - [Charging a call what it costs](2027-01-05-charging-what-a-call-costs.md)
+- [Locks under attack](2027-01-05-locks-under-attack.md)
 - [The cost of TLS](2027-01-04-the-cost-of-tls.md)
 - [Watching a grid](2027-01-04-watching-a-grid.md)
 - [What a status knows](2027-01-04-what-a-status-knows.md)
