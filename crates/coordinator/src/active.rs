@@ -80,7 +80,7 @@ impl Active {
         let _end_tasks = shared.over.clone().drop_guard();
         *shared.coordinator.active.lock() = Arc::downgrade(&shared);
         shared.spawn(pulse(shared.clone(), Instant::now()));
-        shared.spawn(rebuild::finish_abandoned(shared.clone()));
+        shared.spawn(rebuild::mend_unasked(shared.clone()));
         let mut active = Self {
             shared: shared.clone(),
             events,
@@ -255,15 +255,20 @@ impl Active {
         self.losses.review(&map, &outlook);
         self.terms.draft(&mut map, &outlook, &watch);
         map.loss_suspected = self.losses.review(&map, &outlook);
-        coordinator.blind.store(is_blind(&map, &outlook), Ordering::Relaxed);
+        let is_blind = is_blind(&map, &outlook);
+        coordinator.blind.store(is_blind, Ordering::Relaxed);
 
-        let is_own = map.lineage.author == shared.author;
         if !map.is_confirmed() && map.supernodes.values().all(|supernode| watch.has_quorum(&map, supernode)) {
             map.confirm();
         }
         // The first map is written even if nothing else changes, since no term can end until the nodes are bound to it.
-        if map != *self.stored.map || (!is_own && !watch.reports.is_empty()) {
+        // Blind coordinators put that off until it is needed: they pass the lease around for as long as an outage
+        // lasts, and their generations would crowd those of the absent nodes out of the lineage.
+        let held: Vec<_> = watch.reports.values().map(|report| report.governance.acceptor.map).collect();
+        let needs_generation = !is_blind || self.terms.has_one_to_record() || held.iter().any(|id| *id != map.id());
+        if map != *self.stored.map || (map.lineage.author != shared.author && needs_generation) {
             map.advance(shared.author);
+            map.lineage.trim(&held);
         }
         (map, answers)
     }

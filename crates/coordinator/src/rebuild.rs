@@ -14,7 +14,6 @@ use std::{
 };
 
 use futures::future::join_all;
-use gridvault_api::RegistryFault;
 use gridvault_platform::{Endpoint, Network, Platform, Registry};
 use gridvault_protocol::{
     QUORUM, SLOTS,
@@ -66,37 +65,44 @@ pub async fn rebuild(
     nodes: Vec<Endpoint>,
     force: bool,
 ) -> Result<Arc<Map>, RebuildError> {
-    rebuild_into(&Store::new(registry), &platform, nodes, force).await
+    let poll = Poll::take(&*platform.network, nodes).await?;
+    rebuild_into(&Store::new(registry), &platform, poll, force).await
 }
 
-/// Runs the rebuild again that has left the nodes waiting, if that is all that they have against this coordinator.
+/// Rebuilds the registry of a coordinator that is refused only for a rebuild that was abandoned, or for a dead branch,
+/// such as a node returns with that went down together with a lost registry.
 ///
-/// Its registry then has every map that they have, so no operator need say that it is the one to keep.
-pub async fn finish_abandoned(shared: Arc<Shared>) {
-    let is_awaited = || shared.watch.lock().objection == Some(RegistryFault::NotRebuilt);
+/// Its registry then has all that the nodes have acted on, so no operator need say that it is the one to keep.
+pub async fn mend_unasked(shared: Arc<Shared>) {
     loop {
-        let was_awaited = is_awaited();
+        let was_refused = !shared.governs();
         sleep(ABANDONED_AFTER).await;
-        if was_awaited && is_awaited() {
-            gridvault_protocol::mark("an abandoned rebuild");
-            let nodes = shared.map().nodes.values().map(|member| member.card.peer_endpoint.clone()).collect();
-            let Coordinator { store, platform, .. } = &*shared.coordinator;
-            if let Err(error) = rebuild_into(store, platform, nodes, false).await {
-                shared.coordinator.warn(format!("cannot finish a rebuild that was left half done: {error}"));
-            }
+        if was_refused && let Err(error) = rebuild_if_up_to_date(&shared).await {
+            shared.coordinator.warn(format!("cannot rebuild the registry without an operator: {error}"));
         }
     }
+}
+
+async fn rebuild_if_up_to_date(shared: &Shared) -> Result<(), RebuildError> {
+    let (Coordinator { store, platform, .. }, own) = (&*shared.coordinator, shared.map());
+    let nodes = own.nodes.values().map(|member| member.card.peer_endpoint.clone()).collect();
+    let poll = Poll::take(&*platform.network, nodes).await?;
+    let adds_nothing = |tip: &Map| own.covers(tip.id()) || tip.is_dead_branch(own.lineage.confirmed);
+    if poll.tips.iter().all(|tip| tip.grid == own.grid && adds_nothing(tip)) {
+        gridvault_protocol::mark("a rebuild that no operator asked for");
+        rebuild_into(store, platform, poll, false).await?;
+    }
+    Ok(())
 }
 
 async fn rebuild_into(
     store: &Store,
     platform: &Platform,
-    nodes: Vec<Endpoint>,
+    mut poll: Poll<'_>,
     force: bool,
 ) -> Result<Arc<Map>, RebuildError> {
     // Promises stop failover, so none is asked for while the registry could not take the result.
     store.revision().await?;
-    let mut poll = Poll::take(&*platform.network, nodes).await?;
     for _ in 0..ATTEMPTS {
         match attempt(&mut poll, store, platform.host.random(), force).await {
             Err(RebuildError::Overtaken) => {}

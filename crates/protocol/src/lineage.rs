@@ -52,6 +52,18 @@ impl Lineage {
     pub fn first(author: u64) -> Self {
         Self { author, confirmed: MapId { version: 1, author }, ..Self::default() }
     }
+
+    /// Drops the oldest ancestors beyond the limit, but none of which a node is known to have a map: those are `held`.
+    pub fn trim(&mut self, held: &[MapId]) {
+        let mut excess = self.ancestors.len().saturating_sub(MAX_ANCESTORS);
+        // The confirmed generation is what the nodes have that went down when the trouble began.
+        let is_needed = |author| author == self.confirmed.author || held.iter().any(|id| id.author == author);
+        self.ancestors.retain(|ancestor| {
+            let is_dropped = excess > 0 && !is_needed(ancestor.author);
+            excess -= usize::from(is_dropped);
+            !is_dropped
+        });
+    }
 }
 
 impl Map {
@@ -73,6 +85,12 @@ impl Map {
         other.version < self.lineage.confirmed.version || self.descends_from(other)
     }
 
+    /// Whether this map's branch left before the generation that was `confirmed`. It has then opened no term, however
+    /// high its numbers are.
+    pub fn is_dead_branch(&self, confirmed: MapId) -> bool {
+        self.lineage.confirmed < confirmed && !self.descends_from(confirmed)
+    }
+
     /// Makes this draft, a changed copy of a map, the next map after that one.
     pub fn advance(&mut self, author: u64) {
         match self.lineage.author == author {
@@ -89,10 +107,6 @@ impl Map {
         ancestors.sort_by_key(|ancestor| (ancestor.author, std::cmp::Reverse(ancestor.version)));
         ancestors.dedup_by_key(|ancestor| ancestor.author);
         ancestors.sort();
-        // The oldest stays: it is what the nodes have that went down when the trouble began.
-        if ancestors.len() > MAX_ANCESTORS {
-            ancestors.drain(1..=ancestors.len() - MAX_ANCESTORS);
-        }
         (self.version, self.lineage.author) = (generation.saturating_mul(GENERATION), author);
         self.lineage.ancestors = ancestors;
     }

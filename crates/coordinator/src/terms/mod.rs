@@ -61,6 +61,11 @@ impl Terms {
         }
     }
 
+    /// Whether some term has ended, or is to be handed over, and the map does not yet say so.
+    pub fn has_one_to_record(&self) -> bool {
+        self.cases.values().any(|case| matches!(case.stage, Stage::Ended(_) | Stage::HandOver | Stage::Rescued(..)))
+    }
+
     fn drop_formers(&mut self, map: &mut Map, outlook: &Outlook, layout: &Layout, watch: &Watch) {
         let homes = map
             .supernodes

@@ -16,10 +16,8 @@ use crate::{
 ///
 /// The result keeps the version and lineage of one of them, and is still to be given a generation of its own.
 pub fn merge(tips: &[Arc<Map>], held: &[MapId]) -> Option<Map> {
-    // A branch that left before the last confirmed generation has opened no term, however high its numbers are.
     let confirmed = tips.iter().map(|tip| tip.lineage.confirmed).max()?;
-    let is_live = |tip: &&Map| tip.lineage.confirmed == confirmed || tip.descends_from(confirmed);
-    let mut live: Vec<&Map> = tips.iter().map(Arc::as_ref).filter(is_live).collect();
+    let mut live: Vec<&Map> = tips.iter().map(Arc::as_ref).filter(|tip| !tip.is_dead_branch(confirmed)).collect();
     // Members, settings and orders come from the branch that most nodes have followed.
     live.sort_by_key(|tip| Reverse((held.iter().filter(|id| tip.covers(**id)).count(), tip.version)));
 

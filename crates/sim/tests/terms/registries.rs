@@ -67,7 +67,7 @@ fn r8_a_coordinator_on_a_stray_rebuilt_registry_puts_no_backup_out_of_reach() {
     let grid = grid();
     let stray = grid.finish(grid.begin_rebuild_elsewhere()).unwrap();
     let ledger = back_up_in_a_new_term(&grid);
-    grid.assert_reached("an abandoned rebuild");
+    grid.assert_reached("a rebuild that no operator asked for");
 
     grid.restore_registry(&stray);
     assert_governs_nothing(&grid, RegistryFault::Outdated);
@@ -212,4 +212,61 @@ fn r8_no_disk_is_fenced_for_a_term_that_its_map_has_left_out() {
     grid.settle();
     let holder = Holder { node: *spare.0, disk: *spare.1.disks.keys().next().unwrap() };
     assert!(grid.ask(&spare.1.card.name, &Fence { holder, prefix, term }).is_err());
+}
+
+#[test]
+fn r8_a_long_power_cut_that_spares_the_coordinators_needs_no_rebuild() {
+    let grid = SimGrid::new(7, Shape { coordinators: 2, ..Shape::default() });
+    let (ledger, peers) = (grid.data(5000), grid.peers());
+    grid.back_up("ledger", &ledger);
+    // Neither coordinator sees most nodes, so they pass the lease back and forth. Some batteries last a minute.
+    grid.strike(&peers[..7], Blow::PowerOff);
+    grid.wait(Duration::from_secs(60));
+    grid.strike(&peers[7..], Blow::PowerOff);
+    (0..60).for_each(|_| grid.wait(Duration::from_secs(60)));
+    grid.calm();
+    grid.wait(A_WHILE);
+    assert_eq!(grid.status().ungoverned, None);
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
+}
+
+fn restart_the_coordinators(grid: &SimGrid, times: usize) {
+    for _ in 0..times {
+        grid.strike(&grid.coordinators(), Blow::Kill);
+        grid.revive(&grid.coordinators());
+        grid.wait(Duration::from_secs(3));
+    }
+}
+
+#[test]
+fn r8_one_forced_rebuild_takes_in_a_node_whose_generation_is_no_longer_listed() {
+    let grid = grid();
+    let peers = grid.peers();
+    grid.strike(&peers[..4], Blow::PowerOff);
+    restart_the_coordinators(&grid, 2);
+    grid.strike(&peers[4..5], Blow::PowerOff);
+    restart_the_coordinators(&grid, 300);
+    grid.revive(&peers[4..5]);
+    assert_governs_nothing(&grid, RegistryFault::Outdated);
+
+    grid.finish(grid.begin_forced_rebuild()).unwrap();
+    grid.wait(A_WHILE);
+    assert_eq!(grid.status().ungoverned, None);
+}
+
+#[test]
+fn r8_a_node_that_went_down_with_the_old_registry_does_not_stop_the_new_one() {
+    let grid = grid();
+    let (nodes, ledger) = (grid.nodes(), back_up_in_a_new_term(&grid));
+    // The rack with the registry, the coordinator and one node is cut off, and then loses power.
+    grid.cut(&[&nodes[..1], &grid.coordinators()].concat(), &nodes[1..]);
+    restart_the_coordinators(&grid, 3);
+    grid.strike(&[&nodes[..1], &grid.coordinators()].concat(), Blow::PowerOff);
+    grid.lose_and_rebuild_registry();
+    grid.calm();
+    grid.wait(A_WHILE);
+    assert_eq!(grid.status().ungoverned, None);
+    grid.settle();
+    assert_failover_works(&grid);
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
 }

@@ -46,6 +46,11 @@ fn r8_a_branch_that_left_before_a_confirmed_generation_gives_no_term_to_a_merge(
 fn r8_a_lineage_is_bounded_and_keeps_the_generation_in_which_the_trouble_began() {
     let first = Grid::new(alike(0..12)).map;
     let mut map = first.clone();
-    (2..1000).for_each(|author| map.advance(author));
-    assert!(map.lineage.ancestors.len() < 300 && map.covers(first.id()));
+    map.advance(2);
+    let held = map.id();
+    for author in 3..1000 {
+        map.advance(author);
+        map.lineage.trim(&[held]);
+    }
+    assert!(map.lineage.ancestors.len() < 300 && map.covers(first.id()) && map.covers(held));
 }
