@@ -19,8 +19,7 @@ its second read of the registry, the blank key, and the coordinator's taking up 
   bound, and lies in that generation's range. A node's generations only rise, so two of one number cannot both have 9.
 - **Only one successor comes to anything.** If two generations each had 9 of a term's peers, one descends from the
   other. Those 9 never see the elder's successor, which so lacks the 12 that it needs to write, and the 9 that it needs
-  to be confirmed or ended. That counts on a term keeping 7 of the peers before it. We know of no limit in the code that
-  assures this, though moves and slow owners stop at 3, and at most 3 can be dead.
+  to be confirmed or ended. That counts on a term keeping 7 of the peers before it, so none replaces more than 5.
 - **So a merge can take the highest term** of each supernode, among the branches that descend from the last confirmed
   generation. Members and orders come from the branch that most nodes followed.
 
@@ -55,6 +54,19 @@ term's start. We took it out again.
 
 Our first random runs failed with "the live block is in no index". That was the checker, which went by the registry's
 old map. It now goes by the disks' maps whenever the registry's does not cover them.
+
+We took it that at most 3 peers are dead when a term is named, since 9 have just been fenced. But a registry that hangs
+puts seconds between the two. In a story 9 peers fell to a second coordinator in that time, and the first replaced them
+all. Both successors took writes, and the rebuild dropped an acknowledged block. Hence the limit of 5.
+
+We took it that generations are rare. Two coordinators that see under half of the grid pass the lease around, and began
+1,122 in a simulated power cut of an hour. Nodes that had gone down in its second minute were no longer listed, and
+stopped the coordinator when the power came back. Such a coordinator now begins a generation only when it needs one. A
+forced rebuild did not help either, since it cut the list in the same way. The list now keeps what the nodes have.
+
+We took it that only a mishap leads to a refusal. But a node that goes down together with the registry can have a higher
+generation than the rebuild that follows, and it stopped the grid whenever it returned. Nothing can have come of its
+map, so the coordinator now rebuilds by itself then too.
 
 ## Checked
 

@@ -14,6 +14,9 @@ use crate::{
 /// A full disk is relieved only by one that stays below this. In a grid that fills evenly, none does.
 pub(crate) const ROOMY: f64 = 0.75;
 
+/// R8: a term keeps so many of the peers before it that any 9 of its own and any 9 of those have one in common.
+const MAX_REPLACED: usize = 2 * QUORUM - SLOTS - 1;
+
 /// Why a term is to end, beyond what the outlook shows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cause {
@@ -39,9 +42,13 @@ pub enum Wish {
 pub fn successor(map: &Map, outlook: &Outlook, layout: &Layout, supernode: &Supernode, cause: &Cause) -> Supernode {
     let mut draft = Draft { map, outlook, layout, cause, next: supernode.clone() };
     // Dead owners have the first pick of the spare nodes.
-    (0..SLOTS).for_each(|index| draft.hand_back(index));
-    (0..SLOTS).for_each(|index| draft.replace_if_down(index));
-    (0..SLOTS).for_each(|index| draft.replace_if_slow_or_full(index));
+    for change in [Draft::hand_back, Draft::replace_if_down, Draft::replace_if_slow_or_full] {
+        for index in 0..SLOTS {
+            if draft.may_replace(supernode, index) {
+                change(&mut draft, index);
+            }
+        }
+    }
     if draft.next == *supernode && outlook.all_serve(&supernode.slots) {
         draft.grant_wish();
     }
@@ -156,6 +163,13 @@ struct Draft<'a> {
 }
 
 impl Draft<'_> {
+    /// Owners that have been given up are in no quorum, and do not count. What must wait is left to the term after.
+    fn may_replace(&self, ended: &Supernode, index: usize) -> bool {
+        let counts = |at: &usize| !self.map.is_forgotten(ended.slots[*at].owner);
+        let is_replaced = |at: &usize| *at == index || ended.slots[*at].owner != self.next.slots[*at].owner;
+        (0..SLOTS).filter(is_replaced).filter(counts).count() <= MAX_REPLACED
+    }
+
     fn is_sound(&self, holder: Holder) -> bool {
         self.usable(holder).is_some_and(|disk| !disk.full) && !self.outlook.on_probation.contains(&holder)
     }

@@ -48,6 +48,14 @@ impl SimGrid {
         self.act(|grid| grid.lose_registry());
     }
 
+    pub fn freeze_registry(&self) {
+        self.act(|grid| grid.registry.process.strike(Blow::Freeze));
+    }
+
+    pub fn resume_registry(&self) {
+        self.act(|grid| grid.registry.process.resume());
+    }
+
     /// One attempt, into the registry as it is.
     pub fn begin_rebuild(&self) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
         self.begin_rebuild_into(self.grid().registry.clone(), false)

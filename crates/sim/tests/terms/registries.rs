@@ -6,10 +6,10 @@ use bytes::Bytes;
 use gridvault_api::{Pace, RegistryFault};
 use gridvault_block::Packed;
 use gridvault_protocol::map::{GridId, Holder, Map, Supernode};
-use gridvault_sim::{Blow, Shape, SimGrid};
-use gridvault_wire::control::Fence;
+use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_wire::control::{Adopt, Fence};
 
-use crate::{grid, leaf, read, rebuilding::assert_failover_works};
+use crate::{grid, leaf, read, rebuilding::assert_failover_works, write};
 
 const A_WHILE: Duration = Duration::from_secs(20);
 
@@ -269,4 +269,39 @@ fn r8_a_node_that_went_down_with_the_old_registry_does_not_stop_the_new_one() {
     grid.settle();
     assert_failover_works(&grid);
     assert_eq!(grid.restore("ledger"), Ok(ledger));
+}
+
+#[test]
+fn r8_a_term_that_is_recorded_late_does_not_go_on_under_both_of_two_registries() {
+    let grid = SimGrid::new(7, Shape { nodes: 30, ..Shape::default() });
+    let peers = grid.peers();
+    let spares: Vec<_> = grid.nodes().into_iter().filter(|node| !peers.contains(node)).collect();
+    // A term ends while the registry is out of reach.
+    grid.hold(Leg::Request, |_, _: Adopt| true);
+    grid.strike(&peers[1..2], Blow::Kill);
+    grid.revive(&peers[1..2]);
+    grid.wait_for_map(|_| grid.has_reached("a held request"));
+    grid.freeze_registry();
+    grid.wait(Duration::from_millis(2200));
+    grid.let_go();
+    grid.wait(Duration::from_millis(200));
+    // Before that is recorded, 9 of its peers fall to a second coordinator.
+    let stop_the_stray = split_between_two_coordinators(&grid, &[&peers[3..], &spares[..3]].concat());
+    grid.wait(Duration::from_secs(3));
+    grid.resume_registry();
+    grid.wait(A_WHILE);
+
+    let blocks = [&peers[0], &peers[3]].map(|gateway| {
+        let data = grid.data(500);
+        let block = leaf(&data, Packed::raw(data.clone()));
+        write(&grid, gateway, &block).ok().map(|()| block.address)
+    });
+    assert!(blocks[1].is_some());
+    stop_the_stray();
+    grid.calm();
+    grid.finish(grid.begin_rebuild()).unwrap();
+    grid.settle();
+    for block in blocks.into_iter().flatten() {
+        assert_eq!(read(&grid, &peers[0], block).map(drop), Ok(()));
+    }
 }
