@@ -23,8 +23,9 @@ pub(super) struct Mishaps {
 }
 
 impl Nemesis {
+    /// One rebuild must be enough for this, so it sets no operator to watch the status.
     pub(super) async fn lose_registry(&self) {
-        self.begin_mishap();
+        self.keep_snapshot(&self.grid.registry);
         self.grid.lose_registry();
         self.pause().await;
         // Several operators may be at it at once.

@@ -190,6 +190,34 @@ fn r8_two_rebuilds_at_once_into_one_registry_mend_it() {
 }
 
 #[test]
+fn r8_a_rebuild_that_begins_while_another_is_at_work_does_not_defeat_it() {
+    let grid = grid();
+    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.lose_registry();
+    grid.ail(&grid.nodes(), Ailment::Stalled);
+    let rebuilds = [(); 2].map(|()| {
+        let rebuild = grid.begin_rebuild();
+        grid.wait(Duration::from_millis(500));
+        rebuild
+    });
+    grid.ail(&grid.nodes(), Ailment::Quick);
+    assert!(rebuilds.into_iter().all(|rebuild| grid.finish(rebuild).is_ok()));
+    assert_failover_works(&grid);
+}
+
+#[test]
+fn r8_a_rebuild_that_reached_only_a_few_nodes_needs_no_operator() {
+    for generation in [1, 1 << 23] {
+        let grid = grid();
+        for node in &grid.nodes()[..3] {
+            grid.ask(node, &Prepare { generation }).unwrap();
+        }
+        assert_failover_works(&grid);
+        assert_eq!(grid.status().ungoverned, None);
+    }
+}
+
+#[test]
 fn r8_an_order_is_not_acknowledged_while_a_rebuild_would_forget_it() {
     let grid = grid();
     for node in grid.nodes() {
