@@ -34,7 +34,10 @@ pub fn enter() -> Result<Abilities> {
     }
     // `ip netns` keeps its names in /run, and libfaketime leaves files in /dev/shm when it is killed.
     shell("mount -t tmpfs none /run")?;
-    shell("mount -t tmpfs none /dev/shm")?;
+    // Covering /dev/shm would hide the programs, if they were built there.
+    if !env::current_exe()?.starts_with("/dev/shm") {
+        shell("mount -t tmpfs none /dev/shm")?;
+    }
     shell("ip link set lo up").context("iproute2 is needed")?;
     let network = ["nft add table ip probe", "ip link add probe type veth"].iter().all(|line| shell(line).is_ok());
     let faketime = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", env::consts::ARCH);
