@@ -47,6 +47,11 @@ up. So two disks that were swapped in a grid of 12 stopped all writes, and the c
 sounds like a loss. Now a disk keeps its slots wherever it is mounted: the map's entries are renamed, and releases go by
 the disk's id alone. Of two nodes that both show a disk, the one that had it keeps it.
 
+At first it kept it only while it was up. A review then left stale copies of all 12 disks in other running nodes, and cut
+the originals' power: the copies took over, the last backup was gone, and the status said healthy. So a node that is
+down keeps its disks until it is given up, as before. That costs nothing if they are waiting in other nodes, so `node
+forget` does not refuse it.
+
 Treating the move as "given up here, new there" was rejected. A disk that is given up counts as fenced (R5), and that
 should never happen without an operator. Renaming can leave a node with two slots of a supernode, so the next term gives
 one of them to another node, or does without it.

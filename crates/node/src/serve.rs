@@ -26,7 +26,8 @@ use crate::{Node, context::within, gateway::bear_witness, peer::Peer};
 
 /// Less than a rebuild waits, so that one stalled disk does not silence its node.
 const PROMISE_TIMEOUT: Duration = Duration::from_secs(3);
-const REVOCATION_PATIENCE: Duration = Duration::from_secs(3);
+/// Less than the gateway waits, so that it can tell a node that lacks the map from one that is out of reach.
+const REVOCATION_PATIENCE: Duration = Duration::from_secs(2);
 
 #[async_trait]
 impl Service for Node {
@@ -112,7 +113,11 @@ impl Node {
         NodeReport { testimony, ..self.report() }
     }
 
-    async fn until_revoked(&self, KnowsRevoked(serial): KnowsRevoked) -> Result<(), Fault> {
+    async fn until_revoked(&self, KnowsRevoked { grid, serial }: KnowsRevoked) -> Result<(), Fault> {
+        // A stranger may answer at a dead node's address.
+        if !self.context.map().is_ok_and(|map| map.grid == grid) {
+            return Err(Fault::Misdirected);
+        }
         let map = self.context.map_where(|map| map.access.revoked.contains(&serial));
         within(REVOCATION_PATIENCE, "the map", map).await.map(drop)
     }

@@ -90,6 +90,9 @@ fn r12_a_node_that_gets_the_disk_of_another_peer_does_not_serve_two_slots() {
     let (nodes, ledger) = (grid.nodes(), grid.data(40_000));
     grid.back_up("monday", &ledger);
     grid.salvage(&nodes[0], &nodes[1]);
+    grid.wait(A_WHILE / 10);
+    grid.order(Order::Forget { node: nodes[0].clone(), accept_data_loss: false });
+    grid.wait_for_map(|map| map.nodes.values().any(|member| member.disks.len() == 2));
     grid.wait(A_WHILE);
     assert!(grid.try_back_up("tuesday", &grid.data(4_000)).is_err(), "R4: there are only 11 nodes");
     assert_eq!(grid.restore("monday"), Ok(ledger));

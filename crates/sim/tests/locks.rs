@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Error, Lock, Order, RequestId, Retention, Retire, Root, RootRequest, Until};
+use gridvault_api::{Error, Lock, Order, RequestId, Retention, Retire, Root, RootRequest, Serial, Until};
 use gridvault_sim::{Blow, Shape, SimGrid};
 
 const LENGTH: Duration = Duration::from_secs(120);
@@ -91,4 +91,16 @@ fn four_wrong_clocks_do_not_put_backups_out_of_order() {
         grid.back_up(&format!("night {error}"), &grid.data(100)).time_ms
     });
     assert!(times.is_sorted(), "{times:?}");
+}
+
+#[test]
+fn a_revocation_is_not_acknowledged_while_a_node_that_is_up_has_not_learnt_of_it() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (nodes, order) = (grid.nodes(), Order::RevokeToken { name: "stolen".into(), serial: Some(Serial(77)) });
+    let revoke = || grid.call(&nodes[0], async |gateway| gateway.order(order.clone()).await).map(drop);
+    let uninformed = nodes[1].clone();
+    grid.hold_maps(move |to, _| to == uninformed);
+    assert!(revoke().is_err_and(|error| error.is_retryable()));
+    grid.let_go();
+    assert_eq!(revoke(), Ok(()));
 }

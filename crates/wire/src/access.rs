@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gridvault_api::{Deed, DeedId, Grant, Issued, NewToken, Serial};
 use gridvault_block::Domain;
-use gridvault_protocol::map::Leader;
+use gridvault_protocol::map::{GridId, Leader};
 use serde::{Deserialize, Serialize};
 
 use crate::rpc::requests;
@@ -56,7 +56,10 @@ pub struct ReadDeeds {
 
 /// To any node, which answers once it has a map in which the token is revoked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct KnowsRevoked(pub Serial);
+pub struct KnowsRevoked {
+    pub grid: GridId,
+    pub serial: Serial,
+}
 
 /// To any node, for its time in milliseconds since 1970.
 #[derive(Clone, Debug, Serialize, Deserialize)]

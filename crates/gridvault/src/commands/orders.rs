@@ -139,7 +139,7 @@ async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow
     let what = if is_up { format!("the failed disks of {name}") } else { name };
     let supernodes = |number: u32| count(number as usize, "supernode");
     match cost {
-        ForgetCost { supernodes: 0, .. } => note(format_args!("Gave up {what}. There is nothing to rebuild.")),
+        ForgetCost { supernodes: 0, .. } => note(format_args!("Gave up {what}. No data is lost by that.")),
         ForgetCost { unreadable_supernodes: 0, fewest_fragments, .. } => note(format_args!(
             "Gave up {what}. Every block still has {fewest_fragments} or more of its 12 fragments, and needs 9. \
              `gridvault status --wait 1h` returns once the rest are rebuilt, in {}.",

@@ -4,8 +4,12 @@ use std::time::Duration;
 
 use futures::{StreamExt, future::join_all, stream};
 use gridvault_api::{Act, Deed, DeedId, Error, Grant, Issued, MAX_DEEDS, NewToken, Order, Result, Serial, Ticket};
-use gridvault_protocol::{map::NodeId, state::OFFICE};
+use gridvault_protocol::{
+    map::{NodeId, Standing},
+    state::OFFICE,
+};
 use gridvault_wire::{
+    Fault,
     access::{FileDeeds, Issue, KnowsRevoked, ReadDeeds, ReadDomains, ReadTokens},
     control::Submit,
 };
@@ -77,10 +81,13 @@ impl Gateway {
             return Err(Error::Invalid("a token cannot revoke itself; make another administrator first".into()));
         }
         let ticket = self.decree(Order::RevokeToken { name, serial: Some(serial) }).await?;
-        let request = KnowsRevoked(serial);
+        let map = self.context.map()?;
+        let request = KnowsRevoked { grid: map.grid, serial };
         let ask = async |node: NodeId| self.context.ask(node, &request, REVOCATION_PATIENCE).await;
-        let nodes: Vec<_> = self.context.map()?.nodes.keys().copied().collect();
-        join_all(nodes.into_iter().map(ask)).await;
+        let members = map.nodes.iter().filter(|(_, member)| member.standing != Standing::Forgotten);
+        if join_all(members.map(|(node, _)| ask(*node))).await.iter().any(|it| matches!(it, Err(Fault::NotNow(_)))) {
+            return Err(Error::Unavailable("a node that is up has not yet learnt of the revocation".into()));
+        }
         Ok(ticket)
     }
 

@@ -7,7 +7,7 @@ use gridvault_api::ForgetCost;
 use super::Outlook;
 use crate::{
     QUORUM, SLOTS,
-    map::{Holder, Map, Member, NodeId, Slot, Standing, Supernode},
+    map::{DiskId, Holder, Map, Member, NodeId, Slot, Standing, Supernode},
     report::NodeReport,
 };
 
@@ -17,11 +17,13 @@ pub enum Refusal {
     OtherGrid(String),
     #[error("a node named {0} is already running; give the second one another name")]
     NameInUse(String),
-    #[error(
-        "{name} and {owner} have copies of one disk, and that of {owner} is in use. Stop the node that has the older \
-         copy: whenever one is down, the other's is used, however old"
-    )]
+    #[error("{name} has a copy of a disk that {owner} is using, so the copy is not used")]
     DiskInUse { name: String, owner: String },
+    #[error(
+        "{name} has a disk of {owner}, which is down. It may be an old copy, so it is not used yet; if the disk was \
+         moved, run `gridvault node forget {owner}`"
+    )]
+    DiskOfAbsentNode { name: String, owner: String },
     #[error(
         "that could lose data: in {} of the {} supernodes that may need {name}, the disks that are up have under 9 \
          fragments of some blocks (at worst only {} of 12). Start the nodes that are down, or put their disks into \
@@ -55,20 +57,16 @@ pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool)
     } else if member.card.peer_endpoint != report.card.peer_endpoint && is_up(node) {
         return Err(Refusal::NameInUse(name.clone()));
     }
-    describe(map, node, report, |_| true);
+    describe(map, node, report, &BTreeMap::new());
     Ok(node)
 }
 
 /// Brings the members up to date with what those that are up say of themselves. Returns the disks that were refused.
 pub fn refresh(map: &mut Map, reports: &BTreeMap<NodeId, NodeReport>) -> Vec<Refusal> {
-    // A copy of a disk that has failed may be all that is left of it.
-    let is_in_use = |holder: Holder| {
-        reports.get(&holder.node).is_some_and(|report| report.disks.iter().any(|it| it.id == holder.disk && !it.failed))
-    };
     let (mut missing, mut refusals) = (BTreeSet::new(), Vec::new());
     for (&node, report) in reports {
         if map.nodes.get(&node).is_some_and(|member| member.standing != Standing::Forgotten) {
-            refusals.extend(describe(map, node, report, is_in_use));
+            refusals.extend(describe(map, node, report, reports));
             missing.extend(disks_of(map, node).filter(|holder| !has(report, *holder)));
         }
     }
@@ -81,20 +79,27 @@ pub fn refresh(map: &mut Map, reports: &BTreeMap<NodeId, NodeReport>) -> Vec<Ref
     refusals
 }
 
-/// Makes a member's entry match its report. It takes over the disks that other members no longer have in use.
-fn describe(map: &mut Map, node: NodeId, report: &NodeReport, is_in_use: impl Fn(Holder) -> bool) -> Vec<Refusal> {
+/// Makes a member's entry match its report.
+///
+/// The member takes over another's disk only if that one is up without it, or has seen it fail, or has been given up.
+/// A node that is merely down keeps its disks, or stale copies of them could take their place after a power cut.
+fn describe(map: &mut Map, node: NodeId, report: &NodeReport, up: &BTreeMap<NodeId, NodeReport>) -> Vec<Refusal> {
     let (mut member, mut refusals) = (map.nodes[&node].clone(), Vec::new());
     member.card.clone_from(&report.card);
     for disk in report.disks.iter().filter(|disk| !disk.failed) {
         if !member.disks.contains_key(&disk.id) {
-            match map.holder_of(disk.id) {
-                Some(before) if is_in_use(before) => {
-                    let owner = map.nodes[&before.node].card.name.clone();
-                    refusals.push(Refusal::DiskInUse { name: report.card.name.clone(), owner });
+            if let Some(before) = map.holder_of(disk.id) {
+                let (name, owner) = (report.card.name.clone(), map.nodes[&before.node].card.name.clone());
+                let refusal = match up.get(&before.node) {
+                    None => Some(Refusal::DiskOfAbsentNode { name, owner }),
+                    Some(theirs) if has_working(theirs, disk.id) => Some(Refusal::DiskInUse { name, owner }),
+                    Some(_) => None,
+                };
+                if let Some(refusal) = refusal {
+                    refusals.push(refusal);
                     continue;
                 }
-                Some(before) => remove_disk(map, before),
-                None => {}
+                remove_disk(map, before);
             }
             follow_disk(map, Holder { node, disk: disk.id });
         }
@@ -141,6 +146,10 @@ fn has(report: &NodeReport, holder: Holder) -> bool {
     report.disks.iter().any(|disk| disk.id == holder.disk)
 }
 
+fn has_working(report: &NodeReport, disk: DiskId) -> bool {
+    report.disks.iter().any(|it| it.id == disk && !it.failed)
+}
+
 fn named(map: &Map, name: &str) -> Result<NodeId, Refusal> {
     let found = map.nodes.iter().find(|(_, member)| member.card.name == name);
     found.map(|(node, _)| *node).ok_or_else(|| Refusal::NoSuchNode(name.into()))
@@ -165,7 +174,9 @@ pub fn forget(map: &mut Map, outlook: &Outlook, name: &str, accept_data_loss: bo
     if outlook.is_up(node) && disks.is_empty() {
         return Err(Refusal::StillUp(name.into()));
     }
-    let cost = cost_of_forgetting(map, outlook, &disks);
+    // A disk that is waiting in another node is not lost by this. It is put to use there.
+    let lost: Vec<_> = disks.iter().copied().filter(|holder| !outlook.has_spare(holder.disk)).collect();
+    let cost = cost_of_forgetting(map, outlook, &lost);
     if cost.unreadable_supernodes > 0 && !accept_data_loss {
         return Err(Refusal::WouldLoseData { name: name.into(), cost });
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    map::{Holder, Map, Mount, NodeId, Slot, Supernode},
+    map::{DiskId, Holder, Map, Mount, NodeId, Slot, Supernode},
     prefix::Prefix,
     report::{ChainReport, Condition, Contents, DiskReport, NodeReport, Spread, Survey},
 };
@@ -13,6 +13,8 @@ pub struct Outlook {
     up: BTreeSet<NodeId>,
     /// Those that answered, have not failed and are not forgotten.
     disks: BTreeMap<Holder, DiskReport>,
+    /// Working disks that the map does not list under the node that has them.
+    spares: BTreeSet<DiskId>,
     chains: BTreeMap<Prefix, ChainReport>,
     /// Disks that have lately let the grid down. They keep their slots, and get others only as a last resort.
     pub on_probation: BTreeSet<Holder>,
@@ -34,6 +36,8 @@ impl Outlook {
                 let holder = Holder { node, disk: disk.id };
                 if !disk.failed && !map.is_forgotten(holder) {
                     outlook.disks.insert(holder, *disk);
+                } else if !disk.failed {
+                    outlook.spares.insert(disk.id);
                 }
             }
             for chain in &report.leading {
@@ -63,6 +67,11 @@ impl Outlook {
     /// The nodes that are up and have a working disk.
     pub fn working_nodes(&self) -> BTreeSet<NodeId> {
         self.disks.keys().map(|holder| holder.node).collect()
+    }
+
+    /// Whether some node that is up has this disk, or a copy of it, and does not use it.
+    pub fn has_spare(&self, disk: DiskId) -> bool {
+        self.spares.contains(&disk)
     }
 
     pub fn mount(&self, holder: Holder) -> Option<Mount> {

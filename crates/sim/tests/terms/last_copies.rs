@@ -226,3 +226,33 @@ fn giving_a_node_up_is_refused_while_that_would_leave_a_block_with_under_nine_fr
     grid.settle();
     assert_eq!(grid.restore("monday"), Ok(ledger));
 }
+
+#[test]
+fn r8_stale_copies_of_all_twelve_disks_do_not_take_over_while_the_originals_are_down() {
+    let grid = SimGrid::new(7, Shape::default());
+    grid.back_up("sunday", &grid.data(5_000));
+    let peers = grid.peers();
+    peers.iter().for_each(|peer| drop(grid.copy_into_new_node(peer)));
+    grid.wait(A_MINUTE);
+    let (peers, ledger) = (grid.peers(), grid.data(20_000));
+    grid.back_up("monday", &ledger);
+    grid.strike(&peers, Blow::PowerOff);
+    grid.wait(A_MINUTE);
+    grid.revive(&peers);
+    grid.settle();
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn r20_dead_nodes_whose_disks_wait_in_other_nodes_are_given_up_at_no_cost() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (peers, ledger) = (grid.peers(), grid.data(20_000));
+    grid.back_up("monday", &ledger);
+    grid.settle();
+    grid.scrap(&peers[..5]);
+    peers[..5].iter().for_each(|peer| drop(grid.copy_into_new_node(peer)));
+    grid.wait(A_MINUTE);
+    peers[..5].iter().for_each(|peer| assert_eq!(try_to_forget(&grid, &peers[11], peer), Ok(())));
+    grid.settle();
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
