@@ -99,6 +99,7 @@ added it. [docs/](../docs) tells of the code as it is.
 - [The fault test](2027-01-04-the-fault-test.md)
 - [The hour, judged](2027-01-04-the-judged-hour.md)
 - [The last check, with S3, locks and tokens](2027-01-04-the-last-check.md)
+- [The check from outside, with an operator's faults](2027-01-05-the-check-with-an-operator.md)
 - [Tokens, locks and hostile clients in random runs](2027-01-05-tokens-in-random-runs.md)
 - [Bad sectors](2027-01-05-bad-sectors.md)
 
