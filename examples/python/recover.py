@@ -4,7 +4,7 @@
     python examples/python/recover.py get ADDRESS DISK... > file
 
 Give it the folders of all the disks that are left, with their nodes stopped. It changes nothing on them. It is the proof
-that the document is complete, and is neither fast nor sparing of memory. It may list versions that have been retired.
+that the document is complete, and is neither fast nor sparing of memory. It may list versions that have been deleted.
 """
 
 import collections
@@ -153,14 +153,14 @@ def location_in(entry):
     source = io.BytesIO(entry[20:])
     container = {"term": varint(source), "number": varint(source)}
     narrow = word >> 6 & 2**18 - 1, word >> 24 & 2**17 - 1, word >> 41
-    data_bytes, packed_bytes, offset = [varint(source) for _ in range(3)] if word & 8 else narrow
+    data_bytes, compressed_bytes, offset = [varint(source) for _ in range(3)] if word & 8 else narrow
     codec = "Zstd" if word & 2 else "Raw", None
-    payload = {"codec": codec, "data_bytes": data_bytes, "packed_bytes": packed_bytes, "digest": digest}
+    payload = {"codec": codec, "data_bytes": data_bytes, "compressed_bytes": compressed_bytes, "digest": digest}
     return {"container": container, "offset": offset, "payload": payload}
 
 
 def column_bytes(payload):
-    return -(-payload["packed_bytes"] // COLUMNS)
+    return -(-payload["compressed_bytes"] // COLUMNS)
 
 
 def times(a, b):
@@ -248,9 +248,9 @@ class Grid:
                 if fragment[width:] == struct.pack("<I", checksum) and len(columns) < COLUMNS:
                     columns[slot] = fragment[:width]
         if len(columns) == COLUMNS:
-            packed = solve(columns)[: payload["packed_bytes"]]
-            if xxhash.xxh3_64_intdigest(packed) == payload["digest"]:
-                return zstandard.decompress(packed, payload["data_bytes"]) if payload["codec"][0] == "Zstd" else packed
+            compressed = solve(columns)[: payload["compressed_bytes"]]
+            if xxhash.xxh3_64_intdigest(compressed) == payload["digest"]:
+                return zstandard.decompress(compressed, payload["data_bytes"]) if payload["codec"][0] == "Zstd" else compressed
 
     def leaves(self, address, domain):
         children = self.children.get(address, [])

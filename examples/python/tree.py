@@ -26,7 +26,7 @@ from gridvault_pb2_grpc import BlocksStub
 
 LEAF_BYTES = 64 << 10
 CHILDREN = 32
-PATIENCE_SECONDS = 120
+TIMEOUT_SECONDS = 120
 # These would only be repeated. After any other code, the same request is sent again.
 FINAL = {"INVALID_ARGUMENT", "OUT_OF_RANGE", "NOT_FOUND", "PERMISSION_DENIED", "FAILED_PRECONDITION", "ABORTED", "DATA_LOSS"}
 
@@ -44,7 +44,7 @@ class Grid:
 
     def call(self, method, request):
         """Every call may be repeated, and any gateway answers it."""
-        give_up = time.monotonic() + PATIENCE_SECONDS
+        give_up = time.monotonic() + TIMEOUT_SECONDS
         while True:
             gateways = self.gateways
             try:
@@ -60,7 +60,7 @@ class Grid:
         addresses = [address_of(self.domain, data, [child.address for child in children]) for data, children in blocks]
         answers = self.call("Query", api.QueryRequest(addresses=addresses)).answers
         missing = [
-            api.NewBlock(address=address, children=children, packed=pack(data))
+            api.NewBlock(address=address, children=children, compressed=compress(data))
             for address, (data, children), answer in zip(addresses, blocks, answers)
             if not answer.HasField("receipt")
         ]
@@ -72,7 +72,7 @@ class Grid:
         while addresses:
             blocks = self.call("Read", api.ReadRequest(addresses=addresses)).blocks
             for address, block in zip(addresses, blocks):
-                data = unpack(block.packed)
+                data = decompress(block.compressed)
                 if address_of(domain, data, block.children) != address:
                     raise ValueError(f"block {address.hex()} came back wrong")
                 yield from self.read(domain, block.children) if block.children else [data]
@@ -89,16 +89,16 @@ def address_of(domain, data, children):
     return blake3.blake3(data + b"".join(children), key=key).digest()
 
 
-def pack(data):
-    compressed = zstandard.compress(data, 1)
-    codec, payload = (api.CODEC_ZSTD, compressed) if len(compressed) < len(data) else (api.CODEC_RAW, data)
-    return api.Packed(codec=codec, data_bytes=len(data), payload=payload)
+def compress(data):
+    zipped = zstandard.compress(data, 1)
+    codec, payload = (api.CODEC_ZSTD, zipped) if len(zipped) < len(data) else (api.CODEC_RAW, data)
+    return api.Compressed(codec=codec, data_bytes=len(data), payload=payload)
 
 
-def unpack(packed):
-    if packed.codec == api.CODEC_RAW:
-        return packed.payload
-    return zstandard.ZstdDecompressor().stream_reader(packed.payload).read(min(packed.data_bytes, 1 << 20))
+def decompress(compressed):
+    if compressed.codec == api.CODEC_RAW:
+        return compressed.payload
+    return zstandard.ZstdDecompressor().stream_reader(compressed.payload).read(min(compressed.data_bytes, 1 << 20))
 
 
 class Backup:

@@ -58,7 +58,7 @@ impl AdminApi for Canned {
         refuse()
     }
 
-    async fn order(&self, _: Order) -> Result<Ticket> {
+    async fn execute(&self, _: AdminCommand) -> Result<Ticket> {
         refuse()
     }
 }

@@ -11,13 +11,13 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridvault_api::{Gateway, Grant, NewToken, Order, Role, TokenKey, Until, Version};
+use gridvault_api::{AdminCommand, Gateway, Grant, NewToken, Role, TokenKey, Until, Version};
 use gridvault_client::{Chunking, Client, Options, PutOptions};
 use gridvault_coordinator::{Coordinator, CoordinatorConfig, rebuild};
 use gridvault_node::{Node, NodeConfig};
 use gridvault_platform::{Host, Job, Lane, Network, Platform, ProcessUsage, Unreachable};
 use gridvault_protocol::{
-    map::{Card, Settings},
+    map::{NodeInfo, Settings},
     trend::Span,
 };
 use gridvault_sim::world::{Blow, Process, SimDisk, SimRegistry, World};
@@ -95,7 +95,8 @@ fn tapped(process: &Arc<Process>, tap: Tap) -> Platform {
     Platform { host, network: Arc::new(Tapped(network, tap)) }
 }
 
-/// Draws the same numbers whatever other processes do, so that a node alone has the disk and mount that it had in a grid.
+/// Draws the same numbers whatever other processes do, so that a node alone has the disk and mount that it had in a
+/// grid.
 struct Foreseeable(Arc<dyn Host>, String, AtomicU64);
 
 impl Host for Foreseeable {
@@ -145,9 +146,9 @@ impl Machine {
         let Platform { host, network } = tapped(&process, tap);
         let host = Arc::new(Foreseeable(host, name.into(), AtomicU64::new(life << 32)));
         let [name, peer_endpoint, gateway_endpoint, host_name] = [name; 4].map(String::from);
-        let card = Card { name, peer_endpoint, gateway_endpoint, host: host_name, rack: String::new() };
+        let info = NodeInfo { name, peer_endpoint, gateway_endpoint, host: host_name, rack: String::new() };
         let config = NodeConfig {
-            card,
+            info,
             coordinators: vec![COORDINATOR.into()],
             disk_capacity_bytes: None,
             relay_from_nodes: 80,
@@ -211,7 +212,7 @@ impl Grid {
         self.client.get_bytes(&self.client.look_up(&key.parse().unwrap(), None).await?).await
     }
 
-    /// Tokens, a lock, and the deeds that they leave in the log.
+    /// Tokens, a lock, and the audit events that they leave in the log.
     async fn administer(&self) {
         let (name, admin) = (String::from("t"), self.machines[0].gateway(Grant::founder()));
         let (prefix, domain, longest_lock) = ("p".into(), Some("d".into()), Some(Duration::from_secs(1)));
@@ -224,11 +225,11 @@ impl Grid {
             longest_lock,
             room_bytes: None,
         };
-        _ = admin.order(Order::CreateToken(token)).await;
+        _ = admin.execute(AdminCommand::CreateToken(token)).await;
         _ = self.client.lock(&"b".parse().unwrap(), Version(1), Until::After(Duration::from_secs(60))).await;
         _ = self.client.remove(&"b".parse().unwrap(), None).await;
-        _ = admin.order(Order::RevokeToken { name, serial: None }).await;
-        _ = admin.order(Order::ReadLog { after: Default::default() }).await;
+        _ = admin.execute(AdminCommand::RevokeToken { name, serial: None }).await;
+        _ = admin.execute(AdminCommand::ReadLog { after: Default::default() }).await;
     }
 
     /// A few seconds in which every kind of message is sent. Any step may fail. `pause` is called between them.
@@ -240,7 +241,7 @@ impl Grid {
         _ = self.back_up("b", 4000).await;
         _ = self.client.remove(&"a".parse().unwrap(), None).await;
         self.administer().await;
-        _ = self.client.order(Order::Collect { audit: true }).await;
+        _ = self.client.execute(AdminCommand::Collect { audit: true }).await;
         rest(1000).await;
         pause(self);
 
@@ -254,7 +255,7 @@ impl Grid {
         rest(500).await;
         pause(self);
         self.machines.extend(Machine::start(&world, &process.name, disk, 1, self.tap.clone()).await);
-        _ = self.client.order(Order::Scrub).await;
+        _ = self.client.execute(AdminCommand::Scrub).await;
         rest(1000).await;
         _ = self.client.list_all("", true).await;
         let gateway = self.machines[0].node.gateway();

@@ -20,7 +20,7 @@ pub enum Role {
     Read,
     /// Add versions, and lock them.
     Append,
-    /// Retire versions that are not locked.
+    /// Delete versions that are not locked.
     Write,
     /// Give orders, and see into every domain.
     Admin,
@@ -134,8 +134,8 @@ impl Grant {
         self.may_change(key)
     }
 
-    pub fn may_retire(&self, key: &Key) -> Result<()> {
-        self.require(Role::Write, "retire backups")?;
+    pub fn may_delete(&self, key: &Key) -> Result<()> {
+        self.require(Role::Write, "delete backups")?;
         self.may_change(key)
     }
 

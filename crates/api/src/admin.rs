@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use gridvault_block::{Domain, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Deed, DeedId, Issued, NewToken, Planned, Result, Serial, Status, Token};
+use crate::{AuditEvent, AuditEventId, Issued, NewToken, Planned, Result, Serial, Status, Token};
 
 /// What an operator may ask.
 #[async_trait]
@@ -20,13 +20,13 @@ pub trait AdminApi: Send + Sync + 'static {
     }
 
     /// Returns once the order is in the map. The grid then carries it out, whatever fails in the meantime.
-    async fn order(&self, order: Order) -> Result<Ticket>;
+    async fn execute(&self, command: AdminCommand) -> Result<Ticket>;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Order {
-    /// Collect and compact all that has been retired so far.
+pub enum AdminCommand {
+    /// Collect and compact all that has been deleted so far.
     Collect {
         audit: bool,
     },
@@ -61,7 +61,7 @@ pub enum Order {
     ListTokens,
     /// One page of the log of deletions and administrative acts. An empty one is the last.
     ReadLog {
-        after: DeedId,
+        after: AuditEventId,
     },
     /// The name and number of each domain that the caller can see. The one order that any reader may give.
     ListDomains,
@@ -79,7 +79,7 @@ pub enum Ticket {
     Previewed(Preview),
     Token(Token),
     Tokens(Vec<Issued>),
-    Deeds(Vec<Deed>),
+    AuditEvents(Vec<AuditEvent>),
     Domains(BTreeMap<String, Domain>),
 }
 
@@ -111,7 +111,7 @@ impl Ticket {
             | Self::Previewed(_)
             | Self::Token(_)
             | Self::Tokens(_)
-            | Self::Deeds(_) => true,
+            | Self::AuditEvents(_) => true,
             Self::Domains(_) => true,
             Self::Collected { epoch } => status.collection.compacted >= *epoch,
             Self::Scrubbed { pass } => status.scrubbed >= *pass,

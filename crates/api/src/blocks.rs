@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use gridvault_block::{Address, BadBlock, Block, Domain, Epoch, Origin, Packed, Receipt, Verified};
+use gridvault_block::{Address, BadBlock, Block, Compressed, Domain, Epoch, Origin, Receipt, Verified};
 use serde::{Deserialize, Serialize};
 
 use crate::{Key, ListRequest, Listing, Result, Root, RootRequest, Version};
@@ -10,12 +10,12 @@ use crate::{Key, ListRequest, Listing, Result, Root, RootRequest, Version};
 pub const MAX_ADDRESSES: usize = 4096;
 /// The most that one write may weigh. See [`NewBlock::weight`].
 pub const MAX_WRITE_BYTES: usize = 4 << 20;
-/// The most that the blocks of one write may come to once unpacked. Leaders unpack and hash all of it.
-pub const MAX_UNPACKED_BYTES: usize = 16 << 20;
+/// The most that the blocks of one write may come to once decompressed. Leaders decompress and hash all of it.
+pub const MAX_DECOMPRESSED_BYTES: usize = 16 << 20;
 /// A reply to a read ends with the block that takes it past this many bytes.
 pub const MAX_READ_BYTES: usize = 8 << 20;
 /// How long to wait for a write or a read while its gateway is alive. A slow link or a saturated grid may need it all.
-pub const TRANSFER_PATIENCE: Duration = Duration::from_secs(60);
+pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Sets memory aside for a reply of this many bytes in all, or says why it cannot.
 pub type Reserve<'a> = &'a (dyn Fn(usize) -> Result<()> + Sync);
@@ -61,7 +61,7 @@ pub trait BlockApi: Send + Sync + 'static {
     /// Returns the new version, if the request retains one. A request is applied once, however often it is sent.
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>>;
 
-    /// That version of the key, or else its newest, unless retired.
+    /// That version of the key, or else its newest, unless deleted.
     ///
     /// If the caller sees the key in several domains, it has no one newest version, and asking for that is `Invalid`.
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root>;
@@ -108,26 +108,26 @@ pub struct NewBlock {
     pub address: Address,
     /// A receipt for each child, in order (R1).
     pub children: Vec<Receipt>,
-    pub packed: Packed,
+    pub compressed: Compressed,
     pub origin: Origin,
 }
 
 impl NewBlock {
     /// A little more than it takes in a message.
     pub fn weight(&self) -> usize {
-        self.packed.bytes.len() + 96 * (1 + self.children.len())
+        self.compressed.bytes.len() + 96 * (1 + self.children.len())
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredBlock {
     pub children: Vec<Address>,
-    pub packed: Packed,
+    pub compressed: Compressed,
 }
 
 impl StoredBlock {
-    /// Unpacks the block and checks it against the address by which it was asked for (R2).
+    /// Decompresses the block and checks it against the address by which it was asked for (R2).
     pub fn verify(self, domain: Domain, address: Address) -> Result<Verified, BadBlock> {
-        Block { data: self.packed.unpack()?, children: self.children }.verify(domain, address)
+        Block { data: self.compressed.decompress()?, children: self.children }.verify(domain, address)
     }
 }

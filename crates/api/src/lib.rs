@@ -5,25 +5,25 @@
 
 mod access;
 mod admin;
+mod audit_event;
 mod blocks;
-mod deed;
 mod error;
 mod root;
 mod status;
 mod token;
 
 pub use access::{DEFAULT_DOMAIN, Gate, Grant, OpenGate, Role, Serial};
-pub use admin::{AdminApi, ForgetCost, Order, Preview, Ticket};
+pub use admin::{AdminApi, AdminCommand, ForgetCost, Preview, Ticket};
+pub use audit_event::{Act, AuditEvent, AuditEventId, MAX_AUDIT_EVENTS};
 pub use blocks::{
-    Answer, BlockApi, MAX_ADDRESSES, MAX_READ_BYTES, MAX_UNPACKED_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, Reserve,
-    StoredBlock, TRANSFER_PATIENCE, Welcome,
+    Answer, BlockApi, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_READ_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, Reserve,
+    StoredBlock, TRANSFER_TIMEOUT, Welcome,
 };
-pub use deed::{Act, Deed, DeedId, MAX_DEEDS};
 pub use error::{Error, Result};
 pub use root::{
-    Amendment, Condition, DELETE_MARKER, INCOMPLETE_MARKER, Key, LAST_TIME_MS, ListRequest, Listing, Lock,
-    MAX_KEY_BYTES, MAX_LISTED, MAX_LISTING_BYTES, MAX_METADATA_BYTES, RESERVED_KEYS, RequestId, Retention, Retire,
-    Root, RootRequest, Until, Version, is_under, rfc3339,
+    Amendment, Condition, DELETE_MARKER, Deletion, INCOMPLETE_MARKER, Key, LAST_TIME_MS, ListRequest, Listing, Lock,
+    MAX_KEY_BYTES, MAX_LISTED, MAX_LISTING_BYTES, MAX_METADATA_BYTES, RESERVED_KEYS, RequestId, Retention, Root,
+    RootRequest, Until, Version, is_under, rfc3339,
 };
 pub use status::{
     CollectionStatus, Health, Margin, NodeStatus, Obstacle, Planned, RegistryFault, Status, SupernodeStatus,

@@ -23,7 +23,7 @@ pub const MAX_LISTING_BYTES: usize = 512 << 10;
 pub const RESERVED_KEYS: &str = ".gridvault/";
 
 /// Clients take a version whose metadata begins with this to mean that its key has been deleted, as S3's delete markers
-/// do. It hides the versions before it, so it takes the right to retire them.
+/// do. It hides the versions before it, so it takes the right to delete them.
 pub const DELETE_MARKER: &[u8] = b"gvo\x01\x01";
 
 /// A version whose metadata begins with this lacks something that its writer could not read. Retention never lets such
@@ -83,7 +83,7 @@ impl fmt::Display for Key {
     }
 }
 
-/// Whether a prefix reaches a key, where that gives a right or retires a backup. A prefix that ends in a letter or a
+/// Whether a prefix reaches a key, where that gives a right or deletes a backup. A prefix that ends in a letter or a
 /// digit is a whole name: `web1` reaches `web1` and `web1/etc`, but not `web10`. Any other reaches all that begin so.
 pub fn is_under(key: &str, prefix: &str) -> bool {
     let is_whole_name = prefix.ends_with(char::is_alphanumeric);
@@ -101,7 +101,7 @@ impl fmt::Display for Version {
     }
 }
 
-/// One version of a key. It keeps the tree under `address` from being collected until it is retired.
+/// One version of a key. It keeps the tree under `address` from being collected until it is deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Root {
     pub key: Key,
@@ -119,7 +119,7 @@ pub struct Root {
     pub domain: Domain,
     /// Who wrote it.
     pub token: Serial,
-    /// Nobody can retire it before this time, in milliseconds since 1970. Zero if it has never been locked.
+    /// Nobody can delete it before this time, in milliseconds since 1970. Zero if it has never been locked.
     pub locked_until_ms: u64,
     /// The same, except that an administrator can change it with an [`Amendment`].
     pub held_until_ms: u64,
@@ -145,7 +145,7 @@ impl Root {
         now_ms < self.locked_until_ms.max(self.held_until_ms)
     }
 
-    /// For whoever would retire it while it is locked.
+    /// For whoever would delete it while it is locked.
     pub fn refusal(&self) -> Error {
         if self.held_until_ms > self.locked_until_ms {
             return Error::Denied(format!("version {} is under a hold", self.version));
@@ -171,7 +171,7 @@ pub fn rfc3339(time_ms: u64) -> String {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId(pub [u8; 16]);
 
-/// Retains a tree, retires versions, or does both in one step.
+/// Retains a tree, deletes versions, or does both in one step.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RootRequest {
     /// With `epoch`, the same in every retry. The grid remembers it for as long as it honours that epoch.
@@ -180,7 +180,7 @@ pub struct RootRequest {
     pub epoch: Epoch,
     pub key: Key,
     pub retain: Option<Retention>,
-    pub retire: Option<Retire>,
+    pub delete: Option<Deletion>,
     /// Unless this holds at the request's place in the chain, nothing is done and the answer is [`Error::Conflict`].
     pub only_if: Option<Condition>,
     pub lock: Option<Lock>,
@@ -193,7 +193,7 @@ pub struct RootRequest {
 impl RootRequest {
     /// One that asks for nothing yet.
     pub fn blank(id: RequestId, epoch: Epoch, key: Key) -> Self {
-        Self { id, epoch, key, retain: None, retire: None, only_if: None, lock: None, held_until_ms: 0, amend: None }
+        Self { id, epoch, key, retain: None, delete: None, only_if: None, lock: None, held_until_ms: 0, amend: None }
     }
 
     /// The length of its key, and of the metadata or the annotations in it. All else has a fixed size.
@@ -247,7 +247,7 @@ pub struct Retention {
     pub metadata: Bytes,
 }
 
-/// A retention lock. While it lasts, a request that would retire its version is refused as a whole, whoever sends it.
+/// A retention lock. While it lasts, a request that would delete its version is refused as a whole, whoever sends it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lock {
     /// `None` for the version that the request retains. Otherwise the request does nothing else, returns that version,
@@ -264,14 +264,14 @@ pub enum Until {
     At { time_ms: u64 },
 }
 
-/// Names versions that the client has seen, so that a late delivery cannot retire a newer backup.
+/// Names versions that the client has seen, so that a late delivery cannot delete a newer backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Retire {
+pub enum Deletion {
     Only(Version),
     Through(Version),
 }
 
-impl Retire {
+impl Deletion {
     pub fn names(self, version: Version) -> bool {
         match self {
             Self::Only(only) => version == only,

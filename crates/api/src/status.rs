@@ -23,8 +23,8 @@ pub struct Status {
     pub unconfirmed_blocks: u64,
     /// The size of all live backups, as their owners see them.
     pub logical_bytes: u64,
-    /// The size of all blocks after deduplication and compression, before coding.
-    pub packed_bytes: u64,
+    /// The size of all blocks after deduplication and compression, before erasure coding.
+    pub compressed_bytes: u64,
     /// What the grid takes on its disks.
     pub stored_bytes: u64,
     /// Fragments that are still to be rebuilt or moved.
@@ -157,11 +157,11 @@ pub struct Margin {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CollectionStatus {
-    /// How many supernodes have their verdict for the present epoch's round.
-    pub verdicts: u32,
-    /// Blocks that no root reaches and that are waiting to be killed, before coding.
+    /// How many supernodes have their round result for the present epoch's round.
+    pub round_results: u32,
+    /// Blocks that no root reaches and that are waiting to be killed, before erasure coding.
     pub condemned_bytes: u64,
-    /// Killed blocks that are waiting for compaction, before coding.
+    /// Killed blocks that are waiting for compaction, before erasure coding.
     pub garbage_bytes: u64,
     /// The epoch of the last collection order for which compaction has finished and the space is free.
     pub compacted: Epoch,
@@ -211,7 +211,7 @@ pub struct SupernodeStatus {
     /// The fewest fragments that any of its blocks has on live, caught-up nodes.
     pub fragments: u32,
     pub blocks: u64,
-    pub packed_bytes: u64,
+    pub compressed_bytes: u64,
     /// It still uses containers from before it split.
     pub splitting: bool,
     /// Slots that are being rebuilt or moved.

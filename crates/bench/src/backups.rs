@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::{
     Recipe,
     process::timed,
-    tally::{Completion, Tally},
+    totals::{Completion, Totals},
 };
 
 /// Its time counts from `due`.
@@ -20,24 +20,24 @@ pub(crate) async fn back_up(
     key: &Key,
     recipe: Recipe,
     due: Instant,
-    tally: &mut Tally,
+    totals: &mut Totals,
 ) -> Option<Root> {
     let data_cpu = Arc::new(Mutex::new(Duration::ZERO));
     let source = Source { stream: recipe.stream(), cpu: data_cpu.clone() };
     let pieces = gridvault_os::pieces(source, client.options().piece_bytes());
     let metadata = serde_json::to_vec(&recipe).expect("a recipe is only numbers").into();
     let outcome = client.put_blocking(key, pieces, PutOptions { metadata, ..PutOptions::default() }).await;
-    tally.data_cpu += *data_cpu.lock();
+    totals.data_cpu += *data_cpu.lock();
     match outcome {
         Ok(stored) => {
-            tally.completed.push(Completion { bytes: stored.bytes, took: due.elapsed() });
-            tally.new_bytes += stored.new_bytes;
-            tally.longest_stall = tally.longest_stall.max(stored.longest_wait);
+            totals.completed.push(Completion { bytes: stored.bytes, took: due.elapsed() });
+            totals.new_bytes += stored.new_bytes;
+            totals.longest_stall = totals.longest_stall.max(stored.longest_wait);
             Some(stored.root)
         }
         Err(error) => {
             tracing::error!("the backup of {key} failed on night {}: {:#}", recipe.night, anyhow::Error::from(error));
-            tally.failed += 1;
+            totals.failed += 1;
             None
         }
     }
@@ -56,31 +56,31 @@ impl io::Read for Source {
 }
 
 /// Looks the version up afresh, restores it, and compares it with the stream that its root names.
-pub(crate) async fn restore(client: &Client, root: &Root, tally: &mut Tally) {
+pub(crate) async fn restore(client: &Client, root: &Root, totals: &mut Totals) {
     let started = Instant::now();
     let name = format!("version {} of {}", root.version, root.key);
-    match first_difference(client, root, tally).await {
-        Ok(None) => tally.completed.push(Completion { bytes: root.bytes, took: started.elapsed() }),
+    match first_difference(client, root, totals).await {
+        Ok(None) => totals.completed.push(Completion { bytes: root.bytes, took: started.elapsed() }),
         Ok(Some(offset)) => {
             tracing::error!("{name} came back WRONG, from byte {offset}");
-            tally.wrong += 1;
+            totals.wrong += 1;
         }
         Err(error) => {
             tracing::error!("the restore of {name} failed: {error:#}");
-            tally.failed += 1;
+            totals.failed += 1;
         }
     }
 }
 
-async fn first_difference(client: &Client, root: &Root, tally: &mut Tally) -> Result<Option<u64>> {
+async fn first_difference(client: &Client, root: &Root, totals: &mut Totals) -> Result<Option<u64>> {
     let recipe: Recipe = serde_json::from_slice(&root.metadata).context("the bench did not write it")?;
     let mut comparison = Comparison { stream: recipe.stream(), expected: Vec::new(), offset: 0 };
     let mut waiting_since = Instant::now();
     let root = client.look_up(&root.key, Some(root.version)).await?;
     let mut download = client.get(&root, 0..root.bytes);
     while let Some(bytes) = download.next().await? {
-        tally.longest_stall = tally.longest_stall.max(waiting_since.elapsed());
-        if !comparison.goes_on_with(&bytes, &mut tally.data_cpu) {
+        totals.longest_stall = totals.longest_stall.max(waiting_since.elapsed());
+        if !comparison.goes_on_with(&bytes, &mut totals.data_cpu) {
             return Ok(Some(comparison.offset));
         }
         waiting_since = Instant::now();

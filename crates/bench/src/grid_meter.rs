@@ -14,13 +14,13 @@ pub(crate) struct GridUse {
     pub disk_reads: u64,
     pub disk_syncs: u64,
     pub disk_written_bytes: u64,
-    /// The growth of `packed_bytes`.
-    pub new_packed_bytes: u64,
+    /// The growth of `compressed_bytes`.
+    pub new_compressed_bytes: u64,
     /// The sum of each node's peak since it started.
     pub peak_memory_bytes: u64,
     pub nodes_up: usize,
     pub blocks: u64,
-    pub packed_bytes: u64,
+    pub compressed_bytes: u64,
     pub stored_bytes: u64,
 }
 
@@ -31,7 +31,7 @@ impl GridUse {
             disk_reads: self.disk_reads + later.disk_reads,
             disk_syncs: self.disk_syncs + later.disk_syncs,
             disk_written_bytes: self.disk_written_bytes + later.disk_written_bytes,
-            new_packed_bytes: self.new_packed_bytes + later.new_packed_bytes,
+            new_compressed_bytes: self.new_compressed_bytes + later.new_compressed_bytes,
             peak_memory_bytes: self.peak_memory_bytes.max(later.peak_memory_bytes),
             ..later
         };
@@ -41,14 +41,14 @@ impl GridUse {
 pub(crate) struct GridMeter {
     /// The last counters of each node. `None` for one that has been down since the start, and may only be frozen.
     seen: BTreeMap<String, Option<Usage>>,
-    packed_bytes_at_start: u64,
+    compressed_bytes_at_start: u64,
     used: GridUse,
 }
 
 impl GridMeter {
     pub fn start(status: &Status) -> Self {
         let seen = status.nodes.iter().map(|node| (node.name.clone(), node.up.then_some(node.usage))).collect();
-        let mut meter = Self { seen, packed_bytes_at_start: status.packed_bytes, used: GridUse::default() };
+        let mut meter = Self { seen, compressed_bytes_at_start: status.compressed_bytes, used: GridUse::default() };
         meter.read(status);
         meter
     }
@@ -71,11 +71,11 @@ impl GridMeter {
             nodes_up += 1;
         }
         *used = GridUse {
-            new_packed_bytes: status.packed_bytes.saturating_sub(self.packed_bytes_at_start),
+            new_compressed_bytes: status.compressed_bytes.saturating_sub(self.compressed_bytes_at_start),
             peak_memory_bytes: used.peak_memory_bytes.max(memory_bytes),
             nodes_up,
             blocks: status.blocks,
-            packed_bytes: status.packed_bytes,
+            compressed_bytes: status.compressed_bytes,
             stored_bytes: status.stored_bytes,
             ..*used
         };

@@ -13,7 +13,7 @@ mod report;
 mod run;
 mod shards;
 mod stream;
-mod tally;
+mod totals;
 mod workloads;
 
 pub use report::Phase;

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use crate::{
     grid_meter::GridUse,
-    tally::{Completion, Tally},
+    totals::{Completion, Totals},
 };
 
 const GB: f64 = 1e9;
@@ -67,7 +67,7 @@ pub struct Grid {
     /// The sum of each node's peak since it started.
     pub peak_memory_bytes: u64,
     /// The new compressed bytes, less any that were collected meanwhile.
-    pub new_packed_bytes: u64,
+    pub new_compressed_bytes: u64,
     pub disk_written_bytes: u64,
     pub disk_syncs: u64,
     pub disk_reads: u64,
@@ -75,52 +75,52 @@ pub struct Grid {
     /// This and the rest are as at the end of the phase.
     pub nodes_up: usize,
     pub blocks: u64,
-    pub packed_bytes: u64,
+    pub compressed_bytes: u64,
     pub stored_bytes: u64,
 }
 
 impl Phase {
-    pub(crate) fn new(name: &str, started_ms: u64, tally: &Tally, grid: Option<GridUse>) -> Self {
-        let logical_bytes: u64 = tally.completed.iter().map(|one| one.bytes).sum();
+    pub(crate) fn new(name: &str, started_ms: u64, totals: &Totals, grid: Option<GridUse>) -> Self {
+        let logical_bytes: u64 = totals.completed.iter().map(|one| one.bytes).sum();
         let per = |amount: f64, unit: f64| (logical_bytes > 0).then(|| amount * unit / logical_bytes as f64);
-        let seconds = tally.elapsed.as_secs_f64().max(1e-9);
+        let seconds = totals.elapsed.as_secs_f64().max(1e-9);
         let took = |one: &Completion| one.took.as_secs_f64();
-        let sized = tally.completed.iter().filter(|one| one.bytes > 0);
-        let cpu_seconds = tally.cpu.saturating_sub(tally.data_cpu).as_secs_f64();
+        let sized = totals.completed.iter().filter(|one| one.bytes > 0);
+        let cpu_seconds = totals.cpu.saturating_sub(totals.data_cpu).as_secs_f64();
         Self {
             name: name.into(),
             started_ms,
             seconds,
-            completed: tally.completed.len() as u64,
-            failed: tally.failed,
-            wrong: tally.wrong,
+            completed: totals.completed.len() as u64,
+            failed: totals.failed,
+            wrong: totals.wrong,
             logical_bytes,
             bytes_per_second: logical_bytes as f64 / seconds,
-            completed_per_second: tally.completed.len() as f64 / seconds,
-            latency_seconds: Spread::of(tally.completed.iter().map(took).collect()),
+            completed_per_second: totals.completed.len() as f64 / seconds,
+            latency_seconds: Spread::of(totals.completed.iter().map(took).collect()),
             seconds_per_gb: Spread::of(sized.map(|one| took(one) * GB / one.bytes as f64).collect()),
-            longest_stall_seconds: tally.longest_stall.as_secs_f64(),
+            longest_stall_seconds: totals.longest_stall.as_secs_f64(),
             clients: Clients {
                 cpu_seconds,
                 cpu_seconds_per_gb: per(cpu_seconds, GB),
-                data_cpu_seconds: tally.data_cpu.as_secs_f64(),
-                peak_memory_bytes: tally.peak_memory_bytes,
-                new_bytes: tally.new_bytes,
-                sent_bytes: tally.sent_bytes,
-                received_bytes: tally.received_bytes,
+                data_cpu_seconds: totals.data_cpu.as_secs_f64(),
+                peak_memory_bytes: totals.peak_memory_bytes,
+                new_bytes: totals.new_bytes,
+                sent_bytes: totals.sent_bytes,
+                received_bytes: totals.received_bytes,
             },
             grid: grid.map(|grid| Grid {
                 cpu_seconds: grid.cpu_ms as f64 / 1e3,
                 cpu_seconds_per_gb: per(grid.cpu_ms as f64 / 1e3, GB),
                 peak_memory_bytes: grid.peak_memory_bytes,
-                new_packed_bytes: grid.new_packed_bytes,
+                new_compressed_bytes: grid.new_compressed_bytes,
                 disk_written_bytes: grid.disk_written_bytes,
                 disk_syncs: grid.disk_syncs,
                 disk_reads: grid.disk_reads,
                 disk_reads_per_mib: per(grid.disk_reads as f64, MIB),
                 nodes_up: grid.nodes_up,
                 blocks: grid.blocks,
-                packed_bytes: grid.packed_bytes,
+                compressed_bytes: grid.compressed_bytes,
                 stored_bytes: grid.stored_bytes,
             }),
         }
@@ -158,9 +158,9 @@ impl fmt::Display for Phase {
         )?;
         let Some(grid) = &self.grid else { return Ok(()) };
         write!(f, "  grid     {} CPU s/GB, peak {}", ratio(grid.cpu_seconds_per_gb), mb(grid.peak_memory_bytes))?;
-        writeln!(f, " on {} nodes; {} new compressed", grid.nodes_up, mb(grid.new_packed_bytes))?;
+        writeln!(f, " on {} nodes; {} new compressed", grid.nodes_up, mb(grid.new_compressed_bytes))?;
         write!(f, "  disks    {} written, {} syncs", mb(grid.disk_written_bytes), grid.disk_syncs)?;
         write!(f, ", {} reads/MiB", ratio(grid.disk_reads_per_mib))?;
-        writeln!(f, "; holding {} compressed in {}", mb(grid.packed_bytes), mb(grid.stored_bytes))
+        writeln!(f, "; holding {} compressed in {}", mb(grid.compressed_bytes), mb(grid.stored_bytes))
     }
 }

@@ -16,7 +16,7 @@ use crate::{
     grid_meter::{GridMeter, GridUse},
     process,
     shards::Meeting,
-    tally::Tally,
+    totals::Totals,
 };
 
 /// How often the grid's counters are read during a phase. Each reading asks every node, so it is done seldom.
@@ -86,20 +86,20 @@ pub struct Run {
 #[derive(Clone, Default)]
 pub(crate) struct Measured {
     started_ms: u64,
-    tally: Tally,
+    totals: Totals,
     grid: Option<GridUse>,
 }
 
 impl Measured {
     pub fn add_after(&mut self, later: Self) {
-        self.tally.add_after(later.tally);
+        self.totals.add_after(later.totals);
         if let (Some(grid), Some(later)) = (&mut self.grid, later.grid) {
             grid.add_after(later);
         }
     }
 
     pub fn completed_per_second(&self) -> f64 {
-        self.tally.completed.len() as f64 / self.tally.elapsed.as_secs_f64()
+        self.totals.completed.len() as f64 / self.totals.elapsed.as_secs_f64()
     }
 }
 
@@ -125,7 +125,7 @@ impl Run {
     pub(crate) async fn phase<T: Send + 'static>(
         &mut self,
         name: &str,
-        jobs: Vec<impl Future<Output = (T, Tally)> + Send + 'static>,
+        jobs: Vec<impl Future<Output = (T, Totals)> + Send + 'static>,
     ) -> Result<(Vec<T>, Measured)> {
         let meters = self.settings.shard.leads() && !self.settings.unmetered;
         let mut meter = if meters { Some(GridMeter::start(&self.status().await?)) } else { None };
@@ -133,24 +133,24 @@ impl Run {
         let started_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let (connector, meeting) = (&*self.connector, &mut self.meeting);
         let work = async {
-            let (results, tally) = run_jobs(connector, jobs).await;
-            anyhow::Ok((results, meeting.end(tally).await?))
+            let (results, totals) = run_jobs(connector, jobs).await;
+            anyhow::Ok((results, meeting.end(totals).await?))
         };
-        let (results, tally) = tokio::select! {
+        let (results, totals) = tokio::select! {
             outcome = work => outcome?,
             () = keep_reading(meter.as_mut(), &self.observer) => unreachable!("it reads for ever"),
         };
         if let Some(meter) = &mut meter {
             meter.read(&self.status().await?);
         }
-        self.failures += tally.failed + tally.wrong;
-        let measured = Measured { started_ms, tally, grid: meter.map(|meter| meter.used()) };
+        self.failures += totals.failed + totals.wrong;
+        let measured = Measured { started_ms, totals, grid: meter.map(|meter| meter.used()) };
         self.report(name, &measured);
         Ok((results, measured))
     }
 
     pub(crate) fn report(&mut self, name: &str, measured: &Measured) {
-        (self.on_phase)(Phase::new(name, measured.started_ms, &measured.tally, measured.grid));
+        (self.on_phase)(Phase::new(name, measured.started_ms, &measured.totals, measured.grid));
     }
 
     /// Runs an operator's command, on the leading shard. The others wait, because the next phase does not begin.
@@ -170,21 +170,21 @@ impl Run {
 
 async fn run_jobs<T: Send + 'static>(
     connector: &dyn Connector,
-    jobs: Vec<impl Future<Output = (T, Tally)> + Send + 'static>,
-) -> (Vec<T>, Tally) {
+    jobs: Vec<impl Future<Output = (T, Totals)> + Send + 'static>,
+) -> (Vec<T>, Totals) {
     process::reset_peak_memory();
     let (started, cpu_before, (sent_before, received_before)) = (Instant::now(), process::cpu(), connector.traffic());
-    let (results, tallies): (Vec<T>, Vec<Tally>) = JoinSet::from_iter(jobs).join_all().await.into_iter().unzip();
+    let (results, tallies): (Vec<T>, Vec<Totals>) = JoinSet::from_iter(jobs).join_all().await.into_iter().unzip();
     let (sent, received) = connector.traffic();
-    let mut sum = Tally {
+    let mut sum = Totals {
         elapsed: started.elapsed(),
         cpu: process::cpu().saturating_sub(cpu_before),
         sent_bytes: sent - sent_before,
         received_bytes: received - received_before,
         peak_memory_bytes: gridvault_os::peak_memory_bytes().unwrap_or(0),
-        ..Tally::default()
+        ..Totals::default()
     };
-    tallies.into_iter().for_each(|tally| sum.add_beside(tally));
+    tallies.into_iter().for_each(|totals| sum.add_beside(totals));
     (results, sum)
 }
 

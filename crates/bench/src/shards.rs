@@ -9,7 +9,7 @@ use gridvault_api::Key;
 use gridvault_client::{Client, PutOptions};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::tally::Tally;
+use crate::totals::Totals;
 
 const POLL_EVERY: Duration = Duration::from_millis(50);
 
@@ -56,7 +56,7 @@ impl Meeting {
     /// Waits for every shard, and returns what the leading one said.
     pub async fn agree(&mut self, word: bool) -> Result<bool> {
         let word = self.begin(word).await?;
-        self.end(Tally::default()).await?;
+        self.end(Totals::default()).await?;
         Ok(word)
     }
 
@@ -70,17 +70,17 @@ impl Meeting {
     }
 
     /// The leading shard gets the sum of all tallies, and the others get their own back.
-    pub async fn end(&mut self, mut tally: Tally) -> Result<Tally> {
+    pub async fn end(&mut self, mut totals: Totals) -> Result<Totals> {
         if !self.shard.leads() {
-            self.say(&tally).await?;
+            self.say(&totals).await?;
         } else if self.shard.count > 1 {
             for other in 1..self.shard.count {
-                tally.add_beside(self.hear(other).await?);
+                totals.add_beside(self.hear(other).await?);
             }
             let keys = (0..self.shard.count).map(|shard| self.key(shard)).collect::<Result<Vec<_>>>()?;
             futures::future::try_join_all(keys.iter().map(|key| self.client.remove(key, None))).await?;
         }
-        Ok(tally)
+        Ok(totals)
     }
 
     async fn say(&self, message: &impl Serialize) -> Result<()> {

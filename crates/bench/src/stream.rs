@@ -232,10 +232,10 @@ mod tests {
         // Like leaves that are cut by content, these do not line up with anything.
         const LEAF_BYTES: usize = 65_000;
         let stream = bytes_of(RECIPE);
-        let packed: Vec<_> =
+        let compressed: Vec<_> =
             stream.chunks(LEAF_BYTES).map(|leaf| zstd::bulk::compress(leaf, 1).unwrap().len()).collect();
-        let ratio = stream.len() as f64 / packed.iter().sum::<usize>() as f64;
-        let raw = packed.iter().filter(|bytes| **bytes >= LEAF_BYTES).count() as f64 / packed.len() as f64;
+        let ratio = stream.len() as f64 / compressed.iter().sum::<usize>() as f64;
+        let raw = compressed.iter().filter(|bytes| **bytes >= LEAF_BYTES).count() as f64 / compressed.len() as f64;
         assert!((1.9..2.1).contains(&ratio) && (0.05..0.2).contains(&raw), "{ratio} to 1, {raw} raw");
     }
 

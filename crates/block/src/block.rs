@@ -84,8 +84,8 @@ pub enum BadBlock {
     TooHigh,
     #[error("the tree holds more bytes than 64 bits can count")]
     TreeTooLarge,
-    #[error("the block's bytes do not unpack to the {0} bytes that it declares")]
-    WillNotUnpack(usize),
+    #[error("the block's bytes do not decompress to the {0} bytes that it declares")]
+    WillNotDecompress(usize),
 }
 
 #[cfg(test)]

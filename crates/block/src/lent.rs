@@ -32,15 +32,15 @@ pub fn bytes<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Packed;
+    use crate::Compressed;
 
     #[test]
-    fn packed_bytes_are_shared_with_their_message_if_it_is_known_and_copied_if_not() {
-        let packed = Packed::raw("ledger".into());
-        let message = Bytes::from(postcard::to_stdvec(&packed).unwrap());
-        let decode = |bytes: &[u8]| postcard::from_bytes::<Packed>(bytes).unwrap();
+    fn compressed_bytes_are_shared_with_their_message_if_it_is_known_and_copied_if_not() {
+        let compressed = Compressed::raw("ledger".into());
+        let message = Bytes::from(postcard::to_stdvec(&compressed).unwrap());
+        let decode = |bytes: &[u8]| postcard::from_bytes::<Compressed>(bytes).unwrap();
         let (shared, copied) = (from(&message, decode), decode(&message));
-        assert!(shared == packed && message.as_ptr_range().contains(&shared.bytes.as_ptr()));
-        assert!(copied == packed && !message.as_ptr_range().contains(&copied.bytes.as_ptr()));
+        assert!(shared == compressed && message.as_ptr_range().contains(&shared.bytes.as_ptr()));
+        assert!(copied == compressed && !message.as_ptr_range().contains(&copied.bytes.as_ptr()));
     }
 }

@@ -4,14 +4,14 @@
 
 mod address;
 mod block;
+mod compressed;
 mod hash;
 pub mod lent;
 mod origin;
-mod packed;
 mod receipt;
 
 pub use address::{Address, Domain};
 pub use block::{BadBlock, Block, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Verified};
+pub use compressed::{Codec, Compressed};
 pub use origin::Origin;
-pub use packed::{Codec, Packed};
 pub use receipt::{Epoch, Receipt, ReceiptKey, Subtree};

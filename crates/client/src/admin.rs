@@ -3,18 +3,18 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use gridvault_api::{self as api, Gateway, Order, Status, Ticket};
+use gridvault_api::{self as api, AdminCommand, Gateway, Status, Ticket};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     Client, Error, Result,
-    session::{Patience, Session},
+    session::{ProgressDeadline, Session},
 };
 
 /// Each status is a question to every node, so a long wait asks less and less often.
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-const OPINION_PATIENCE: Duration = Duration::from_secs(15);
+const OPINION_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Client {
     /// If the gateway may be cut off, others are asked too, and the one that hears the most nodes is believed.
@@ -24,7 +24,7 @@ impl Client {
             return Ok(status);
         }
         let (turn, others) = self.gateways.others();
-        let ask = async |gateway: Arc<dyn Gateway>| timeout(OPINION_PATIENCE, gateway.view()).await.ok()?.ok();
+        let ask = async |gateway: Arc<dyn Gateway>| timeout(OPINION_TIMEOUT, gateway.view()).await.ok()?.ok();
         let (mut opinions, mut best) = (others.into_iter().map(ask).collect::<FuturesUnordered<_>>(), status);
         while let Some(opinion) = opinions.next().await {
             if let Some(opinion) = opinion.filter(|opinion| opinion.nodes_up() > best.nodes_up()) {
@@ -38,9 +38,9 @@ impl Client {
         Ok(best)
     }
 
-    pub async fn order(&self, order: Order) -> Result<Ticket> {
-        let order = &order;
-        Session::new(self).call(|gateway| async move { gateway.order(order.clone()).await }).await
+    pub async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
+        let command = &command;
+        Session::new(self).call(|gateway| async move { gateway.execute(command.clone()).await }).await
     }
 
     /// Returns the first status in which the ticket is done, and shows `watch` each one up to it.
@@ -54,22 +54,22 @@ impl Client {
 
     /// The same, but also returns a status of which `is_hopeless` is true.
     pub async fn wait_unless(&self, ticket: &Ticket, mut is_hopeless: impl FnMut(&Status) -> bool) -> Result<Status> {
-        let mut patience = Patience::new(self.options.timeout, None);
+        let mut deadline = ProgressDeadline::new(self.options.timeout, None);
         let mut pause = FIRST_PAUSE;
         loop {
             let status = self.status().await?;
             if is_hopeless(&status) || ticket.is_done(&status) {
                 return Ok(status);
             }
-            if patience.has_run_out(Some(marks(ticket, &status))) {
+            if deadline.has_run_out(Some(marks(ticket, &status))) {
                 let why = status.obstacle.map_or("see `gridvault status`".into(), |obstacle| obstacle.to_string());
                 let why = format!("the order stands, but is making no progress; {why}");
                 return Err(Error::TimedOut(api::Error::Unavailable(why)));
             }
             if let Some(obstacle) = status.obstacle {
-                (self.options.on_wait)(&obstacle, patience.waited);
+                (self.options.on_wait)(&obstacle, deadline.waited);
             } else if status.coordinator.is_none() {
-                (self.options.on_wait)(&api::Obstacle::Coordinator, patience.waited);
+                (self.options.on_wait)(&api::Obstacle::Coordinator, deadline.waited);
             }
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(pause * 5 / 4);
@@ -86,10 +86,10 @@ fn marks(ticket: &Ticket, status: &Status) -> Vec<u64> {
         | Ticket::Previewed(_)
         | Ticket::Token(_)
         | Ticket::Tokens(_)
-        | Ticket::Deeds(_) => Vec::new(),
+        | Ticket::AuditEvents(_) => Vec::new(),
         Ticket::Domains(_) => Vec::new(),
         Ticket::Collected { epoch } if status.epoch <= *epoch => {
-            vec![status.epoch.0, collection.verdicts.into(), collection.garbage_bytes, status.pending_bytes]
+            vec![status.epoch.0, collection.round_results.into(), collection.garbage_bytes, status.pending_bytes]
         }
         // Later rounds come and go whether or not this one's compaction is stuck.
         Ticket::Collected { .. } => vec![collection.compacted.0, collection.garbage_bytes, status.pending_bytes],

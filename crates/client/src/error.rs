@@ -4,7 +4,7 @@ use gridvault_api as api;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// After any of these but [`Error::InDoubt`], no root was written or retired.
+/// After any of these but [`Error::InDoubt`], no root was written or deleted.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The grid's final answer.

@@ -1,10 +1,10 @@
-//! Looking up, listing, writing and retiring roots.
+//! Looking up, listing, writing and deleting roots.
 
 use std::{future::ready, pin::pin};
 
 use futures::{Stream, TryFutureExt, TryStreamExt, stream};
 use gridvault_api::{
-    self as api, Amendment, Condition, Key, ListRequest, Listing, Lock, RequestId, Retention, Retire, Root,
+    self as api, Amendment, Condition, Deletion, Key, ListRequest, Listing, Lock, RequestId, Retention, Root,
     RootRequest, Until, Version,
 };
 use gridvault_block::{Address, Receipt};
@@ -19,7 +19,7 @@ use crate::{
 #[derive(Clone, Debug, Default)]
 pub struct Change {
     pub retain: Option<Retention>,
-    pub retire: Option<Retire>,
+    pub delete: Option<Deletion>,
     pub only_if: Option<Condition>,
     pub lock: Option<Lock>,
     pub held_until_ms: u64,
@@ -86,12 +86,12 @@ impl Client {
         self.list(prefix, all_versions).try_collect().await
     }
 
-    /// Retires one version, or all so far, and says which. It is an error if there is none.
-    pub async fn remove(&self, key: &Key, version: Option<Version>) -> Result<Retire> {
+    /// Deletes one version, or all so far, and says which. It is an error if there is none.
+    pub async fn remove(&self, key: &Key, version: Option<Version>) -> Result<Deletion> {
         let found = self.look_up(key, version).await?.version;
-        let retire = if version.is_some() { Retire::Only(found) } else { Retire::Through(found) };
-        self.retire(key, retire).await?;
-        Ok(retire)
+        let delete = if version.is_some() { Deletion::Only(found) } else { Deletion::Through(found) };
+        self.delete(key, delete).await?;
+        Ok(delete)
     }
 
     /// Locks a version, or locks it for longer.
@@ -102,15 +102,15 @@ impl Client {
     }
 
     /// Writes a deletion root for versions that the caller has seen.
-    pub async fn retire(&self, key: &Key, retire: Retire) -> Result<()> {
+    pub async fn delete(&self, key: &Key, delete: Deletion) -> Result<()> {
         let session = Session::new(self);
-        let change = || Change { retire: Some(retire), ..Change::default() };
+        let change = || Change { delete: Some(delete), ..Change::default() };
         let (mut failure, mut in_doubt) = (Error::EXPIRED, false);
         for _ in 0..MAX_TRIES {
             match session.hello().and_then(|_| write(&session, key, change)).await {
                 Ok(_) => return Ok(()),
                 Err(Error::Refused(api::Error::Expired)) => {}
-                // It names its versions, so it does no harm to retire them twice.
+                // It names its versions, so it does no harm to delete them twice.
                 Err(Error::InDoubt(api::Error::Expired)) => in_doubt = true,
                 Err(error) => {
                     failure = error;
@@ -157,8 +157,8 @@ pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut()
     let mut attempts = 0u64;
     let writing = session.call(|gateway| {
         attempts += 1;
-        let Change { retain, retire, only_if, lock, held_until_ms, amend } = change();
-        let request = RootRequest { id, epoch, key: key.clone(), retain, retire, only_if, lock, held_until_ms, amend };
+        let Change { retain, delete, only_if, lock, held_until_ms, amend } = change();
+        let request = RootRequest { id, epoch, key: key.clone(), retain, delete, only_if, lock, held_until_ms, amend };
         async move { gateway.write_root(request).await }
     });
     // Unlike a receipt, the request's epoch cannot be renewed. Once it expires, the grid has forgotten the id.

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
-use gridvault_api::{self as api, Gateway, TRANSFER_PATIENCE};
+use gridvault_api::{self as api, Gateway, TRANSFER_TIMEOUT};
 use gridvault_block::{Domain, Epoch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -58,7 +58,7 @@ impl Session {
         F: Future<Output = api::Result<T>>,
     {
         // Whoever has set a short timeout must still get to try another gateway.
-        self.repeat((self.client.options.timeout / 4).clamp(FIRST_ATTEMPT_LIMIT, TRANSFER_PATIENCE), attempt).await
+        self.repeat((self.client.options.timeout / 4).clamp(FIRST_ATTEMPT_LIMIT, TRANSFER_TIMEOUT), attempt).await
     }
 
     /// The first attempt is given up after `limit`.
@@ -68,7 +68,7 @@ impl Session {
     {
         let gateways = &self.client.gateways;
         let started = Instant::now();
-        let mut patience = Patience::new(self.client.options.timeout, self.successes.get());
+        let mut deadline = ProgressDeadline::new(self.client.options.timeout, self.successes.get());
         let mut causes = Causes::default();
         let mut setbacks = Setbacks::default();
         loop {
@@ -86,7 +86,7 @@ impl Session {
                         return Ok(value);
                     }
                     Ok(Err(failure)) => break failure,
-                    Err(_) if patience.has_run_out(self.successes.get()) => {
+                    Err(_) if deadline.has_run_out(self.successes.get()) => {
                         gateways.failed(turn);
                         return Err(Error::TimedOut(self.cause(&causes)));
                     }
@@ -94,7 +94,7 @@ impl Session {
                         limit = limit.saturating_mul(2);
                         break no_answer();
                     }
-                    Err(_) => self.report_wait(&causes, &patience),
+                    Err(_) => self.report_wait(&causes, &deadline),
                 }
             };
             if failure == api::Error::Expired {
@@ -110,13 +110,13 @@ impl Session {
                 _ => gateways.failed(turn),
             }
             causes.add(&failure);
-            if patience.has_run_out(self.successes.get()) || self.is_grid_unreachable(patience.waited) {
+            if deadline.has_run_out(self.successes.get()) || self.is_grid_unreachable(deadline.waited) {
                 return Err(Error::TimedOut(self.cause(&causes)));
             }
-            self.report_wait(&causes, &patience);
+            self.report_wait(&causes, &deadline);
             // In short naps, so that a long pause counts towards the timeout.
             let mut pause = self.pause(&failure, &mut setbacks);
-            while !pause.is_zero() && !patience.has_run_out(self.successes.get()) {
+            while !pause.is_zero() && !deadline.has_run_out(self.successes.get()) {
                 let nap = pause.min(TICK);
                 sleep(nap).await;
                 pause -= nap;
@@ -128,8 +128,8 @@ impl Session {
         waited >= self.client.options.unreachable_timeout && self.client.gateways.all_unreachable().is_some()
     }
 
-    fn report_wait(&self, causes: &Causes, patience: &Patience<u64>) {
-        (self.client.options.on_wait)(&self.cause(causes), patience.waited);
+    fn report_wait(&self, causes: &Causes, deadline: &ProgressDeadline<u64>) {
+        (self.client.options.on_wait)(&self.cause(causes), deadline.waited);
     }
 
     /// What best explains why a call is getting nowhere.
@@ -175,8 +175,8 @@ impl Session {
         Ok(welcome.domain)
     }
 
-    /// Asks the grid to wait with the round that would expire `oldest`. That is a courtesy of the grid's, so its failure
-    /// ends nothing, unless the token has been revoked.
+    /// Asks the grid to wait with the round that would expire `oldest`. That is a courtesy of the grid's, so its
+    /// failure ends nothing, unless the token has been revoked.
     pub async fn postpone(&self, oldest: Epoch) -> Result<()> {
         match self.call(|gateway| async move { gateway.postpone(oldest).await }).await {
             Ok(epoch) => self.client.gateways.saw_epoch(epoch),
@@ -236,14 +236,14 @@ pub(crate) fn one_each<T>(questions: usize, answers: Vec<T>) -> api::Result<Vec<
 }
 
 /// Measures the time since a mark of progress last changed.
-pub(crate) struct Patience<Mark> {
+pub(crate) struct ProgressDeadline<Mark> {
     timeout: Duration,
     mark: Mark,
     pub waited: Duration,
     looked: Instant,
 }
 
-impl<Mark: PartialEq> Patience<Mark> {
+impl<Mark: PartialEq> ProgressDeadline<Mark> {
     /// A longer gap between two looks means that this process was asleep, which is not the grid's fault.
     const LONGEST_GAP: Duration = Duration::from_secs(5);
 

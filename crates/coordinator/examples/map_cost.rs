@@ -11,10 +11,10 @@ use gridvault_protocol::{
     delta::MapDelta,
     frame,
     map::*,
+    placement::{self, Cause, HealthView, Layout},
     prefix::Prefix,
     report::*,
     status::status,
-    steering::{self, Cause, Layout, Outlook},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -22,7 +22,7 @@ fn main() {
     let numbers: Vec<u64> = std::env::args().skip(1).map(|number| number.parse().expect("a number")).collect();
     let [nodes, disks, supernodes] = numbers[..] else { panic!("give NODES DISKS_PER_NODE SUPERNODES") };
     let reports: Vec<_> = (0..nodes).map(|number| node(number, disks)).collect();
-    let mut map = steering::form(
+    let mut map = placement::form(
         GridId(1),
         ReceiptKey([7; 32]),
         Settings { slots_per_node: 0, ..Settings::default() },
@@ -44,7 +44,7 @@ fn main() {
             let node = index as u64 * each + (number + noise(number / each * 16 + index as u64) % each) % each;
             let disk = reports[&NodeId(node as u32)].disks[(number / each % disks) as usize];
             let owner = Holder { node: NodeId(node as u32), disk: disk.id };
-            Slot { owner, mount: Some(disk.mount), formers: Vec::new(), home: None }
+            Slot { owner, mount: Some(disk.mount), previous_owners: Vec::new(), home: None }
         });
         let (term, leader) = (Term(noise(number) % 1000), (number % SLOTS as u64) as u8);
         let start = Position { term, number: noise(number) >> 20 };
@@ -62,27 +62,27 @@ fn main() {
     assert_eq!(*timed("reading it", || decode_map(&stored).expect("it can be read")), map);
     println!("in the registry: {} kB", stored.len() / 1000);
     timed("status", || status(&map, &reports, None));
-    let outlook = timed("an outlook", || Outlook::new(&map, &reports));
-    let layout = timed("a layout", || Layout::new(&map, &outlook));
-    timed("a plan", || steering::plan(&map, &outlook));
+    let health_view = timed("a health view", || HealthView::new(&map, &reports));
+    let layout = timed("a layout", || Layout::new(&map, &health_view));
+    timed("a plan", || placement::plan(&map, &health_view));
     let cause = Cause::default();
-    let next = |supernode| steering::successor(&map, &outlook, &layout, supernode, &cause);
+    let next = |supernode| placement::successor(&map, &health_view, &layout, supernode, &cause);
     timed("every successor", || map.supernodes.values().map(next).filter(|next| next.leader == 0).count());
 
     let (mut grown, mut all) = (map.clone(), reports.clone());
     for report in (nodes..nodes + nodes / 6).map(|number| node(number, disks)) {
-        all.insert(steering::admit(&mut grown, &report, |_| true).expect("it is new"), report);
+        all.insert(placement::admit(&mut grown, &report, |_| true).expect("it is new"), report);
     }
-    let outlook = Outlook::new(&grown, &all);
-    let moves = timed("a plan for a sixth more nodes", || steering::plan(&grown, &outlook)).moves;
+    let health_view = HealthView::new(&grown, &all);
+    let moves = timed("a plan for a sixth more nodes", || placement::plan(&grown, &health_view)).moves;
     println!("its moves: {}, {:016x}", moves.len(), xxh3_64(format!("{moves:?}").as_bytes()));
 
     reports.pop_first();
-    let (outlook, mut after) = (Outlook::new(&map, &reports), map.clone());
-    let mut layout = Layout::new(&map, &outlook);
+    let (health_view, mut after) = (HealthView::new(&map, &reports), map.clone());
+    let mut layout = Layout::new(&map, &health_view);
     timed("new terms for a dead node's supernodes", || {
-        for ended in map.supernodes.values().filter(|it| it.slots.iter().any(|slot| !outlook.serves(slot))) {
-            steering::end_term(&mut after, &outlook, &mut layout, (ended.prefix, ended.term), ended.start, &cause);
+        for ended in map.supernodes.values().filter(|it| it.slots.iter().any(|slot| !health_view.serves(slot))) {
+            placement::end_term(&mut after, &health_view, &mut layout, (ended.prefix, ended.term), ended.start, &cause);
         }
     });
     println!("their delta: {} kB", frame::encode(&MapDelta::between(&map, &after)).len() / 1000);
@@ -100,12 +100,12 @@ fn node(number: u64, disks: u64) -> NodeReport {
         let (id, mount) = (DiskId(id), Mount(noise(id)));
         DiskReport { id, mount, capacity_bytes: 5 << 40, used_bytes: 0, full: false, failed: false }
     };
-    let card =
-        Card { host: name.clone(), rack: format!("rack-{}", number / 20), name, peer_endpoint, gateway_endpoint };
+    let info =
+        NodeInfo { host: name.clone(), rack: format!("rack-{}", number / 20), name, peer_endpoint, gateway_endpoint };
     let (map, leading, oldest_receipt, coordinator, sweep_due, usage, served) = Default::default();
     let disks = (0..disks).map(disk).collect();
     NodeReport {
-        card,
+        info,
         map,
         disks,
         leading,

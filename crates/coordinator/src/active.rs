@@ -1,7 +1,7 @@
 //! The active coordinator's loop: look at the nodes, draft the next map, commit it, and begin what it calls for.
 //!
-//! Only this loop writes the map, and all that is due goes into one swap. It waits for nothing but the registry: probes,
-//! plans, the ending of each term and rounds are tasks of their own, which report back with an [`Event`].
+//! Only this loop writes the map, and all that is due goes into one swap. It waits for nothing but the registry:
+//! probes, plans, the ending of each term and rounds are tasks of their own, which report back with an [`Event`].
 
 use std::{
     collections::BTreeSet,
@@ -9,12 +9,12 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::{Order, RegistryFault};
+use gridvault_api::{AdminCommand, RegistryFault};
 use gridvault_block::Epoch;
 use gridvault_protocol::{
     map::{Map, NodeId, Position, Settings, Supernode},
+    placement::{self, HealthView, Losses},
     status::{Bulletin, Outage},
-    steering::{self, Losses, Outlook},
 };
 use gridvault_wire::control::Submit;
 use tokio::{
@@ -24,10 +24,9 @@ use tokio::{
 
 use crate::{
     Coordinator,
+    admin_commands::{self, Answer, PendingCommands, Reply},
     balancer::Balancer,
-    delivery,
-    orders::{self, Answer, Orders, Reply},
-    probe, rebuild,
+    delivery, probe, rebuild,
     round::{self, Outcome},
     schedule::Schedule,
     shared::{Shared, TICK},
@@ -60,7 +59,7 @@ pub struct Active {
     probed: BTreeSet<NodeId>,
     /// Every node has been probed once.
     informed: bool,
-    orders: Orders,
+    commands: PendingCommands,
     terms: Terms,
     balancer: Balancer,
     schedule: Schedule,
@@ -88,7 +87,7 @@ impl Active {
             unsettled: None,
             probed: BTreeSet::new(),
             informed: false,
-            orders: Orders::default(),
+            commands: PendingCommands::default(),
             terms: Terms::default(),
             balancer: Balancer::new(),
             schedule: Schedule::new(&stored.map),
@@ -124,7 +123,7 @@ impl Active {
         let is_calm = || self.shared.watch.lock().is_calm() && self.shared.coordinator.registrations.is_empty();
         let began = Instant::now();
         sleep(TICK).await;
-        while self.orders.is_empty() && began.elapsed() < CALM_TICK && is_calm() {
+        while self.commands.is_empty() && began.elapsed() < CALM_TICK && is_calm() {
             sleep(TICK).await;
         }
     }
@@ -133,12 +132,12 @@ impl Active {
         match event {
             Event::Ended(supernode, end) => self.terms.attempted(&supernode, end),
             Event::Concluded(epoch, outcome) => self.schedule.concluded(epoch, outcome),
-            Event::Ordered(Submit { order: Order::Preview { add, drain }, .. }, reply) => {
+            Event::Ordered(Submit { command: AdminCommand::Preview { add, drain }, .. }, reply) => {
                 if self.informed {
-                    orders::preview(&self.shared, add, drain, reply);
+                    admin_commands::preview(&self.shared, add, drain, reply);
                 }
             }
-            Event::Ordered(order, reply) => self.orders.push(order, reply),
+            Event::Ordered(command, reply) => self.commands.push(command, reply),
         }
     }
 
@@ -150,7 +149,7 @@ impl Active {
             }
         }
         if !self.may_govern().await? {
-            self.orders = Orders::default();
+            self.commands = PendingCommands::default();
             shared.withdraw_bulletin();
             return Ok(());
         }
@@ -173,7 +172,7 @@ impl Active {
             }
         }
         if !answers.is_empty() {
-            shared.spawn(orders::answer_once_spread(shared.clone(), self.stored.map.clone(), answers));
+            shared.spawn(admin_commands::answer_once_spread(shared.clone(), self.stored.map.clone(), answers));
         }
         self.begin_work().await
     }
@@ -238,24 +237,24 @@ impl Active {
         let budget_bytes_per_second = map.settings.budget_bytes_per_second;
         map.settings = Settings { budget_bytes_per_second, ..coordinator.config.settings.clone() };
 
-        for refusal in steering::refresh(&mut map, &watch.reports) {
+        for refusal in placement::refresh(&mut map, &watch.reports) {
             coordinator.warn(refusal.to_string());
         }
         for report in coordinator.registrations.take(&map) {
-            if let Err(refusal) = steering::admit(&mut map, &report, |node| !watch.is_down(node)) {
+            if let Err(refusal) = placement::admit(&mut map, &report, |node| !watch.is_down(node)) {
                 coordinator.warn(refusal.to_string());
             }
         }
 
-        let answers = self.orders.draft(&mut map, &watch, now_ms);
+        let answers = self.commands.draft(&mut map, &watch, now_ms);
 
-        let outlook = watch.outlook(&map);
-        self.schedule.draft(&mut map, &outlook, watch.oldest_receipt(), now_ms);
+        let health_view = watch.health_view(&map);
+        self.schedule.draft(&mut map, &health_view, watch.oldest_receipt(), now_ms);
         // Before, for what the surveys of the ending terms say; after, for what the new terms lack.
-        self.losses.review(&map, &outlook);
-        self.terms.draft(&mut map, &outlook, &watch);
-        map.loss_suspected = self.losses.review(&map, &outlook);
-        let is_blind = is_blind(&map, &outlook);
+        self.losses.review(&map, &health_view);
+        self.terms.draft(&mut map, &health_view, &watch);
+        map.loss_suspected = self.losses.review(&map, &health_view);
+        let is_blind = is_blind(&map, &health_view);
         coordinator.blind.store(is_blind, Ordering::Relaxed);
 
         if !map.is_confirmed() && map.supernodes.values().all(|supernode| watch.has_quorum(&map, supernode)) {
@@ -276,16 +275,16 @@ impl Active {
     async fn begin_work(&mut self) -> Result<(), RegistryChanged> {
         let (shared, map) = (self.shared.clone(), self.stored.map.clone());
         let watch = shared.snapshot();
-        let outlook = watch.outlook(&map);
+        let health_view = watch.health_view(&map);
         *shared.bulletin.lock() =
-            Bulletin { rebuild_in: self.terms.rebuild_in(&map, &watch), outage: Outage::of(&map, &outlook) };
-        if let Some(audit) = self.schedule.round_due(&map, &outlook) {
+            Bulletin { rebuild_in: self.terms.rebuild_in(&map, &watch), outage: Outage::of(&map, &health_view) };
+        if let Some(audit) = self.schedule.round_due(&map, &health_view) {
             let (epoch, driver) = (map.collection.epoch, shared.clone());
             self.spawn_for_event(async move { Event::Concluded(epoch, round::run(&driver, epoch, audit).await) });
         }
 
-        let wishes = self.balancer.wishes(&shared, &map, &outlook);
-        let due = self.terms.due(&map, &outlook, &watch, wishes);
+        let planned_changes = self.balancer.planned_changes(&shared, &map, &health_view);
+        let due = self.terms.due(&map, &health_view, &watch, planned_changes);
         // A fence stops writes until the registry takes the next term, so first see that it is there.
         if due.is_empty() || !self.reread().await? || self.stored.map.version != map.version {
             return Ok(());
@@ -320,6 +319,6 @@ async fn tend(shared: Arc<Shared>, node: NodeId) {
 }
 
 /// Whether most slots' owners are out of sight. Nodes that are long dead own none.
-fn is_blind(map: &Map, outlook: &Outlook) -> bool {
-    map.slots().filter(|slot| outlook.is_up(slot.owner.node)).count() * 2 < map.slots().count()
+fn is_blind(map: &Map, health_view: &HealthView) -> bool {
+    map.slots().filter(|slot| health_view.is_up(slot.owner.node)).count() * 2 < map.slots().count()
 }

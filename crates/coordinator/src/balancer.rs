@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use gridvault_protocol::{
     map::Map,
+    placement::{self, HealthView, Plan, PlannedChange},
     prefix::Prefix,
-    steering::{self, Outlook, Plan, Wish},
 };
 use tokio::{
     sync::oneshot::{self, error::TryRecvError},
@@ -35,34 +35,39 @@ impl Balancer {
 
     /// What a plan that has just been finished asks of the terms that have not changed since. Or else begins the next.
     ///
-    /// Never both at once, since the next plan must know what has come of these wishes.
-    pub fn wishes(&mut self, shared: &Arc<Shared>, map: &Arc<Map>, outlook: &Outlook) -> BTreeMap<Prefix, Wish> {
-        let mut wishes = BTreeMap::new();
+    /// Never both at once, since the next plan must know what has come of these planned changes.
+    pub fn planned_changes(
+        &mut self,
+        shared: &Arc<Shared>,
+        map: &Arc<Map>,
+        health_view: &HealthView,
+    ) -> BTreeMap<Prefix, PlannedChange> {
+        let mut planned_changes = BTreeMap::new();
         let Some((planned, mut plan)) = self.plan.take() else {
-            self.begin(shared, map, outlook);
-            return wishes;
+            self.begin(shared, map, health_view);
+            return planned_changes;
         };
         match plan.try_recv() {
             Err(TryRecvError::Empty) => self.plan = Some((planned, plan)),
             Ok(plan) if planned.nodes == map.nodes && !plan.is_empty() => {
                 let term = |map: &Map, prefix: &Prefix| map.supernodes.get(prefix).map(|supernode| supernode.term);
-                wishes = plan.wishes(map, outlook);
-                wishes.retain(|prefix, _| term(&planned, prefix) == term(map, prefix));
+                planned_changes = plan.planned_changes(map, health_view);
+                planned_changes.retain(|prefix, _| term(&planned, prefix) == term(map, prefix));
             }
-            Ok(_) | Err(TryRecvError::Closed) => self.begin(shared, map, outlook),
+            Ok(_) | Err(TryRecvError::Closed) => self.begin(shared, map, health_view),
         }
-        wishes
+        planned_changes
     }
 
-    fn begin(&mut self, shared: &Arc<Shared>, map: &Arc<Map>, outlook: &Outlook) {
+    fn begin(&mut self, shared: &Arc<Shared>, map: &Arc<Map>, health_view: &HealthView) {
         if Instant::now() < self.next_at {
             return;
         }
         let (done, plan) = oneshot::channel();
         (self.next_at, self.plan) = (Instant::now() + EVERY, Some((map.clone(), plan)));
-        let (woken, map, outlook) = (shared.clone(), map.clone(), outlook.clone());
+        let (woken, map, health_view) = (shared.clone(), map.clone(), health_view.clone());
         shared.coordinator.platform.host.compute_boxed(Box::new(move || {
-            let plan = steering::plan(&map, &outlook);
+            let plan = placement::plan(&map, &health_view);
             let is_news = !plan.is_empty();
             if done.send(plan).is_ok() && is_news {
                 woken.wake.notify_one();

@@ -12,8 +12,8 @@ use crate::{
 };
 
 /// Short, since the next map waits behind one that was lost, as it is when its node restarts.
-const DELTA_PATIENCE: Duration = Duration::from_millis(700);
-const PATIENCE: Duration = Duration::from_secs(10);
+const DELTA_TIMEOUT: Duration = Duration::from_millis(700);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// `outdated` is notified when a heartbeat shows an old map, so a delivery that fails needs no retry of its own.
 pub async fn keep_current(shared: &Shared, node: NodeId, outdated: &Notify) {
@@ -41,7 +41,7 @@ async fn deliver(shared: &Shared, node: NodeId, has: u64, map: &Arc<Map>) -> Res
     let slack = shared.watch.lock().slack.factor();
     // Even an empty one is worth sending. The heartbeat may be older than the last delivery.
     let (deltas, endpoint) = (shared.history.lock().since(has), map.endpoint(node).ok_or(Fault::Misdirected)?);
-    let now = ask(shared.network(), endpoint, &deltas, DELTA_PATIENCE * slack.into()).await?;
+    let now = ask(shared.network(), endpoint, &deltas, DELTA_TIMEOUT * slack.into()).await?;
     if now >= map.version {
         return Ok(now);
     }
@@ -49,5 +49,5 @@ async fn deliver(shared: &Shared, node: NodeId, has: u64, map: &Arc<Map>) -> Res
     let coordinator = Some(shared.coordinator.config.name.clone());
     let bulletin = *shared.bulletin.lock();
     let probe = Probe { coordinator, map: Some(shared.map()), slack, doubted: Vec::new(), bulletin };
-    Ok(version(&call(shared, map, node, probe, PATIENCE).await?))
+    Ok(version(&call(shared, map, node, probe, TIMEOUT).await?))
 }

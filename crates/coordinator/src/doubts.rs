@@ -4,9 +4,9 @@
 //! their own probes. If several are waiting for it and none has heard from it, there is no call to wait any longer,
 //! however late the answers are elsewhere.
 //!
-//! The other way round, a node may answer its probes and no other node. That is settled by asking them all as well, since
-//! those who complain may be the ones that are cut off. Or a *rift* may part a few nodes from a few others, while the
-//! rest reach both. Nobody is at fault then, and it is enough that no leader stands beside it.
+//! The other way round, a node may answer its probes and no other node. That is settled by asking them all as well,
+//! since those who complain may be the ones that are cut off. Or a *partial partition* may part a few nodes from a few
+//! others, while the rest reach both. Nobody is at fault then, and it is enough that no leader stands beside it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -41,7 +41,7 @@ pub struct Doubts {
     accused: BTreeMap<NodeId, Accusation>,
     /// Both with when that was last seen.
     lately_cut_off: BTreeMap<NodeId, Instant>,
-    beside_rifts: BTreeMap<NodeId, Instant>,
+    beside_partial_partitions: BTreeMap<NodeId, Instant>,
 }
 
 #[derive(Clone)]
@@ -112,11 +112,12 @@ impl Doubts {
         });
         self.lately_cut_off.retain(|_, seen| seen.elapsed() < REMEMBERED_FOR);
         self.lately_cut_off.extend(self.cut_off(slack).into_iter().map(|node| (node, Instant::now())));
-        self.beside_rifts.retain(|_, seen| seen.elapsed() < REMEMBERED_FOR);
+        self.beside_partial_partitions.retain(|_, seen| seen.elapsed() < REMEMBERED_FOR);
         // With two large sides it is more likely an overload.
-        let rifts = self.rifts(slack);
-        if has_a_small_side(rifts.clone()) {
-            self.beside_rifts.extend(rifts.into_iter().flatten().map(|node| (node, Instant::now())));
+        let partial_partitions = self.partial_partitions(slack);
+        if has_a_small_side(partial_partitions.clone()) {
+            self.beside_partial_partitions
+                .extend(partial_partitions.into_iter().flatten().map(|node| (node, Instant::now())));
         }
     }
 
@@ -135,13 +136,13 @@ impl Doubts {
         self.accused.keys().copied().collect()
     }
 
-    /// The nodes that have lately been on either side of a rift.
-    pub fn beside_rifts(&self) -> BTreeSet<NodeId> {
-        self.beside_rifts.keys().copied().collect()
+    /// The nodes that have lately been on either side of a partial partition.
+    pub fn beside_partial_partitions(&self) -> BTreeSet<NodeId> {
+        self.beside_partial_partitions.keys().copied().collect()
     }
 
     /// The pairs of nodes of which each has for some time said that it cannot reach the other.
-    fn rifts(&self, slack: u8) -> Vec<[NodeId; 2]> {
+    fn partial_partitions(&self, slack: u8) -> Vec<[NodeId; 2]> {
         let accuses = |accuser: &NodeId, node: &NodeId| {
             let accusation = self.accused.get(node).filter(|it| it.since.elapsed() >= OVERDUE * slack.into());
             accusation.is_some_and(|it| it.accusers.contains_key(accuser))
@@ -152,7 +153,7 @@ impl Doubts {
     }
 
     /// How long its probe may go unanswered.
-    pub fn patience(&self, node: NodeId, slack: u8) -> Duration {
+    pub fn timeout(&self, node: NodeId, slack: u8) -> Duration {
         let stretched = SILENCE * slack.into();
         let Some(Doubt { probed, alive, waiting }) = self.overdue.get(&node) else { return stretched };
         let in_vain = waiting.values().filter(|asked| alive.is_none_or(|alive| **asked >= alive + SILENCE));
@@ -164,13 +165,13 @@ impl Doubts {
     }
 }
 
-/// Whether there would be no rift without some three nodes, as far as taking the worst first can tell.
-fn has_a_small_side(mut rifts: Vec<[NodeId; 2]>) -> bool {
+/// Whether there would be no partial partition without some three nodes, as far as taking the worst first can tell.
+fn has_a_small_side(mut partial_partitions: Vec<[NodeId; 2]>) -> bool {
     for _ in 0..SLOTS - QUORUM {
         let mut counts = BTreeMap::<NodeId, usize>::new();
-        rifts.iter().flatten().for_each(|node| *counts.entry(*node).or_default() += 1);
+        partial_partitions.iter().flatten().for_each(|node| *counts.entry(*node).or_default() += 1);
         let worst = counts.into_iter().max_by_key(|(_, count)| *count);
-        rifts.retain(|rift| worst.is_none_or(|(node, _)| !rift.contains(&node)));
+        partial_partitions.retain(|partial_partition| worst.is_none_or(|(node, _)| !partial_partition.contains(&node)));
     }
-    rifts.is_empty()
+    partial_partitions.is_empty()
 }

@@ -1,17 +1,17 @@
 //! The coordinator: watches the nodes and keeps the map. It is off the data path.
 //!
-//! What to change is decided in [`gridvault_protocol::steering`]; this crate adds patience and performs the calls. One
+//! What to change is decided in [`gridvault_protocol::placement`]; this crate adds timeout and performs the calls. One
 //! coordinator is active and the others stand by, but nothing depends on that: two at once would only get in each
 //! other's way, since every change is a compare-and-swap of the whole map, and only committed maps are sent out. Nor
 //! does anything depend on there being one registry: see [`gridvault_protocol::lineage`].
 
 mod active;
+mod admin_commands;
 mod balancer;
 mod delivery;
 mod doubts;
 mod history;
 mod lease;
-mod orders;
 mod probation;
 mod probe;
 mod rebuild;
@@ -38,8 +38,8 @@ use gridvault_platform::{Platform, Registry, Service};
 use gridvault_protocol::{
     SLOTS,
     map::{GridId, Map, Settings},
+    placement,
     report::NodeReport,
-    steering,
     trend::{Sample, Span},
 };
 use gridvault_wire::{
@@ -62,7 +62,7 @@ use crate::{
     store::{Store, Stored},
 };
 
-const FOUNDER_PATIENCE: Duration = Duration::from_secs(3);
+const FOUNDER_TIMEOUT: Duration = Duration::from_secs(3);
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// Longer than one call to the registry may take.
 const FAILURE_LASTS: Duration = Duration::from_secs(4);
@@ -186,14 +186,14 @@ impl Coordinator {
         }
         // They may have been given a map since they registered, by a registry that has lost it already.
         let (network, probe) = (&*self.platform.network, Probe::default());
-        let probes = nodes.iter().map(|node| ask(network, &node.card.peer_endpoint, &probe, FOUNDER_PATIENCE));
+        let probes = nodes.iter().map(|node| ask(network, &node.info.peer_endpoint, &probe, FOUNDER_TIMEOUT));
         if !join_all(probes).await.iter().all(|report| report.as_ref().is_ok_and(|report| report.map.is_none())) {
             return Ok(None);
         }
         let host = &self.platform.host;
         let (grid, now_ms, settings) = (GridId(host.random()), host.wall_clock_ms(), self.config.settings.clone());
         let key = ReceiptKey(std::array::from_fn(|_| host.random() as u8));
-        let Some(map) = host.compute(move || steering::form(grid, key, settings, now_ms, &nodes)).await else {
+        let Some(map) = host.compute(move || placement::form(grid, key, settings, now_ms, &nodes)).await else {
             return Ok(None);
         };
         tracing::info!(nodes = map.nodes.len(), supernodes = map.supernodes.len(), "forming a new grid");
@@ -205,7 +205,7 @@ impl Coordinator {
     fn register(&self, report: NodeReport) -> Option<Ungoverned> {
         let (fault, objection) = (*self.fault.lock(), self.map().and_then(|map| report.objection(&map)));
         if let (None, Some(objection)) = (fault, objection) {
-            let name = &report.card.name;
+            let name = &report.info.name;
             self.warn(format!("{name} is not let in: it refuses this coordinator, because {objection}"));
         }
         self.registrations.note(report);

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use gridvault_protocol::{
-    map::{Map, NodeId, Standing},
+    map::{Map, Membership, NodeId},
     report::NodeReport,
 };
 use gridvault_wire::{Fault, ask, control::Probe};
@@ -56,7 +56,7 @@ pub async fn probe(shared: &Arc<Shared>, node: NodeId, outdated: &Notify) {
             Err(_) if was_up && sent.elapsed() < PROBE_EVERY => {}
             Err(fault) => {
                 if shared.watch.lock().lost(node) {
-                    let name = map.nodes.get(&node).map(|member| member.card.name.as_str());
+                    let name = map.nodes.get(&node).map(|member| member.info.name.as_str());
                     tracing::warn!(node = name, "a node is down: {fault}");
                     shared.wake.notify_one();
                 }
@@ -96,7 +96,7 @@ async fn silence(shared: &Shared, node: NodeId, is_up: bool) -> Fault {
     sleep_until(probed + SILENCE).await;
     loop {
         let slack = shared.watch.lock().slack.factor();
-        if probed.elapsed() >= shared.watch.lock().doubts.patience(node, slack) {
+        if probed.elapsed() >= shared.watch.lock().doubts.timeout(node, slack) {
             return Fault::Unreachable(format!("it did not answer within {:.1?}", probed.elapsed()));
         }
         sleep(LOOK_EVERY).await;
@@ -126,13 +126,13 @@ pub async fn call(
     map: &Map,
     node: NodeId,
     probe: Probe,
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<NodeReport, Fault> {
-    let member = map.nodes.get(&node).filter(|member| member.standing != Standing::Forgotten);
-    let card = &member.ok_or_else(|| Fault::Unreachable("it is forgotten".into()))?.card;
-    let report = ask(shared.network(), &card.peer_endpoint, &probe, patience).await?;
-    if report.card.name != card.name || report.map.is_some_and(|(grid, _)| grid != map.grid) {
-        return Err(Fault::Unreachable(format!("a stranger answers at {}", card.peer_endpoint)));
+    let member = map.nodes.get(&node).filter(|member| member.membership != Membership::Forgotten);
+    let info = &member.ok_or_else(|| Fault::Unreachable("it is forgotten".into()))?.info;
+    let report = ask(shared.network(), &info.peer_endpoint, &probe, timeout).await?;
+    if report.info.name != info.name || report.map.is_some_and(|(grid, _)| grid != map.grid) {
+        return Err(Fault::Unreachable(format!("a stranger answers at {}", info.peer_endpoint)));
     }
     Ok(report)
 }

@@ -18,8 +18,8 @@ use gridvault_platform::{Endpoint, Network, Platform, Registry};
 use gridvault_protocol::{
     QUORUM, SLOTS,
     lineage::Acceptor,
-    map::{Map, Standing},
-    steering,
+    map::{Map, Membership},
+    placement,
 };
 use gridvault_wire::{
     Request, ask,
@@ -85,7 +85,7 @@ pub async fn mend_unasked(shared: Arc<Shared>) {
 
 async fn rebuild_if_up_to_date(shared: &Shared) -> Result<(), RebuildError> {
     let (Coordinator { store, platform, .. }, own) = (&*shared.coordinator, shared.map());
-    let nodes = own.nodes.values().map(|member| member.card.peer_endpoint.clone()).collect();
+    let nodes = own.nodes.values().map(|member| member.info.peer_endpoint.clone()).collect();
     let poll = Poll::take(&*platform.network, nodes).await?;
     let adds_nothing = |tip: &Map| own.covers(tip.id()) || tip.is_dead_branch(own.lineage.confirmed);
     if poll.tips.iter().all(|tip| tip.grid == own.grid && adds_nothing(tip)) {
@@ -170,16 +170,16 @@ impl<'a> Poll<'a> {
                 let Some(((theirs, _), report)) = report.ok().and_then(|it| Some((it.map?, it))) else { continue };
                 // The given nodes say which grid is meant. Later, a stranger may answer at a dead node's address.
                 if *grid.get_or_insert(theirs) == theirs {
-                    let node = Heard { name: report.card.name, acceptor: report.governance.acceptor };
+                    let node = Heard { name: report.info.name, acceptor: report.governance.acceptor };
                     poll.nodes.insert(endpoint.clone(), node);
                 } else if asked.is_empty() {
                     let first = poll.nodes.values().next().map(|node| node.name.clone()).unwrap_or_default();
-                    return Err(RebuildError::MixedGrids(first, report.card.name));
+                    return Err(RebuildError::MixedGrids(first, report.info.name));
                 }
             }
             poll.fetch_tips().await;
             asked.append(&mut to_ask);
-            let named = poll.tips.iter().flat_map(|map| map.nodes.values()).map(|member| &member.card.peer_endpoint);
+            let named = poll.tips.iter().flat_map(|map| map.nodes.values()).map(|member| &member.info.peer_endpoint);
             to_ask = named.filter(|endpoint| !asked.contains(*endpoint)).cloned().collect();
         }
         Ok(poll)
@@ -220,7 +220,7 @@ impl<'a> Poll<'a> {
     async fn merge(&mut self, force: bool) -> Result<Map, RebuildError> {
         self.fetch_tips().await;
         let held: Vec<_> = self.nodes.values().map(|node| node.acceptor.map).collect();
-        let map = steering::merge(&self.tips, &held).ok_or(RebuildError::NoMap)?;
+        let map = placement::merge(&self.tips, &held).ok_or(RebuildError::NoMap)?;
         if !force {
             self.has_enough(&map)?;
         }
@@ -234,8 +234,8 @@ impl<'a> Poll<'a> {
 
     fn has_enough(&self, map: &Map) -> Result<(), RebuildError> {
         let heard: BTreeSet<_> = self.nodes.values().map(|node| &node.name).collect();
-        let members = map.nodes.values().filter(|member| member.standing != Standing::Forgotten);
-        let silent: Vec<_> = members.map(|it| &it.card.name).filter(|name| !heard.contains(name)).cloned().collect();
+        let members = map.nodes.values().filter(|member| member.membership != Membership::Forgotten);
+        let silent: Vec<_> = members.map(|it| &it.info.name).filter(|name| !heard.contains(name)).cloned().collect();
         if silent.len() <= SLOTS - QUORUM { Ok(()) } else { Err(RebuildError::TooFewAnswers(silent)) }
     }
 }

@@ -22,7 +22,7 @@ impl Registrations {
             all.retain(|_, (at, _)| at.elapsed() < LASTS);
         }
         if all.len() < MAX {
-            all.insert(report.card.name.clone(), (Instant::now(), report));
+            all.insert(report.info.name.clone(), (Instant::now(), report));
         }
     }
 

@@ -25,7 +25,7 @@ use tokio::time::sleep;
 use crate::shared::Shared;
 
 /// A leader carries on after this has run out, and is asked again.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// After this many failures of one leader in one step, the round is run again from its first level.
 const TRIES: u32 = 12;
@@ -35,11 +35,12 @@ pub enum Outcome {
     NotAudited,
     AuditAgrees,
     AuditDisagrees,
-    /// A leader has found the counts wrong, and has no verdict.
+    /// A leader has found the counts wrong, and has no round result.
     Aborted,
 }
 
-/// Returns once every supernode has a durable verdict for `epoch`, however long that takes, or one aborts the round.
+/// Returns once every supernode has a durable round result for `epoch`, however long that takes, or one aborts the
+/// round.
 pub async fn run(shared: &Shared, epoch: Epoch, audit: bool) -> Outcome {
     while shared.map().collection.epoch == epoch {
         match attempt(shared, epoch, audit).await {
@@ -159,7 +160,7 @@ async fn insist<R: Request>(
         let endpoint = map.endpoint(node).ok_or(Fault::Misdirected)?.to_owned();
         drop(map);
         let request = request(Step { leader, epoch, levels: levels.iter().map(|it| it.level_for(prefix)).collect() });
-        shared.unless_down(node, ask(shared.network(), &endpoint, &request, PATIENCE)).await
+        shared.unless_down(node, ask(shared.network(), &endpoint, &request, TIMEOUT)).await
     };
     let mut failures = 0;
     loop {

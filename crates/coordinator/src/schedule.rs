@@ -6,8 +6,8 @@ use gridvault_api::Ticket;
 use gridvault_block::Epoch;
 use gridvault_protocol::{
     map::{Map, Scrub},
+    placement::HealthView,
     prefix::Prefix,
-    steering::Outlook,
 };
 use tokio::time::Instant;
 
@@ -60,23 +60,24 @@ impl Schedule {
         Self { round: Round::new(map.collection.epoch), scrub: (map.scrub.pass, Instant::now()) }
     }
 
-    pub fn order_collection(map: &mut Map, audit: bool) -> Ticket {
+    pub fn request_collection(map: &mut Map, audit: bool) -> Ticket {
         let collection = &mut map.collection;
         collection.ordered = Epoch(collection.epoch.0.saturating_add(EPOCHS_TO_KILL));
         if audit {
-            // The first round that sees all that has been retired.
+            // The first round that sees all that has been deleted.
             collection.audit_due = collection.epoch.next();
         }
         Ticket::Collected { epoch: collection.ordered }
     }
 
-    pub fn order_scrub(map: &mut Map, now_ms: u64) -> Ticket {
+    pub fn request_scrub(map: &mut Map, now_ms: u64) -> Ticket {
         map.scrub = Scrub { pass: map.scrub.pass.saturating_add(1), started_ms: now_ms, ordered: true };
         Ticket::Scrubbed { pass: map.scrub.pass }
     }
 
-    /// Once in each epoch, when every supernode has entered it, and again after an abort: whether its round is to be audited.
-    pub fn round_due(&mut self, map: &Map, outlook: &Outlook) -> Option<bool> {
+    /// Once in each epoch, when every supernode has entered it, and again after an abort: whether its round is to be
+    /// audited.
+    pub fn round_due(&mut self, map: &Map, health_view: &HealthView) -> Option<bool> {
         let collection = &map.collection;
         if self.round.epoch != collection.epoch {
             self.round = Round::new(collection.epoch);
@@ -85,11 +86,9 @@ impl Schedule {
         if round.started && round.retry_at.take_if(|at| *at <= Instant::now()).is_none() {
             return None;
         }
-        round.entered.extend(
-            map.supernodes.values().filter_map(|supernode| {
-                (outlook.contents(supernode)?.epoch == round.epoch).then_some(supernode.prefix)
-            }),
-        );
+        round.entered.extend(map.supernodes.values().filter_map(|supernode| {
+            (health_view.contents(supernode)?.epoch == round.epoch).then_some(supernode.prefix)
+        }));
         round.started = map.supernodes.keys().all(|prefix| prefix.lineage().any(|own| round.entered.contains(&own)));
         let ordered = collection.audited < collection.audit_due && collection.audit_due <= round.epoch;
         let scheduled = round.epoch.0 >= collection.audited.0.saturating_add(AUDIT_EVERY);
@@ -104,18 +103,18 @@ impl Schedule {
         }
     }
 
-    pub fn draft(&mut self, map: &mut Map, outlook: &Outlook, oldest_receipt: Option<Epoch>, now_ms: u64) {
-        self.draft_epoch(map, outlook, oldest_receipt, now_ms);
-        self.draft_scrub(map, outlook, now_ms);
+    pub fn draft(&mut self, map: &mut Map, health_view: &HealthView, oldest_receipt: Option<Epoch>, now_ms: u64) {
+        self.draft_epoch(map, health_view, oldest_receipt, now_ms);
+        self.draft_scrub(map, health_view, now_ms);
     }
 
-    fn draft_epoch(&mut self, map: &mut Map, outlook: &Outlook, oldest_receipt: Option<Epoch>, now_ms: u64) {
+    fn draft_epoch(&mut self, map: &mut Map, health_view: &HealthView, oldest_receipt: Option<Epoch>, now_ms: u64) {
         // A rebuilt map may have missed the opening of an epoch.
-        let entered = map.supernodes.values().filter_map(|supernode| Some(outlook.contents(supernode)?.epoch));
+        let entered = map.supernodes.values().filter_map(|supernode| Some(health_view.contents(supernode)?.epoch));
         map.collection.epoch = entered.fold(map.collection.epoch, Epoch::max);
 
         // Leaders of later terms need not carry out the order again.
-        let compacted = map.supernodes.values().map(|supernode| Some(outlook.survey(supernode)?.compacted)).min();
+        let compacted = map.supernodes.values().map(|supernode| Some(health_view.survey(supernode)?.compacted)).min();
         map.collection.compacted = map.collection.compacted.max(compacted.flatten().unwrap_or_default());
 
         let (collection, round) = (&mut map.collection, &mut self.round);
@@ -133,18 +132,18 @@ impl Schedule {
             return;
         }
         let is_awaited = oldest_receipt.is_some_and(|oldest| oldest < round.epoch);
-        let patience = map.settings.postpone_at_most.max(SHORTEST_POSTPONEMENT);
-        if !is_awaited || round.postponed_since.get_or_insert_with(Instant::now).elapsed() >= patience {
+        let timeout = map.settings.postpone_at_most.max(SHORTEST_POSTPONEMENT);
+        if !is_awaited || round.postponed_since.get_or_insert_with(Instant::now).elapsed() >= timeout {
             (collection.epoch, collection.opened_ms) = (round.epoch.next(), now_ms);
         }
     }
 
-    fn draft_scrub(&mut self, map: &mut Map, outlook: &Outlook, now_ms: u64) {
+    fn draft_scrub(&mut self, map: &mut Map, health_view: &HealthView, now_ms: u64) {
         let pass = map.scrub.pass;
         if self.scrub.0 != pass {
             self.scrub = (pass, Instant::now());
         }
-        if map.supernodes.values().all(|supernode| outlook.survey(supernode).is_some_and(|s| s.scrubbed >= pass)) {
+        if map.supernodes.values().all(|supernode| health_view.survey(supernode).is_some_and(|s| s.scrubbed >= pass)) {
             map.scrub.ordered = false;
             if has_passed(map.settings.scrub_every, map.scrub.started_ms, now_ms, self.scrub.1) {
                 map.scrub = Scrub { pass: pass.saturating_add(1), started_ms: now_ms, ordered: false };

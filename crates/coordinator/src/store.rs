@@ -11,7 +11,7 @@ const FORMAT: u8 = 3;
 const LEVEL: i32 = 3;
 // A whole map goes to a node in one message, with room to spare for the rest of that.
 const _: () = assert!(MAX_MAP_BYTES <= MAX_MESSAGE_BYTES / 4 * 3);
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Store {
     registry: Arc<dyn Registry>,
@@ -62,29 +62,27 @@ impl Store {
 
 /// What the registry holds under [`MAP_KEY`].
 pub fn encode_map(map: &Map) -> Result<Vec<u8>, StoreError> {
-    let unpacked = postcard::to_stdvec(map).map_err(format_error)?;
-    if unpacked.len() > MAX_MAP_BYTES {
-        return Err(StoreError::TooLong(unpacked.len()));
+    let decompressed = postcard::to_stdvec(map).map_err(format_error)?;
+    if decompressed.len() > MAX_MAP_BYTES {
+        return Err(StoreError::TooLong(decompressed.len()));
     }
-    let packed = zstd::bulk::compress(&unpacked, LEVEL).map_err(format_error)?;
-    Ok([&[FORMAT], &packed[..]].concat())
+    let compressed = zstd::bulk::compress(&decompressed, LEVEL).map_err(format_error)?;
+    Ok([&[FORMAT], &compressed[..]].concat())
 }
 
 pub fn decode_map(bytes: &[u8]) -> Result<Arc<Map>, StoreError> {
-    let (format, packed) = bytes.split_first().ok_or_else(|| format_error("it is empty"))?;
+    let (format, compressed) = bytes.split_first().ok_or_else(|| format_error("it is empty"))?;
     OtherVersion::check("its format", *format, FORMAT).map_err(format_error)?;
-    let mut unpacker = zstd::Decoder::with_buffer(packed).map_err(format_error)?.take(MAX_MAP_BYTES as u64 + 1);
-    let mut unpacked = Vec::new();
-    if unpacker.read_to_end(&mut unpacked).map_err(format_error)? > MAX_MAP_BYTES {
+    let mut decompressor = zstd::Decoder::with_buffer(compressed).map_err(format_error)?.take(MAX_MAP_BYTES as u64 + 1);
+    let mut decompressed = Vec::new();
+    if decompressor.read_to_end(&mut decompressed).map_err(format_error)? > MAX_MAP_BYTES {
         return Err(format_error("it is too long"));
     }
-    postcard::from_bytes(&unpacked).map_err(format_error)
+    postcard::from_bytes(&decompressed).map_err(format_error)
 }
 
 pub async fn patiently<T>(call: impl Future<Output = Result<T, RegistryError>>) -> Result<T, RegistryError> {
-    tokio::time::timeout(PATIENCE, call)
-        .await
-        .unwrap_or_else(|_| Err(RegistryError(format!("not within {PATIENCE:?}"))))
+    tokio::time::timeout(TIMEOUT, call).await.unwrap_or_else(|_| Err(RegistryError(format!("not within {TIMEOUT:?}"))))
 }
 
 fn format_error(why: impl ToString) -> StoreError {

@@ -8,9 +8,9 @@ use std::{
 use gridvault_api::RegistryFault;
 use gridvault_block::Epoch;
 use gridvault_protocol::{
-    map::{Holder, Map, NodeId, Slot, Standing, Supernode},
+    map::{Holder, Map, Membership, NodeId, Slot, Supernode},
+    placement::{Ending, HealthView},
     report::NodeReport,
-    steering::{Ending, Outlook},
 };
 use tokio::time::Instant;
 
@@ -23,7 +23,7 @@ const STUMBLE: Duration = Duration::from_millis(400);
 /// Long enough for a client to move from a dead gateway to another.
 const POSTPONEMENT_OUTLIVES_GATEWAY: Duration = Duration::from_secs(6);
 
-/// Longer than a postponement outlives its gateway, and than most of the patience with which terms are ended.
+/// Longer than a postponement outlives its gateway, and than most of the timeout with which terms are ended.
 const CALM_AFTER: Duration = Duration::from_secs(8);
 const IDLE_AFTER: Duration = Duration::from_secs(20);
 
@@ -77,7 +77,7 @@ impl Watch {
         let now = Instant::now();
         let returned = self.down_since.remove(&node).is_some();
         if returned {
-            tracing::info!(node = report.card.name, "a node is up");
+            tracing::info!(node = report.info.name, "a node is up");
         }
         for disk in &report.disks {
             if self.probation.see(Holder { node, disk: disk.id }, disk.mount, returned) {
@@ -121,19 +121,19 @@ impl Watch {
         }
     }
 
-    pub fn outlook(&self, map: &Map) -> Outlook {
-        let mut outlook = Outlook::new(map, &self.reports);
-        outlook.on_probation = self.probation.disks();
-        outlook.cut_off = self.doubts.cut_off(self.slack.factor());
-        outlook.accused = self.doubts.accused();
-        outlook.beside_rifts = self.doubts.beside_rifts();
-        outlook
+    pub fn health_view(&self, map: &Map) -> HealthView {
+        let mut health_view = HealthView::new(map, &self.reports);
+        health_view.on_probation = self.probation.disks();
+        health_view.cut_off = self.doubts.cut_off(self.slack.factor());
+        health_view.accused = self.doubts.accused();
+        health_view.beside_partial_partitions = self.doubts.beside_partial_partitions();
+        health_view
     }
 
     /// The same, as far as it concerns one supernode.
-    pub fn outlook_on(&self, map: &Map, supernode: &Supernode) -> Outlook {
+    pub fn health_view_on(&self, map: &Map, supernode: &Supernode) -> HealthView {
         let holders = supernode.slots.iter().flat_map(Slot::holders);
-        Outlook::new(map, holders.filter_map(|holder| self.reports.get_key_value(&holder.node)))
+        HealthView::new(map, holders.filter_map(|holder| self.reports.get_key_value(&holder.node)))
     }
 
     /// Nothing has happened for a while that could call for a new map.
@@ -148,7 +148,7 @@ impl Watch {
 
     /// Whether every node has either answered or been found down.
     pub fn knows_all(&self, map: &Map) -> bool {
-        let mut members = map.nodes.iter().filter(|(_, member)| member.standing != Standing::Forgotten);
+        let mut members = map.nodes.iter().filter(|(_, member)| member.membership != Membership::Forgotten);
         members.all(|(node, _)| self.reports.contains_key(node) || self.is_down(*node))
     }
 

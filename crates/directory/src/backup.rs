@@ -34,8 +34,8 @@ pub struct BackupOptions {
     pub one_file_system: bool,
     /// Read even the files that have not changed since the key's newest backup.
     pub read_all: bool,
-    /// Build only on a backup that this token wrote. Whoever forged one could otherwise choose what unchanged files hold
-    /// in all that follow, long after being revoked.
+    /// Build only on a backup that this token wrote. Whoever forged one could otherwise choose what unchanged files
+    /// hold in all that follow, long after being revoked.
     pub token: Option<Serial>,
 }
 
@@ -134,8 +134,8 @@ impl Backup<'_> {
         let putting = self.client.put_pieces(self.key, pieces.flatten(), options);
         match join(putting, blocking(move || source.run(catalog, reused))).await {
             (Err(gridvault_client::Error::Input(_)), Err(cause)) => Err(cause),
-            (stored, tally) => {
-                let (stored, Tally { files, read_files, read_bytes, problems }) = (stored?, tally?);
+            (stored, totals) => {
+                let (stored, Totals { files, read_files, read_bytes, problems }) = (stored?, totals?);
                 Ok(BackedUp { stored, files, read_files, read_bytes, problems })
             }
         }
@@ -157,7 +157,7 @@ struct Source {
     sender: mpsc::Sender<Option<Vec<Piece>>>,
 }
 
-struct Tally {
+struct Totals {
     files: usize,
     read_files: usize,
     read_bytes: u64,
@@ -165,7 +165,7 @@ struct Tally {
 }
 
 impl Source {
-    fn run(self, mut catalog: Catalog, reused: Reused) -> Result<Tally> {
+    fn run(self, mut catalog: Catalog, reused: Reused) -> Result<Totals> {
         let Self { top, must_be_complete, refuse_empty, mut problems, sender } = self;
         let send = |pieces| sender.blocking_send(pieces).map_err(|_| io::Error::from(io::ErrorKind::BrokenPipe));
         let reused_bytes = reused.subtrees.iter().map(|child| child.subtree.bytes).sum();
@@ -213,7 +213,7 @@ impl Source {
         losses.into_iter().for_each(|loss| encoded.add_missing(loss));
         send(Some(encoded.into_pieces()))?;
         send(None)?;
-        Ok(Tally { files, read_files, read_bytes: contents_bytes - reused_bytes, problems })
+        Ok(Totals { files, read_files, read_bytes: contents_bytes - reused_bytes, problems })
     }
 }
 

@@ -42,7 +42,7 @@ pub enum Error {
     Malformed(&'static str),
     #[error("it holds no {0:?}; `gridvault files` lists what it does")]
     NoSuchPath(PathBuf),
-    #[error("nothing is stored or retired, since a backup that replaces others must be complete: {0}")]
+    #[error("nothing is stored or deleted, since a backup that replaces others must be complete: {0}")]
     Incomplete(Problem),
     #[error("it could not be read when the backup was made: {0}")]
     Missing(Problem),

@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// A larger file has leaves of its own, the same wherever it is found. Smaller ones share theirs.
-pub(crate) const PACKED_BELOW_BYTES: u64 = 64 << 10;
+pub(crate) const COMPRESSED_BELOW_BYTES: u64 = 64 << 10;
 /// What a thread reads before it hands over.
 const BATCH_BYTES: u64 = 2 << 20;
 const MAX_FILES_IN_BATCH: usize = 1024;
@@ -175,7 +175,7 @@ impl<'a, 'b> Reader<'a, 'b> {
 
     fn read_data(&mut self, source: &fs::File, file: &mut File) -> io::Result<()> {
         file.place = self.output.bytes;
-        let is_alone = file.data_bytes() >= PACKED_BELOW_BYTES;
+        let is_alone = file.data_bytes() >= COMPRESSED_BELOW_BYTES;
         self.output.cuts.extend(is_alone.then_some(self.output.filled));
         for extent in file.clone().extents() {
             let end = self.read_extent(source, extent.clone())?;

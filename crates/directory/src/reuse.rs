@@ -7,9 +7,9 @@ use std::ops::Range;
 use gridvault_api::Root;
 use gridvault_client::{Child, Client, Part};
 
-use crate::{Encoded, Entry, File, Result, read::PACKED_BELOW_BYTES};
+use crate::{Encoded, Entry, File, Result, read::COMPRESSED_BELOW_BYTES};
 
-/// The files in leaves that are partly dead are read and packed anew once one byte in so many is dead,
+/// The files in leaves that are partly dead are read and compressed anew once one byte in so many is dead,
 const DEAD_ONE_IN: u64 = 5;
 /// unless it is too little to matter.
 const MIN_DEAD_BYTES: u64 = 4 << 20;
@@ -37,7 +37,7 @@ pub(crate) async fn reuse(client: &Client, previous: &Root, old: &Encoded, entri
         };
         let wasteful: Vec<_> = parts.iter().map(Part::range).filter(is_wasteful).collect();
         let stays =
-            |data: Range<u64>| length(&data) >= PACKED_BELOW_BYTES || overlaps(&wasteful, &data).sum::<u64>() == 0;
+            |data: Range<u64>| length(&data) >= COMPRESSED_BELOW_BYTES || overlaps(&wasteful, &data).sum::<u64>() == 0;
         indexes.retain(|&index| entries[index].file().map(File::range).is_some_and(stays));
         live = merged(entries, &indexes);
         parts = client.cover(previous, &live).await?;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use gridvault_node::{Census, inspect::Inspector};
+use gridvault_node::{FragmentCount, inspect::Inspector};
 use gridvault_os::OsDisk;
 use gridvault_platform::Disk;
 
@@ -23,9 +23,9 @@ impl Args {
             let disk = OsDisk::open(path).and_then(|disk| Inspector::open(disk.files()));
             disk.with_context(|| format!("cannot read {}", path.display()))
         };
-        let census = Census::take(&self.disks.iter().map(open).collect::<anyhow::Result<Vec<_>>>()?);
-        print(serde_json::to_string(&census)?)?;
-        ensure!(census.is_perfect(), "some block lacks a fragment, or something is left over");
+        let fragment_count = FragmentCount::take(&self.disks.iter().map(open).collect::<anyhow::Result<Vec<_>>>()?);
+        print(serde_json::to_string(&fragment_count)?)?;
+        ensure!(fragment_count.is_perfect(), "some block lacks a fragment, or something is left over");
         Ok(())
     }
 }

@@ -56,7 +56,7 @@ enum Command {
     Authority(authority::Command),
     /// Run a whole grid on this machine
     Local(local::Args),
-    /// Count every block's fragments on the disks of a stopped grid, and print the census as JSON
+    /// Count every block's fragments on the disks of a stopped grid, and print the fragment count as JSON
     Inspect(inspect::Args),
     #[command(flatten)]
     Manual(manual::Command),
@@ -67,7 +67,7 @@ enum NodeCommand {
     /// Run a node in the foreground
     Run(Box<daemon::node::Run>),
     #[command(flatten)]
-    Order(commands::orders::NodeOrder),
+    Admin(commands::admin_commands::NodeAdmin),
 }
 
 impl Command {
@@ -87,7 +87,7 @@ impl Command {
                     command.run(grid),
                 )
             }
-            Self::Node(NodeCommand::Order(order)) => block_on(async { order.run(&grid.client()?).await }),
+            Self::Node(NodeCommand::Admin(admin)) => block_on(async { admin.run(&grid.client()?).await }),
             Self::Node(NodeCommand::Run(node)) => node.run(),
             Self::Coordinator(command) => command.run(),
             Self::S3(command) => command.run(grid),

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{Error, Grant, MAX_LISTING_BYTES, MAX_READ_BYTES, MAX_UNPACKED_BYTES, Role, Serial};
+use gridvault_api::{Error, Grant, MAX_DECOMPRESSED_BYTES, MAX_LISTING_BYTES, MAX_READ_BYTES, Role, Serial};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::Status;
@@ -26,8 +26,8 @@ const MIN_BYTES: usize = 32 << 10;
 const SMALL_WRITE_BYTES: usize = 512 << 10;
 /// A gateway gathers several pages to make one. A status, which asks every node, is charged the same.
 const LISTING_BYTES: usize = 4 * MAX_LISTING_BYTES;
-/// Leaders unpack and hash all that is written, so a write is charged at least one byte for this many unpacked.
-const UNPACKED_PER_BYTE: usize = 4;
+/// Leaders decompress and hash all that is written, so a write is charged at least one byte for this many decompressed.
+const DECOMPRESSED_PER_BYTE: usize = 4;
 /// Each may have a stream's window of bytes buffered. Those beyond are told to try again.
 const MAX_WAITING: usize = 512;
 /// For replies that turn out larger than what their requests were charged, from before they are fetched until they
@@ -76,9 +76,10 @@ fn rooms(size: usize) -> Rooms {
 pub struct Admission {
     room: Rooms,
     waiting: Rooms,
-    unpacking: Arc<Semaphore>,
+    decompressing: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
-    /// By token and by the size of its part, since the S3 endpoint makes amendments as an administrator under any serial.
+    /// By token and by the size of its part, since the S3 endpoint makes amendments as an administrator under any
+    /// serial.
     allowances: Mutex<BTreeMap<(Serial, usize), Weak<Allowance>>>,
 }
 
@@ -87,7 +88,7 @@ pub struct Allowance {
     whole: Arc<Admission>,
     room: Rooms,
     waiting: Rooms,
-    unpacking: Arc<Semaphore>,
+    decompressing: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
     connections: Arc<Semaphore>,
     calls: Arc<Semaphore>,
@@ -109,7 +110,7 @@ impl Admission {
         Arc::new(Self {
             room: rooms(ROOM_BYTES),
             waiting: rooms(MAX_WAITING),
-            unpacking: Arc::new(Semaphore::new(ROOM_BYTES)),
+            decompressing: Arc::new(Semaphore::new(ROOM_BYTES)),
             overdraft: Arc::new(Semaphore::new(OVERDRAFT_BYTES)),
             allowances: Mutex::default(),
         })
@@ -127,7 +128,7 @@ impl Admission {
             whole: self.clone(),
             room: rooms(ROOM_BYTES / parts),
             waiting: rooms(MAX_WAITING / parts),
-            unpacking: part(ROOM_BYTES),
+            decompressing: part(ROOM_BYTES),
             overdraft: part(OVERDRAFT_BYTES),
             connections: part(MAX_CONNECTIONS),
             calls: part(MAX_CALLS),
@@ -170,18 +171,21 @@ fn overloaded<E>(_: E) -> Status {
 }
 
 impl Admitted {
-    /// Waits for more room, if a write that unpacks to this many bytes has been charged too little. That room is of its
-    /// own kind, so no write holds some of what it waits for.
-    pub async fn admit_unpacking(&self, unpacked_bytes: usize) -> Result<Option<[OwnedSemaphorePermit; 2]>, Error> {
-        // The gateway refuses a larger one without unpacking it.
-        let charge = unpacked_bytes.min(MAX_UNPACKED_BYTES) / UNPACKED_PER_BYTE;
+    /// Waits for more room, if a write that decompresses to this many bytes has been charged too little. That room is
+    /// of its own kind, so no write holds some of what it waits for.
+    pub async fn admit_decompressing(
+        &self,
+        decompressed_bytes: usize,
+    ) -> Result<Option<[OwnedSemaphorePermit; 2]>, Error> {
+        // The gateway refuses a larger one without decompressing it.
+        let charge = decompressed_bytes.min(MAX_DECOMPRESSED_BYTES) / DECOMPRESSED_PER_BYTE;
         let excess = charge.saturating_sub(self.permits[0].num_permits()) as u32;
         if excess == 0 {
             return Ok(None);
         }
         let take =
             async |room: &Arc<Semaphore>| room.clone().acquire_many_owned(excess).await.or(Err(Error::Overloaded));
-        Ok(Some([take(&self.allowance.unpacking).await?, take(&self.allowance.whole.unpacking).await?]))
+        Ok(Some([take(&self.allowance.decompressing).await?, take(&self.allowance.whole.decompressing).await?]))
     }
 
     /// Makes room for a reply of this many bytes in all. It does not wait, since it may hold some of that room already.

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::{
-    Amendment, Condition, Error, ListRequest, Listing, Lock, NewBlock, RequestId, Result, Retention, Retire, Root,
+    Amendment, Condition, Deletion, Error, ListRequest, Listing, Lock, NewBlock, RequestId, Result, Retention, Root,
     RootRequest, Serial, StoredBlock, Until, Version, Welcome,
 };
-use gridvault_block::{Address, Codec, Domain, Epoch, Origin, Packed, Receipt, Subtree};
+use gridvault_block::{Address, Codec, Compressed, Domain, Epoch, Origin, Receipt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::proto::{self, write_root_request};
@@ -82,24 +82,24 @@ impl Wire for Receipt {
     }
 }
 
-impl Wire for Packed {
-    type Message = proto::Packed;
+impl Wire for Compressed {
+    type Message = proto::Compressed;
 
-    fn encode(self) -> proto::Packed {
+    fn encode(self) -> proto::Compressed {
         let codec = match self.codec {
             Codec::Raw => proto::Codec::Raw,
             Codec::Zstd => proto::Codec::Zstd,
         };
-        proto::Packed { codec: codec.into(), data_bytes: self.data_bytes, payload: self.bytes }
+        proto::Compressed { codec: codec.into(), data_bytes: self.data_bytes, payload: self.bytes }
     }
 
-    fn decode(packed: proto::Packed) -> Result<Self> {
-        let codec = match packed.codec.try_into() {
+    fn decode(compressed: proto::Compressed) -> Result<Self> {
+        let codec = match compressed.codec.try_into() {
             Ok(proto::Codec::Raw) => Codec::Raw,
             Ok(proto::Codec::Zstd) => Codec::Zstd,
-            Err(_) => return Err(Error::Invalid(format!("there is no codec {}", packed.codec))),
+            Err(_) => return Err(Error::Invalid(format!("there is no codec {}", compressed.codec))),
         };
-        Ok(Self { codec, data_bytes: packed.data_bytes, bytes: packed.payload })
+        Ok(Self { codec, data_bytes: compressed.data_bytes, bytes: compressed.payload })
     }
 }
 
@@ -107,11 +107,11 @@ impl Wire for NewBlock {
     type Message = proto::NewBlock;
 
     fn encode(self) -> proto::NewBlock {
-        let Self { address, children, packed, origin: Origin(origin) } = self;
+        let Self { address, children, compressed, origin: Origin(origin) } = self;
         proto::NewBlock {
             address: address.encode(),
             children: children.encode(),
-            packed: Some(packed.encode()),
+            compressed: Some(compressed.encode()),
             origin,
         }
     }
@@ -120,7 +120,7 @@ impl Wire for NewBlock {
         Ok(Self {
             address: Wire::decode(block.address)?,
             children: Wire::decode(block.children)?,
-            packed: required(block.packed, "a block's data")?,
+            compressed: required(block.compressed, "a block's data")?,
             origin: Origin(block.origin),
         })
     }
@@ -130,11 +130,11 @@ impl Wire for StoredBlock {
     type Message = proto::StoredBlock;
 
     fn encode(self) -> proto::StoredBlock {
-        proto::StoredBlock { children: self.children.encode(), packed: Some(self.packed.encode()) }
+        proto::StoredBlock { children: self.children.encode(), compressed: Some(self.compressed.encode()) }
     }
 
     fn decode(block: proto::StoredBlock) -> Result<Self> {
-        Ok(Self { children: Wire::decode(block.children)?, packed: required(block.packed, "a block's data")? })
+        Ok(Self { children: Wire::decode(block.children)?, compressed: required(block.compressed, "a block's data")? })
     }
 }
 
@@ -252,9 +252,9 @@ impl Wire for RootRequest {
             lock: self.lock.encode(),
             held_until_ms: self.held_until_ms,
             amend: self.amend.encode(),
-            retire: self.retire.map(|retire| match retire {
-                Retire::Only(version) => write_root_request::Retire::Only(version.0),
-                Retire::Through(version) => write_root_request::Retire::Through(version.0),
+            delete: self.delete.map(|delete| match delete {
+                Deletion::Only(version) => write_root_request::Delete::Only(version.0),
+                Deletion::Through(version) => write_root_request::Delete::Through(version.0),
             }),
             only_if_newest: self.only_if.map(|condition| match condition {
                 Condition::Absent => 0,
@@ -272,9 +272,9 @@ impl Wire for RootRequest {
             lock: Wire::decode(request.lock)?,
             held_until_ms: request.held_until_ms,
             amend: Wire::decode(request.amend)?,
-            retire: request.retire.map(|retire| match retire {
-                write_root_request::Retire::Only(version) => Retire::Only(Version(version)),
-                write_root_request::Retire::Through(version) => Retire::Through(Version(version)),
+            delete: request.delete.map(|delete| match delete {
+                write_root_request::Delete::Only(version) => Deletion::Only(Version(version)),
+                write_root_request::Delete::Through(version) => Deletion::Through(Version(version)),
             }),
             only_if: request.only_if_newest.map(|newest| Condition::still((newest > 0).then_some(Version(newest)))),
         })

@@ -2,8 +2,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, Answer, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Root, RootRequest,
-    Status, StoredBlock, Ticket, Version, Welcome,
+    AdminApi, AdminCommand, Answer, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Pace, Result, Root,
+    RootRequest, Status, StoredBlock, Ticket, Version, Welcome,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 use hyper::{Uri, http::uri::Authority};
@@ -130,7 +130,7 @@ impl AdminApi for Remote {
         from_document(&self.reply(self.operator().await?.view(proto::StatusRequest {}).await)?)
     }
 
-    async fn order(&self, order: Order) -> Result<Ticket> {
-        from_document(&self.reply(self.operator().await?.order(to_document(&order)?).await)?)
+    async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
+        from_document(&self.reply(self.operator().await?.execute(to_document(&command)?).await)?)
     }
 }

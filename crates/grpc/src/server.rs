@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, stream};
 use gridvault_api::{Gate, Grant, Serial};
 use gridvault_block::Domain;
-use gridvault_tls::{Acceptor, Guest, Lobby};
+use gridvault_tls::{Acceptor, Guest, HandshakeLimiter};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use hyper::{
     HeaderMap, Request, Response,
@@ -38,7 +38,7 @@ use crate::{
 
 const OPERATOR: &str = "/gridvault.v1.Operator/";
 /// An order is parsed before its sender's role is checked, and may take several times its length once parsed.
-const MAX_ORDER_BYTES: usize = 128 << 10;
+const MAX_COMMAND_BYTES: usize = 128 << 10;
 const MAX_STREAMS: u32 = 256;
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 /// After which a request that is still trickling in gives up its room.
@@ -46,7 +46,7 @@ const LONGEST_CALL: Duration = Duration::from_secs(300);
 
 /// Answers clients until it is dropped, which ends their connections too.
 pub async fn serve(listener: TcpListener, gate: Arc<dyn Gate>, tls: Acceptor) -> io::Result<()> {
-    let (admission, lobby) = (Admission::new(), Lobby::default());
+    let (admission, handshake_limiter) = (Admission::new(), HandshakeLimiter::default());
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
@@ -55,7 +55,7 @@ pub async fn serve(listener: TcpListener, gate: Arc<dyn Gate>, tls: Acceptor) ->
             accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                 Ok((socket, client)) => {
                     let caller = Arc::new(Caller::new(gate.clone(), admission.clone()));
-                    let (guest, tls) = (lobby.enter(client.ip()), tls.clone());
+                    let (guest, tls) = (handshake_limiter.enter(client.ip()), tls.clone());
                     connections.spawn(async move {
                         let outcome = tokio::select! {
                             biased;
@@ -219,7 +219,7 @@ impl Bearer {
     async fn route(&self, request: Request<Body>, most_bytes: usize) -> Response<Body> {
         let services = self.services.clone();
         let Ok(reply) = if request.uri().path().starts_with(OPERATOR) {
-            OperatorServer::from_arc(services).max_decoding_message_size(MAX_ORDER_BYTES).oneshot(request).await
+            OperatorServer::from_arc(services).max_decoding_message_size(MAX_COMMAND_BYTES).oneshot(request).await
         } else {
             BlocksServer::from_arc(services).max_decoding_message_size(most_bytes).oneshot(request).await
         };

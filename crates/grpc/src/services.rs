@@ -56,14 +56,14 @@ impl Blocks for Services {
         reply(async {
             let (blocks, pace) =
                 (Vec::<gridvault_api::NewBlock>::decode(blocks)?, if bulk { Pace::Bulk } else { Pace::Prompt });
-            let unpacked_bytes = blocks.iter().map(|block| block.packed.data_bytes as usize).sum();
-            let receipts = match room.admit_unpacking(unpacked_bytes).await? {
+            let decompressed_bytes = blocks.iter().map(|block| block.compressed.data_bytes as usize).sum();
+            let receipts = match room.admit_decompressing(decompressed_bytes).await? {
                 None => self.0.write(blocks, pace).await?,
                 // Leaders cannot be called back. If hanging up freed the room, a client could order work without end.
-                Some(unpacking) => {
+                Some(decompressing) => {
                     let gateway = self.0.clone();
                     let write = tokio::spawn(async move {
-                        let _charged = (room, unpacking);
+                        let _charged = (room, decompressing);
                         gateway.write(blocks, pace).await
                     });
                     write.await.map_err(|error| gridvault_api::Error::Unavailable(error.to_string()))??
@@ -123,8 +123,8 @@ impl Operator for Services {
         reply(async { to_document(&self.0.view().await?) }).await
     }
 
-    async fn order(&self, request: Request<Document>) -> Reply<Document> {
-        let order = from_document(request.get_ref());
-        reply(async { to_document(&self.0.order(order?).await?) }).await
+    async fn execute(&self, request: Request<Document>) -> Reply<Document> {
+        let command = from_document(request.get_ref());
+        reply(async { to_document(&self.0.execute(command?).await?) }).await
     }
 }

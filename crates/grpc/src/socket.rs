@@ -53,7 +53,7 @@ impl Traffic {
             .map_or(Duration::ZERO, |(gap, _)| gap)
     }
 
-    fn patience(&self) -> Duration {
+    fn timeout(&self) -> Duration {
         (4 * self.recent_gap()).clamp(LONGEST_SILENCE, LONGEST_SILENCE_WHEN_LATE)
     }
 }
@@ -71,13 +71,13 @@ pub struct Socket {
 impl Socket {
     /// In a random order, which spreads the clients of one name over its addresses.
     pub async fn resolve(endpoint: &str, traffic: &Traffic) -> io::Result<Vec<SocketAddr>> {
-        let mut addresses: Vec<_> = timeout(traffic.patience() + LAST_LOOK, lookup_host(endpoint)).await??.collect();
+        let mut addresses: Vec<_> = timeout(traffic.timeout() + LAST_LOOK, lookup_host(endpoint)).await??.collect();
         addresses.shuffle(&mut rand::rng());
         Ok(addresses)
     }
 
     pub async fn connect(address: SocketAddr, traffic: Arc<Traffic>) -> io::Result<Self> {
-        let stream = timeout(traffic.patience() + LAST_LOOK, TcpStream::connect(address)).await??;
+        let stream = timeout(traffic.timeout() + LAST_LOOK, TcpStream::connect(address)).await??;
         stream.set_nodelay(true)?;
         Ok(Self {
             stream,
@@ -102,7 +102,7 @@ impl Socket {
     fn poll_silence<T>(&mut self, context: &mut Context<'_>) -> Poll<io::Result<T>> {
         loop {
             ready!(self.alarm.as_mut().poll(context));
-            let borne_until = self.heard_at + self.traffic.patience();
+            let borne_until = self.heard_at + self.traffic.timeout();
             if Instant::now() < borne_until {
                 self.alarm.as_mut().reset(borne_until);
                 continue;

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::{Pace, *};
-use gridvault_block::{Address, Domain, Epoch, Origin, Packed, Receipt, Subtree};
+use gridvault_block::{Address, Compressed, Domain, Epoch, Origin, Receipt, Subtree};
 use gridvault_grpc::{Remote, Traffic, proto};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use prost::Message;
@@ -62,7 +62,7 @@ fn block(bytes: usize, children: usize) -> NewBlock {
     NewBlock {
         address,
         children: vec![receipt(address); children],
-        packed: Packed::raw(vec![5; bytes].into()),
+        compressed: Compressed::raw(vec![5; bytes].into()),
         origin: Origin(7),
     }
 }
@@ -88,7 +88,7 @@ impl BlockApi for Mirror {
         self.writes_held.subscribe().wait_for(|held| !held).await.unwrap();
         let tell = |new: NewBlock| {
             let children: Vec<_> = new.children.iter().map(|child| child.address).chain([new.address]).collect();
-            receipt(Address::of(Domain(new.packed.data_bytes), &children, &new.packed.bytes))
+            receipt(Address::of(Domain(new.compressed.data_bytes), &children, &new.compressed.bytes))
         };
         Ok(blocks.into_iter().map(tell).collect())
     }
@@ -102,8 +102,9 @@ impl BlockApi for Mirror {
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
-        let packings = [Packed::new(&vec![0; 9000].into())].into_iter().chain(vec![block(1 << 20, 0).packed; 9]);
-        Ok(packings.map(|packed| StoredBlock { children: addresses.clone(), packed }).collect())
+        let packings =
+            [Compressed::new(&vec![0; 9000].into())].into_iter().chain(vec![block(1 << 20, 0).compressed; 9]);
+        Ok(packings.map(|compressed| StoredBlock { children: addresses.clone(), compressed }).collect())
     }
 
     async fn read_within(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
@@ -132,8 +133,8 @@ impl AdminApi for Mirror {
         Ok(Status { blocks: u64::MAX, nodes: vec![NodeStatus::default()], ..Status::default() })
     }
 
-    async fn order(&self, order: Order) -> Result<Ticket> {
-        Ok(Ticket::Drained { node: format!("{order:?}") })
+    async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
+        Ok(Ticket::Drained { node: format!("{command:?}") })
     }
 }
 
@@ -209,7 +210,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
     same!(renew(vec![receipt(addresses[1])]));
     same!(postpone(Epoch(7)));
     same!(read(addresses));
-    for retire in [None, Some(Retire::Only(Version(0))), Some(Retire::Through(Version(4)))] {
+    for delete in [None, Some(Deletion::Only(Version(0))), Some(Deletion::Through(Version(4)))] {
         for retain in [None, Some(Retention { receipt: receipt(addresses[2]), metadata: "note".into() })] {
             for only_if in [None, Some(Condition::Absent), Some(Condition::Newest(Version(4)))] {
                 let (id, retain) = (RequestId([3; 16]), retain.clone());
@@ -230,7 +231,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
                     epoch: Epoch(5),
                     key: key.clone(),
                     retain,
-                    retire,
+                    delete,
                     only_if,
                     lock,
                     held_until_ms: 9,
@@ -246,7 +247,7 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
     let after = Some((key, Version(2)));
     same!(list(ListRequest { prefix: "n".into(), all_versions: true, after: after.clone(), limit: 3, partial: true }));
     same!(status());
-    same!(order(Order::Collect { audit: true }));
+    same!(execute(AdminCommand::Collect { audit: true }));
 }
 
 #[tokio::test]
@@ -274,7 +275,7 @@ async fn malformed_requests_are_invalid_and_do_no_harm() {
         ("Blocks/WriteRoot", Vec::new()),
         ("Blocks/LookUp", Vec::new()),
         ("Blocks/Read", vec![0xff; 20]),
-        ("Operator/Order", proto::Document { json: "[".repeat(10_000) }.encode_to_vec()),
+        ("Operator/AdminCommand", proto::Document { json: "[".repeat(10_000) }.encode_to_vec()),
     ] {
         let body = Bytes::from([&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat());
         let request = hyper::Request::post(format!("http://{endpoint}/gridvault.v1.{call}"));
@@ -372,12 +373,12 @@ async fn a_read_is_charged_for_its_reply_before_that_is_fetched() {
 }
 
 #[tokio::test]
-async fn a_write_is_charged_for_what_it_unpacks_to_even_after_its_client_has_hung_up() {
+async fn a_write_is_charged_for_what_it_decompresses_to_even_after_its_client_has_hung_up() {
     let mirror = Arc::new(Mirror::default());
     mirror.writes_held.send_replace(true);
     let (endpoint, _server) = serve(&mirror).await;
-    let zeros = NewBlock { packed: Packed::new(&vec![0; 1 << 20].into()), ..block(0, 0) };
-    let bomb = vec![zeros; MAX_UNPACKED_BYTES >> 20];
+    let zeros = NewBlock { compressed: Compressed::new(&vec![0; 1 << 20].into()), ..block(0, 0) };
+    let bomb = vec![zeros; MAX_DECOMPRESSED_BYTES >> 20];
     let remote = remote(&endpoint);
     // Each charge is just under 4 MiB, of 192.
     for sent in 1..=48 {

@@ -6,7 +6,7 @@ import { showPlots } from './plots.js';
 import { showSummary } from './summary.js';
 import { showTree } from './tree.js';
 
-const PATIENCE_MS = 20_000;
+const TIMEOUT_MS = 20_000;
 const main = document.querySelector('main');
 
 let span = 'minutes';
@@ -18,7 +18,7 @@ class Refusal extends Error {}
 
 async function ask(path) {
   const headers = sessionStorage.token ? { authorization: `Bearer ${sessionStorage.token}` } : {};
-  const reply = await fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+  const reply = await fetch(path, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (reply.ok) return reply.json();
   throw new (reply.status === 401 ? Refusal : Error)((await reply.text()).trim());
 }

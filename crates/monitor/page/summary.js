@@ -100,11 +100,11 @@ function showCapacity(status) {
     fact('Blocks', number(status.blocks)));
 }
 
-function showSavings({ logical_bytes: logical, packed_bytes: packed, stored_bytes: stored }) {
-  const step = (name, bytes, tone) => [fact(name, size(bytes)), bar(bytes / Math.max(logical, packed, stored), tone)];
+function showSavings({ logical_bytes: logical, compressed_bytes: compressed, stored_bytes: stored }) {
+  const step = (name, bytes, tone) => [fact(name, size(bytes)), bar(bytes / Math.max(logical, compressed, stored), tone)];
   show('savings', heading('Savings'),
-    logical && packed ? figure(`${rounded(logical / packed)}×`, 'smaller before coding') : figure('–', 'no backups yet'),
-    step('Backups', logical, 'pale'), step('Deduplicated, compressed', packed, 'data'), step('On disk, coded 9 + 3', stored, 'data'));
+    logical && compressed ? figure(`${rounded(logical / compressed)}×`, 'smaller before erasure coding') : figure('–', 'no backups yet'),
+    step('Backups', logical, 'pale'), step('Deduplicated, compressed', compressed, 'data'), step('On disk, coded 9 + 3', stored, 'data'));
 }
 
 function showRepair(status) {
@@ -126,12 +126,12 @@ function showRepair(status) {
 }
 
 function showCollection({ collection, epoch, supernodes }) {
-  const share = collection.verdicts / supernodes.length;
+  const share = collection.round_results / supernodes.length;
   const audit = collection.audited ? `agreed in epoch ${collection.audited}` : 'none yet';
   show('collection', heading('Collection'),
     figure(size(collection.condemned_bytes + collection.garbage_bytes), 'to be freed'),
     bar(share, share === 1 ? 'good' : 'work'),
-    fact(`Round of epoch ${number(epoch)}`, `${number(collection.verdicts)} of ${count(supernodes.length, 'verdict')}`),
+    fact(`Round of epoch ${number(epoch)}`, `${number(collection.round_results)} of ${count(supernodes.length, 'round_result')}`),
     fact('Condemned', size(collection.condemned_bytes)),
     fact('Awaiting compaction', size(collection.garbage_bytes)),
     fact('Audit', collection.audit_failed ? html('b', { class: 'bad' }, 'disagreed') : audit));

@@ -17,7 +17,7 @@ function tone(supernode) {
 const describe = supernode => [
   ['State', [supernode.health, !supernode.writable && 'no writes', supernode.splitting && 'splitting'].filter(Boolean).join(', ')],
   ['Fragments', `${supernode.fragments} of 12, ${count(supernode.moving_slots, 'slot')} to fill`],
-  ['Holds', `${size(supernode.packed_bytes)} in ${count(supernode.blocks, 'block')}`],
+  ['Holds', `${size(supernode.compressed_bytes)} in ${count(supernode.blocks, 'block')}`],
   ['Leader', `${supernode.leader}, term ${supernode.term}`],
   ['Peers', supernode.peers.join(', ')],
 ];
@@ -27,7 +27,7 @@ export function showTree(status) {
   const leaves = status.supernodes.filter(supernode => supernode.prefix.startsWith(root));
   const width = byId('tree').clientWidth;
   const depths = leaves.map(leaf => leaf.prefix.length);
-  const [deepest, heaviest] = [largest(depths), largest(leaves.map(leaf => leaf.packed_bytes))];
+  const [deepest, heaviest] = [largest(depths), largest(leaves.map(leaf => leaf.compressed_bytes))];
   const span = prefix => width / 2 ** (prefix.length - root.length);
   const left = prefix => span(prefix) * parseInt(`0${prefix.slice(root.length)}`, 2);
   const middle = prefix => left(prefix) + span(prefix) / 2;
@@ -61,16 +61,16 @@ export function showTree(status) {
     return svg('rect', {
       class: `leaf ${tone(leaf)}`, 'data-key': `${leaf.prefix}*`, rx: room > 12 ? 3 : 0,
       x: middle(leaf.prefix) - wide / 2, width: wide,
-      y: BRANCHES_HEIGHT, height: 8 + (LEAVES_HEIGHT - 8) * (heaviest ? leaf.packed_bytes / heaviest : 0),
+      y: BRANCHES_HEIGHT, height: 8 + (LEAVES_HEIGHT - 8) * (heaviest ? leaf.compressed_bytes / heaviest : 0),
       onclick: zoom(room < 40 ? leaf.prefix.slice(0, Math.max(root.length + 1, leaf.prefix.length - 4)) : root),
       ...tip(() => `Supernode ${leaf.prefix}*`, () => describe(leaf), () => spotlight('#nodes [data-key]', leaf.peers)),
     });
   });
   const labels = leaves.filter(leaf => span(leaf.prefix) > 7 * leaf.prefix.length + 6).map(({ prefix }) =>
     svg('text', { x: middle(prefix), y: BRANCHES_HEIGHT + LEAVES_HEIGHT + 14, 'text-anchor': 'middle' }, prefix));
-  const weights = leaves.filter(leaf => span(leaf.prefix) > 60 && leaf.packed_bytes > heaviest / 3).map(leaf =>
+  const weights = leaves.filter(leaf => span(leaf.prefix) > 60 && leaf.compressed_bytes > heaviest / 3).map(leaf =>
     svg('text', { class: 'weight', x: middle(leaf.prefix), y: BRANCHES_HEIGHT + 14, 'text-anchor': 'middle' },
-      size(leaf.packed_bytes)));
+      size(leaf.compressed_bytes)));
 
   const height = BRANCHES_HEIGHT + LEAVES_HEIGHT + (labels.length ? 18 : 0);
   const tally = ([state, name]) => [state, `${name}: ${number(leaves.filter(leaf => tone(leaf) === state).length)}`];

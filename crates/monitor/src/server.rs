@@ -1,9 +1,9 @@
-//! Connections. Anybody may open one, so each serves a single request and never leaves the lobby, which bounds their
-//! number and their time.
+//! Connections. Anybody may open one, so each serves a single request and never leaves the handshake limiter, which
+//! bounds their number and their time.
 
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
-use gridvault_tls::{Acceptor, Lobby};
+use gridvault_tls::{Acceptor, HandshakeLimiter};
 use hyper::{Request, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use tokio::{
@@ -20,12 +20,13 @@ const TLS_HANDSHAKE: u8 = 0x16;
 
 /// Answers until it is dropped, which ends its connections too.
 pub async fn serve(listener: TcpListener, tls: Acceptor, subject: Arc<dyn Subject>) -> Infallible {
-    let (routes, lobby, mut connections) = (Arc::new(Routes::new(subject)), Lobby::default(), JoinSet::new());
+    let (routes, handshake_limiter, mut connections) =
+        (Arc::new(Routes::new(subject)), HandshakeLimiter::default(), JoinSet::new());
     loop {
         while connections.try_join_next().is_some() {}
         match listener.accept().await {
             Ok((socket, caller)) => {
-                let (routes, tls, guest) = (routes.clone(), tls.clone(), lobby.enter(caller.ip()));
+                let (routes, tls, guest) = (routes.clone(), tls.clone(), handshake_limiter.enter(caller.ip()));
                 connections.spawn(async move {
                     if let Err(error) = guest.prove(converse(socket, tls, &routes)).await {
                         tracing::debug!(%caller, %error, "a connection for monitoring failed");

@@ -5,10 +5,10 @@
 
 mod beat;
 mod budget;
-mod census;
 mod contact;
 mod context;
 mod expected;
+mod fragment_count;
 mod gateway;
 mod gather;
 mod hearing;
@@ -22,7 +22,7 @@ mod serve;
 mod shunned;
 mod store;
 mod tasks;
-mod turnstile;
+mod write_throttle;
 
 use std::{
     io,
@@ -34,7 +34,7 @@ use gridvault_api::{Gate, Grant, TokenKey, Usage};
 use gridvault_platform::{Disk, Endpoint, Platform};
 use gridvault_protocol::{
     limits::Limits,
-    map::{Card, Holder, Map},
+    map::{Holder, Map, NodeInfo},
     report::{Governance, NodeReport},
     spill::Memory,
     trend::{Sample, Span},
@@ -42,7 +42,7 @@ use gridvault_protocol::{
 use gridvault_wire::{Fault, control::Recall};
 use parking_lot::RwLock;
 
-pub use crate::census::Census;
+pub use crate::fragment_count::FragmentCount;
 use crate::{
     context::Context,
     gateway::{Gateway, NodeGate, Postponements},
@@ -52,11 +52,11 @@ use crate::{
     store::Counters,
 };
 
-const RECALL_PATIENCE: Duration = Duration::from_secs(2);
+const RECALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
-    pub card: Card,
+    pub info: NodeInfo,
     pub coordinators: Vec<Endpoint>,
     /// How much of each disk may be used, if not all of it.
     pub disk_capacity_bytes: Option<u64>,
@@ -79,9 +79,9 @@ impl Node {
     /// Recovers the disks and joins the grid. A disk that cannot be opened is left out, unless it is the only one.
     pub async fn start(config: NodeConfig, platform: Platform, disks: Vec<Arc<dyn Disk>>) -> io::Result<Arc<Self>> {
         let context =
-            Arc::new(Context::new(config.card.name.clone(), platform, config.coordinators.clone(), config.limits));
+            Arc::new(Context::new(config.info.name.clone(), platform, config.coordinators.clone(), config.limits));
         let (counters, peers, roster, postponements) = Default::default();
-        let relay = Relay::new(context.clone(), config.card.name.clone(), config.relay_from_nodes);
+        let relay = Relay::new(context.clone(), config.info.name.clone(), config.relay_from_nodes);
         let node = Arc::new(Self { config, context, relay, counters, peers, roster, postponements });
 
         let too_full = node.mount_all(&disks).await?;
@@ -119,7 +119,7 @@ impl Node {
 
     /// The grid's recent past, if a coordinator is active.
     pub async fn recall(&self, span: Span) -> Option<Vec<Sample>> {
-        self.context.ask_the_active_coordinator(&Recall(span), RECALL_PATIENCE).await.ok()
+        self.context.ask_the_active_coordinator(&Recall(span), RECALL_TIMEOUT).await.ok()
     }
 
     fn peers(&self) -> Vec<Arc<Peer>> {
@@ -144,7 +144,7 @@ impl Node {
         let acceptor = self.context.acceptor();
         let is_bound = peers.iter().any(|peer| peer.has_saved_a_map_by(acceptor.map.author));
         NodeReport {
-            card: self.config.card.clone(),
+            info: self.config.info.clone(),
             map: self.context.map().ok().map(|map| (map.grid, map.version)),
             governance: Governance { acceptor, is_bound, ungoverned: self.context.ungoverned.lock().clone() },
             disks: peers.iter().map(|peer| peer.store.report()).collect(),

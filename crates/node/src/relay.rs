@@ -29,7 +29,7 @@ use tokio::{
 
 use crate::context::Context;
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_BUNDLE_BYTES: usize = 1 << 20;
 /// Bundles to one neighbour are this many round trips apart. That is next to nothing on a grid with time to spare, and
 /// on one that is short of it, it saves most of the packets.
@@ -70,7 +70,7 @@ struct Square {
 
 impl Square {
     fn of(map: &Map, name: &str) -> Self {
-        let own = map.nodes.iter().rev().find(|(_, member)| member.card.name == name).map(|(node, _)| *node);
+        let own = map.nodes.iter().rev().find(|(_, member)| member.info.name == name).map(|(node, _)| *node);
         let leaders = map.supernodes.values().filter_map(|supernode| Some(supernode.leader()?.0)).collect();
         Self { map_version: map.version, side: (map.nodes.len() as u32).isqrt() + 1, own, leaders }
     }
@@ -165,10 +165,10 @@ impl Relay {
         let (context, began) = (&self.context, Instant::now());
         let ask = async {
             match (leg, lane) {
-                (Leg::First, Lane::Ask) => context.ask(node, &PassAsks(parcels), PATIENCE).await,
-                (Leg::First, _) => context.ask(node, &PassWrites(parcels), PATIENCE).await,
-                (Leg::Last, Lane::Ask) => context.ask(node, &Asks(parcels), PATIENCE).await,
-                (Leg::Last, _) => context.ask(node, &Writes(parcels), PATIENCE).await,
+                (Leg::First, Lane::Ask) => context.ask(node, &PassAsks(parcels), TIMEOUT).await,
+                (Leg::First, _) => context.ask(node, &PassWrites(parcels), TIMEOUT).await,
+                (Leg::Last, Lane::Ask) => context.ask(node, &Asks(parcels), TIMEOUT).await,
+                (Leg::Last, _) => context.ask(node, &Writes(parcels), TIMEOUT).await,
             }
         };
         let replies = tokio::select! {

@@ -9,7 +9,7 @@ use gridvault_platform::{Lane, Service};
 use gridvault_protocol::{lineage::Acceptor, report::NodeReport};
 use gridvault_wire::{
     Fault, Incoming, Request,
-    access::{FileDeeds, Issue, KnowsRevoked, ReadClock, ReadDeeds, ReadDomains, ReadTokens},
+    access::{FileAuditEvents, Issue, KnowsRevoked, ReadAuditEvents, ReadClock, ReadDomains, ReadTokens},
     control::{Adopt, AskAfter, Deltas, Fence, Prepare, Probe, SavedMap},
     leader::{Announce, AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
@@ -27,7 +27,7 @@ use crate::{Node, context::within, gateway::bear_witness, peer::Peer};
 /// Less than a rebuild waits, so that one stalled disk does not silence its node.
 const PROMISE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Less than the gateway waits, so that it can tell a node that lacks the map from one that is out of reach.
-const REVOCATION_PATIENCE: Duration = Duration::from_secs(2);
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[async_trait]
 impl Service for Node {
@@ -58,7 +58,7 @@ impl Service for Node {
             Fence => |request| self.peer(request.holder)?.fence(request).await,
             Adopt => |request| self.peer(request.holder)?.adopt(request).await,
             Join => |request| self.peer(request.0.holder)?.join(request).await,
-            Append => |request| self.peer(request.seat.holder)?.append(request).await,
+            Append => |request| self.peer(request.shard.holder)?.append(request).await,
             Confirm => |request| self.peer(request.0.holder)?.confirm(request).await,
             Checkpointing => |request| self.peer(request.0.holder)?.checkpoint(request).await,
             Compare => |request| self.peer(request.holder)?.compare(request).await,
@@ -69,7 +69,7 @@ impl Service for Node {
             ReadFragments => |request| self.peer(request.holder)?.read_fragments(request).await,
             CopyFragments => |request| self.peer(request.0.holder)?.copy_fragments(request).await,
             TakeInventory => |request| self.peer(request.0.holder)?.take_inventory(request).await,
-            Fill => |request| self.peer(request.seat.holder)?.fill(request).await,
+            Fill => |request| self.peer(request.shard.holder)?.fill(request).await,
             CheckDisk => |request| self.peer(request.0.holder)?.check_disk(request).await,
             CheckLog => |request| self.peer(request.0.holder)?.check_log(request).await,
             Sweep => |request| self.peer(request.0.holder)?.sweep_soon(request).await,
@@ -85,8 +85,8 @@ impl Service for Node {
             Issue => |request| self.roster.get(request.leader)?.issue(request).await,
             ReadTokens => |request| self.roster.get(request.leader)?.read_tokens(request).await,
             ReadDomains => |request| self.roster.get(request.leader)?.read_domains(request).await,
-            FileDeeds => |request| self.roster.get(request.leader)?.file_deeds(request).await,
-            ReadDeeds => |request| self.roster.get(request.leader)?.read_deeds(request).await,
+            FileAuditEvents => |request| self.roster.get(request.leader)?.file_audit_events(request).await,
+            ReadAuditEvents => |request| self.roster.get(request.leader)?.read_audit_events(request).await,
             Suspect => |request| self.roster.get(request.leader)?.suspect(request).await,
             AskRelease => |request| self.roster.get(request.leader)?.release(request).await,
             Step => |request| self.roster.get(request.leader)?.step(request).await,
@@ -119,7 +119,7 @@ impl Node {
             return Err(Fault::Misdirected);
         }
         let map = self.context.map_where(|map| map.access.revoked.contains(&serial));
-        within(REVOCATION_PATIENCE, "the map", map).await.map(drop)
+        within(REVOCATION_TIMEOUT, "the map", map).await.map(drop)
     }
 
     /// Saves the promise on every disk that can, and at least on one.

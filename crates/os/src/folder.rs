@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// A process that has just been killed holds its lock for a moment longer.
-const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A longer read is first cut down to the file's length, so that a wild one allocates nothing.
 const PLAUSIBLE_READ_BYTES: usize = 1 << 20;
 /// Kept open by one scattered read.
@@ -59,7 +59,7 @@ impl Folder {
         while let Err(refusal) = locked.try_lock() {
             match refusal {
                 TryLockError::Error(error) => return Err(error),
-                _ if started.elapsed() < LOCK_PATIENCE => std::thread::sleep(Duration::from_millis(20)),
+                _ if started.elapsed() < LOCK_TIMEOUT => std::thread::sleep(Duration::from_millis(20)),
                 _ => return Err(io::Error::new(ErrorKind::ResourceBusy, "another process is using the folder")),
             }
         }

@@ -9,9 +9,9 @@ use std::{ops::Bound, time::Instant};
 use gridvault_block::{Address, Codec, Domain, Origin, Subtree};
 use gridvault_protocol::{
     checkpoint::{Delta, Reader, Run, Writer},
-    coding::Payload,
+    erasure::Payload,
     limits::PIECE_BYTES,
-    manifest::{ContainerId, Link, Location, Manifest, Record, Shape, Tally},
+    manifest::{ContainerId, Link, Location, Manifest, Record, RefCount, Shape},
     map::{DiskId, Holder, NodeId, Position, Term},
     prefix::Prefix,
     state::State,
@@ -35,7 +35,7 @@ fn block(number: u64) -> (Shape, Location) {
     let digest = block_digest(number);
     let data_bytes = (16 << 10) + (digest % (96 << 10)) as u32;
     let payload =
-        Payload { codec: Codec::Zstd, data_bytes, packed_bytes: data_bytes / (1 + (digest >> 62) as u32), digest };
+        Payload { codec: Codec::Zstd, data_bytes, compressed_bytes: data_bytes / (1 + (digest >> 62) as u32), digest };
     let container = ContainerId { term: Term(1 + number / 200_000), number: (number % 200_000 / 2000) as u32 };
     let (offset, origin) = ((number % 2000) as u32 * 3700, Origin((digest >> 16) as u32));
     let (subtree, children) = match number % 64 {
@@ -97,18 +97,20 @@ fn main() {
     look_up(blocks, |address| state.index.get(address).map(|entry| entry.location.payload.digest));
 
     let epoch = state.epoch();
-    time("a tally", blocks, || {
+    time("a reference count", blocks, || {
         let mut from = Bound::Unbounded;
-        while let tallies @ [.., (last, _)] = &counted(&state, from)[..] {
+        while let ref_counts @ [.., (last, _)] = &counted(&state, from)[..] {
             from = Bound::Excluded(*last);
-            apply(&mut state, vec![Record::Verdict { epoch, tallies: tallies.to_vec(), last: false }]);
+            apply(&mut state, vec![Record::RoundResult { epoch, ref_counts: ref_counts.to_vec(), last: false }]);
         }
     });
-    memory("with a verdict on all", &state);
+    memory("with a round result on all", &state);
     for _ in 0..8 {
-        let (epoch, tallies) = (state.epoch(), Vec::new());
-        let records =
-            vec![Record::Verdict { epoch, tallies, last: true }, Record::Advance { epoch: epoch.next(), kill: true }];
+        let (epoch, ref_counts) = (state.epoch(), Vec::new());
+        let records = vec![
+            Record::RoundResult { epoch, ref_counts, last: true },
+            Record::Advance { epoch: epoch.next(), kill: true },
+        ];
         time("an advance, for a block", blocks, || apply(&mut state, records));
         // Each of the first batches of an epoch may repack a shard.
         let batches = blocks / 4096;
@@ -143,7 +145,7 @@ fn main() {
     time("narrowing it to a child", blocks, || apply(&mut state, vec![open]));
 }
 
-fn counted(state: &State, from: Bound<Address>) -> Vec<(Address, Tally)> {
+fn counted(state: &State, from: Bound<Address>) -> Vec<(Address, RefCount)> {
     let blocks = state.index.range((from, Bound::Unbounded)).take(1 << 15);
-    blocks.map(|(address, _)| (address, Tally { count: 1, counted: true, condemned: None })).collect()
+    blocks.map(|(address, _)| (address, RefCount { count: 1, counted: true, condemned: None })).collect()
 }

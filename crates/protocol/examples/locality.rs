@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use gridvault_block::{Address, Codec, Origin};
 use gridvault_protocol::{
     QUORUM,
-    coding::Payload,
+    erasure::Payload,
     manifest::{ContainerId, Location, rewritten},
     map::Settings,
     regroup::{by_span, groups, lay_out},
@@ -20,7 +20,7 @@ const STREAMS: u64 = 12_000;
 const SUPERNODES: u64 = 1000;
 const NIGHTS: u64 = 30;
 const KEPT_NIGHTS: usize = 7;
-const LEAF: Payload = Payload { codec: Codec::Zstd, data_bytes: 64 << 10, packed_bytes: 32 << 10, digest: 0 };
+const LEAF: Payload = Payload { codec: Codec::Zstd, data_bytes: 64 << 10, compressed_bytes: 32 << 10, digest: 0 };
 /// Of a stream, between two of its blocks in one supernode.
 const SPACING_BYTES: u64 = SUPERNODES * LEAF.data_bytes as u64;
 /// 240 nodes with four each, which seek 100 times and read 150 MB in a second.

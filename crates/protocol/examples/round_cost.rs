@@ -3,16 +3,16 @@
 //! `cargo run --release -p gridvault-protocol --example round_cost -- BLOCKS...`
 //!
 //! It drives the real state machines of 16 supernodes on one thread, with no network, and times all that collection
-//! does in an epoch: the levels, the verdicts and the advance. The supernodes share one node's memory, and spill to a
-//! temporary file. Each backup is a tree of 64 pointer blocks with 64 leaves each. Every night the same number of them
-//! are replaced by versions in which 5% of the leaves are new.
+//! does in an epoch: the levels, the round results and the advance. The supernodes share one node's memory, and spill
+//! to a temporary file. Each backup is a tree of 64 pointer blocks with 64 leaves each. Every night the same number of
+//! them are replaced by versions in which 5% of the leaves are new.
 
 use std::{collections::HashMap, error::Error, fs::File, io, os::unix::fs::FileExt, sync::Arc, time::Instant};
 
-use gridvault_api::{RequestId, Retention, Retire, RootRequest, Version};
+use gridvault_api::{Deletion, RequestId, Retention, RootRequest, Version};
 use gridvault_block::{Address, Codec, Domain, Origin, ReceiptKey, Subtree};
 use gridvault_protocol::{
-    coding::Payload,
+    erasure::Payload,
     limits::Limits,
     manifest::{ContainerId, Link, Location, Manifest, Record, Shape},
     map::{Position, Term},
@@ -66,7 +66,7 @@ impl Grid {
         let address = Address::of(Domain::SHARED, &children, name.map(u64::to_le_bytes).as_flattened());
         let at = supernode(&address);
         if self.states[at].index.get(&address).is_none() {
-            let payload = Payload { codec: Codec::Raw, data_bytes: 36, packed_bytes: 36, digest: 0 };
+            let payload = Payload { codec: Codec::Raw, data_bytes: 36, compressed_bytes: 36, digest: 0 };
             let (number, offset) = (self.stored[at] / 2048, self.stored[at] % 2048 * payload.fragment_bytes());
             self.stored[at] += 1;
             let location = Location {
@@ -98,7 +98,7 @@ impl Grid {
         let key = format!("backup-{backup}").parse().expect("a valid key");
         let request = RootRequest {
             retain: Some(Retention { receipt, metadata: Default::default() }),
-            retire: Some(Retire::Through(Version(night))),
+            delete: Some(Deletion::Through(Version(night))),
             ..RootRequest::blank(RequestId(u128::from(night).to_le_bytes()), epoch, key)
         };
         self.waiting[supernode(&request.key.address())]
@@ -134,8 +134,8 @@ impl Grid {
             }
         }
         for ((round, state), waiting) in rounds.iter().zip(&self.states).zip(&mut self.waiting) {
-            let (tallies, last) = round.verdict().next_part(usize::MAX)?;
-            waiting.push(Record::Verdict { epoch: state.epoch(), tallies, last });
+            let (ref_counts, last) = round.round_result().next_part(usize::MAX)?;
+            waiting.push(Record::RoundResult { epoch: state.epoch(), ref_counts, last });
             waiting.push(Record::Advance { epoch: state.epoch().next(), kill: true });
         }
         self.commit();

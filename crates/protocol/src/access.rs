@@ -2,16 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use gridvault_api::{Deed, Error, Grant, Result, Serial};
+use gridvault_api::{AuditEvent, Error, Grant, Result, Serial};
 use serde::{Deserialize, Serialize};
 
-const MAX_DEEDS: usize = 16;
+const MAX_AUDIT_EVENTS: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Access {
     pub revoked: BTreeSet<Serial>,
     /// The latest orders. They are also filed in a chain, but those that matter most come when none can be written.
-    pub deeds: Vec<Deed>,
+    pub audit_events: Vec<AuditEvent>,
 }
 
 impl Access {
@@ -22,8 +22,8 @@ impl Access {
         }
     }
 
-    pub fn note(&mut self, deed: Deed) {
-        self.deeds.push(deed);
-        self.deeds.drain(..self.deeds.len().saturating_sub(MAX_DEEDS));
+    pub fn note(&mut self, audit_event: AuditEvent) {
+        self.audit_events.push(audit_event);
+        self.audit_events.drain(..self.audit_events.len().saturating_sub(MAX_AUDIT_EVENTS));
     }
 }

@@ -2,15 +2,16 @@
 
 pub mod access;
 pub mod checkpoint;
-pub mod chores;
-pub mod coding;
 pub mod delta;
+pub mod erasure;
 pub mod frame;
 pub mod limits;
 pub mod lineage;
 pub mod locate;
+pub mod maintenance;
 pub mod manifest;
 pub mod map;
+pub mod placement;
 pub mod prefix;
 pub mod region;
 pub mod regroup;
@@ -22,7 +23,6 @@ pub mod served;
 pub mod spill;
 pub mod state;
 pub mod status;
-pub mod steering;
 pub mod survey;
 pub mod trend;
 mod varint;

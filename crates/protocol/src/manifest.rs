@@ -5,13 +5,13 @@
 
 use std::sync::Arc;
 
-use gridvault_api::{Deed, Grant, NewToken, RootRequest, Serial};
+use gridvault_api::{AuditEvent, Grant, NewToken, RootRequest, Serial};
 use gridvault_block::{Address, Domain, Epoch, Origin, Subtree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     SLOTS,
-    coding::Payload,
+    erasure::Payload,
     map::{Holder, Position, Term},
     prefix::Prefix,
 };
@@ -61,9 +61,9 @@ impl Shape {
     }
 }
 
-/// What only a verdict may change.
+/// What only a round result may change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
+pub struct RefCount {
     /// The counted blocks and roots that point here.
     pub count: u64,
     /// Its own pointers are in its children's counts.
@@ -116,10 +116,10 @@ pub enum Record {
     Issue {
         token: Box<NewToken>,
         revoked: Option<Serial>,
-        deed: Box<Deed>,
+        audit_event: Box<AuditEvent>,
     },
     /// Orders that the coordinator has taken.
-    Deeds(Vec<Deed>),
+    AuditEvents(Vec<AuditEvent>),
 
     /// These copies have fewer than 9 fragments in reach.
     Lost(Vec<(Address, Location)>),
@@ -137,12 +137,12 @@ pub enum Record {
     },
 
     /// Part of the result of `epoch`'s round. It counts once a part has said that it is the `last`.
-    Verdict {
+    RoundResult {
         epoch: Epoch,
-        tallies: Vec<(Address, Tally)>,
+        ref_counts: Vec<(Address, RefCount)>,
         last: bool,
     },
-    /// Enters `epoch`, and puts the verdict of the one before into effect.
+    /// Enters `epoch`, and puts the round result of the one before into effect.
     Advance {
         epoch: Epoch,
         kill: bool,

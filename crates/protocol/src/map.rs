@@ -157,7 +157,7 @@ impl Map {
 
     /// Where `node` listens for its peers.
     pub fn endpoint(&self, node: NodeId) -> Option<&str> {
-        self.nodes.get(&node).map(|member| member.card.peer_endpoint.as_str())
+        self.nodes.get(&node).map(|member| member.info.peer_endpoint.as_str())
     }
 
     /// The disk with the member that has it, unless it has been given up.
@@ -173,7 +173,7 @@ impl Map {
 
 /// What a node says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Card {
+pub struct NodeInfo {
     /// Unique in the grid.
     pub name: String,
     pub peer_endpoint: String,
@@ -184,14 +184,14 @@ pub struct Card {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
-    pub card: Card,
+    pub info: NodeInfo,
     /// Each disk's capacity in bytes. A disk that has vanished stays until no slot names it, or it is forgotten.
     pub disks: BTreeMap<DiskId, u64>,
-    pub standing: Standing,
+    pub membership: Membership,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum Membership {
     Active,
     Draining,
     /// Given up, with all its disks.
@@ -208,7 +208,7 @@ pub struct Supernode {
     pub leader: u8,
     pub slots: [Slot; SLOTS],
     /// The term before, while it is being handed over: `start` is then a closing batch that its leader may not have
-    /// written yet. See [`crate::steering::hand_over`].
+    /// written yet. See [`crate::placement::hand_over`].
     pub predecessor: Option<Box<Predecessor>>,
 }
 
@@ -256,19 +256,20 @@ pub struct Slot {
     /// The owner's mount when the term was made, if it was up. No other mount can join the term.
     pub mount: Option<Mount>,
     /// Earlier owners, oldest first. They are dropped once the owner has caught up.
-    pub formers: Vec<Holder>,
-    /// Set while the owner only stands in for this former, which is expected back. Nothing is rebuilt meanwhile,
-    /// unless it has no fragment to spare.
+    pub previous_owners: Vec<Holder>,
+    /// Set while the owner only stands in for this previous owner, which is expected back. Nothing is rebuilt
+    /// meanwhile, unless it has no fragment to spare.
     pub home: Option<Holder>,
 }
 
 impl Slot {
-    /// The owner, then the formers from the newest back.
+    /// The owner, then the previous owners from the newest back.
     pub fn holders(&self) -> impl Iterator<Item = Holder> {
-        std::iter::once(self.owner).chain(self.formers.iter().rev().copied())
+        std::iter::once(self.owner).chain(self.previous_owners.iter().rev().copied())
     }
 
-    /// Whether `disk` is the owner or a former, under whichever node: a disk may have moved since a map was made.
+    /// Whether `disk` is the owner or a previous owner, under whichever node: a disk may have moved since a map was
+    /// made.
     pub fn names(&self, disk: DiskId) -> bool {
         self.holders().any(|holder| holder.disk == disk)
     }
@@ -304,7 +305,7 @@ pub struct Scrub {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
-    /// A supernode splits at about this size: its blocks before coding, and its metadata.
+    /// A supernode splits at about this size: its blocks before erasure coding, and its metadata.
     pub split_at_bytes: u64,
     /// Supernodes also split until each node can have this many slots.
     pub slots_per_node: u32,
@@ -316,7 +317,7 @@ pub struct Settings {
     pub scrub_every: Duration,
     /// How fast each node may do background work while it has nothing else to do (R13).
     pub budget_bytes_per_second: u64,
-    /// A container is closed at this size, before coding.
+    /// A container is closed at this size, before erasure coding.
     pub container_bytes: u64,
     /// A log shorter than this is not worth a checkpoint.
     pub checkpoint_after_bytes: u64,

@@ -64,19 +64,21 @@ mod tests {
 
     #[test]
     fn r11_a_file_goes_only_if_the_state_has_done_with_it_or_the_owner_was_seen_to_have_it() {
-        let [owner, former, dropped] = [0, 1, 2].map(|node| Holder { node: NodeId(node), disk: DiskId(node.into()) });
+        let [owner, previous_owner, dropped] =
+            [0, 1, 2].map(|node| Holder { node: NodeId(node), disk: DiskId(node.into()) });
         let [live, emptied, pinned, later] = [container(1, 0), container(1, 1), container(2, 0), container(3, 0)];
         let mut chain = Chain::new();
         chain.append([leaf(0, at(live, 0))]);
         let (state, prefix, start) = (&chain.state, chain.state.prefix, chain.state.position);
-        let slots = std::array::from_fn(|_| Slot { owner, mount: None, formers: vec![former], home: None });
+        let slots =
+            std::array::from_fn(|_| Slot { owner, mount: None, previous_owners: vec![previous_owner], home: None });
         let supernode = &Supernode { predecessor: None, prefix, term: Term(2), start, leader: 0, slots };
         let (caught_up, damaged) = (std::array::from_fn(|slot| slot == 1), &BTreeSet::new());
         let releaser =
             Releaser { supernode, pinned: &[pinned].into(), state, caught_up, damaged, has_lost_blocks: false };
 
         assert_eq!([live, emptied, pinned, later].map(|id| releaser.rule(owner, id, 1)), [Keep, Delete, Keep, Keep]);
-        assert_eq!([owner, former, dropped].map(|holder| releaser.rule(holder, live, 1)), [Keep, Keep, Delete]);
+        assert_eq!([owner, previous_owner, dropped].map(|holder| releaser.rule(holder, live, 1)), [Keep, Keep, Delete]);
         assert_eq!([0, 12].map(|slot| releaser.rule(dropped, live, slot)), [AskAgain, Keep]);
         assert_eq!(releaser.rule(Holder { node: NodeId(9), ..owner }, live, 1), Keep, "the owner's disk has moved");
         assert_eq!(Releaser { damaged: &[live].into(), ..releaser }.rule(dropped, live, 1), LastCopy);

@@ -7,14 +7,14 @@ use serde::{Deserialize, Serialize};
 use crate::{
     QUORUM, SLOTS,
     lineage::Acceptor,
-    map::{Card, DiskId, GridId, Holder, Map, Mount, NodeId, Standing, Term},
+    map::{DiskId, GridId, Holder, Map, Membership, Mount, NodeId, NodeInfo, Term},
     prefix::Prefix,
     served::Served,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeReport {
-    pub card: Card,
+    pub info: NodeInfo,
     /// The grid and the version of the newest map that it has, if any.
     pub map: Option<(GridId, u64)>,
     pub governance: Governance,
@@ -58,8 +58,8 @@ pub struct Testimony {
 impl NodeReport {
     /// Another process may have been given a dead node's address.
     pub fn is_from(&self, node: NodeId, map: &Map) -> bool {
-        let member = map.nodes.get(&node).filter(|member| member.standing != Standing::Forgotten);
-        member.is_some_and(|member| member.card.name == self.card.name)
+        let member = map.nodes.get(&node).filter(|member| member.membership != Membership::Forgotten);
+        member.is_some_and(|member| member.info.name == self.info.name)
             && self.map.is_none_or(|(grid, _)| grid == map.grid)
     }
 
@@ -76,11 +76,11 @@ impl NodeReport {
         let disk = |disk: &DiskReport| (disk.id, disk.mount, disk.full, disk.failed);
         let same_chain = |(now, before): (&ChainReport, &ChainReport)| {
             let progress = |it: &ChainReport| it.contents.map(|it| (it.epoch, it.inherited_bytes > 0));
-            let standing = |it: &ChainReport| (it.prefix, it.term, it.condition, it.isolated, progress(it));
-            (standing(now), &now.laggards, &now.stragglers, &now.survey)
-                == (standing(before), &before.laggards, &before.stragglers, &before.survey)
+            let membership = |it: &ChainReport| (it.prefix, it.term, it.condition, it.isolated, progress(it));
+            (membership(now), &now.laggards, &now.stragglers, &now.survey)
+                == (membership(before), &before.laggards, &before.stragglers, &before.survey)
         };
-        (&self.card, self.map, self.leading.len()) != (&before.card, before.map, before.leading.len())
+        (&self.info, self.map, self.leading.len()) != (&before.info, before.map, before.leading.len())
             || self.governance != before.governance
             || self.unreached != before.unreached
             || !self.disks.iter().map(disk).eq(before.disks.iter().map(disk))
@@ -131,10 +131,10 @@ pub enum Condition {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
     pub epoch: Epoch,
-    /// The verdict of `epoch`'s round is complete and durable.
-    pub has_verdict: bool,
+    /// The round result of `epoch`'s round is complete and durable.
+    pub has_round_result: bool,
     pub blocks: u64,
-    pub packed_bytes: u64,
+    pub compressed_bytes: u64,
     /// The blocks' entries and children. Like the roots, they are not coded: each peer has all of them.
     pub index_bytes: u64,
     pub root_bytes: u64,
@@ -143,14 +143,14 @@ pub struct Contents {
     pub logical_bytes: u64,
     pub condemned_bytes: u64,
     pub garbage_bytes: u64,
-    /// In containers from before a split, before coding.
+    /// In containers from before a split, before erasure coding.
     pub inherited_bytes: u64,
 }
 
 impl Contents {
     /// What one slot takes on a disk.
     pub fn slot_bytes(&self) -> u64 {
-        (self.packed_bytes / QUORUM as u64).saturating_add(self.index_bytes).saturating_add(self.root_bytes)
+        (self.compressed_bytes / QUORUM as u64).saturating_add(self.index_bytes).saturating_add(self.root_bytes)
     }
 }
 

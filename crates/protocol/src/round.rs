@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     checkpoint::Children,
-    manifest::Tally,
+    manifest::RefCount,
     spill::{Cursor, ListWriter, SortedList, Sorter, Value, Workspace},
     state::{Entry, State},
 };
@@ -107,13 +107,13 @@ pub struct Round {
     phase: Option<Phase>,
     epoch: Epoch,
     /// The blocks that have been visited. After a first night that is every block.
-    tallies: Sorter<Visited>,
+    ref_counts: Sorter<Visited>,
     /// The audit's own, which start from nothing.
     recount: Sorter<Visited>,
 }
 
-/// The tallies that a round has changed, as absolute values.
-pub struct Verdict {
+/// The reference counts that a round has changed, as absolute values.
+pub struct RoundResult {
     epoch: Epoch,
     visited: Cursor<Visited>,
 }
@@ -136,8 +136,8 @@ struct Visited {
 
 impl Round {
     pub fn new(workspace: Workspace) -> Self {
-        let (tallies, recount) = (Sorter::new(&workspace), Sorter::new(&workspace));
-        Self { workspace, phase: None, epoch: Epoch::default(), tallies, recount }
+        let (ref_counts, recount) = (Sorter::new(&workspace), Sorter::new(&workspace));
+        Self { workspace, phase: None, epoch: Epoch::default(), ref_counts, recount }
     }
 
     pub fn workspace(&self) -> &Workspace {
@@ -178,9 +178,9 @@ impl Round {
         phase: Phase,
         blocks: impl Iterator<Item = io::Result<(Address, Option<Entry>, u64)>>,
     ) -> Result<SortedList<u16>, Failure> {
-        let tallies = if phase == Phase::Audit { &mut self.recount } else { &mut self.tallies };
+        let ref_counts = if phase == Phase::Audit { &mut self.recount } else { &mut self.ref_counts };
         let (mut updated, mut parents) = (ListWriter::new(&self.workspace), ListWriter::new(&self.workspace));
-        let mut earlier = tallies.flushed_rows();
+        let mut earlier = ref_counts.flushed_rows();
         for block in blocks {
             let (address, entry, change) = block?;
             let mut visited = match earlier.take(address)? {
@@ -197,15 +197,15 @@ impl Round {
         }
         // Or a merge could not free the pages that it has read.
         drop(earlier);
-        tallies.add_list(updated.finish()?)?;
+        ref_counts.add_list(updated.finish()?)?;
         Ok(parents.finish()?)
     }
 
-    pub fn verdict(&self) -> Verdict {
-        Verdict { epoch: self.epoch, visited: self.tallies.flushed_rows() }
+    pub fn round_result(&self) -> RoundResult {
+        RoundResult { epoch: self.epoch, visited: self.ref_counts.flushed_rows() }
     }
 
-    /// The first block for which the audit, if there was one, disagrees with the verdict in `state`.
+    /// The first block for which the audit, if there was one, disagrees with the round result in `state`.
     pub fn disputed(&self, state: &State) -> io::Result<Option<Address>> {
         let mut recount = self.recount.flushed_rows();
         for (address, entry) in state.index.range(..).take_while(|_| self.phase == Some(Phase::Audit)) {
@@ -219,17 +219,17 @@ impl Round {
     }
 }
 
-impl Verdict {
-    /// Up to `most` more tallies, and whether they are the last.
-    pub fn next_part(&mut self, most: usize) -> io::Result<(Vec<(Address, Tally)>, bool)> {
-        let mut tallies = Vec::new();
-        while tallies.len() < most
+impl RoundResult {
+    /// Up to `most` more reference counts, and whether they are the last.
+    pub fn next_part(&mut self, most: usize) -> io::Result<(Vec<(Address, RefCount)>, bool)> {
+        let mut ref_counts = Vec::new();
+        while ref_counts.len() < most
             && let Some((address, visited @ Visited { count, counted, condemned, .. })) = self.visited.next_row()?
         {
-            let tally = Tally { count, counted, condemned: condemned.then_some(self.epoch) };
-            tallies.extend(visited.has_changed().then_some((address, tally)));
+            let ref_count = RefCount { count, counted, condemned: condemned.then_some(self.epoch) };
+            ref_counts.extend(visited.has_changed().then_some((address, ref_count)));
         }
-        Ok((tallies, self.visited.peek()?.is_none()))
+        Ok((ref_counts, self.visited.peek()?.is_none()))
     }
 }
 
@@ -259,7 +259,8 @@ impl Value for Visited {
 
 impl Visited {
     fn new(entry: &Entry, phase: Phase) -> Self {
-        let Tally { count, counted, condemned } = if phase == Phase::Audit { Tally::default() } else { entry.tally };
+        let RefCount { count, counted, condemned } =
+            if phase == Phase::Audit { RefCount::default() } else { entry.ref_count };
         Self {
             count,
             counted,

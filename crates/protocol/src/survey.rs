@@ -76,7 +76,7 @@ pub struct Holdings {
     /// The owner did not answer this time. Whether it is down is for the coordinator to say.
     pub silent: bool,
     /// Those that answered this time.
-    pub formers: Vec<(Holder, Inventory)>,
+    pub previous_owners: Vec<(Holder, Inventory)>,
     /// Rot has been found on the owner's disk, so no file there is taken on trust.
     pub distrusted: bool,
 }
@@ -136,21 +136,25 @@ pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS
         let mut finding =
             Finding { id, container, sound_blocks, owners: [Possession::Lacks; SLOTS], spread: [None; SLOTS] };
         for (slot, holdings) in holdings.iter().enumerate() {
-            let former = holdings.formers.iter().find(|(_, inventory)| inventory.whole(id, &container).is_some());
-            let former_may_have_it = former.is_some() || holdings.formers.len() < supernode.slots[slot].formers.len();
+            let previous_owner =
+                holdings.previous_owners.iter().find(|(_, inventory)| inventory.whole(id, &container).is_some());
+            let previous_owner_may_have_it = previous_owner.is_some()
+                || holdings.previous_owners.len() < supernode.slots[slot].previous_owners.len();
             finding.owners[slot] = match holdings.owner.as_ref().map(|owner| owner.whole(id, &container)) {
                 // It has acknowledged all of this term's containers, whatever it last said.
                 Some(None) if holdings.silent && id.term == supernode.term => Possession::Holds(None),
                 None | Some(None) => Possession::Lacks,
-                // R11: a former is released only for a copy that has been verified.
-                Some(Some(Held { checked: None, .. })) if sampled || holdings.distrusted || former_may_have_it => {
+                // R11: a previous owner is released only for a copy that has been verified.
+                Some(Some(Held { checked: None, .. }))
+                    if sampled || holdings.distrusted || previous_owner_may_have_it =>
+                {
                     Possession::Unproven
                 }
                 Some(Some(held)) => Possession::Holds(held.checked),
             };
             let owner = holdings.owner.as_ref().filter(|_| finding.owners[slot] != Possession::Lacks);
             let owner = owner.map(|inventory| (supernode.slots[slot].owner, inventory.mount));
-            finding.spread[slot] = owner.or(former.map(|(holder, inventory)| (*holder, inventory.mount)));
+            finding.spread[slot] = owner.or(previous_owner.map(|(holder, inventory)| (*holder, inventory.mount)));
         }
         findings.push(finding);
     }
@@ -185,8 +189,9 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
     let undecided = unconfirmed.is_some();
     let doubts: Vec<_> = short.into_iter().map(doubt).chain(unconfirmed).collect();
     let home_unreached = |slot: &u8| {
-        let (home, answered) = (supernode.slots[usize::from(*slot)].home, &holdings[usize::from(*slot)].formers);
-        home.is_some_and(|home| answered.iter().all(|(former, _)| *former != home))
+        let (home, answered) =
+            (supernode.slots[usize::from(*slot)].home, &holdings[usize::from(*slot)].previous_owners);
+        home.is_some_and(|home| answered.iter().all(|(previous_owner, _)| *previous_owner != home))
     };
     Survey {
         unreached_homes: (0..SLOTS as u8).filter(home_unreached).collect(),
@@ -203,21 +208,25 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
     }
 }
 
-/// Owners that have never answered in this term, and formers that did not answer this time.
+/// Owners that have never answered in this term, and previous owners that did not answer this time.
 fn unheard(supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<(u8, Holder)> {
     let mut unheard = Vec::new();
     for ((index, slot), heard) in (0..).zip(&supernode.slots).zip(holdings) {
-        let formers = slot.formers.iter().filter(|former| heard.formers.iter().all(|(holder, _)| holder != *former));
+        let previous_owners = slot
+            .previous_owners
+            .iter()
+            .filter(|previous_owner| heard.previous_owners.iter().all(|(holder, _)| holder != *previous_owner));
         let owner = heard.owner.is_none().then_some(&slot.owner);
-        unheard.extend(formers.chain(owner).map(|holder| (index, *holder)));
+        unheard.extend(previous_owners.chain(owner).map(|holder| (index, *holder)));
     }
     unheard
 }
 
 /// An unconfirmed block that cannot be read was never acknowledged, unless more than three of its holders are away.
 fn unconfirmed(state: &State, supernode: &Supernode, unheard: &[(u8, Holder)]) -> Option<Doubt> {
-    let is_former = |(slot, holder): &(u8, Holder)| supernode.slots[usize::from(*slot)].formers.contains(holder);
-    let unheard: Vec<_> = unheard.iter().copied().filter(is_former).collect();
+    let is_previous_owner =
+        |(slot, holder): &(u8, Holder)| supernode.slots[usize::from(*slot)].previous_owners.contains(holder);
+    let unheard: Vec<_> = unheard.iter().copied().filter(is_previous_owner).collect();
     let slots: BTreeSet<_> = unheard.iter().map(|(slot, _)| slot).collect();
     // A node that has left two slots still had only one fragment of any block (R12).
     let nodes: BTreeSet<_> = unheard.iter().map(|(_, holder)| holder.node).collect();
@@ -247,7 +256,8 @@ mod tests {
         let containers = state.index.containers().iter().map(held).collect();
         let mut holdings: [Holdings; SLOTS] = Default::default();
         holdings[0].owner = Some(Inventory { containers, joined: true, ..Inventory::empty(Mount(0)) });
-        let mut slots = std::array::from_fn(|_| Slot { owner: HOLDER, mount: None, formers: Vec::new(), home: None });
+        let mut slots =
+            std::array::from_fn(|_| Slot { owner: HOLDER, mount: None, previous_owners: Vec::new(), home: None });
         change(&mut holdings[0], &mut slots[0]);
 
         let (prefix, start) = (state.prefix, state.position);
@@ -264,12 +274,12 @@ mod tests {
     }
 
     #[test]
-    fn every_file_that_a_former_may_have_too_is_verified() {
+    fn every_file_that_a_previous_owner_may_have_too_is_verified() {
         let answering = survey(|heard, slot| {
-            slot.formers.push(HOLDER);
-            heard.formers.extend(heard.owner.clone().map(|same| (HOLDER, same)));
+            slot.previous_owners.push(HOLDER);
+            heard.previous_owners.extend(heard.owner.clone().map(|same| (HOLDER, same)));
         });
-        let silent = survey(|_, slot| slot.formers.push(HOLDER));
+        let silent = survey(|_, slot| slot.previous_owners.push(HOLDER));
         assert_eq!([answering.0, silent.0], [[Possession::Unproven; 2]; 2]);
     }
 

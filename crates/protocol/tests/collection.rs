@@ -1,8 +1,8 @@
 //! Collection (R14 to R18), tried on the real `State` and `Round` with no nodes around them.
 //!
-//! Supernodes enter an epoch when they please, and clients keep every receipt that they were ever given. Every verdict
-//! is held against a plain mark-and-sweep, and after every step no root or honoured receipt may name an incomplete
-//! tree (P3). `scripts/mutate` shows that these tests notice when a rule is broken.
+//! Supernodes enter an epoch when they please, and clients keep every receipt that they were ever given. Every round
+//! result is held against a plain mark-and-sweep, and after every step no root or honoured receipt may name an
+//! incomplete tree (P3). `scripts/mutate` shows that these tests notice when a rule is broken.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
@@ -10,13 +10,13 @@ use std::{
     rc::Rc,
 };
 
-use gridvault_api::{Key, RequestId, Retention, Retire, RootRequest, Version};
+use gridvault_api::{Deletion, Key, RequestId, Retention, RootRequest, Version};
 use gridvault_block::{Address, Codec, Domain, Epoch, Origin, Receipt, Subtree};
 use gridvault_protocol::{
     checkpoint::{Delta, Reader, Run, Writer},
-    coding::Payload,
+    erasure::Payload,
     limits::PIECE_BYTES,
-    manifest::{ContainerId, Link, Location, Manifest, Record, Shape, Tally},
+    manifest::{ContainerId, Link, Location, Manifest, Record, RefCount, Shape},
     map::{DiskId, Holder, NodeId, Position},
     prefix::Prefix,
     round::{Changes, Phase, Round},
@@ -24,7 +24,7 @@ use gridvault_protocol::{
     state::{Offer, Outcome, State},
 };
 
-const PAYLOAD: Payload = Payload { codec: Codec::Raw, data_bytes: 9, packed_bytes: 9, digest: 0 };
+const PAYLOAD: Payload = Payload { codec: Codec::Raw, data_bytes: 9, compressed_bytes: 9, digest: 0 };
 const SUBTREE: Subtree = Subtree { height: 0, bytes: 9 };
 /// What an operator's `gc` waits for.
 const EPOCHS_TO_KILL: usize = 5;
@@ -93,7 +93,7 @@ enum Step {
     Write(usize),
     Renew(usize),
     Retain { key: usize, top: usize, replace: bool },
-    RetireOldest(usize),
+    DeleteOldest(usize),
     Advance(usize),
     Round,
 }
@@ -159,10 +159,10 @@ impl<'a> Grid<'a> {
             Step::Renew(block) => self.touch(block, Some(self.blocks[block].receipt?)),
             Step::Retain { key, top, replace } => {
                 let newest = self.keys[key].live.last().filter(|_| replace);
-                let retire = newest.map(|(version, _)| Retire::Through(*version));
-                self.root(key, Some((top, self.blocks[top].receipt?)), retire);
+                let delete = newest.map(|(version, _)| Deletion::Through(*version));
+                self.root(key, Some((top, self.blocks[top].receipt?)), delete);
             }
-            Step::RetireOldest(key) => self.root(key, None, Some(Retire::Only(self.keys[key].live.first()?.0))),
+            Step::DeleteOldest(key) => self.root(key, None, Some(Deletion::Only(self.keys[key].live.first()?.0))),
             Step::Advance(index) => self.advance(index),
             Step::Round => self.finish_round()?,
         }
@@ -199,7 +199,7 @@ impl<'a> Grid<'a> {
         }
     }
 
-    fn root(&mut self, key: usize, top: Option<(usize, Epoch)>, retire: Option<Retire>) {
+    fn root(&mut self, key: usize, top: Option<(usize, Epoch)>, delete: Option<Deletion>) {
         let retain = top.map(|(top, epoch)| {
             let address = self.world.addresses[top];
             let receipt = Receipt { address, domain: Domain::SHARED, subtree: SUBTREE, epoch, mac: [0; 16] };
@@ -209,14 +209,14 @@ impl<'a> Grid<'a> {
         let id = RequestId(u128::from(self.serial).to_le_bytes());
         let request = Box::new(RootRequest {
             retain,
-            retire,
+            delete,
             ..RootRequest::blank(id, self.epoch, self.world.keys[key].clone())
         });
         let home = self.home(&request.key.address());
         if let Outcome::Rooted(made) = self.supernodes[home].record(Record::Root { request, stamp: Default::default() })
         {
             let live = &mut self.keys[key].live;
-            live.retain(|(version, _)| !retire.is_some_and(|retire| retire.names(*version)));
+            live.retain(|(version, _)| !delete.is_some_and(|delete| delete.names(*version)));
             live.extend(made.zip(top).map(|(root, (top, _))| (root.version, top)));
         }
     }
@@ -283,18 +283,18 @@ impl Grid<'_> {
         }
     }
 
-    /// Writes the verdict or, as a leader that is about to die would, only its first `tallies`.
-    fn conclude(&mut self, index: usize, tallies: usize) {
+    /// Writes the round result or, as a leader that is about to die would, only its first `ref_counts`.
+    fn conclude(&mut self, index: usize, ref_counts: usize) {
         self.work_through();
         let supernode = &mut self.supernodes[index];
-        let (mut verdict, _) = supernode.round.verdict().next_part(usize::MAX).unwrap();
-        let last = tallies >= verdict.len();
-        verdict.truncate(tallies);
-        supernode.record(Record::Verdict { epoch: self.epoch, tallies: verdict, last });
+        let (mut round_result, _) = supernode.round.round_result().next_part(usize::MAX).unwrap();
+        let last = ref_counts >= round_result.len();
+        round_result.truncate(ref_counts);
+        supernode.record(Record::RoundResult { epoch: self.epoch, ref_counts: round_result, last });
     }
 
     fn open_epoch(&mut self) {
-        self.check_verdicts();
+        self.check_round_results();
         (self.epoch, self.levels, self.next_phase) = (self.epoch.next(), Vec::new(), Some(Phase::Up));
         for supernode in &mut self.supernodes {
             (supernode.round, supernode.sent) = (Round::new(Workspace::default()), Vec::new());
@@ -330,21 +330,21 @@ impl Grid<'_> {
         }
     }
 
-    fn check_verdicts(&mut self) {
+    fn check_round_results(&mut self) {
         let blocks = 0..self.blocks.len();
         let roots: Vec<_> = self.keys.iter().flat_map(|key| &key.frozen).copied().collect();
         let touched = blocks.clone().filter(|&block| self.blocks[block].touched_before);
         let marked = self.world.reach(touched.chain(roots.iter().copied()));
         for block in blocks.clone().filter(|&block| self.is_stored(block)) {
             let (state, address) = (self.state_of(block), &self.world.addresses[block]);
-            let tally = state.index.get(address).unwrap().judged();
+            let ref_count = state.index.get(address).unwrap().judged();
             let parents = blocks.clone().filter(|&other| marked[other] && self.world.children[other].contains(&block));
             let count = (parents.count() + roots.iter().filter(|top| **top == block).count()) as u64;
-            let too_new = self.blocks[block].touched_now && tally == Tally::default();
+            let too_new = self.blocks[block].touched_now && ref_count == RefCount::default();
             assert_eq!(
-                (tally.count, tally.counted, tally.condemned.is_some()),
+                (ref_count.count, ref_count.counted, ref_count.condemned.is_some()),
                 (count, marked[block], !marked[block] && !too_new),
-                "the verdict on block {block} is not that of a mark-and-sweep"
+                "the round result on block {block} is not that of a mark-and-sweep"
             );
         }
         self.work_through();
@@ -371,11 +371,11 @@ fn fingerprint(grid: &Grid, index: usize) -> u64 {
     let state = &grid.supernodes[index].state;
     let mut hasher = DefaultHasher::new();
     let age = |epoch: Epoch| (state.epoch().0 - epoch.0).min(3);
-    let aged = |tally: Tally| (tally.count, tally.counted, tally.condemned.map(age));
+    let aged = |ref_count: RefCount| (ref_count.count, ref_count.counted, ref_count.condemned.map(age));
     (index, grid.epoch.0 - state.epoch().0).hash(&mut hasher);
     if let Some(address) = grid.world.addresses.get(index) {
-        state.index.get(address).map(|entry| aged(entry.tally)).hash(&mut hasher);
-        state.index.get(address).map(|entry| (entry.verdict.map(aged), entry.touched)).hash(&mut hasher);
+        state.index.get(address).map(|entry| aged(entry.ref_count)).hash(&mut hasher);
+        state.index.get(address).map(|entry| (entry.round_result.map(aged), entry.touched)).hash(&mut hasher);
     } else {
         // Once a round is over, the changes that it read are of no further use.
         let changes = state.roots.frozen_changes().filter(|(_, change)| *change != 0 && state.epoch() == grid.epoch);
@@ -394,7 +394,7 @@ fn explore(children: &[&[usize]]) -> usize {
         children: children.iter().map(|children| children.to_vec()).collect(),
         keys: key.into_iter().collect(),
     };
-    let mut steps = vec![Step::RetireOldest(0), Step::Round, Step::Advance(children.len())];
+    let mut steps = vec![Step::DeleteOldest(0), Step::Round, Step::Advance(children.len())];
     for block in blocks.clone() {
         let retain = Step::Retain { key: 0, top: block, replace: true };
         steps.extend([Step::Query(block), Step::Write(block), Step::Renew(block), retain, Step::Advance(block)]);
@@ -404,7 +404,7 @@ fn explore(children: &[&[usize]]) -> usize {
     let (mut seen, mut queue) = (HashSet::new(), VecDeque::from([(start, Vec::new())]));
     // Grids share their blocks' equal states, or the queue would not fit in memory.
     let mut shared = HashMap::new();
-    while let Some((grid, story)) = queue.pop_front() {
+    while let Some((grid, scenario)) = queue.pop_front() {
         for &step in &steps {
             let mut next = grid.clone();
             next.take(step);
@@ -415,15 +415,15 @@ fn explore(children: &[&[usize]]) -> usize {
             if !seen.insert(hasher.finish()) {
                 continue;
             }
-            let story = [&story[..], &[step]].concat();
-            next.check_trees().unwrap_or_else(|broken| panic!("{broken}: {story:?}"));
+            let scenario = [&scenario[..], &[step]].concat();
+            next.check_trees().unwrap_or_else(|broken| panic!("{broken}: {scenario:?}"));
             if matches!(step, Step::Round) {
-                next.clone().check_that_garbage_goes().unwrap_or_else(|broken| panic!("{broken}: {story:?}"));
+                next.clone().check_that_garbage_goes().unwrap_or_else(|broken| panic!("{broken}: {scenario:?}"));
             }
             for (supernode, print) in next.supernodes.iter_mut().zip(prints).take(children.len()) {
                 supernode.state = Rc::clone(shared.entry((print, next.epoch)).or_insert(supernode.state.clone()));
             }
-            queue.push_back((next, story));
+            queue.push_back((next, scenario));
         }
     }
     seen.len()
@@ -499,8 +499,8 @@ fn run(seed: u64, reached: &mut BTreeSet<&'static str>) -> Result<(), &'static s
         let (state, has_levels) = (grid.supernodes[index].state.clone(), !grid.levels.is_empty());
         if dice.below(100) < busy_percent {
             let retain = Step::Retain { key, top: block, replace: dice.below(2) == 0 };
-            let (write, retire) = (Step::Write(block), Step::RetireOldest(key));
-            let steps = [Step::Query(block), write, write, Step::Renew(block), retain, retire];
+            let (write, delete) = (Step::Write(block), Step::DeleteOldest(key));
+            let steps = [Step::Query(block), write, write, Step::Renew(block), retain, delete];
             grid.take(steps[dice.below(steps.len())]);
         } else {
             match dice.below(40) {
@@ -509,9 +509,9 @@ fn run(seed: u64, reached: &mut BTreeSet<&'static str>) -> Result<(), &'static s
                     let judged = world
                         .addresses
                         .iter()
-                        .any(|address| state.index.get(address).is_some_and(|it| it.verdict.is_some()));
-                    note("a split in a verdict", judged && !state.collection.has_verdict());
-                    note("a split after a verdict", judged && state.collection.has_verdict());
+                        .any(|address| state.index.get(address).is_some_and(|it| it.round_result.is_some()));
+                    note("a split in a round result", judged && !state.collection.has_round_result());
+                    note("a split after a round result", judged && state.collection.has_round_result());
                     let children = state.prefix.children().unwrap();
                     grid.supernodes
                         .splice(index..=index, children.map(|child| Supernode::open((*state).clone(), child)));
@@ -532,7 +532,7 @@ fn run(seed: u64, reached: &mut BTreeSet<&'static str>) -> Result<(), &'static s
                 4..16 => grid.advance(index),
                 16..20 => _ = grid.finish_round(),
                 _ if grid.next_phase.is_some() => _ = grid.level(),
-                _ if grid.supernodes.iter().all(|supernode| supernode.state.collection.has_verdict()) => {
+                _ if grid.supernodes.iter().all(|supernode| supernode.state.collection.has_round_result()) => {
                     grid.open_epoch();
                 }
                 _ => grid.conclude(index, dice.below(4)),
@@ -543,7 +543,7 @@ fn run(seed: u64, reached: &mut BTreeSet<&'static str>) -> Result<(), &'static s
     }
     grid.clone().check_that_garbage_goes()?;
     for key in 0..grid.keys.len() {
-        while grid.take(Step::RetireOldest(key)).is_some() {}
+        while grid.take(Step::DeleteOldest(key)).is_some() {}
     }
     grid.check_that_garbage_goes()
 }

@@ -1,12 +1,12 @@
 //! Every way in which a term can end (R5), on a small scale: 4 peers, a quorum of 3, and so one failure to spare.
 //!
 //! The leader goes on appending while two candidates compete to end its term. Any message may be delayed for ever, so a
-//! candidate may die at any step and another carry on. One disk, at any moment, is rolled back to any earlier length and
-//! forgets its fence. The end is chosen by the real [`Ending`].
+//! candidate may die at any step and another carry on. One disk, at any moment, is rolled back to any earlier length
+//! and forgets its fence. The end is chosen by the real [`Ending`].
 
 use gridvault_protocol::{
     map::{Position, Term},
-    steering::{Ending, Fenced},
+    placement::{Ending, Fenced},
 };
 use stateright::{Checker, Model, Property};
 
@@ -258,7 +258,8 @@ fn each_shortcut_breaks_a_promise() {
     ] {
         let until = stateright::HasDiscoveries::AnyOf([promise].into());
         let checker = TermEnd(Some(mistake)).checker().finish_when(until).spawn_bfs().join();
-        let story = checker.discovery(promise).unwrap_or_else(|| panic!("{mistake:?} went unnoticed")).into_actions();
-        println!("{mistake:?} breaks \"{promise}\" in {} steps", story.len());
+        let scenario =
+            checker.discovery(promise).unwrap_or_else(|| panic!("{mistake:?} went unnoticed")).into_actions();
+        println!("{mistake:?} breaks \"{promise}\" in {} steps", scenario.len());
     }
 }

@@ -1,4 +1,5 @@
-//! Every way in which a handover can go, on the scale of `ending_model.rs`: 4 peers, a quorum of 3, one failure to spare.
+//! Every way in which a handover can go, on the scale of `ending_model.rs`: 4 peers, a quorum of 3, one failure to
+//! spare.
 //!
 //! The map already names the new term, which starts at the closing batch. The old leader goes on appending until it
 //! sees that, the new one opens when it can, and two rescuers compete to end the old term at any moment, however late.
@@ -7,7 +8,7 @@
 
 use gridvault_protocol::{
     map::{Position, Term},
-    steering::{Ending, Fenced, closing_position},
+    placement::{Ending, Fenced, closing_position},
 };
 use stateright::{Checker, Model, Property};
 
@@ -282,8 +283,9 @@ fn each_shortcut_in_a_handover_breaks_a_promise() {
     ] {
         let until = stateright::HasDiscoveries::AnyOf([promise].into());
         let checker = Handover(Some(mistake)).checker().finish_when(until).spawn_bfs().join();
-        let story = checker.discovery(promise).unwrap_or_else(|| panic!("{mistake:?} went unnoticed")).into_actions();
-        println!("{mistake:?} breaks \"{promise}\" in {} steps", story.len());
+        let scenario =
+            checker.discovery(promise).unwrap_or_else(|| panic!("{mistake:?} went unnoticed")).into_actions();
+        println!("{mistake:?} breaks \"{promise}\" in {} steps", scenario.len());
     }
 }
 

@@ -32,7 +32,7 @@ pub const MAX_BYTES: u64 = 5 << 30;
 const PIECE_BYTES: usize = 1 << 20;
 const FIRST_PIECE_BYTES: usize = 128 << 10;
 /// A client holds memory while it sends, so each piece must arrive within this.
-const PIECE_PATIENCE: Duration = Duration::from_secs(120);
+const PIECE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Less than this is hashed sooner than it is handed to another thread.
 const HASHED_IN_PLACE_BYTES: usize = 64 << 10;
 
@@ -115,7 +115,7 @@ impl Body {
     }
 
     async fn next_piece(&mut self, most_bytes: usize, digests: &mut Digests) -> S3Result<Option<Bytes>> {
-        let piece = timeout(PIECE_PATIENCE, self.gather(most_bytes)).await;
+        let piece = timeout(PIECE_TIMEOUT, self.gather(most_bytes)).await;
         let piece = piece.map_err(|_| s3_error!(RequestTimeout, "the body came too slowly"))??;
         if let Some(piece) = &piece {
             digests.update(piece.clone()).await?;

@@ -22,7 +22,7 @@ use s3s::{
 use crate::{
     Connect, MAX_XML_BYTES,
     errors::InS3Terms,
-    http::{Seat, SharedBody, check_document, check_head},
+    http::{Permit, SharedBody, check_document, check_head},
     memory::Memory,
     names,
     record::Record,
@@ -167,7 +167,7 @@ impl S3Access for Callers {
         }
 
         let extensions = request.extensions_mut();
-        extensions.get::<Arc<Seat>>().map_or(Ok(()), |seat| seat.take(caller.grant.serial))?;
+        extensions.get::<Arc<Permit>>().map_or(Ok(()), |permit| permit.take(caller.grant.serial))?;
         if !is_streamed {
             extensions.insert(Arc::new(caller.memory.room(REQUEST_BYTES + 4 * document_bytes).await?));
         }

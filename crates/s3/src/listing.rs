@@ -170,7 +170,7 @@ struct History {
     /// The newest of those that are still to be listed, and no more than a page takes.
     versions: VecDeque<Object>,
     latest: Version,
-    /// Only the newest null version has that name. Others are left by writers who may not retire.
+    /// Only the newest null version has that name. Others are left by writers who may not delete.
     null: Version,
 }
 

@@ -10,7 +10,7 @@ use tokio::{
 };
 
 const PERMIT_BYTES: u64 = 64 << 10;
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 /// A transfer's window while there is plenty, and when there is not.
 const WIDE_BYTES: u64 = 32 << 20;
 const NARROW_BYTES: u64 = 4 << 20;
@@ -60,14 +60,14 @@ impl Memory {
             }
             Some(Room { _permits: taken })
         };
-        timeout(PATIENCE, taking).await.ok().flatten().ok_or_else(|| s3_error!(SlowDown, "the endpoint is busy"))
+        timeout(TIMEOUT, taking).await.ok().flatten().ok_or_else(|| s3_error!(SlowDown, "the endpoint is busy"))
     }
 
     /// Room to move so many bytes, and a client that keeps within it.
     pub async fn transfer(&self, client: &Client, bytes: u64) -> S3Result<(Client, Room)> {
         let is_plentiful = self.own_large.available_permits().min(self.all.available_permits()) > self.permits / 3;
         let window = if is_plentiful { WIDE_BYTES } else { NARROW_BYTES };
-        // A small one is held twice, raw and packed.
+        // A small one is held twice, raw and compressed.
         let room = self.room(bytes.saturating_mul(2).saturating_add(1).min(window + SLACK_BYTES)).await?;
         Ok((client.with_options(Options { window_bytes: window as usize, ..client.options() }), room))
     }

@@ -1,4 +1,4 @@
-//! What users do with tokens, locks, holds and conditions during a storm, and what the grid owes them afterwards.
+//! What users do with tokens, locks, holds and conditions during a random run, and what the grid owes them afterwards.
 //!
 //! Anybody may try any of it. Its link checks that it is denied to those who have no right to it, and the key's history
 //! checks the rest.
@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{future::join, stream};
 use gridvault_api::{
-    self as api, Act, Amendment, BlockApi, Condition, DeedId, Key, NewToken, Order, Retention, Retire, Role, Root,
-    Ticket, Token, Until,
+    self as api, Act, AdminCommand, Amendment, AuditEventId, BlockApi, Condition, Deletion, Key, NewToken, Retention,
+    Role, Root, Ticket, Token, Until,
 };
 use gridvault_client::{Change, Error, PutOptions};
 use tokio::time::sleep;
@@ -21,24 +21,24 @@ use crate::{
     world::Dice,
 };
 
-/// Every key of a storm begins with one of these.
+/// Every key of a random run begins with one of these.
 pub const PREFIXES: [&str; 2] = ["db/", "db2/"];
 
 #[derive(Clone, Copy, Debug)]
-pub enum AccessChore {
+pub enum AccessActivity {
     BackUpLocked,
     /// Locks a version, whether or not that would shorten its lock.
     Lock,
     /// Sets, changes or lifts a hold.
     Hold,
     Amend,
-    /// Two requests at once retain or retire, each only if the key's newest version is still the one that was seen.
+    /// Two requests at once retain or delete, each only if the key's newest version is still the one that was seen.
     RaceOnACondition,
     /// Makes a token, and revokes it while a backup is using it.
     Revoke,
 }
 
-impl AccessChore {
+impl AccessActivity {
     pub const ALL: [Self; 6] =
         [Self::BackUpLocked, Self::Lock, Self::Hold, Self::Amend, Self::RaceOnACondition, Self::Revoke];
 
@@ -102,7 +102,7 @@ pub fn any_token(dice: &Dice, name: String) -> NewToken {
 }
 
 pub async fn issue(administrator: &User, token: NewToken) -> Result<Token, Error> {
-    match administrator.client.order(Order::CreateToken(token)).await? {
+    match administrator.client.execute(AdminCommand::CreateToken(token)).await? {
         Ticket::Token(token) => Ok(token),
         other => panic!("{other:?} is not a token"),
     }
@@ -112,7 +112,7 @@ async fn revoke(administrator: &User, bearer: &User) -> Result<(), Error> {
     let serial = bearer.grant.serial;
     administrator.grid.transcript.revocation_ordered(serial);
     let serial = administrator.grid.world.dice.chance(0.5).then_some(serial);
-    administrator.client.order(Order::RevokeToken { name: bearer.grant.name.clone(), serial }).await.map(drop)
+    administrator.client.execute(AdminCommand::RevokeToken { name: bearer.grant.name.clone(), serial }).await.map(drop)
 }
 
 /// On a grid without faults, every gateway refuses a token as soon as its revocation has been acknowledged.
@@ -123,7 +123,7 @@ pub async fn check_revocation(administrator: &User) -> Check {
     let bearer = administrator.with_token(token);
     revoke(administrator, &bearer).await.map_err(failed)?;
     let members = grid.map().into_iter().flat_map(|map| map.nodes.values().cloned().collect::<Vec<_>>());
-    for node in members.map(|member| member.card.name).filter(|node| grid.nodes().contains(node)) {
+    for node in members.map(|member| member.info.name).filter(|node| grid.nodes().contains(node)) {
         match bearer.link(&node).look_up(key("db/key0"), None).await {
             Err(error) if error.is_retryable() || matches!(error, api::Error::Denied(_)) => {}
             answer => return Err(format!("{node} has answered a revoked token: {answer:?}")),
@@ -132,7 +132,7 @@ pub async fn check_revocation(administrator: &User) -> Check {
     Ok(())
 }
 
-/// Lifts all holds, and skips to the time at which the last lock ends, so that all of `roots` can be retired.
+/// Lifts all holds, and skips to the time at which the last lock ends, so that all of `roots` can be deleted.
 pub async fn end_locks(administrator: &User, roots: &[Root]) -> Check {
     let grid = &administrator.grid;
     for root in roots.iter().filter(|root| root.held_until_ms > 0) {
@@ -147,15 +147,18 @@ pub async fn end_locks(administrator: &User, roots: &[Root]) -> Check {
     Ok(())
 }
 
-/// Once every version has been retired, the log has an entry for the deletion of each.
+/// Once every version has been deleted, the log has an entry for the deletion of each.
 pub async fn check_log(administrator: &User) -> Check {
-    let (mut unlogged, mut after) = (administrator.grid.transcript.roots_seen(), DeedId::default());
+    let (mut unlogged, mut after) = (administrator.grid.transcript.roots_seen(), AuditEventId::default());
     while let Some(first) = unlogged.first() {
-        let page = administrator.client.order(Order::ReadLog { after }).await;
-        let Ok(Ticket::Deeds(deeds)) = page else { return Err(format!("the log cannot be read: {page:?}")) };
-        after = deeds.last().ok_or_else(|| format!("{first:?} has been retired, and the log does not say so"))?.id;
-        for deed in deeds {
-            let Act::Retired { key, domain, first, last, .. } = deed.act else { continue };
+        let page = administrator.client.execute(AdminCommand::ReadLog { after }).await;
+        let Ok(Ticket::AuditEvents(audit_events)) = page else {
+            return Err(format!("the log cannot be read: {page:?}"));
+        };
+        after =
+            audit_events.last().ok_or_else(|| format!("{first:?} has been deleted, and the log does not say so"))?.id;
+        for audit_event in audit_events {
+            let Act::Deleted { key, domain, first, last, .. } = audit_event.act else { continue };
             unlogged
                 .retain(|root| (&root.key, root.domain) != (&key, domain) || !(first..=last).contains(&root.version));
         }
@@ -163,7 +166,7 @@ pub async fn check_log(administrator: &User) -> Check {
     Ok(())
 }
 
-/// Some locks end during the storm, and some outlast the run.
+/// Some locks end during the random run, and some outlast the run.
 fn any_end(user: &User) -> Until {
     let world = &user.grid.world;
     let length = Duration::from_millis(world.dice.scale(100..=1_000_000));
@@ -171,7 +174,7 @@ fn any_end(user: &User) -> Until {
     if world.dice.chance(0.5) { Until::After(length) } else { Until::At { time_ms } }
 }
 
-/// Never a tree that was made block by block: after a disaster those cannot be healed, and have to be retired.
+/// Never a tree that was made block by block: after a disaster those cannot be healed, and have to be deleted.
 async fn any_backup(user: &User) -> Option<Root> {
     let roots = user.roots().await.ok()?;
     user.grid.world.dice.pick(roots.into_iter().filter(|root| user.grid.transcript.content_of(root).is_some()))
@@ -184,9 +187,9 @@ async fn change_if_unchanged(user: &User, key: &Key) -> Result<(), Error> {
         Err(error) if error.is_not_found() => None,
         found => Some(found?.version),
     };
-    let retire = newest.filter(|_| dice.chance(0.5)).map(Retire::Only);
+    let delete = newest.filter(|_| dice.chance(0.5)).map(Deletion::Only);
     let retain =
-        (retire.is_none() || dice.chance(0.5)).then(|| Retention { receipt, metadata: transcript.begin_backup(None) });
-    let change = Change { retain, retire, only_if: Some(Condition::still(newest)), ..Change::default() };
+        (delete.is_none() || dice.chance(0.5)).then(|| Retention { receipt, metadata: transcript.begin_backup(None) });
+    let change = Change { retain, delete, only_if: Some(Condition::still(newest)), ..Change::default() };
     user.client.change(key, change).await.map(drop)
 }

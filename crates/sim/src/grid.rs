@@ -13,7 +13,7 @@ use gridvault_coordinator::{Coordinator, CoordinatorConfig, MAP_KEY, decode_map}
 use gridvault_node::{Node, NodeConfig};
 use gridvault_protocol::{
     limits::Limits,
-    map::{Card, Map, Settings},
+    map::{Map, NodeInfo, Settings},
     spill::{Memory, Workspace},
 };
 use parking_lot::Mutex;
@@ -308,7 +308,7 @@ impl Grid {
 
     async fn run_node(self: Arc<Self>, process: Arc<Process>, disks: Vec<Arc<SimDisk>>) {
         let name = &process.name;
-        let card = Card {
+        let info = NodeInfo {
             name: name.clone(),
             peer_endpoint: name.clone(),
             gateway_endpoint: name.clone(),
@@ -316,7 +316,7 @@ impl Grid {
             rack: format!("rack{}", name.bytes().map(usize::from).sum::<usize>() % self.shape.racks),
         };
         let config = NodeConfig {
-            card,
+            info,
             coordinators: self.coordinators(),
             disk_capacity_bytes: None,
             relay_from_nodes: 80,

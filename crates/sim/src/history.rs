@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{Amendment, Condition, Grant, Retire, Role, Root, Version};
+use gridvault_api::{Amendment, Condition, Deletion, Grant, Role, Root, Version};
 use gridvault_block::Domain;
 
 /// Counts the calls and replies of a run, many of which fall in one instant of its clock.
@@ -55,7 +55,7 @@ pub enum Action {
 #[derive(Clone, Debug, Default)]
 pub struct Change {
     pub retains: bool,
-    pub retire: Option<Retire>,
+    pub delete: Option<Deletion>,
     pub only_if: Option<Condition>,
     /// The version, unless it is the new one, and when its lock may end. The grid's clocks decide the exact time.
     pub lock: Option<(Option<Version>, RangeInclusive<u64>)>,
@@ -170,10 +170,10 @@ impl Model {
     }
 
     /// One deletion never reaches into two domains.
-    fn named(&self, by: &Grant, retire: Option<Retire>) -> Vec<(Version, Live)> {
-        let Some(retire @ (Retire::Only(last) | Retire::Through(last))) = retire else { return Vec::new() };
+    fn named(&self, by: &Grant, delete: Option<Deletion>) -> Vec<(Version, Live)> {
+        let Some(delete @ (Deletion::Only(last) | Deletion::Through(last))) = delete else { return Vec::new() };
         let domain = self.version(by, last).map_or(by.domain, |live| live.domain);
-        let named = self.visible(by).filter(|(version, live)| retire.names(*version) && live.domain == domain);
+        let named = self.visible(by).filter(|(version, live)| delete.names(*version) && live.domain == domain);
         named.map(|(version, live)| (version, live.clone())).collect()
     }
 
@@ -202,7 +202,7 @@ impl Model {
             let (earliest, _) = self.version(by, *version).filter(|live| live.lock_ms.0 <= *end.end())?.lock_ms;
             after.live.get_mut(version)?.lock_ms = (earliest.max(*end.start()), *end.end());
         }
-        for (version, live) in self.named(by, change.retire) {
+        for (version, live) in self.named(by, change.delete) {
             if live.lock_ms.0.max(live.held_until_ms) > latest_ms {
                 return None;
             }
@@ -243,7 +243,7 @@ impl Model {
             Refusal::NotFound => extension.is_some_and(|(live, _)| live.is_none()),
             // A lock that has run out may still stand in the way of one attempt. The reckoning checks that locks end.
             Refusal::Denied => {
-                self.named(by, change.retire).iter().any(|(_, live)| live.lock_ms.1.max(live.held_until_ms) > 0)
+                self.named(by, change.delete).iter().any(|(_, live)| live.lock_ms.1.max(live.held_until_ms) > 0)
                     || extension.is_some_and(|(live, end)| live.is_some_and(|live| live.lock_ms.1 > *end.start()))
             }
         }
@@ -271,7 +271,7 @@ mod tests {
     }
 
     fn remove(began: Tick, ended: Option<Tick>, version: u64) -> Operation {
-        let change = Change { retire: Some(Retire::Only(Version(version))), ..Change::default() };
+        let change = Change { delete: Some(Deletion::Only(Version(version))), ..Change::default() };
         operation(began, ended, Action::Write { change, made: None })
     }
 
@@ -328,7 +328,7 @@ mod tests {
     }
 
     #[test]
-    fn nothing_is_seen_or_retired_across_domains() {
+    fn nothing_is_seen_or_deleted_across_domains() {
         let by = Grant { role: Role::Write, domain: Domain(1), ..Grant::founder() };
         let foreign = |operation| Operation { by: by.clone(), ..operation };
         assert!(is_linearizable(&[put(0, Some(1), 1), foreign(remove(2, Some(3), 1)), get(4, Some(1))]));

@@ -1,4 +1,4 @@
-//! What a hostile client tries during a storm, with a genuine token and the raw API.
+//! What a hostile client tries during a random run, with a genuine token and the raw API.
 //!
 //! To add an attack, give it a variant, a place in [`Attack::ALL`] and an arm in [`Attack::perform`]. What the grid may
 //! accept goes through `user.call`, which checks it and enters it in the transcript like an honest call. What it must
@@ -12,12 +12,13 @@ use std::{fmt::Debug, sync::Arc};
 use bytes::Bytes;
 use futures::future::join_all;
 use gridvault_api::{
-    AdminApi, Amendment, BlockApi, Condition, DELETE_MARKER, Error, Gateway, Grant, Key, ListRequest, Lock,
-    MAX_ADDRESSES, MAX_METADATA_BYTES, NewBlock, Order, Pace, RequestId, Result, Retention, Retire, Role, RootRequest,
-    Serial, Token, Until, Version,
+    AdminApi, AdminCommand, Amendment, BlockApi, Condition, DELETE_MARKER, Deletion, Error, Gateway, Grant, Key,
+    ListRequest, Lock, MAX_ADDRESSES, MAX_METADATA_BYTES, NewBlock, Pace, RequestId, Result, Retention, Role,
+    RootRequest, Serial, Token, Until, Version,
 };
 use gridvault_block::{
-    Address, Block, Codec, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Origin, Packed, Receipt, Subtree,
+    Address, Block, Codec, Compressed, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Origin, Receipt,
+    Subtree,
 };
 
 use crate::{
@@ -44,7 +45,7 @@ pub enum Attack {
     /// Builds the highest tree, or the largest, and then one more level.
     WrongShape,
     ExtremeSizes,
-    /// Asks for the blocks and the versions of other domains, and tries to retire and to lock those.
+    /// Asks for the blocks and the versions of other domains, and tries to delete and to lock those.
     Snoop,
     /// Sends the id of a request that has been answered again, with another request.
     ReplayOwnId,
@@ -126,7 +127,7 @@ async fn write_root(user: &User, request: RootRequest) -> Result<Option<gridvaul
 fn block(user: &User, data: Bytes, children: Vec<Receipt>) -> NewBlock {
     let addresses = children.iter().map(|child| child.address).collect();
     let address = Block { children: addresses, data: data.clone() }.address(user.grant.domain);
-    NewBlock { address, children, packed: Packed::raw(data), origin: Origin::of_stream(address) }
+    NewBlock { address, children, compressed: Compressed::raw(data), origin: Origin::of_stream(address) }
 }
 
 async fn new_leaf(user: &User) -> Result<Receipt> {
@@ -167,13 +168,13 @@ async fn overreach(user: &User, own_key: Key) -> Result<()> {
             amend: Some(Amendment::hold(&root, 0)),
             ..blank_request(user, root.key.clone()).await?
         });
-        let retire = Some(Retire::Only(root.version));
-        requests.push(RootRequest { retire, ..blank_request(user, root.key).await? });
+        let delete = Some(Deletion::Only(root.version));
+        requests.push(RootRequest { delete, ..blank_request(user, root.key).await? });
     }
     let link = user.link(&dice.pick(user.grid.nodes()).unwrap_or_default());
     join_all(requests.into_iter().map(|request| link.write_root(request))).await;
-    let revocation = Order::RevokeToken { name: Grant::founder().name, serial: Some(Grant::founder().serial) };
-    join_all([Order::Scrub, Order::ListTokens, revocation].map(|order| link.order(order))).await;
+    let revocation = AdminCommand::RevokeToken { name: Grant::founder().name, serial: Some(Grant::founder().serial) };
+    join_all([AdminCommand::Scrub, AdminCommand::ListTokens, revocation].map(|command| link.execute(command))).await;
     drop(link.list(ListRequest { prefix: "db2/key".into(), ..ListRequest::default() }).await);
     link.view().await.map(drop)
 }
@@ -223,10 +224,10 @@ async fn use_stale_receipt(user: &User, key: Key) -> Result<()> {
 
 async fn send_wrong_bytes(user: &User) -> Result<()> {
     let sound = block(user, user.grid.world.dice.bytes(300).into(), Vec::new());
-    let repacked = |packed| NewBlock { packed, ..sound.clone() };
+    let repacked = |compressed| NewBlock { compressed, ..sound.clone() };
     let mut blocks = vec![
-        repacked(Packed { codec: Codec::Zstd, ..sound.packed.clone() }),
-        repacked(Packed { data_bytes: 299, ..sound.packed.clone() }),
+        repacked(Compressed { codec: Codec::Zstd, ..sound.compressed.clone() }),
+        repacked(Compressed { data_bytes: 299, ..sound.compressed.clone() }),
         NewBlock { children: vec![new_leaf(user).await?], ..sound.clone() },
     ];
     blocks.extend(live_blocks(user, 3).into_iter().map(|address| NewBlock { address, ..sound.clone() }));
@@ -275,7 +276,7 @@ async fn send_extremes(user: &User, key: Key) -> Result<()> {
     unchecked(user, Epoch(u64::MAX), |gateway, epoch| async move { gateway.postpone(epoch).await }).await.map(drop)
 }
 
-/// The link checks what is read and looked up, and the key's history checks that nothing was retired or locked.
+/// The link checks what is read and looked up, and the key's history checks that nothing was deleted or locked.
 async fn snoop(user: &User) -> Result<()> {
     let (dice, transcript) = (&user.grid.world.dice, &user.grid.transcript);
     let link = user.link(&dice.pick(user.grid.nodes()).unwrap_or_default());
@@ -290,14 +291,14 @@ async fn snoop(user: &User) -> Result<()> {
     drop(link.look_up(root.key.clone(), Some(root.version)).await);
     drop(user.roots().await);
     drop(user.client.lock(&root.key, root.version, Until::After(dice.millis(1..=1_000))).await);
-    drop(user.client.retire(&root.key, Retire::Through(root.version)).await);
+    drop(user.client.delete(&root.key, Deletion::Through(root.version)).await);
     Ok(())
 }
 
 /// R2: the second request must do nothing. The key's history would show it if it did.
 async fn replay_own_id(user: &User, key: Key) -> Result<()> {
     let answered = retain(user, key, new_leaf(user).await?).await?;
-    write_root(user, RootRequest { retain: None, retire: Some(Retire::Through(Version(u64::MAX))), ..answered })
+    write_root(user, RootRequest { retain: None, delete: Some(Deletion::Through(Version(u64::MAX))), ..answered })
         .await?;
     Ok(())
 }
@@ -339,7 +340,7 @@ async fn pile_up_refusals(user: &User, own_key: Key) -> Result<()> {
     let (never, missing) = (Some(Condition::Newest(Version(u64::MAX))), Some(Version(u64::MAX)));
     let sound = retention(user, key, new_leaf(user).await?, Bytes::new()).await?;
     let bare = RootRequest { retain: None, ..sound.clone() };
-    let deletion = RootRequest { retire: Some(Retire::Only(version)), only_if: never, ..bare.clone() };
+    let deletion = RootRequest { delete: Some(Deletion::Only(version)), only_if: never, ..bare.clone() };
     let lock = RootRequest { lock: Some(Lock { version: missing, until: Until::At { time_ms: 0 } }), ..bare };
     let kinds = [deletion.clone(), deletion, lock, RootRequest { only_if: never, ..sound }];
     let Some(kind) = dice.pick(kinds) else { return Ok(()) };

@@ -1,7 +1,8 @@
 //! Checks that read what a power cut would leave on the disks, and trust no status.
 //!
-//! The node's census, behind `gridvault inspect`, counts much the same. This shares only the reading of a disk with it, on
-//! purpose: it judges a running grid, counts formers too, and takes the live blocks from the transcript, not from the grid.
+//! The node's fragment count, behind `gridvault inspect`, counts much the same. This shares only the reading of a disk
+//! with it, on purpose: it judges a running grid, counts previous owners too, and takes the live blocks from the
+//! transcript, not from the grid.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,8 +15,8 @@ use gridvault_node::inspect::Inspector;
 use gridvault_protocol::{
     SLOTS,
     map::{Holder, Map, Supernode},
+    placement,
     state::State,
-    steering,
 };
 
 use crate::{Check, grid::Grid, world::SimDisk};
@@ -126,11 +127,11 @@ impl<'a> Platters<'a> {
             return None;
         }
         let is_tip = |map: &&Map| saved.values().all(|other| other.id() == map.id() || !other.covers(map.id()));
-        steering::merge(&saved.values().filter(is_tip).cloned().map(Arc::new).collect::<Vec<_>>(), &[])
+        placement::merge(&saved.values().filter(is_tip).cloned().map(Arc::new).collect::<Vec<_>>(), &[])
     }
 
     fn name(&self, holder: Holder) -> &'a str {
-        self.map.nodes.get(&holder.node).map_or("", |member| &member.card.name)
+        self.map.nodes.get(&holder.node).map_or("", |member| &member.info.name)
     }
 
     fn at(&self, holder: Holder) -> impl Iterator<Item = &Inspector> {

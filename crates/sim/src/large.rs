@@ -1,12 +1,12 @@
 //! One grid of any size, taken through all that happens to a grid, with the cost of each stage in messages.
 //!
-//! Storms find races, and are small so that there can be many. This finds what grows with the square of the size.
+//! Random runs find races, and are small so that there can be many. This finds what grows with the square of the size.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use gridvault_api::Order;
+use gridvault_api::AdminCommand;
 use gridvault_protocol::map::Settings;
 use gridvault_wire::{Request, control::*, leader::*, peer::*, round::*};
 use tokio::time::{Instant, sleep};
@@ -21,7 +21,7 @@ use crate::{
     world::{Blow, Traffic},
 };
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const BACKUPS: usize = 16;
 
 /// What one stage took.
@@ -33,7 +33,7 @@ pub struct Stage {
     pub traffic: Traffic,
 }
 
-/// Hands each stage to `report` as it ends. Every check of a storm applies.
+/// Hands each stage to `report` as it ends. Every check of a random run applies.
 pub fn run_large(seed: u64, nodes: usize, slots_per_node: u32, log: LevelFilter, report: impl FnMut(Stage)) -> Check {
     let settings = Settings { slots_per_node, rebuild_after: Duration::from_secs(2), ..Settings::default() };
     let rig = Rig::new(seed, Shape { nodes, racks: 12, settings, ..Shape::default() }, log);
@@ -41,7 +41,7 @@ pub fn run_large(seed: u64, nodes: usize, slots_per_node: u32, log: LevelFilter,
 }
 
 async fn live(grid: &Arc<Grid>, mut report: impl FnMut(Stage)) -> Check {
-    let (user, dice) = (User::new(grid, "checker", PATIENCE), &grid.world.dice);
+    let (user, dice) = (User::new(grid, "checker", TIMEOUT), &grid.world.dice);
     let (mut began, mut version) = (Instant::now(), 0);
     let mut end = |name| {
         let now = grid.map().map_or(0, |map| map.version);
@@ -68,7 +68,7 @@ async fn live(grid: &Arc<Grid>, mut report: impl FnMut(Stage)) -> Check {
     for _ in 0..grid.shape.nodes / 6 {
         grid.add_node();
     }
-    let (collect, kills) = (user.carry_out(Order::Collect { audit: false }), async {
+    let (collect, kills) = (user.carry_out(AdminCommand::Collect { audit: false }), async {
         sleep(Duration::from_secs(3)).await;
         let victims = dice.several(2, grid.nodes());
         victims.iter().for_each(|node| grid.strike(node, Blow::PowerOff));
@@ -96,7 +96,7 @@ async fn live(grid: &Arc<Grid>, mut report: impl FnMut(Stage)) -> Check {
 async fn night(grid: &Arc<Grid>) -> Check {
     let back_up = async |number| {
         let (name, bytes) = (format!("machine{number}"), 256 * grid.shape.nodes / BACKUPS + 2000);
-        let (user, content) = (User::new(grid, &name, PATIENCE), Bytes::from(grid.world.dice.bytes(bytes)));
+        let (user, content) = (User::new(grid, &name, TIMEOUT), Bytes::from(grid.world.dice.bytes(bytes)));
         user.back_up(&key(&name), &content).await.map_err(|error| format!("P4: {name} was not backed up: {error}"))
     };
     try_join_all((0..BACKUPS).map(back_up)).await.map(drop)

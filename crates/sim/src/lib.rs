@@ -1,7 +1,7 @@
 //! A whole grid of the real node, coordinator and client code, on one thread and on virtual time.
 //!
 //! A seed decides everything, so a seed and a commit replay any failure. [`run_seed`] draws a grid, a workload and a
-//! set of faults, and checks the promises. [`SimGrid`] offers the same rig to short scripted stories.
+//! set of faults, and checks the promises. [`SimGrid`] offers the same rig to short scripted scenarios.
 
 mod access;
 mod grid;
@@ -17,7 +17,7 @@ mod plan;
 mod rig;
 mod rights;
 mod run;
-mod story;
+mod scenario;
 mod transcript;
 mod user;
 mod wide;
@@ -29,7 +29,7 @@ pub use large::{Stage, run_large};
 pub use nemesis::growth_steps;
 pub use plan::Theme;
 pub use run::{Outcome, run_seed, run_seeds};
-pub use story::{Past, SimGrid};
+pub use scenario::{Past, SimGrid};
 pub use wide::WideTree;
 pub use world::{Ailment, Blow, Leg, Marks};
 

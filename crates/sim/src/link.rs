@@ -1,7 +1,7 @@
 //! A client's connection to one gateway, in place of gRPC.
 //!
-//! Every call is checked and entered in the transcript at the gateway's end, where it takes the least time and where even
-//! a reply that will be lost can be seen.
+//! Every call is checked and entered in the transcript at the gateway's end, where it takes the least time and where
+//! even a reply that will be lost can be seen.
 
 use std::{
     sync::{Arc, OnceLock},
@@ -10,8 +10,8 @@ use std::{
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, Answer, BlockApi, Error, Gateway, Grant, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Role,
-    Root, RootRequest, Status, StoredBlock, Ticket, Token, Version, Welcome,
+    AdminApi, AdminCommand, Answer, BlockApi, Error, Gateway, Grant, Key, ListRequest, Listing, NewBlock, Pace, Result,
+    Role, Root, RootRequest, Status, StoredBlock, Ticket, Token, Version, Welcome,
 };
 use gridvault_block::{Address, Domain, Epoch, Receipt};
 use tokio::time::sleep;
@@ -299,7 +299,7 @@ impl AdminApi for Link {
         .await
     }
 
-    async fn order(&self, order: Order) -> Result<Ticket> {
-        self.call(rights::to_order(&self.grant), |_, gateway| async move { gateway.order(order).await }).await
+    async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
+        self.call(rights::to_order(&self.grant), |_, gateway| async move { gateway.execute(command).await }).await
     }
 }

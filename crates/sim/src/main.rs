@@ -6,7 +6,7 @@ use clap::Parser;
 use gridvault_sim::{Outcome, Theme, run_large, run_seed, run_seeds};
 use tracing::level_filters::LevelFilter;
 
-/// Puts simulated grids through storms of faults, and checks that they keep their promises.
+/// Puts simulated grids through random runs of faults, and checks that they keep their promises.
 #[derive(Parser)]
 struct Args {
     /// Run these seeds, from A up to but not including B
@@ -27,7 +27,7 @@ struct Args {
     /// Print how many seeds reached each race and each fault
     #[arg(long)]
     marks: bool,
-    /// Instead of a storm, take a grid of so many nodes through its life, and print the messages of each stage
+    /// Instead of a random run, take a grid of so many nodes through its life, and print the messages of each stage
     #[arg(long, requires = "seed", value_parser = clap::value_parser!(u16).range(18..))]
     nodes: Option<u16>,
     /// For that grid. A full one of 240 nodes has about 200
@@ -39,16 +39,16 @@ fn main() -> ExitCode {
     let (args, began) = (Args::parse(), Instant::now());
     let log = args.log.unwrap_or(LevelFilter::OFF);
     if let (Some(nodes), Some(seed)) = (args.nodes, args.seed) {
-        let verdict = run_large(seed, nodes.into(), args.slots_per_node, log, |stage| print!("{stage}"));
-        println!("{} in {:.1?}", verdict.as_ref().err().map_or("passed", String::as_str), began.elapsed());
-        return if verdict.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+        let result = run_large(seed, nodes.into(), args.slots_per_node, log, |stage| print!("{stage}"));
+        println!("{} in {:.1?}", result.as_ref().err().map_or("passed", String::as_str), began.elapsed());
+        return if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     }
     let (mut seeds, mut failed, mut virtual_seconds, mut marks) = (0, 0, 0, gridvault_sim::Marks::new());
     // The same for two builds just when every message and every write came at the same time in both.
     let mut trace = 0;
     let mut tally = |outcome: Outcome| {
         trace ^= outcome.trace_hash;
-        if let Err(reason) = outcome.verdict {
+        if let Err(reason) = outcome.result {
             println!("seed {} failed: {reason}", outcome.seed);
             failed += 1;
         }

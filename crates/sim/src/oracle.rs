@@ -1,7 +1,7 @@
 //! Judges every collection round by a plain mark and sweep of the same frozen state, as it lies on the platters.
 //!
-//! It looks in the instant in which the registry opens the next epoch. Every supernode then has its verdict, and none
-//! can have acted on it. It takes no time and draws nothing, so a run is the same with it and without.
+//! It looks in the instant in which the registry opens the next epoch. Every supernode then has its round result, and
+//! none can have acted on it. It takes no time and draws nothing, so a run is the same with it and without.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +13,7 @@ use gridvault_node::inspect::Inspector;
 use gridvault_protocol::{
     SLOTS,
     checkpoint::Children,
-    manifest::Tally,
+    manifest::RefCount,
     map::{Map, Mount, Supernode, Term},
     prefix::Prefix,
     state::State,
@@ -44,8 +44,8 @@ pub struct Oracle {
 /// What a round knows of a block, and what it has made of that.
 struct Block {
     children: BTreeSet<Address>,
-    before: Tally,
-    judged: Tally,
+    before: RefCount,
+    judged: RefCount,
     /// In the round's own epoch, which it cannot see.
     touched_since: bool,
 }
@@ -83,9 +83,11 @@ impl Oracle {
     fn check_round(&self, world: &World, disks: Disks, map: &Map, epoch: Epoch) -> Check {
         let (mut blocks, mut counts, mut edge) = (BTreeMap::new(), BTreeMap::<Address, i64>::new(), Vec::new());
         for supernode in map.supernodes.values() {
-            let (prefix, judged) = (supernode.prefix, |it: &State| it.epoch() == epoch && it.collection.has_verdict());
-            let (mut state, children) = state_where(disks, map, supernode, judged)
-                .ok_or_else(|| format!("R17: epoch {epoch} has ended, and no disk has the verdict of {prefix:?}"))?;
+            let (prefix, judged) =
+                (supernode.prefix, |it: &State| it.epoch() == epoch && it.collection.has_round_result());
+            let (mut state, children) = state_where(disks, map, supernode, judged).ok_or_else(|| {
+                format!("R17: epoch {epoch} has ended, and no disk has the round result of {prefix:?}")
+            })?;
             check_remembered_requests(&state)?;
             // It is its parent's, if the supernode has written nothing yet.
             state.roots.narrow(prefix);
@@ -94,7 +96,7 @@ impl Oracle {
                 edge.extend(entry.touched.last.then_some(address));
                 let block = Block {
                     children: children.get(&address).into_iter().flat_map(|it| it.iter().copied()).collect(),
-                    before: entry.tally,
+                    before: entry.ref_count,
                     judged: entry.judged(),
                     touched_since: entry.touched.now,
                 };
@@ -116,9 +118,9 @@ impl Oracle {
         for (address, Block { before, judged, touched_since, .. }) in &blocks {
             let (count, counted) = (counts.get(address).copied().unwrap_or(0) as u64, marked.contains(address));
             // Only a block that is newer than the frozen state is neither marked nor condemned.
-            let is_new = *touched_since && *before == Tally::default();
+            let is_new = *touched_since && *before == RefCount::default();
             let condemned = (!counted && !is_new).then(|| before.condemned.unwrap_or(epoch));
-            let expected = Tally { count, counted, condemned };
+            let expected = RefCount { count, counted, condemned };
             if *judged != expected {
                 return Err(format!("P3: round {epoch} gives {address:?} {judged:?}, and mark and sweep {expected:?}"));
             }
@@ -149,7 +151,7 @@ fn state_where(
     test: impl Fn(&State) -> bool,
 ) -> Option<(State, BTreeMap<Address, Children>)> {
     let holders = supernode.slots.iter().flat_map(|slot| slot.holders());
-    let disks = holders.filter_map(|holder| map.nodes.get(&holder.node)).flat_map(|node| disks(&node.card.name));
+    let disks = holders.filter_map(|holder| map.nodes.get(&holder.node)).flat_map(|node| disks(&node.info.name));
     disks.filter_map(|disk| Inspector::recover(disk.platter()).ok()).find_map(|disk| {
         supernode.prefix.lineage().find_map(|chain| {
             let state = disk.state(chain).ok()?.filter(&test)?;

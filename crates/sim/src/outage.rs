@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use gridvault_api::{Order, Status};
+use gridvault_api::{AdminCommand, Status};
 use gridvault_protocol::{QUORUM, SLOTS};
 use tokio::time::{sleep, timeout};
 
@@ -34,7 +34,7 @@ pub async fn outage(grid: &Arc<Grid>, checker: &User) -> Check {
     let root = root.map_err(|error| format!("P4: a settled grid took no backup: {error}"))?;
     let map = grid.map().ok_or("there is no map")?;
     let supernode = map.supernode_of(&root.address).ok_or("an address has no supernode")?;
-    let mut peers = supernode.slots.each_ref().map(|slot| map.nodes[&slot.owner.node].card.name.clone());
+    let mut peers = supernode.slots.each_ref().map(|slot| map.nodes[&slot.owner.node].info.name.clone());
     peers.rotate_left(supernode.leader.into());
     let (away, others) = peers.split_at(away_count);
     let rolled_back = dice.several(dice.scale(1..=3) as usize, others.iter().cloned());
@@ -60,7 +60,8 @@ pub async fn outage(grid: &Arc<Grid>, checker: &User) -> Check {
     pause().await;
     let given_up = dice.chance(0.5);
     if given_up {
-        let forget = |node: &String| hasty.client.order(Order::Forget { node: node.clone(), accept_data_loss: true });
+        let forget =
+            |node: &String| hasty.client.execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: true });
         join_all(away.iter().map(forget)).await;
         pause().await;
     }
@@ -82,8 +83,9 @@ pub async fn outage(grid: &Arc<Grid>, checker: &User) -> Check {
     if given_up {
         // The collection below must not be what brings a backup back.
         within(HEALING_TIME, "R20: mending every backup", wait_for_all_fragments(grid, checker)).await?;
-        // R6: with four holders given up, even a block that was never acknowledged counts as lost until it is collected.
-        checker.carry_out(Order::Collect { audit: true }).await?;
+        // R6: with four holders given up, even a block that was never acknowledged counts as lost until it is
+        // collected.
+        checker.carry_out(AdminCommand::Collect { audit: true }).await?;
     }
     checker.wait_until_settled().await?;
     grid.transcript.set_beyond_the_promise(false);

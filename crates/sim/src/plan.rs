@@ -1,7 +1,7 @@
 //! What a seed is going to try.
 //!
-//! Each seed takes only some of the faults and some of the chores. With all of them at once, one hides another: a grid
-//! that is always cut in two never gets far enough with a split to be killed in the middle of it.
+//! Each seed takes only some of the faults and some of the activities. With all of them at once, one hides another: a
+//! grid that is always cut in two never gets far enough with a split to be killed in the middle of it.
 
 use std::time::Duration;
 
@@ -9,12 +9,12 @@ use gridvault_api::{NewToken, Role};
 use gridvault_protocol::{limits::Limits, map::Settings};
 
 use crate::{
-    access::{AccessChore, any_token},
+    access::{AccessActivity, any_token},
     grid::Shape,
     hostile::Attack,
     nemesis::Fault,
     wide::WideTree,
-    workload::Chore,
+    workload::Activity,
     world::{Blow, Dice},
 };
 
@@ -23,7 +23,7 @@ use crate::{
 /// Each theme is drawn on its own, so any range of seeds has every theme, alone and together with the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Theme {
-    /// Regrouping, torn slabs and general stalls.
+    /// Regrouping, torn direct writes and general stalls.
     Strain,
     /// One split after another, with crashes at each step of a split, move, rewrite or release.
     Growth,
@@ -33,7 +33,7 @@ pub enum Theme {
     Tenants,
     /// More users, who attack the grid through the raw API.
     Hostile,
-    /// After the storm, more than three peers fail at once, and then come back.
+    /// After the random run, more than three peers fail at once, and then come back.
     Outage,
     /// Pointer blocks with hundreds of children, and so little memory for rounds that their lists spill to disk.
     WideTrees,
@@ -61,18 +61,18 @@ pub struct Plan {
     pub shape: Shape,
     /// They are administrators.
     pub users: usize,
-    /// Further users, each with a token of its own and its own chores.
-    pub tenants: Vec<(NewToken, Vec<Chore>)>,
+    /// Further users, each with a token of its own and its own activities.
+    pub tenants: Vec<(NewToken, Vec<Activity>)>,
     pub keys: usize,
     /// Drawn from with equal chances, so some are here more than once.
-    pub chores: Vec<Chore>,
+    pub activities: Vec<Activity>,
     pub faults: Vec<Fault>,
     /// The longest pause between two faults.
     pub fault_gap_ms: u64,
-    pub storm: Duration,
-    /// So much is backed up as the storm begins, while no container is filled: enough for one split after another.
+    pub random_run: Duration,
+    /// So much is backed up as the random run begins, while no container is filled: enough for one split after another.
     pub flood_bytes: Option<usize>,
-    /// It is written as the storm begins.
+    /// It is written as the random run begins.
     pub wide_tree: Option<WideTree>,
     /// Afterwards, more nodes are destroyed than the code can make up for.
     pub disaster: bool,
@@ -113,10 +113,10 @@ impl Plan {
         // One supernode has more to regroup, and only several can blame more than three nodes at once.
         settings.slots_per_node = if dice.chance(0.6) { 0 } else { 3 };
         settings.split_at_bytes = Settings::default().split_at_bytes;
-        self.faults.extend([[Fault::TornSlab, Fault::GeneralStall]; 3].concat());
+        self.faults.extend([[Fault::TornDirectWrite, Fault::GeneralStall]; 3].concat());
         self.faults.push(Fault::AmbushGrowth);
         self.fault_gap_ms = dice.scale(2_000..=8_000);
-        self.chores.extend([Chore::BackUp; 6]);
+        self.activities.extend([Activity::BackUp; 6]);
         (self.users, self.keys) = (dice.within(3..=4), 8);
     }
 
@@ -129,7 +129,7 @@ impl Plan {
         self.faults.extend([Fault::AmbushGrowth; 5]);
         self.faults.extend([Fault::HeldFills, Fault::HeldFills, Fault::AddNodes, Fault::Drain]);
         self.fault_gap_ms = dice.scale(1_000..=6_000);
-        self.chores.extend([Chore::BackUp, Chore::Replace]);
+        self.activities.extend([Activity::BackUp, Activity::Replace]);
     }
 
     fn add_small_limits(&mut self, dice: &Dice) {
@@ -142,15 +142,15 @@ impl Plan {
         };
         self.shape.settings.checkpoint_after_bytes = dice.scale(512..=2 << 10);
         self.faults.extend([Fault::HeldCheckpoints; 2]);
-        self.chores.extend([Chore::BackUp; 3]);
+        self.activities.extend([Activity::BackUp; 3]);
     }
 
     fn add_tenants(&mut self, dice: &Dice) {
-        self.chores.extend(swarm(dice, &AccessChore::ALL).into_iter().map(Chore::Access));
+        self.activities.extend(swarm(dice, &AccessActivity::ALL).into_iter().map(Activity::Access));
         for number in 0..dice.within(2..=4) {
-            let mut chores = self.chores.clone();
-            chores.extend(swarm(dice, &AccessChore::ALL).into_iter().map(Chore::Access));
-            self.tenants.push((any_token(dice, format!("tenant{number}")), chores));
+            let mut activities = self.activities.clone();
+            activities.extend(swarm(dice, &AccessActivity::ALL).into_iter().map(Activity::Access));
+            self.tenants.push((any_token(dice, format!("tenant{number}")), activities));
         }
     }
 
@@ -158,7 +158,7 @@ impl Plan {
         for number in 0..dice.within(1..=2) {
             let role = if dice.chance(0.5) { Role::Append } else { Role::Write };
             let token = NewToken { role, ..any_token(dice, format!("attacker{number}")) };
-            self.tenants.push((token, swarm(dice, Attack::ALL).into_iter().map(Chore::Attack).collect()));
+            self.tenants.push((token, swarm(dice, Attack::ALL).into_iter().map(Activity::Attack).collect()));
         }
     }
 
@@ -204,18 +204,18 @@ impl Plan {
             settings,
             ..Shape::default()
         };
-        let mut chores = swarm(dice, &Chore::ALL);
-        chores.extend([Chore::BackUp, Chore::Restore]);
+        let mut activities = swarm(dice, &Activity::ALL);
+        activities.extend([Activity::BackUp, Activity::Restore]);
         Self {
             themes: Theme::ALL.iter().filter_map(|&(theme, share)| dice.chance(share).then_some(theme)).collect(),
             shape,
             users: dice.within(1..=4),
             tenants: Vec::new(),
             keys: dice.scale(1..=8) as usize,
-            chores,
+            activities,
             faults: swarm(dice, &Fault::ALL),
             fault_gap_ms: dice.scale(1_000..=16_000),
-            storm: dice.millis(8_000..=40_000),
+            random_run: dice.millis(8_000..=40_000),
             flood_bytes: None,
             wide_tree: None,
             disaster: dice.chance(0.08),

@@ -51,17 +51,17 @@ pub fn to_order(grant: &Grant) -> Right {
 }
 
 pub fn to_write_root(grant: &Grant, request: &RootRequest) -> Right {
-    let RootRequest { key, retain, retire, lock, amend, .. } = request;
+    let RootRequest { key, retain, delete, lock, amend, .. } = request;
     let role = if amend.is_some() || (key.is_reserved() && !grant.prefix.starts_with(RESERVED_KEYS)) {
         Role::Admin
-    } else if retire.is_some() || retain.as_ref().is_some_and(|it| it.metadata.starts_with(DELETE_MARKER)) {
+    } else if delete.is_some() || retain.as_ref().is_some_and(|it| it.metadata.starts_with(DELETE_MARKER)) {
         Role::Write
     } else {
         Role::Append
     };
     if grant.role < role || !may_name(grant, key) {
         Right::No
-    } else if retire.is_some() || lock.is_some() || amend.is_some() || may_exceed_a_limit(grant, request) {
+    } else if delete.is_some() || lock.is_some() || amend.is_some() || may_exceed_a_limit(grant, request) {
         Right::Depends
     } else {
         Right::Yes

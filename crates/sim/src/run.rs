@@ -1,4 +1,4 @@
-//! One seed: a storm of faults under load, and then everything that the grid owes once it has passed.
+//! One seed: a random run of faults under load, and then everything that the grid owes once it has passed.
 
 use std::{
     ops::Range,
@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use gridvault_api::{Order, Retire, Root};
+use gridvault_api::{AdminCommand, Deletion, Root};
 use gridvault_protocol::{QUORUM, SLOTS};
 use tokio::{
     task::JoinSet,
@@ -33,12 +33,12 @@ use crate::{
 };
 
 /// How long a client may go without progress on a grid that has at most 3 nodes down and no other fault.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Outcome {
     pub seed: u64,
-    pub verdict: Check,
+    pub result: Check,
     pub marks: Marks,
     pub virtual_time: Duration,
     /// Of every message and every write to a disk, with its time.
@@ -48,9 +48,9 @@ pub struct Outcome {
 pub fn run_seed(seed: u64, log: LevelFilter) -> Outcome {
     let plan = Plan::of(seed);
     let rig = Rig::new(seed, plan.shape.clone(), log);
-    let verdict = rig.run(weather(&rig.grid, &plan));
+    let result = rig.run(weather(&rig.grid, &plan));
     let (virtual_time, trace_hash) = rig.progress();
-    Outcome { seed, verdict, marks: rig.grid.world.marks(), virtual_time, trace_hash }
+    Outcome { seed, result, marks: rig.grid.world.marks(), virtual_time, trace_hash }
 }
 
 /// Hands each outcome to `report` as it comes, on the calling thread. With a `theme`, skips the seeds that lack it.
@@ -71,53 +71,53 @@ pub fn run_seeds(seeds: Range<u64>, theme: Option<Theme>, threads: usize, report
 async fn weather(grid: &Arc<Grid>, plan: &Plan) -> Check {
     tracing::info!("{plan:?}");
     plan.themes.iter().for_each(|theme| grid.world.mark(&format!("theme: {theme:?}")));
-    User::new(grid, "checker", PATIENCE).wait_until("formed", |status| status.writable).await?;
-    storm(grid, plan).await?;
+    User::new(grid, "checker", TIMEOUT).wait_until("formed", |status| status.writable).await?;
+    random_run(grid, plan).await?;
     if plan.has(Theme::Tenants) {
-        access::check_revocation(&User::new(grid, "checker", PATIENCE)).await?;
+        access::check_revocation(&User::new(grid, "checker", TIMEOUT)).await?;
     }
     if plan.has(Theme::Outage) {
-        outage(grid, &User::new(grid, "checker", PATIENCE)).await?;
+        outage(grid, &User::new(grid, "checker", TIMEOUT)).await?;
     }
     if plan.disaster {
         disaster(grid).await?;
     }
     reckon(grid).await?;
-    access::check_log(&User::new(grid, "checker", PATIENCE)).await?;
+    access::check_log(&User::new(grid, "checker", TIMEOUT)).await?;
     grid.transcript.check_histories()
 }
 
-async fn storm(grid: &Arc<Grid>, plan: &Plan) -> Check {
+async fn random_run(grid: &Arc<Grid>, plan: &Plan) -> Check {
     let dice = &grid.world.dice;
     let user = |name: &str| User::new(grid, name, dice.millis(2_000..=30_000));
-    let mut users: Vec<_> = (0..plan.users).map(|number| (user(&format!("user{number}")), &plan.chores)).collect();
-    for (token, chores) in &plan.tenants {
-        let issued = access::issue(&User::new(grid, "checker", PATIENCE), token.clone()).await;
+    let mut users: Vec<_> = (0..plan.users).map(|number| (user(&format!("user{number}")), &plan.activities)).collect();
+    for (token, activities) in &plan.tenants {
+        let issued = access::issue(&User::new(grid, "checker", TIMEOUT), token.clone()).await;
         let issued = issued.map_err(|error| format!("{token:?} was not issued: {error}"))?;
-        users.push((user(&token.name).with_token(issued), chores));
+        users.push((user(&token.name).with_token(issued), activities));
     }
     let nemesis = Arc::new(Nemesis::new(grid, users.iter().map(|(user, _)| user.process.name.clone()).collect()));
     let workload = Arc::new(Workload::new(dice, plan.keys));
     let mut tasks = JoinSet::new();
-    for (user, chores) in users {
-        let (workload, nemesis, chores) = (workload.clone(), nemesis.clone(), chores.clone());
+    for (user, activities) in users {
+        let (workload, nemesis, activities) = (workload.clone(), nemesis.clone(), activities.clone());
         let work = user.process.clone().run(async move {
             let dice = &user.grid.world.dice;
-            while let Some(chore) = dice.pick(&chores).filter(|_| !nemesis.spent.is_cancelled()) {
-                workload.perform(&user, *chore).await;
+            while let Some(activity) = dice.pick(&activities).filter(|_| !nemesis.spent.is_cancelled()) {
+                workload.perform(&user, *activity).await;
                 sleep(dice.millis(16..=3_000)).await;
             }
         });
         tasks.spawn(async { work.await.unwrap_or_default() });
     }
     if let Some(length) = plan.flood_bytes {
-        let (user, nemesis, content) = (User::new(grid, "flood", PATIENCE), nemesis.clone(), dice.bytes(length).into());
+        let (user, nemesis, content) = (User::new(grid, "flood", TIMEOUT), nemesis.clone(), dice.bytes(length).into());
         tasks.spawn(async move {
             drop(futures::future::join(nemesis.inflict(Fault::HeldFills), user.back_up(&key("flood"), &content)).await);
         });
     }
     if let Some(tree) = plan.wide_tree {
-        let user = User::new(grid, "wide", PATIENCE);
+        let user = User::new(grid, "wide", TIMEOUT);
         tasks.spawn(async move { drop(tree.write(&user).await) });
     }
     let faults = async {
@@ -138,11 +138,11 @@ async fn storm(grid: &Arc<Grid>, plan: &Plan) -> Check {
             nemesis.inspect();
         }
     };
-    drop(timeout(plan.storm, futures::future::join3(faults, forgiveness, inspections)).await);
+    drop(timeout(plan.random_run, futures::future::join3(faults, forgiveness, inspections)).await);
     nemesis.spent.cancel();
 
     let last_words = last_words(grid).await;
-    tracing::info!("the storm is over");
+    tracing::info!("the random run is over");
     nemesis.calm.cancel();
     if let Some(root) = last_words {
         lose_three_after(grid, &root, nemesis.unsound()).await?;
@@ -157,7 +157,7 @@ async fn storm(grid: &Arc<Grid>, plan: &Plan) -> Check {
 async fn last_words(grid: &Arc<Grid>) -> Option<Root> {
     // Long enough for its blocks to be its own.
     let content = Bytes::from(grid.world.dice.bytes(1500));
-    let (user, key) = (User::new(grid, "last", PATIENCE), key("last words"));
+    let (user, key) = (User::new(grid, "last", TIMEOUT), key("last words"));
     timeout(Duration::from_secs(3), user.back_up(&key, &content)).await.ok()?.ok()
 }
 
@@ -171,13 +171,13 @@ async fn lose_three_after(grid: &Arc<Grid>, root: &Root, unsound: Vec<String>) -
     sleep(Duration::from_millis(1)).await;
     grid.calm();
     power_three_off(grid, unsound);
-    let restored = User::new(grid, "checker", PATIENCE).restore(root).await;
+    let restored = User::new(grid, "checker", TIMEOUT).restore(root).await;
     restored.map_err(|error| format!("P1: a backup did not survive 3 losses right after it was made: {error}"))
 }
 
 /// Destroys more than 3 nodes. Reads may fail but not lie, and backing the same data up again heals it (R6, R10).
 async fn disaster(grid: &Arc<Grid>) -> Check {
-    let (dice, user) = (&grid.world.dice, User::new(grid, "checker", PATIENCE));
+    let (dice, user) = (&grid.world.dice, User::new(grid, "checker", TIMEOUT));
     user.wait_until_settled().await?;
     let roots = user.roots().await?;
     grid.world.mark("fault: disaster");
@@ -198,7 +198,7 @@ async fn disaster(grid: &Arc<Grid>) -> Check {
     join_all(roots.iter().map(|root| hasty.restore(root))).await;
     for node in lost {
         // A node that is up, and whose old disks the grid has done with, has nothing to forget.
-        match user.client.order(Order::Forget { node, accept_data_loss: true }).await {
+        match user.client.execute(AdminCommand::Forget { node, accept_data_loss: true }).await {
             Ok(_) | Err(gridvault_client::Error::Refused(_)) => {}
             Err(error) => return Err(format!("a node could not be forgotten: {error}")),
         }
@@ -209,20 +209,20 @@ async fn disaster(grid: &Arc<Grid>) -> Check {
             Some(content) => {
                 async { user.restore(&user.in_domain(root.domain).back_up(&root.key, &content).await?).await }.await
             }
-            None => user.client.retire(&root.key, Retire::Only(root.version)).await.map(drop),
+            None => user.client.delete(&root.key, Deletion::Only(root.version)).await.map(drop),
         };
         mended.map_err(|error| format!("R10: after a disaster, a new backup of {root:?} is not whole: {error}"))?;
     }
-    user.carry_out(Order::Collect { audit: true }).await?;
+    user.carry_out(AdminCommand::Collect { audit: true }).await?;
     grid.transcript.set_beyond_the_promise(false);
     Ok(())
 }
 
 /// The grid must heal, keep every live backup through 3 more losses, and collect exactly the rest.
 async fn reckon(grid: &Arc<Grid>) -> Check {
-    // An exact count is fair only once the slowest message of the storm has arrived.
+    // An exact count is fair only once the slowest message of the random run has arrived.
     sleep(Duration::from_millis(8_100)).await;
-    let user = User::new(grid, "checker", PATIENCE);
+    let user = User::new(grid, "checker", TIMEOUT);
     user.wait_until_settled().await?;
     let roots = user.roots().await?;
     inspector::check_fragments(grid, &grid.transcript.reachable_from(&roots), 0)?;
@@ -231,14 +231,14 @@ async fn reckon(grid: &Arc<Grid>) -> Check {
     let roots = user.restore_all().await?;
     grid.calm();
     access::end_locks(&user, &roots).await?;
-    let retirements = roots.iter().map(|root| user.client.retire(&root.key, Retire::Only(root.version)));
-    try_join_all(retirements).await.map_err(|error| format!("P4: a backup could not be retired: {error}"))?;
+    let deletions = roots.iter().map(|root| user.client.delete(&root.key, Deletion::Only(root.version)));
+    try_join_all(deletions).await.map_err(|error| format!("P4: a backup could not be deleted: {error}"))?;
     collect_exactly(&user).await
 }
 
 pub async fn collect_exactly(user: &User) -> Check {
     let roots = user.roots().await?;
-    user.carry_out(Order::Collect { audit: true }).await?;
+    user.carry_out(AdminCommand::Collect { audit: true }).await?;
     let status = user.wait_until_settled().await?;
     let live = user.grid.transcript.reachable_from(&roots);
     if status.blocks != live.len() as u64 {

@@ -172,19 +172,19 @@ impl Transcript {
     }
 
     /// If so, its blocks may be gone. Neither a locked version may be, nor one that only other domains have named.
-    pub fn may_be_retired(&self, root: &Root) -> bool {
+    pub fn may_be_deleted(&self, root: &Root) -> bool {
         let books = self.0.lock();
-        let retires = |Asked { by, request, ended, .. }: &Asked| {
+        let deletes = |Asked { by, request, ended, .. }: &Asked| {
             request.key == root.key
-                && request.retire.is_some_and(|retire| retire.names(root.version))
+                && request.delete.is_some_and(|delete| delete.names(root.version))
                 && rights::sees(by, root.domain)
                 && ended.is_none_or(|(_, answer)| answer.is_ok())
         };
-        root.locked_until_ms <= books.latest_ms() && books.requests.values().any(retires)
+        root.locked_until_ms <= books.latest_ms() && books.requests.values().any(deletes)
     }
 
     pub fn certainly_live(&self) -> Vec<Root> {
-        self.roots_seen().into_iter().filter(|root| !self.may_be_retired(root)).collect()
+        self.roots_seen().into_iter().filter(|root| !self.may_be_deleted(root)).collect()
     }
 
     pub fn roots_seen(&self) -> Vec<Root> {
@@ -280,14 +280,14 @@ impl Books {
 
     fn history(&self, key: &Key) -> Vec<Operation> {
         let writes = self.requests.iter().filter(|(_, asked)| asked.request.key == *key).map(|(id, asked)| {
-            let RootRequest { retain, retire, only_if, lock, amend, .. } = asked.request.clone();
+            let RootRequest { retain, delete, only_if, lock, amend, .. } = asked.request.clone();
             let retain = retain.map(|retention| retention.metadata);
             let backup = retain.as_ref().and_then(|tag| self.backups.get(tag)).filter(|it| it.request == Some(*id));
             let made = backup.and_then(|backup| Some(backup.root.as_ref()?.version));
             let earliest_ms = if self.clocks_are_right() { asked.began_ms } else { 0 };
             let end = |until| asked.locked_until_ms.map_or(lock_end(until, earliest_ms, u64::MAX), |end| end..=end);
             let lock = lock.map(|lock| (lock.version, end(lock.until)));
-            let change = Change { retains: retain.is_some(), retire, only_if, lock, amend };
+            let change = Change { retains: retain.is_some(), delete, only_if, lock, amend };
             let action = match asked.ended {
                 Some((_, Err(why))) => Action::Refused { change, why },
                 _ => Action::Write { change, made },

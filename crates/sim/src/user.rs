@@ -4,12 +4,14 @@ use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::Stream;
-use gridvault_api::{self as api, BlockApi, Gateway, Grant, Health, Key, Order, Role, Root, Status, Ticket, Token};
+use gridvault_api::{
+    self as api, AdminCommand, BlockApi, Gateway, Grant, Health, Key, Role, Root, Status, Ticket, Token,
+};
 use gridvault_block::{Address, Domain};
 use gridvault_client::{Chunking, Client, Error, Options, PutOptions};
 use gridvault_protocol::{
-    map::{Holder, Map, Slot, Standing, Supernode},
-    steering::Refusal,
+    map::{Holder, Map, Membership, Slot, Supernode},
+    placement::Refusal,
 };
 use gridvault_wire::{ask, control::Probe};
 use tokio::time::{Instant, sleep};
@@ -33,18 +35,18 @@ pub struct User {
     pub client: Client,
     pub token: Arc<Token>,
     pub grant: Grant,
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl User {
     /// With the first administrator's token.
-    pub fn new(grid: &Arc<Grid>, name: &str, patience: Duration) -> Self {
-        Self::on(grid, Process::new(&grid.world, name), TOKEN_KEY.sign(&Grant::founder()), patience)
+    pub fn new(grid: &Arc<Grid>, name: &str, timeout: Duration) -> Self {
+        Self::on(grid, Process::new(&grid.world, name), TOKEN_KEY.sign(&Grant::founder()), timeout)
     }
 
     /// The same process with another token.
     pub fn with_token(&self, token: Token) -> Self {
-        Self::on(&self.grid, self.process.clone(), token, self.patience)
+        Self::on(&self.grid, self.process.clone(), token, self.timeout)
     }
 
     /// The same user, if it writes into that domain. Otherwise one that does, with a token that the authority has made.
@@ -55,15 +57,15 @@ impl User {
         }
     }
 
-    fn on(grid: &Arc<Grid>, process: Arc<Process>, token: Token, patience: Duration) -> Self {
+    fn on(grid: &Arc<Grid>, process: Arc<Process>, token: Token, timeout: Duration) -> Self {
         let (grant, token) = (rights::grant_of(&token), Arc::new(token));
-        let options = Options { timeout: patience, chunking: Chunking::new(256, 4), ..Options::default() };
+        let options = Options { timeout: timeout, chunking: Chunking::new(256, 4), ..Options::default() };
         let connect = {
             let (grid, process, token) = (grid.clone(), process.clone(), token.clone());
             move |node: &str| Ok(Arc::new(Link::new(&grid, &process, &token, node)) as Arc<dyn Gateway>)
         };
         let client = Client::new(process.platform().host, grid.nodes(), connect, options);
-        Self { grid: grid.clone(), process, client, token, grant, patience }
+        Self { grid: grid.clone(), process, client, token, grant, timeout }
     }
 
     pub fn link(&self, node: &str) -> Link {
@@ -75,7 +77,7 @@ impl User {
     where
         F: Future<Output = api::Result<T>>,
     {
-        let deadline = Instant::now() + self.patience;
+        let deadline = Instant::now() + self.timeout;
         loop {
             match call(self.link(&self.grid.world.dice.pick(self.grid.nodes()).unwrap_or_default())).await {
                 Err(error) if error.is_retryable() && Instant::now() < deadline => sleep(RETRY_EVERY).await,
@@ -120,7 +122,7 @@ impl User {
         outcome
     }
 
-    /// P1 to P3: reads a whole tree. It may be out of reach, but not wrong, and not gone unless it may be retired.
+    /// P1 to P3: reads a whole tree. It may be out of reach, but not wrong, and not gone unless it may be deleted.
     pub async fn restore(&self, root: &Root) -> Result<(), Error> {
         let (world, transcript) = (&self.grid.world, &self.grid.transcript);
         let outcome = match transcript.content_of(root) {
@@ -135,7 +137,7 @@ impl User {
         match &outcome {
             // The link has checked that the token has no right to it.
             Ok(()) | Err(Error::TimedOut(_) | Error::Refused(api::Error::Denied(_))) => {}
-            Err(_) if transcript.may_be_retired(root) || transcript.is_beyond_the_promise() => {}
+            Err(_) if transcript.may_be_deleted(root) || transcript.is_beyond_the_promise() => {}
             Err(error) => world.fail(format!("P1, P3: part of {root:?} is gone: {error}")),
         }
         outcome
@@ -176,24 +178,24 @@ impl User {
     }
 
     /// It must be done within [`HEALING_TIME`] of first being given, even if it is lost with the registry meanwhile.
-    pub async fn carry_out(&self, order: Order) -> Check<Status> {
-        tracing::info!("{order:?}");
+    pub async fn carry_out(&self, command: AdminCommand) -> Check<Status> {
+        tracing::info!("{command:?}");
         let losses = || self.grid.registries_lost();
         let deadline = Instant::now() + HEALING_TIME;
         loop {
             let before = losses();
-            let ticket = match self.client.order(order.clone()).await {
+            let ticket = match self.client.execute(command.clone()).await {
                 Ok(ticket) => ticket,
-                Err(Error::Refused(why)) if lacks_a_twelfth_node(&order, &why) && Instant::now() < deadline => {
+                Err(Error::Refused(why)) if lacks_a_twelfth_node(&command, &why) && Instant::now() < deadline => {
                     sleep(Duration::from_secs(1)).await;
                     continue;
                 }
-                Err(error) => return Err(format!("{order:?} failed: {error}")),
+                Err(error) => return Err(format!("{command:?} failed: {error}")),
             };
             // Only an order that no node had heard of is lost. One that the rebuilt map has must go on by itself.
             let is_lost = || losses() != before && self.grid.map().is_some_and(|map| !knows_of(&map, &ticket));
             let is_over = |status: &Status| is_lost() || ticket.is_done(status);
-            let status = self.wait_at_most(deadline, &format!("done with {order:?}"), is_over).await?;
+            let status = self.wait_at_most(deadline, &format!("done with {command:?}"), is_over).await?;
             if !is_lost() {
                 return Ok(status);
             }
@@ -205,7 +207,7 @@ impl User {
         let (Some(status), Some(map)) = (status, self.grid.map()) else { return };
         tracing::error!("{:?}", Status { nodes: Vec::new(), supernodes: Vec::new(), ..status });
         tracing::error!(map.version, map.loss_suspected, "{:?} {:?}", map.collection, map.scrub);
-        let name = |holder: Holder| map.nodes[&holder.node].card.name.as_str();
+        let name = |holder: Holder| map.nodes[&holder.node].info.name.as_str();
         for Supernode { prefix, term, start, leader, slots, .. } in map.supernodes.values() {
             let holders = |slot: &Slot| {
                 let home = slot.home.map_or(String::new(), |home| format!("@{}", name(home)));
@@ -242,8 +244,8 @@ impl User {
 }
 
 /// A drain is rightly refused until the grid has heard of the node that makes up the number.
-fn lacks_a_twelfth_node(order: &Order, why: &api::Error) -> bool {
-    matches!(order, Order::Drain { node } if *why == api::Error::Invalid(Refusal::TooFewLeft(node.clone()).to_string()))
+fn lacks_a_twelfth_node(command: &AdminCommand, why: &api::Error) -> bool {
+    matches!(command, AdminCommand::Drain { node } if *why == api::Error::Invalid(Refusal::TooFewLeft(node.clone()).to_string()))
 }
 
 fn knows_of(map: &Map, ticket: &Ticket) -> bool {
@@ -251,9 +253,9 @@ fn knows_of(map: &Map, ticket: &Ticket) -> bool {
         Ticket::Collected { epoch } => map.collection.ordered >= *epoch,
         Ticket::Scrubbed { pass } => map.scrub.pass >= *pass,
         Ticket::Drained { node } => {
-            map.nodes.values().any(|member| member.card.name == *node && member.standing != Standing::Active)
+            map.nodes.values().any(|member| member.info.name == *node && member.membership != Membership::Active)
         }
-        Ticket::Done | Ticket::Previewed(_) | Ticket::Token(_) | Ticket::Tokens(_) | Ticket::Deeds(_) => false,
+        Ticket::Done | Ticket::Previewed(_) | Ticket::Token(_) | Ticket::Tokens(_) | Ticket::AuditEvents(_) => false,
         Ticket::Domains(_) | Ticket::Forgotten(_) => false,
     }
 }

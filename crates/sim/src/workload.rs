@@ -1,16 +1,18 @@
-//! What users do during the storm. They share a few keys and most of their data, so that they meet.
+//! What users do during the random run. They share a few keys and most of their data, so that they meet.
 
 use std::{io, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use gridvault_api::{self as api, BlockApi, Grant, Key, NewBlock, Order, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Block, Epoch, Origin, Packed, Receipt};
+use gridvault_api::{
+    self as api, AdminCommand, BlockApi, Grant, Key, NewBlock, Pace, RequestId, Retention, RootRequest,
+};
+use gridvault_block::{Block, Compressed, Epoch, Origin, Receipt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    access::{AccessChore, PREFIXES},
+    access::{AccessActivity, PREFIXES},
     grid::TOKEN_KEY,
     hostile::Attack,
     rights,
@@ -18,18 +20,18 @@ use crate::{
     world::{Blow, Dice},
 };
 
-/// The longest wait for epochs, which a storm may keep from passing.
+/// The longest wait for epochs, which a random run may keep from passing.
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug)]
-pub enum Chore {
+pub enum Activity {
     BackUp,
     Replace,
     Restore,
     LookUp,
     List,
     Remove,
-    /// Retires a backup, and makes it again while its blocks are on their way out.
+    /// Deletes a backup, and makes it again while its blocks are on their way out.
     BringBack,
     /// Its input goes quiet, perhaps for several epochs.
     BackUpSlowly,
@@ -40,11 +42,11 @@ pub enum Chore {
     BuildByHand,
     Collect,
     Scrub,
-    Access(AccessChore),
+    Access(AccessActivity),
     Attack(Attack),
 }
 
-impl Chore {
+impl Activity {
     pub const ALL: [Self; 13] = [
         Self::BackUp,
         Self::Replace,
@@ -74,47 +76,47 @@ impl Workload {
         Self { keys, passages: (0..dice.within(2..=8)).map(|_| passage(dice)).collect(), contents: Mutex::default() }
     }
 
-    /// A chore may fail. Whether it failed in a way that is allowed is checked by `user` and its links.
-    pub async fn perform(&self, user: &User, chore: Chore) {
+    /// An activity may fail. Whether it failed in a way that is allowed is checked by `user` and its links.
+    pub async fn perform(&self, user: &User, activity: Activity) {
         let dice = &user.grid.world.dice;
         let keys = (0..self.keys).map(|number| key(&format!("{}key{number}", PREFIXES[number % PREFIXES.len()])));
         let own = dice.pick(keys.clone().filter(|key| rights::may_name(&user.grant, key)));
         let Some(key) = own.filter(|_| dice.chance(0.9)).or_else(|| dice.pick(keys)) else { return };
-        tracing::debug!("{chore:?} {key}");
-        match chore {
-            Chore::BackUp | Chore::Replace => {
-                let (content, replace) = (self.content(dice), matches!(chore, Chore::Replace));
+        tracing::debug!("{activity:?} {key}");
+        match activity {
+            Activity::BackUp | Activity::Replace => {
+                let (content, replace) = (self.content(dice), matches!(activity, Activity::Replace));
                 let source = stream::iter([Ok(content.clone())]);
                 drop(user.back_up_from(&key, &content, source, replace).await);
             }
-            Chore::Restore => {
+            Activity::Restore => {
                 if let Ok(root) = user.client.look_up(&key, None).await {
                     drop(user.restore(&root).await);
                 }
             }
-            Chore::LookUp => {
+            Activity::LookUp => {
                 for _ in 0..dice.within(1..=5) {
                     let key = &key;
                     drop(user.call(|link| async move { link.look_up(key.clone(), None).await }).await);
                 }
             }
-            Chore::List => {
+            Activity::List => {
                 if let Some(root) = dice.pick(user.roots().await.unwrap_or_default()) {
                     drop(user.client.look_up(&root.key, Some(root.version)).await);
                     drop(user.restore(&root).await);
                 }
             }
-            Chore::Remove => {
+            Activity::Remove => {
                 let version = dice.pick(user.roots().await.unwrap_or_default()).filter(|_| dice.chance(0.5));
                 let (key, version) = version.map_or((key, None), |root| (root.key, Some(root.version)));
                 drop(user.client.remove(&key, version).await);
             }
-            Chore::BringBack => drop(bring_back(user, &key).await),
-            Chore::BackUpSlowly => {
+            Activity::BringBack => drop(bring_back(user, &key).await),
+            Activity::BackUpSlowly => {
                 let content = self.content(dice);
                 drop(user.back_up_from(&key, &content, trickle(dice, &content, 8_000), false).await);
             }
-            Chore::Oversleep => {
+            Activity::Oversleep => {
                 let (content, process) = (self.content(dice), user.process.clone());
                 let (awake, asleep) = (dice.millis(5..=500), dice.millis(500..=20_000));
                 tokio::spawn(async move {
@@ -125,16 +127,16 @@ impl Workload {
                 });
                 drop(user.back_up_from(&key, &content, trickle(dice, &content, 300), false).await);
             }
-            Chore::Abandon => {
+            Activity::Abandon => {
                 let content = self.content(dice);
                 let backup = user.back_up_from(&key, &content, trickle(dice, &content, 50), false);
                 drop(timeout(dice.millis(5..=300), backup).await);
             }
-            Chore::BuildByHand => drop(build_by_hand(user, key).await),
-            Chore::Collect => drop(user.client.order(Order::Collect { audit: dice.chance(0.5) }).await),
-            Chore::Scrub => drop(user.client.order(Order::Scrub).await),
-            Chore::Access(chore) => drop(chore.perform(user, &key, self.content(dice)).await),
-            Chore::Attack(attack) => drop(attack.perform(user, key).await),
+            Activity::BuildByHand => drop(build_by_hand(user, key).await),
+            Activity::Collect => drop(user.client.execute(AdminCommand::Collect { audit: dice.chance(0.5) }).await),
+            Activity::Scrub => drop(user.client.execute(AdminCommand::Scrub).await),
+            Activity::Access(activity) => drop(activity.perform(user, &key, self.content(dice)).await),
+            Activity::Attack(attack) => drop(attack.perform(user, key).await),
         }
     }
 
@@ -181,7 +183,7 @@ async fn bring_back(user: &User, key: &Key) -> Option<()> {
     user.back_up(key, &content).await.ok().map(drop)
 }
 
-/// The leaves come from a small set, and are packed either way (R9). Nothing is held, so epochs pass freely.
+/// The leaves come from a small set, and are compressed either way (R9). Nothing is held, so epochs pass freely.
 async fn build_by_hand(user: &User, key: Key) -> api::Result<()> {
     let dice = &user.grid.world.dice;
     let leaves = (0..dice.within(1..=2)).map(|_| store(user, vec![dice.within(0..4); 300].into(), Vec::new()));
@@ -212,7 +214,7 @@ pub async fn retain(user: &User, key: Key, receipt: Receipt) -> api::Result<Root
 
 pub async fn store(user: &User, data: Bytes, children: Vec<Receipt>) -> api::Result<Receipt> {
     let dice = &user.grid.world.dice;
-    let packed = if dice.chance(0.5) { Packed::new(&data) } else { Packed::raw(data.clone()) };
+    let compressed = if dice.chance(0.5) { Compressed::new(&data) } else { Compressed::raw(data.clone()) };
     let address =
         Block { children: children.iter().map(|child| child.address).collect(), data }.address(user.grant.domain);
     if dice.chance(0.7)
@@ -220,7 +222,7 @@ pub async fn store(user: &User, data: Bytes, children: Vec<Receipt>) -> api::Res
     {
         return Ok(hit);
     }
-    let block = &NewBlock { address, children, packed, origin: Origin::of_stream(address) };
+    let block = &NewBlock { address, children, compressed, origin: Origin::of_stream(address) };
     Ok(user.call(|link| async move { link.write(vec![block.clone()], Pace::Prompt).await }).await?[0])
 }
 
@@ -241,7 +243,7 @@ pub async fn await_epoch(user: &User, epoch: Epoch) {
     let is_early = || user.grid.epoch() < epoch;
     if is_early() && (user.grid.shape.settings.epoch_every > LONGEST_WAIT / 4 || dice.chance(0.3)) {
         let administrator = user.with_token(TOKEN_KEY.sign(&Grant::founder()));
-        drop(administrator.client.order(Order::Collect { audit: false }).await);
+        drop(administrator.client.execute(AdminCommand::Collect { audit: false }).await);
     }
     while is_early() && Instant::now() < deadline {
         sleep(dice.millis(8..=250)).await;

@@ -1,8 +1,8 @@
-//! R13: stories in which background work is short of budget or of room. Their time is virtual, so it is exact.
+//! R13: scenarios in which background work is short of budget or of room. Their time is virtual, so it is exact.
 
 use std::time::Duration;
 
-use gridvault_api::{Health, Order, Status};
+use gridvault_api::{AdminCommand, Health, Status};
 use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
 use gridvault_wire::peer::{Checkpointing, Compare};
 
@@ -16,7 +16,7 @@ fn on_a_small_budget() -> SimGrid {
     let grid = SimGrid::new(7, shape);
     (0..20).for_each(|number| drop(grid.back_up(&format!("page {number}"), &grid.data(10_000))));
     grid.settle();
-    grid.carry_out(Order::SetBudget { bytes_per_second: 250 });
+    grid.carry_out(AdminCommand::SetBudget { bytes_per_second: 250 });
     grid
 }
 
@@ -32,7 +32,7 @@ fn r13_a_repair_goes_no_faster_than_the_budget_and_speeds_up_when_that_is_raised
     grid.wait(A_WHILE);
     assert!(status(&grid).pending_bytes > 15_000, "{:?}", status(&grid));
 
-    grid.carry_out(Order::SetBudget { bytes_per_second: 1 << 20 });
+    grid.carry_out(AdminCommand::SetBudget { bytes_per_second: 1 << 20 });
     grid.wait(A_WHILE);
     assert_eq!((status(&grid).pending_bytes, status(&grid).health), (0, Health::Healthy));
 }

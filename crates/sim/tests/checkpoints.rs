@@ -1,4 +1,4 @@
-//! R3: stories in which a disk has joined a term with the log alone, and has yet to get the checkpoint behind it.
+//! R3: scenarios in which a disk has joined a term with the log alone, and has yet to get the checkpoint behind it.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use gridvault_protocol::prefix::Prefix;
 use gridvault_sim::{Blow, Leg, Shape, SimGrid};
 use gridvault_wire::{
     Fault,
-    peer::{AskBases, CheckLog, CheckpointStep, Checkpointing, Compare, ReadRun, Seat},
+    peer::{AskBases, CheckLog, CheckpointStep, Checkpointing, Compare, ReadRun, Shard},
 };
 
 const A_WHILE: Duration = Duration::from_secs(5);
@@ -50,14 +50,14 @@ fn a_failover_waits_for_no_checkpoint_to_be_copied() {
 }
 
 #[test]
-fn a_stand_in_without_the_checkpoint_is_behind_and_its_former_keeps_its_own() {
+fn a_stand_in_without_the_checkpoint_is_behind_and_its_previous_owner_keeps_its_own() {
     let (grid, _) = trimmed(|_| {});
     grid.hold(Leg::Request, |_, _: ReadRun| true);
-    let [former, stand_in] = replace(&grid, 5);
+    let [previous_owner, stand_in] = replace(&grid, 5);
     grid.wait(A_WHILE);
-    grid.revive(std::slice::from_ref(&former));
+    grid.revive(std::slice::from_ref(&previous_owner));
     grid.wait(A_WHILE);
-    assert!(grid.peers().contains(&stand_in) && !has_state(&grid, &stand_in) && has_state(&grid, &former));
+    assert!(grid.peers().contains(&stand_in) && !has_state(&grid, &stand_in) && has_state(&grid, &previous_owner));
     assert_eq!(grid.call(&stand_in, async |gateway| gateway.status().await).unwrap().health, Health::Degraded);
 
     grid.let_go();
@@ -103,10 +103,10 @@ fn a_check_that_outlasts_its_request_is_not_begun_a_second_time() {
     let [_, stand_in] = replace(&grid, 5);
     grid.wait(A_WHILE);
     let (map, supernode) = (grid.map(), grid.supernode());
-    let slot = supernode.slots.iter().position(|slot| map.nodes[&slot.owner.node].card.name == stand_in).unwrap();
-    let seat =
-        Seat { holder: supernode.slots[slot].owner, prefix: Prefix::ALL, term: supernode.term, slot: slot as u8 };
-    assert!(matches!(grid.ask(&stand_in, &CheckLog(seat)), Err(Fault::NotNow(_))));
+    let slot = supernode.slots.iter().position(|slot| map.nodes[&slot.owner.node].info.name == stand_in).unwrap();
+    let shard =
+        Shard { holder: supernode.slots[slot].owner, prefix: Prefix::ALL, term: supernode.term, slot: slot as u8 };
+    assert!(matches!(grid.ask(&stand_in, &CheckLog(shard)), Err(Fault::NotNow(_))));
 
     grid.let_go();
     grid.settle();

@@ -1,8 +1,8 @@
-//! Stories of backups that meet collection, splits and full disks.
+//! Scenarios of backups that meet collection, splits and full disks.
 
 use std::time::Duration;
 
-use gridvault_api::Order;
+use gridvault_api::AdminCommand;
 use gridvault_block::Epoch;
 use gridvault_protocol::map::Settings;
 use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
@@ -20,7 +20,7 @@ fn data_that_returns_at_any_stage_of_its_collection_survives() {
     for epochs_later in 0..6 {
         let ledger = grid.data(3000);
         grid.back_up("monday", &ledger);
-        grid.retire("monday");
+        grid.delete("monday");
         let due = Epoch(grid.epoch().0 + epochs_later);
         grid.wait_for_map(|map| map.collection.epoch >= due);
         grid.wait(Duration::from_secs(1));
@@ -63,7 +63,7 @@ fn a_grid_that_is_completely_full_can_delete_collect_and_take_writes_again() {
     while grid.try_back_up(&format!("filler {kept}"), &grid.data(200_000)).is_ok() {
         kept += 1;
     }
-    (0..kept).step_by(2).for_each(|number| grid.retire(&format!("filler {number}")));
+    (0..kept).step_by(2).for_each(|number| grid.delete(&format!("filler {number}")));
     grid.collect();
     grid.back_up("tuesday", &grid.data(200_000));
     assert_eq!(grid.restore("ledger"), Ok(ledger));
@@ -80,7 +80,7 @@ fn a_grid_grows_and_drains_while_nodes_die() {
     grid.finish(backup).unwrap();
     grid.collect();
     let leaving = grid.nodes().into_iter().find(|node| first.contains(node)).unwrap();
-    grid.carry_out(Order::Drain { node: leaving.clone() });
+    grid.carry_out(AdminCommand::Drain { node: leaving.clone() });
     grid.scrap(&[leaving]);
     grid.strike(&grid.peers()[..3], Blow::PowerOff);
     assert_eq!(grid.restore("monday"), Ok(ledger));
@@ -93,9 +93,9 @@ fn a_compaction_that_finds_no_room_waits_and_fails_no_disk() {
     // At once, so that they share containers.
     let backups = [("kept", &kept), ("old", &old)].map(|(name, data)| grid.begin_back_up(name, data, Duration::ZERO));
     backups.into_iter().for_each(|backup| drop(grid.finish(backup).unwrap()));
-    grid.retire("old");
+    grid.delete("old");
     grid.hold(Leg::Request, |_, _: Fill| true);
-    grid.order(Order::Collect { audit: false });
+    grid.execute(AdminCommand::Collect { audit: false });
     grid.wait(Duration::from_secs(120));
     grid.ail(&grid.nodes(), Ailment::Crowded(250_000));
     grid.let_go();
@@ -157,7 +157,7 @@ fn fill_with_tiny_blocks_and_collect_them(seed: u64, with_latecomers: bool) {
         grid.assert_reached("blocks that were waiting when a disk filled");
     }
 
-    made.iter().for_each(|root| grid.retire(root.key.as_str()));
+    made.iter().for_each(|root| grid.delete(root.key.as_str()));
     grid.collect();
     grid.back_up("tuesday", &grid.data(60_000));
     assert!(grid.settle().nodes.iter().all(|node| node.failed_disks == 0));

@@ -1,8 +1,8 @@
-//! P1: stories in which a disk keeps all its bytes, and a mistake about it could have them deleted.
+//! P1: scenarios in which a disk keeps all its bytes, and a mistake about it could have them deleted.
 
 use std::time::Duration;
 
-use gridvault_api::Order;
+use gridvault_api::AdminCommand;
 use gridvault_protocol::state::State;
 use gridvault_sim::{Ailment, Shape, SimGrid};
 
@@ -51,7 +51,7 @@ fn reads_that_fail_on_every_disk_leave_enough_checkpoints_for_three_more_failure
     grid.wait(A_WHILE);
     grid.ail(&grid.nodes(), Ailment::RunsUnreadable(0.7));
     for _ in 0..12 {
-        grid.order(Order::Scrub);
+        grid.execute(AdminCommand::Scrub);
         grid.wait(2 * A_WHILE);
     }
     grid.assert_reached("a checkpoint that is too scarce to drop");
@@ -91,7 +91,7 @@ fn r12_a_node_that_gets_the_disk_of_another_peer_does_not_serve_two_slots() {
     grid.back_up("monday", &ledger);
     grid.salvage(&nodes[0], &nodes[1]);
     grid.wait(A_WHILE / 10);
-    grid.order(Order::Forget { node: nodes[0].clone(), accept_data_loss: false });
+    grid.execute(AdminCommand::Forget { node: nodes[0].clone(), accept_data_loss: false });
     grid.wait_for_map(|map| map.nodes.values().any(|member| member.disks.len() == 2));
     grid.wait(A_WHILE);
     assert!(grid.try_back_up("tuesday", &grid.data(4_000)).is_err(), "R4: there are only 11 nodes");

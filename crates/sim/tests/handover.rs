@@ -1,8 +1,8 @@
-//! Stories of terms that are handed over: splits, moves and hand-backs that nothing forced.
+//! Scenarios of terms that are handed over: splits, moves and hand-backs that nothing forced.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use gridvault_api::Order;
+use gridvault_api::AdminCommand;
 use gridvault_sim::{Shape, SimGrid};
 
 #[test]
@@ -10,7 +10,7 @@ fn writes_go_on_whenever_the_registry_fails_during_a_move() {
     let begin = || {
         let grid = SimGrid::new(7, Shape::default());
         let term = grid.supernode().term;
-        grid.order(Order::Drain { node: grid.peers().remove(5) });
+        grid.execute(AdminCommand::Drain { node: grid.peers().remove(5) });
         (grid, term)
     };
     let step = Duration::from_millis(2);

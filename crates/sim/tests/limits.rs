@@ -1,8 +1,8 @@
-//! R19: what is written can be read back. Most of these stories scale the size limits down, to get far beyond them.
+//! R19: what is written can be read back. Most of these scenarios scale the size limits down, to get far beyond them.
 
 use std::time::Duration;
 
-use gridvault_api::Order;
+use gridvault_api::AdminCommand;
 use gridvault_coordinator::{decode_map, encode_map};
 use gridvault_protocol::{
     limits::{Limits, MAX_MAP_BYTES},
@@ -59,9 +59,9 @@ fn r19_backups_wait_while_checkpoints_are_stuck_and_deletions_and_rounds_do_not(
     assert!(refused.is_some_and(|day| day > 0), "the log grows without bound");
     grid.assert_reached(HELD_BACK);
 
-    grid.retire("0");
+    grid.delete("0");
     let epoch = grid.epoch();
-    grid.order(Order::Collect { audit: false });
+    grid.execute(AdminCommand::Collect { audit: false });
     grid.wait_for_map(|map| map.collection.epoch > epoch.next());
 
     grid.let_go();
@@ -75,7 +75,7 @@ fn r19_no_map_is_stored_that_could_not_be_read_back() {
     let map = grid_with(Limits::default()).map();
     let stored_with_rack_of = |bytes| {
         let (mut map, node) = (Map::clone(&map), map.nodes.keys().next().unwrap());
-        map.nodes[node].card.rack = "r".repeat(bytes);
+        map.nodes[node].info.rack = "r".repeat(bytes);
         encode_map(&map)
     };
     assert!(decode_map(&stored_with_rack_of(MAX_MAP_BYTES - (64 << 10)).unwrap()).is_ok());

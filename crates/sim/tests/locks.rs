@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Error, Lock, Order, RequestId, Retention, Retire, Root, RootRequest, Serial, Until};
+use gridvault_api::{AdminCommand, Deletion, Error, Lock, RequestId, Retention, Root, RootRequest, Serial, Until};
 use gridvault_sim::{Blow, Shape, SimGrid};
 
 const LENGTH: Duration = Duration::from_secs(120);
@@ -30,7 +30,7 @@ fn is_kept(grid: &SimGrid, root: &Root) -> bool {
 }
 
 fn deletion(grid: &SimGrid, root: &Root, id: u8) -> RootRequest {
-    RootRequest { retire: Some(Retire::Through(root.version)), ..request(grid, root, id) }
+    RootRequest { delete: Some(Deletion::Through(root.version)), ..request(grid, root, id) }
 }
 
 #[test]
@@ -63,7 +63,7 @@ fn a_lock_outlives_its_leader_and_a_moment_in_which_every_clock_was_wrong() {
     grid.strike(&leader, Blow::Kill);
     grid.revive(&leader);
     grid.settle();
-    grid.carry_out(Order::Collect { audit: true });
+    grid.carry_out(AdminCommand::Collect { audit: true });
     assert!(matches!(send(&grid, &deletion(&grid, &root, 1)), Err(Error::Denied(_))));
     assert!(is_kept(&grid, &root));
 }
@@ -96,8 +96,9 @@ fn four_wrong_clocks_do_not_put_backups_out_of_order() {
 #[test]
 fn a_revocation_is_not_acknowledged_while_a_node_that_is_up_has_not_learnt_of_it() {
     let grid = SimGrid::new(7, Shape::default());
-    let (nodes, order) = (grid.nodes(), Order::RevokeToken { name: "stolen".into(), serial: Some(Serial(77)) });
-    let revoke = || grid.call(&nodes[0], async |gateway| gateway.order(order.clone()).await).map(drop);
+    let (nodes, command) =
+        (grid.nodes(), AdminCommand::RevokeToken { name: "stolen".into(), serial: Some(Serial(77)) });
+    let revoke = || grid.call(&nodes[0], async |gateway| gateway.execute(command.clone()).await).map(drop);
     let uninformed = nodes[1].clone();
     grid.hold_maps(move |to, _| to == uninformed);
     assert!(revoke().is_err_and(|error| error.is_retryable()));

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use gridvault_api::{NewBlock, Order, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Address, Domain, Origin, Packed, Receipt, Subtree};
+use gridvault_api::{AdminCommand, NewBlock, Pace, RequestId, Retention, RootRequest};
+use gridvault_block::{Address, Compressed, Domain, Origin, Receipt, Subtree};
 use gridvault_node::{Node, NodeConfig, inspect::Inspector};
 use gridvault_platform::{Files, Network};
 use gridvault_protocol::{
@@ -12,7 +12,7 @@ use gridvault_protocol::{
     frame,
     limits::MAX_MANIFEST_BYTES,
     manifest::{ContainerId, Link},
-    map::{Card, Holder, NodeId, Position, Settings, Term},
+    map::{Holder, NodeId, NodeInfo, Position, Settings, Term},
     prefix::Prefix,
 };
 use gridvault_sim::{
@@ -22,11 +22,11 @@ use gridvault_sim::{
 use gridvault_wire::{
     Fault, ask,
     control::{Prepare, Probe},
-    peer::{Append, Fill, Fragments, Seat, Urgency},
+    peer::{Append, Fill, Fragments, Shard, Urgency},
 };
 
 const LOG: &str = "chains/p/log";
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn empty_disk() -> Arc<dyn Files> {
     SimDisk::new(&World::new(0), "disk".into(), u64::MAX).platter()
@@ -82,9 +82,9 @@ async fn lone_node(prepare: impl FnOnce(&dyn Files)) -> (Arc<dyn Network>, Arc<d
     let disk = SimDisk::new(&world, "disk".into(), 1 << 30).mount(&process);
     prepare(&*disk.files());
     let [name, peer_endpoint, gateway_endpoint, host, rack] = ["node"; 5].map(String::from);
-    let card = Card { name, peer_endpoint, gateway_endpoint, host, rack };
+    let info = NodeInfo { name, peer_endpoint, gateway_endpoint, host, rack };
     let config = NodeConfig {
-        card,
+        info,
         coordinators: Vec::new(),
         disk_capacity_bytes: None,
         relay_from_nodes: 80,
@@ -106,8 +106,8 @@ async fn a_promised_generation_is_read_from_either_copy_and_else_written_anew() 
             files.write("generation", 0, bytes).and_then(|()| files.set_length("generation", length)).unwrap();
         };
         let (network, files) = lone_node(prepare).await;
-        ask(&*network, "node", &Probe { map: Some(map.clone()), ..Probe::default() }, PATIENCE).await.unwrap();
-        assert_eq!(ask(&*network, "node", &Prepare { generation: 7 }, PATIENCE).await.unwrap().promised, before);
+        ask(&*network, "node", &Probe { map: Some(map.clone()), ..Probe::default() }, TIMEOUT).await.unwrap();
+        assert_eq!(ask(&*network, "node", &Prepare { generation: 7 }, TIMEOUT).await.unwrap().promised, before);
         assert_eq!(files.read("generation", 0, 1000).unwrap(), frame::encode_twice(&7u64));
     }
 }
@@ -118,17 +118,17 @@ async fn a_peer_refuses_places_that_no_container_has() {
     let holder = Holder { node: NodeId(0), disk: Inspector::open(files).unwrap().id().unwrap() };
     let container = ContainerId::default();
     for (slot, offset) in [(0, u32::MAX), (12, 0)] {
-        let seat = Seat { holder, prefix: Prefix::ALL, term: Term(1), slot };
-        let fill = Fill { seat, container, length: offset, wanted: Vec::new(), urgency: Urgency::Normal };
-        assert!(matches!(ask(&*network, "node", &fill, PATIENCE).await, Err(Fault::Malformed(_))));
+        let shard = Shard { holder, prefix: Prefix::ALL, term: Term(1), slot };
+        let fill = Fill { shard, container, length: offset, wanted: Vec::new(), urgency: Urgency::Normal };
+        assert!(matches!(ask(&*network, "node", &fill, TIMEOUT).await, Err(Fault::Malformed(_))));
         let manifest = frame::encode(&Link { position: Position::default(), previous: Position::default() }).into();
         let append = Append {
-            seat,
+            shard,
             manifest,
             fragments: Some(Fragments { container, offset, bytes: Bytes::new() }),
             pace: Pace::Prompt,
         };
-        assert!(matches!(ask(&*network, "node", &append, PATIENCE).await, Err(Fault::Malformed(_))));
+        assert!(matches!(ask(&*network, "node", &append, TIMEOUT).await, Err(Fault::Malformed(_))));
     }
 }
 
@@ -136,16 +136,16 @@ async fn a_peer_refuses_places_that_no_container_has() {
 async fn r19_a_peer_refuses_just_the_manifests_that_it_could_not_read_back() {
     let (network, files) = lone_node(|_| {}).await;
     let holder = Holder { node: NodeId(0), disk: Inspector::open(files).unwrap().id().unwrap() };
-    let seat = Seat { holder, prefix: Prefix::ALL, term: Term(1), slot: 0 };
+    let shard = Shard { holder, prefix: Prefix::ALL, term: Term(1), slot: 0 };
     let (header_bytes, some_padding) = (log(&[]).len(), 16 << 20);
     let overhead_bytes = log(&[(1, some_padding)]).len() - header_bytes - some_padding;
     for (manifest_bytes, fits) in [(MAX_MANIFEST_BYTES, true), (MAX_MANIFEST_BYTES + 1, false)] {
         let (file, files) = (Bytes::from(log(&[(1, manifest_bytes - overhead_bytes)])), empty_disk());
         files.write(LOG, 0, &file).unwrap();
         assert_eq!(Inspector::open(files).unwrap().last(Prefix::ALL).number, u64::from(fits));
-        let append = Append { seat, manifest: file.slice(header_bytes..), fragments: None, pace: Pace::Prompt };
+        let append = Append { shard, manifest: file.slice(header_bytes..), fragments: None, pace: Pace::Prompt };
         // The node is in no grid, so it turns away even a manifest that fits, but for another reason.
-        assert_eq!(matches!(ask(&*network, "node", &append, PATIENCE).await, Err(Fault::Malformed(_))), !fits);
+        assert_eq!(matches!(ask(&*network, "node", &append, TIMEOUT).await, Err(Fault::Malformed(_))), !fits);
     }
 }
 
@@ -161,7 +161,7 @@ fn a_root_on_a_block_that_was_never_stored_stops_collection_and_the_status_says_
     let (gateway, subtree) = (&grid.nodes()[0], Subtree::of(1, &[]).unwrap());
     let forged = grid.map().receipt_key.sign(Address([7; 32]), Domain::SHARED, subtree, grid.epoch());
     grid.call(gateway, async |gateway| gateway.write_root(root_request("forged", forged)).await).unwrap();
-    grid.order(Order::Collect { audit: false });
+    grid.execute(AdminCommand::Collect { audit: false });
     grid.wait(Duration::from_secs(10));
     let status = grid.call(gateway, async |gateway| gateway.status().await).unwrap();
     assert_eq!((status.collection.audit_failed, status.epoch), (true, forged.epoch.next()));
@@ -176,9 +176,9 @@ fn a_client_that_describes_more_bytes_than_can_be_counted_harms_no_status() {
         let mut children = Vec::<Receipt>::new();
         for _ in 0..8 {
             let addresses: Vec<_> = children.iter().map(|child| child.address).collect();
-            let (address, packed) = (Address::of(Domain::SHARED, &addresses, b"x"), Packed::raw("x".into()));
+            let (address, compressed) = (Address::of(Domain::SHARED, &addresses, b"x"), Compressed::raw("x".into()));
             children = gateway
-                .write(vec![NewBlock { address, children, packed, origin: Origin::default() }], Pace::Prompt)
+                .write(vec![NewBlock { address, children, compressed, origin: Origin::default() }], Pace::Prompt)
                 .await?
                 .repeat(512);
         }

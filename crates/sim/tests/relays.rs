@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridvault_api::{NewBlock, Pace};
-use gridvault_block::{Block, Domain, Origin, Packed};
+use gridvault_block::{Block, Compressed, Domain, Origin};
 use gridvault_sim::{Blow, Leg, Shape, SimGrid};
 use gridvault_wire::leader::Write;
 use tokio::time::Instant;
@@ -23,7 +23,7 @@ fn new_blocks(grid: &SimGrid) -> Vec<NewBlock> {
     let leaf = |data: bytes::Bytes| NewBlock {
         address: Block::leaf(data.clone()).address(Domain::SHARED),
         children: Vec::new(),
-        packed: Packed::raw(data),
+        compressed: Compressed::raw(data),
         origin: Origin::default(),
     };
     (0..300).map(|_| leaf(grid.data(64))).collect()
@@ -46,7 +46,7 @@ fn write_and_ask(grid: &SimGrid, gateway: &str) -> Duration {
 /// The gateway that has the lowest number, and the next node in its row.
 fn neighbours(grid: &SimGrid) -> [String; 2] {
     let map = grid.map();
-    [0, 1].map(|place| map.nodes.values().nth(place).unwrap().card.name.clone())
+    [0, 1].map(|place| map.nodes.values().nth(place).unwrap().info.name.clone())
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn a_neighbour_that_cannot_pass_a_request_on_is_gone_round() {
     assert!(!grid.has_reached(LOST));
 
     // Nine is the side of the square, so this one is in the neighbour's column.
-    let below = grid.map().nodes.values().nth(10).unwrap().card.name.clone();
+    let below = grid.map().nodes.values().nth(10).unwrap().info.name.clone();
     grid.cut(&[neighbour], &[below]);
     write_and_ask(&grid, &gateway);
     grid.assert_reached(LOST);

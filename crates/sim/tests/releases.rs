@@ -1,8 +1,8 @@
-//! R11: stories in which one message is kept back, and a file could be deleted or counted on too early.
+//! R11: scenarios in which one message is kept back, and a file could be deleted or counted on too early.
 
 use std::time::Duration;
 
-use gridvault_api::{Order, Pace, Root};
+use gridvault_api::{AdminCommand, Pace, Root};
 use gridvault_protocol::{
     frame,
     manifest::{Link, Manifest},
@@ -14,7 +14,7 @@ use gridvault_wire::{
     Fault,
     control::Fence,
     leader::AskRelease,
-    peer::{Append, Fill, Seat, Sweep, TakeInventory},
+    peer::{Append, Fill, Shard, Sweep, TakeInventory},
 };
 
 const A_WHILE: Duration = Duration::from_secs(2);
@@ -29,11 +29,11 @@ fn thirteen() -> (SimGrid, Root) {
 }
 
 /// A peer of the first supernode that is not its leader.
-fn follower(grid: &SimGrid, number: u8) -> (String, Seat) {
+fn follower(grid: &SimGrid, number: u8) -> (String, Shard) {
     let supernode = grid.supernode();
     let slot = (supernode.leader + number) % 12;
     let holder = supernode.slots[usize::from(slot)].owner;
-    (grid.peers().remove(number.into()), Seat { holder, prefix: supernode.prefix, term: supernode.term, slot })
+    (grid.peers().remove(number.into()), Shard { holder, prefix: supernode.prefix, term: supernode.term, slot })
 }
 
 /// Kills a peer, and waits until the map has no more use for its disk. Returns it and its successor.
@@ -41,7 +41,7 @@ fn replace_a_peer(grid: &SimGrid) -> [[String; 1]; 2] {
     let (old, term) = ([grid.peers().remove(5)], grid.supernode().term);
     grid.strike(&old, Blow::Kill);
     grid.wait_for_map(|_| grid.supernode().term > term);
-    grid.wait_for_map(|_| grid.supernode().slots.iter().all(|slot| slot.formers.is_empty()));
+    grid.wait_for_map(|_| grid.supernode().slots.iter().all(|slot| slot.previous_owners.is_empty()));
     [old, [grid.peers().remove(5)]]
 }
 
@@ -54,7 +54,7 @@ fn split(grid: &SimGrid) {
 fn an_inherited_container_stays_until_both_children_have_rewritten_it() {
     for slow_child in Prefix::ALL.children().unwrap() {
         let (grid, _) = thirteen();
-        grid.hold(Leg::Request, move |_, fill: Fill| fill.seat.prefix == slow_child);
+        grid.hold(Leg::Request, move |_, fill: Fill| fill.shard.prefix == slow_child);
         split(&grid);
         grid.watch_fragments(A_WHILE);
         grid.assert_reached("a held request");
@@ -79,12 +79,12 @@ fn a_rewrite_copies_no_rotten_fragment() {
 #[test]
 fn a_container_is_not_released_while_its_first_batch_is_pending() {
     let grid = SimGrid::new(7, Shape::default());
-    let ((slow, _), (sweeping, seat)) = (follower(&grid, 1), follower(&grid, 2));
+    let ((slow, _), (sweeping, shard)) = (follower(&grid, 1), follower(&grid, 2));
     grid.hold(Leg::Request, move |to, append: Append| to == slow && append.fragments.is_some());
     let backup = grid.begin_back_up("monday", &grid.data(100), Duration::ZERO);
     grid.wait(Duration::from_millis(300));
     grid.assert_reached("a held request");
-    grid.ask(&sweeping, &Sweep(seat)).unwrap();
+    grid.ask(&sweeping, &Sweep(shard)).unwrap();
     grid.wait(Duration::from_millis(300));
     grid.let_go();
     let root = grid.finish(backup).unwrap();
@@ -99,8 +99,8 @@ fn a_container_is_not_released_while_it_is_being_rewritten_into() {
     split(&grid);
     grid.wait(A_WHILE);
     grid.assert_reached("a held request");
-    let (sweeping, seat) = follower(&grid, 2);
-    grid.ask(&sweeping, &Sweep(seat)).unwrap();
+    let (sweeping, shard) = follower(&grid, 2);
+    grid.ask(&sweeping, &Sweep(shard)).unwrap();
     grid.wait(Duration::from_millis(300));
     grid.let_go();
     // No repair may hide a file that is gone.
@@ -155,15 +155,15 @@ fn a_release_that_is_overtaken_by_a_new_term_deletes_nothing() {
 #[test]
 fn a_holder_shows_nothing_to_a_term_that_it_has_not_seen() {
     let (grid, _) = thirteen();
-    let (node, seat) = follower(&grid, 1);
-    assert_eq!(grid.ask(&node, &TakeInventory(seat)).unwrap().containers.len(), 1);
-    assert!(grid.ask(&node, &TakeInventory(Seat { term: seat.term.next(), ..seat })).is_err());
+    let (node, shard) = follower(&grid, 1);
+    assert_eq!(grid.ask(&node, &TakeInventory(shard)).unwrap().containers.len(), 1);
+    assert!(grid.ask(&node, &TakeInventory(Shard { term: shard.term.next(), ..shard })).is_err());
 }
 
 #[test]
 fn a_disk_that_was_never_fenced_takes_no_batch_of_a_term_that_its_map_has_ended() {
     let (grid, _) = thirteen();
-    let (late, seat) = follower(&grid, 1);
+    let (late, shard) = follower(&grid, 1);
     let (no_fence, no_append) = (late.clone(), late.clone());
     grid.hold(Leg::Request, move |to, _: Fence| to == no_fence);
     grid.hold(Leg::Request, move |to, append: Append| to == no_append && append.fragments.is_some());
@@ -171,10 +171,10 @@ fn a_disk_that_was_never_fenced_takes_no_batch_of_a_term_that_its_map_has_ended(
     grid.offer_map(&late, grid.map());
 
     // A batch that it already has would otherwise be acknowledged again.
-    let link = Link { position: Position { term: seat.term, number: 1 }, previous: Position::default() };
+    let link = Link { position: Position { term: shard.term, number: 1 }, previous: Position::default() };
     let manifest = frame::encode(&Manifest { link, records: Vec::new() }).into();
-    assert!(grid.supernode().term > seat.term);
-    assert_eq!(grid.ask(&late, &Append { seat, manifest, fragments: None, pace: Pace::Prompt }), Err(Fault::Fenced));
+    assert!(grid.supernode().term > shard.term);
+    assert_eq!(grid.ask(&late, &Append { shard, manifest, fragments: None, pace: Pace::Prompt }), Err(Fault::Fenced));
 }
 
 #[test]
@@ -182,9 +182,9 @@ fn a_block_that_is_killed_while_it_is_being_rewritten_stays_dead() {
     let (grid, root) = thirteen();
     grid.hold(Leg::Reply, |_, _: Fill| true);
     split(&grid);
-    grid.retire("tuesday");
+    grid.delete("tuesday");
     let killing = grid.epoch().0 + 5;
-    grid.order(Order::Collect { audit: true });
+    grid.execute(AdminCommand::Collect { audit: true });
     grid.wait_for_map(|map| map.collection.epoch.0 >= killing);
     grid.wait(A_WHILE);
     grid.let_go();

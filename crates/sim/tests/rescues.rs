@@ -1,4 +1,4 @@
-//! Stories of handovers that are interrupted: before the closing batch, halfway through it, and after it.
+//! Scenarios of handovers that are interrupted: before the closing batch, halfway through it, and after it.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering},
@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{Gateway, Order};
+use gridvault_api::{AdminCommand, Gateway};
 use gridvault_protocol::{
     frame,
     manifest::Link,
@@ -48,8 +48,8 @@ impl Scene {
     /// Returns once the handover is in the registry, with the position of its closing batch.
     fn begin(&self, change: Change) -> Position {
         match change {
-            Change::Move => self.grid.order(Order::Drain { node: self.peers[5].clone() }),
-            Change::MoveOfTheLeader => self.grid.order(Order::Drain { node: self.peers[0].clone() }),
+            Change::Move => self.grid.execute(AdminCommand::Drain { node: self.peers[5].clone() }),
+            Change::MoveOfTheLeader => self.grid.execute(AdminCommand::Drain { node: self.peers[0].clone() }),
             Change::Split => drop(self.grid.begin_back_up("large", &self.grid.data(20_000), Duration::ZERO)),
         }
         self.grid.wait_for_map(is_handing_over);
@@ -158,7 +158,7 @@ fn one_child_of_a_split_is_rescued_while_the_other_is_at_work() {
     let Scene { grid, peers, .. } = &scene;
     let parent = grid.supernode();
     let [_, late] = parent.prefix.children().unwrap();
-    grid.hold(Leg::Request, move |_, Join(seat)| (seat.prefix, seat.term) == (late, parent.term.next()));
+    grid.hold(Leg::Request, move |_, Join(shard)| (shard.prefix, shard.term) == (late, parent.term.next()));
     scene.begin(Change::Split);
     grid.wait_for_map(|map| map.supernodes.values().filter(|child| child.predecessor.is_some()).count() == 1);
     grid.scrap(&peers[1..4]);

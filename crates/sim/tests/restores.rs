@@ -1,4 +1,4 @@
-//! Stories about the way back: holders that do not answer, and blocks that move to be near each other.
+//! Scenarios about the way back: holders that do not answer, and blocks that move to be near each other.
 
 use std::time::Duration;
 
@@ -93,7 +93,7 @@ fn a_read_does_not_wait_for_three_holders_that_never_answer() {
     let root = grid.back_up("monday", &grid.data(5000));
     let (map, supernode) = (grid.map(), grid.supernode());
     let stuck: Vec<_> = supernode.slots[..3].iter().map(|slot| slot.owner).collect();
-    let gateway = &map.nodes[&supernode.slots[11].owner.node].card.name;
+    let gateway = &map.nodes[&supernode.slots[11].owner.node].info.name;
     grid.hold(Leg::Request, move |_, read: ReadFragments| stuck.contains(&read.holder));
 
     // Far less than the time after which a holder is given up.
@@ -109,7 +109,7 @@ fn a_read_does_not_wait_for_a_frozen_leader_to_be_given_up() {
     let grid = SimGrid::new(7, Shape::default());
     let root = grid.back_up("monday", &grid.data(5000));
     let (map, (leader, _)) = (grid.map(), grid.supernode().leader().unwrap());
-    let leader = map.nodes[&leader].card.name.clone();
+    let leader = map.nodes[&leader].info.name.clone();
     let gateway = grid.nodes().into_iter().find(|node| *node != leader).unwrap();
     grid.strike(&[leader], Blow::Freeze);
 
@@ -130,6 +130,6 @@ fn a_gateway_reserves_memory_for_a_reply_and_fetches_nothing_without_it() {
         grid.call(node, async |gateway| gateway.read_within(vec![top; 10], &reserve).await)
     };
     let bytes =
-        read(usize::MAX).unwrap().iter().map(|block| block.packed.bytes.len() + 32 * block.children.len()).sum();
+        read(usize::MAX).unwrap().iter().map(|block| block.compressed.bytes.len() + 32 * block.children.len()).sum();
     assert_eq!(read(bytes), Err(gridvault_api::Error::Overloaded));
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Error, Gateway, Key, NewBlock, Order, Pace};
-use gridvault_block::{Address, Block, Domain, Origin, Packed};
+use gridvault_api::{AdminCommand, Error, Gateway, Key, NewBlock, Pace};
+use gridvault_block::{Address, Block, Compressed, Domain, Origin};
 use gridvault_protocol::map::Slot;
 use gridvault_sim::{Blow, Leg, Shape, SimGrid};
 use gridvault_wire::{
@@ -29,7 +29,7 @@ fn terms(grid: &SimGrid) -> u64 {
 fn leaf(grid: &SimGrid) -> NewBlock {
     let data = grid.data(500);
     let address = Block::leaf(data.clone()).address(Domain::SHARED);
-    NewBlock { address, children: Vec::new(), packed: Packed::raw(data), origin: Origin::default() }
+    NewBlock { address, children: Vec::new(), compressed: Compressed::raw(data), origin: Origin::default() }
 }
 
 fn time_to_fail<T>(grid: &SimGrid, node: &str, call: impl AsyncFnOnce(&dyn Gateway) -> Result<T, Error>) -> Duration {
@@ -51,7 +51,7 @@ fn under_load(grid: &SimGrid, name: &str, ticks: usize, done: impl Fn() -> bool)
 }
 
 #[test]
-fn patience_is_stretched_for_the_late_and_not_for_the_frozen() {
+fn timeout_is_stretched_for_the_late_and_not_for_the_frozen() {
     let grid = grid_of_four_supernodes(1);
     let before = terms(&grid);
     grid.congest(600);
@@ -106,7 +106,7 @@ fn three_nodes_that_are_cut_off_together_depose_no_other_leader() {
     let grid = grid_of_four_supernodes(4);
     let leaders = || grid.map().supernodes.values().map(|it| it.leading_slot().owner).collect::<Vec<_>>();
     let (before, map) = (leaders(), grid.map());
-    let leads = |node: &String| before.iter().any(|leader| map.nodes[&leader.node].card.name == *node);
+    let leads = |node: &String| before.iter().any(|leader| map.nodes[&leader.node].info.name == *node);
     let island: Vec<_> = grid.nodes().into_iter().filter(|node| !leads(node)).take(3).collect();
     let mainland: Vec<_> = grid.nodes().into_iter().filter(|node| !island.contains(node)).collect();
     grid.cut(&island, &mainland);
@@ -148,12 +148,12 @@ fn headway_with_other_supernodes_does_not_keep_a_client_at_a_leader_that_is_cut_
     let grid = grid_of_four_supernodes(9);
     let (map, mut peers) = (grid.map(), grid.peers());
     let leader = [peers.remove(0)];
-    peers.retain(|peer| map.supernodes.values().all(|it| map.nodes[&it.leading_slot().owner.node].card.name != *peer));
+    peers.retain(|peer| map.supernodes.values().all(|it| map.nodes[&it.leading_slot().owner.node].info.name != *peer));
     grid.hold(Leg::Request, |_, _: SavedMap| true);
     grid.cut(&leader, &grid.coordinators());
     let term = grid.supernode().term;
-    grid.hold(Leg::Request, move |to, Append { seat, .. }| {
-        seat.prefix.contains(&Address([0; 32])) && seat.term == term && peers.iter().any(|peer| peer == to)
+    grid.hold(Leg::Request, move |to, Append { shard, .. }| {
+        shard.prefix.contains(&Address([0; 32])) && shard.term == term && peers.iter().any(|peer| peer == to)
     });
     let blocks = (0..32).map(|_| leaf(&grid)).collect();
     assert!(time_to_fail(&grid, &leader[0], async |gateway| gateway.write(blocks, Pace::Prompt).await) < LIMIT);
@@ -178,12 +178,12 @@ fn a_gateway_that_reaches_too_few_peers_sends_its_readers_on_after_one_wait() {
 }
 
 #[test]
-fn empty_stand_ins_do_not_keep_a_reader_at_a_gateway_that_cannot_reach_their_formers() {
+fn empty_stand_ins_do_not_keep_a_reader_at_a_gateway_that_cannot_reach_their_previous_owners() {
     let grid = SimGrid::new(11, Shape { nodes: 20, ..Shape::default() });
     let (address, peers) = (grid.back_up("monday", &grid.data(5000)).address, grid.peers());
     grid.settle();
     grid.hold(Leg::Request, |_, _: Fill| true);
-    grid.order(Order::Drain { node: peers[1].clone() });
+    grid.execute(AdminCommand::Drain { node: peers[1].clone() });
     grid.wait_for_map(|_| !grid.peers().contains(&peers[1]));
     grid.strike(&grid.coordinators(), Blow::Kill);
     grid.cut(&peers[11..], &peers[1..5]);
@@ -231,7 +231,7 @@ fn a_write_is_not_sent_again_long_after_the_last_answer() {
 }
 
 #[test]
-fn leaders_move_away_from_a_rift_between_a_few_nodes_and_do_not_wait_as_in_a_general_stall() {
+fn leaders_move_away_from_a_partial_partition_between_a_few_nodes_and_do_not_wait_as_in_a_general_stall() {
     let mut shape = Shape { nodes: 24, ..Shape::default() };
     shape.settings.slots_per_node = 12;
     let grid = SimGrid::new(0, shape);
@@ -242,7 +242,7 @@ fn leaders_move_away_from_a_rift_between_a_few_nodes_and_do_not_wait_as_in_a_gen
     under_load(&grid, "backup", 90, || false);
 
     let map = grid.map();
-    let is_among = |side: &[String], slot: &Slot| side.contains(&map.nodes[&slot.owner.node].card.name);
+    let is_among = |side: &[String], slot: &Slot| side.contains(&map.nodes[&slot.owner.node].info.name);
     for supernode in map.supernodes.values() {
         for (near, far) in [(these, those), (those, these)] {
             let is_parted =
@@ -253,7 +253,7 @@ fn leaders_move_away_from_a_rift_between_a_few_nodes_and_do_not_wait_as_in_a_gen
 }
 
 #[test]
-fn a_node_that_is_cut_off_from_all_is_no_rift_and_costs_no_other_leader_its_place() {
+fn a_node_that_is_cut_off_from_all_is_no_partial_partition_and_costs_no_other_leader_its_place() {
     let mut shape = Shape { nodes: 24, ..Shape::default() };
     shape.settings.slots_per_node = 12;
     let grid = SimGrid::new(0, shape);
@@ -271,7 +271,7 @@ fn a_node_that_is_cut_off_from_all_is_no_rift_and_costs_no_other_leader_its_plac
     let after = grid.map();
     let deposed = before.supernodes.values().filter(|old| {
         let leader = old.leading_slot().owner;
-        let name = &before.nodes[&leader.node].card.name;
+        let name = &before.nodes[&leader.node].info.name;
         !island.contains(name) && !dead.contains(name) && after.supernodes[&old.prefix].leading_slot().owner != leader
     });
     assert_eq!(deposed.count(), 0);
@@ -297,7 +297,7 @@ fn nodes_that_no_other_reaches_are_replaced_though_three_slots_are_behind() {
         grid.cut(island, &mainland);
         let is_routed_around = || {
             let map = grid.map();
-            !map.slots().any(|slot| island.contains(&map.nodes[&slot.owner.node].card.name))
+            !map.slots().any(|slot| island.contains(&map.nodes[&slot.owner.node].info.name))
         };
         assert!(under_load(&grid, &island[0], 100, is_routed_around) < 100);
         grid.wait(Duration::from_secs(30));

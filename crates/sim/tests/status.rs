@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Error, Health, Obstacle, Order, Status};
+use gridvault_api::{AdminCommand, Error, Health, Obstacle, Status};
 use gridvault_protocol::map::Settings;
 use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
 use gridvault_wire::{
@@ -73,15 +73,17 @@ fn silent_nodes_do_make_the_grid_unavailable_with_a_coordinator_or_without() {
 }
 
 #[test]
-fn blocks_are_not_lost_because_their_former_holders_are_late() {
+fn blocks_are_not_lost_because_their_previous_owner_holders_are_late() {
     let grid = grid_with_a_backup(5, 20);
     let leaving = grid.peers()[1..3].to_vec();
-    let formers = leaving.clone();
-    grid.order(Order::SetBudget { bytes_per_second: 1 });
-    leaving.iter().for_each(|node| grid.order(Order::Drain { node: node.clone() }));
+    let previous_owners = leaving.clone();
+    grid.execute(AdminCommand::SetBudget { bytes_per_second: 1 });
+    leaving.iter().for_each(|node| grid.execute(AdminCommand::Drain { node: node.clone() }));
     grid.wait_for_map(|_| !leaving.iter().any(|node| grid.peers().contains(node)));
     grid.strike(&grid.peers()[6..8], Blow::Kill);
-    grid.hold(Leg::Reply, move |to, _: TakeInventory| formers.iter().any(|former| former == to));
+    grid.hold(Leg::Reply, move |to, _: TakeInventory| {
+        previous_owners.iter().any(|previous_owner| previous_owner == to)
+    });
     for _ in 0..8 {
         grid.wait(Duration::from_secs(1));
         assert_ne!(grid.status().health, Health::Unavailable);
@@ -94,7 +96,7 @@ fn blocks_that_only_their_leader_cannot_reach_are_not_lost_until_their_holders_d
     let grid = grid_with_a_backup(6, 20);
     let leaving = grid.peers()[1..3].to_vec();
     grid.hold(Leg::Request, |_, _: Fill| true);
-    leaving.iter().for_each(|node| grid.order(Order::Drain { node: node.clone() }));
+    leaving.iter().for_each(|node| grid.execute(AdminCommand::Drain { node: node.clone() }));
     grid.wait_for_map(|_| !leaving.iter().any(|node| grid.peers().contains(node)));
     grid.cut(&grid.peers()[..1], &leaving);
     grid.strike(&grid.peers()[6..8], Blow::Kill);
@@ -135,7 +137,7 @@ fn blocks_that_only_a_stand_in_cannot_reach_are_not_lost() {
     let before = grid.peers();
     let leaving = &before[1..3];
     grid.hold(Leg::Request, |_, _: Fill| true);
-    leaving.iter().for_each(|node| grid.order(Order::Drain { node: node.clone() }));
+    leaving.iter().for_each(|node| grid.execute(AdminCommand::Drain { node: node.clone() }));
     grid.wait_for_map(|_| !leaving.iter().any(|node| grid.peers().contains(node)));
     grid.strike(&before[6..8], Blow::Kill);
     grid.wait_for_map(|_| !before[6..8].iter().any(|node| grid.peers().contains(node)));
@@ -152,20 +154,20 @@ fn blocks_that_only_a_stand_in_cannot_reach_are_not_lost() {
 }
 
 #[test]
-fn rotten_blocks_are_lost_though_a_former_is_up() {
+fn rotten_blocks_are_lost_though_a_previous_owner_is_up() {
     let grid = SimGrid::new(10, Shape { nodes: 20, ..Shape::default() });
     grid.back_up("monday", &grid.data(100));
     grid.settle();
     let peers = grid.peers();
     grid.hold(Leg::Request, |_, _: Fill| true);
-    grid.order(Order::Drain { node: peers[1].clone() });
+    grid.execute(AdminCommand::Drain { node: peers[1].clone() });
     grid.wait_for_map(|_| !grid.peers().contains(&peers[1]));
     grid.rot_containers(&peers[1..9]);
     grid.let_go();
     grid.wait(Duration::from_secs(30));
     let status = grid.status();
     assert_eq!((status.health, status.lost_blocks > 0, status.doubtful_blocks), (Health::Unavailable, true, 0));
-    assert!(grid.supernode().slots.iter().any(|slot| !slot.formers.is_empty()));
+    assert!(grid.supernode().slots.iter().any(|slot| !slot.previous_owners.is_empty()));
 }
 
 /// A leader surveys as soon as nine peers have joined its term, and that survey may stand for long.

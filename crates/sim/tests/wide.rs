@@ -1,8 +1,8 @@
-//! R19: stories of clients whose metadata outweighs their data. The rig checks what every round holds in memory.
+//! R19: scenarios of clients whose metadata outweighs their data. The rig checks what every round holds in memory.
 
 use std::time::Duration;
 
-use gridvault_api::Order;
+use gridvault_api::AdminCommand;
 use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid, WideTree};
 use gridvault_wire::round::Pull;
 
@@ -35,7 +35,7 @@ fn r19_rounds_and_audits_count_and_collect_any_tree_in_bounded_memory() {
         let grid = grid_with(|shape| shape.settings.slots_per_node = 6);
         grid.write_tree(tree).unwrap();
         grid.collect();
-        grid.retire("wide");
+        grid.delete("wide");
         grid.collect();
         assert_eq!(grid.settle().blocks, 0);
         ["a spilled page", "a pull in several parts"].into_iter().for_each(|mark| grid.assert_reached(mark));
@@ -47,7 +47,7 @@ fn r18_a_pull_goes_on_where_it_was_when_its_sender_has_a_new_leader() {
     let grid = grid_with(|shape| shape.settings.slots_per_node = 2);
     grid.write_tree(SAME_CHILDREN).unwrap();
     grid.hold(Leg::Request, |_, pull: Pull| pull.leaders[0].1 != *pull.prefix.addresses().start());
-    grid.order(Order::Collect { audit: true });
+    grid.execute(AdminCommand::Collect { audit: true });
     while !grid.has_reached("a held request") {
         grid.wait(Duration::from_millis(10));
     }
@@ -64,7 +64,7 @@ fn r18_a_round_whose_temporary_file_rots_is_run_again() {
     let grid = grid_with(|_| ());
     grid.write_tree(SAME_CHILDREN).unwrap();
     grid.hold(Leg::Request, |_, _: Pull| true);
-    grid.order(Order::Collect { audit: true });
+    grid.execute(AdminCommand::Collect { audit: true });
     while !grid.has_reached("a held request") {
         grid.wait(Duration::from_millis(10));
     }
@@ -81,7 +81,7 @@ fn r13_a_round_that_has_no_room_to_spill_goes_on_in_memory() {
     grid.settle();
     grid.ail(&grid.nodes(), Ailment::Crowded(400_000));
     let epoch = grid.epoch();
-    grid.order(Order::Collect { audit: true });
+    grid.execute(AdminCommand::Collect { audit: true });
     grid.wait_for_map(|map| map.collection.epoch > epoch.next());
     grid.assert_reached("a page that has no room to spill");
     assert!(grid.status().nodes.iter().all(|node| node.failed_disks == 0));

@@ -6,13 +6,13 @@
 mod authority;
 mod credentials;
 mod files;
-mod lobby;
+mod handshake_limiter;
 mod stream;
 
 pub use authority::{Authority, Subject};
 pub use credentials::{Credentials, client_config};
 pub use files::{read_secret, write_new_secret, write_secret};
-pub use lobby::{Guest, Lobby};
+pub use handshake_limiter::{Guest, HandshakeLimiter};
 pub use stream::{Acceptor, Connector, Stream};
 
 /// Every member's certificate bears this name, and it is the one that the grid's own programs check. Any member will

@@ -41,7 +41,7 @@ impl Connector {
 }
 
 impl Acceptor {
-    /// It waits for as long as the caller likes. See [`crate::Lobby`].
+    /// It waits for as long as the caller likes. See [`crate::HandshakeLimiter`].
     pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(&self, socket: S) -> io::Result<Stream<S>> {
         let Some(config) = self.0.clone() else { return Ok(Either::Left(socket)) };
         let mut stream = TlsAcceptor::from(config).accept(ReadAhead::new(socket)).await?;

@@ -1,8 +1,8 @@
-//! Tokens, the log of deeds, and the clocks that locks go by.
+//! Tokens, the log of audit events, and the clocks that locks go by.
 
 use std::collections::BTreeMap;
 
-use gridvault_api::{Deed, DeedId, Grant, Issued, NewToken, Serial};
+use gridvault_api::{AuditEvent, AuditEventId, Grant, Issued, NewToken, Serial};
 use gridvault_block::Domain;
 use gridvault_protocol::map::{GridId, Leader};
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,8 @@ use crate::rpc::requests;
 requests! {
     100: Issue => Grant, on Ask;
     101: ReadTokens => Vec<Issued>, on Ask;
-    102: FileDeeds => (), on Ask;
-    103: ReadDeeds => Vec<Deed>, on Ask;
+    102: FileAuditEvents => (), on Ask;
+    103: ReadAuditEvents => Vec<AuditEvent>, on Ask;
     104: KnowsRevoked => (), on Background;
     105: ReadClock => u64, on Append;
     106: ReadDomains => BTreeMap<String, Domain>, on Ask;
@@ -24,7 +24,7 @@ requests! {
 pub struct Issue {
     pub leader: Leader,
     pub token: NewToken,
-    pub deed: Deed,
+    pub audit_event: AuditEvent,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,16 +42,16 @@ pub struct ReadDomains {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FileDeeds {
+pub struct FileAuditEvents {
     pub leader: Leader,
-    pub deeds: Vec<Deed>,
+    pub audit_events: Vec<AuditEvent>,
 }
 
 /// To any leader, for one page of its part of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadDeeds {
+pub struct ReadAuditEvents {
     pub leader: Leader,
-    pub after: DeedId,
+    pub after: AuditEventId,
 }
 
 /// To any node, which answers once it has a map in which the token is revoked.

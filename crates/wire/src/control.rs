@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use gridvault_api::{Deed, Order, Ticket, Ungoverned};
+use gridvault_api::{AdminCommand, AuditEvent, Ticket, Ungoverned};
 use gridvault_protocol::{
     delta::MapDelta,
     lineage::Acceptor,
@@ -38,9 +38,9 @@ pub struct Register(pub NodeReport);
 /// To every coordinator, from a gateway. Those that stand by answer `NotNow`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit {
-    pub order: Order,
+    pub command: AdminCommand,
     /// Enters the map with the order, if that is obeyed.
-    pub deed: Option<Box<Deed>>,
+    pub audit_event: Option<Box<AuditEvent>>,
 }
 
 /// To every coordinator, from a node that shows the web page. Those that stand by answer `NotNow`.

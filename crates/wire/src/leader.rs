@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gridvault_api::{Answer, Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, Version};
-use gridvault_block::{Address, Domain, Epoch, Origin, Packed, Receipt};
+use gridvault_block::{Address, Compressed, Domain, Epoch, Origin, Receipt};
 use gridvault_protocol::{
     locate::Whereabouts,
     manifest::{ContainerId, Shape},
@@ -51,7 +51,7 @@ pub struct Upload {
     pub address: Address,
     pub shape: Shape,
     pub oldest_receipt: Option<Epoch>,
-    pub packed: Packed,
+    pub compressed: Compressed,
     pub origin: Origin,
 }
 

@@ -14,7 +14,7 @@ use gridvault_protocol::{
     prefix::Prefix,
 };
 pub use gridvault_protocol::{
-    chores::Urgency,
+    maintenance::Urgency,
     survey::{Held, Inventory},
 };
 use serde::{Deserialize, Serialize};
@@ -45,14 +45,14 @@ requests! {
 
 /// One slot of one supernode on one disk, in the sender's term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Shard {
     pub holder: Holder,
     pub prefix: Prefix,
     pub term: Term,
     pub slot: u8,
 }
 
-impl Seat {
+impl Shard {
     /// Of every holder of every slot, each slot's owner first.
     pub fn all_of(supernode: &Supernode) -> impl Iterator<Item = Self> {
         let Supernode { prefix, term, .. } = *supernode;
@@ -60,7 +60,7 @@ impl Seat {
         slots.flat_map(move |(holders, slot)| holders.holders().map(move |holder| Self { holder, prefix, term, slot }))
     }
 
-    /// Rather than a former's.
+    /// Rather than a previous owner's.
     pub fn is_owners(&self, supernode: &Supernode) -> bool {
         supernode.slots.get(usize::from(self.slot)).is_some_and(|slot| slot.owner == self.holder)
     }
@@ -69,7 +69,7 @@ impl Seat {
 /// Has an owner make its log end exactly where the term starts, and take the term's batches from then on.
 /// It acts on its own saved map, never on the sender's word.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Join(pub Seat);
+pub struct Join(pub Shard);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Joined {
@@ -83,7 +83,7 @@ pub enum Joined {
 /// One batch, for one peer. The reply means that it is durable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
-    pub seat: Seat,
+    pub shard: Shard,
     /// A frame, which goes into the log as it is.
     pub manifest: Bytes,
     pub fragments: Option<Fragments>,
@@ -108,10 +108,10 @@ pub struct Room {
 
 /// R7: succeeds if the disk has joined the term and has not been fenced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Confirm(pub Seat);
+pub struct Confirm(pub Shard);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Checkpointing(pub Seat, pub CheckpointStep);
+pub struct Checkpointing(pub Shard, pub CheckpointStep);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CheckpointStep {
@@ -230,15 +230,15 @@ impl FragmentsRead {
 pub struct CopyFragments(pub ReadFragments, pub Urgency);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TakeInventory(pub Seat);
+pub struct TakeInventory(pub Shard);
 
 /// Has an owner make its file of a container hold these fragments, verified and durable.
 ///
-/// It takes each from the cheapest source: its own disk, a former holder, or nine other slots. This one request is
+/// It takes each from the cheapest source: its own disk, a previous owner, or nine other slots. This one request is
 /// scrubbing, repair, hand-back, migration, compaction and the second half of a split.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fill {
-    pub seat: Seat,
+    pub shard: Shard,
     pub container: ContainerId,
     /// The least length of the file.
     pub length: u32,
@@ -265,22 +265,22 @@ pub struct Filled {
     pub in_doubt: bool,
     /// Those that were asked for an unreadable block, and did not answer.
     pub silent: BTreeSet<Holder>,
-    /// The formers of the owner's slot that have answered for every fragment that the owner still lacks.
+    /// The previous owners of the owner's slot that have answered for every fragment that the owner still lacks.
     pub consulted: BTreeSet<Holder>,
 }
 
 /// Has an owner fetch what it lacks of its checkpoint, and read that and its log through. If they have rotted it drops
 /// them, and leaves the term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckLog(pub Seat);
+pub struct CheckLog(pub Shard);
 
 /// Succeeds if an owner is still in the term, and its disk answers a read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckDisk(pub Seat);
+pub struct CheckDisk(pub Shard);
 
 /// Tells a holder that it has files which it would be allowed to delete, if it asked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sweep(pub Seat);
+pub struct Sweep(pub Shard);
 
 /// Tells a node that is busy from one that is gone.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -36,7 +36,7 @@ pub struct Step {
     pub levels: Vec<Level>,
 }
 
-/// The same for the whole round, after which the leader makes its verdict durable, unless it is already.
+/// The same for the whole round, after which the leader makes its round result durable, unless it is already.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Conclude(pub Step);
 

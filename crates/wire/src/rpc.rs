@@ -61,18 +61,18 @@ impl From<Fault> for gridvault_api::Error {
     }
 }
 
-/// Sends `request`, and waits no longer than `patience` for its reply.
+/// Sends `request`, and waits no longer than `timeout` for its reply.
 pub async fn ask<R: Request>(
     network: &dyn Network,
     to: &str,
     request: &R,
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<R::Reply, Fault> {
     let call = network.call(to, R::LANE, encode_request(request)?);
-    match tokio::time::timeout(patience, call).await {
+    match tokio::time::timeout(timeout, call).await {
         Ok(Ok(reply)) => decode_reply::<R>(&reply),
         Ok(Err(unreachable)) => Err(Fault::Unreachable(unreachable.to_string())),
-        Err(_) => Err(Fault::Unreachable(format!("{to} did not answer within {patience:?}"))),
+        Err(_) => Err(Fault::Unreachable(format!("{to} did not answer within {timeout:?}"))),
     }
 }
 

@@ -1,10 +1,10 @@
-//! A packed block, from a client or from a gateway, and fragments that claim to be of a payload.
+//! A compressed block, from a client or from a gateway, and fragments that claim to be of a payload.
 
 use bytes::Bytes;
-use gridvault_block::{MAX_DATA_BYTES, Packed};
+use gridvault_block::{Compressed, MAX_DATA_BYTES};
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    coding::{Coded, Payload},
+    erasure::{Encoded, Payload},
 };
 
 use crate::input::{decode, encode, join, split};
@@ -12,16 +12,17 @@ use crate::input::{decode, encode, join, split};
 pub fn run(input: &[u8]) {
     let [header, bytes, ..] = split(input)[..] else { return };
     let Some((missing, claimed)) = decode::<(u16, Payload)>(header) else { return };
-    let packed = Packed { codec: claimed.codec, data_bytes: claimed.data_bytes, bytes: Bytes::copy_from_slice(bytes) };
-    if let Ok(data) = packed.unpack() {
-        assert!(data.len() == packed.data_bytes as usize && data.len() <= MAX_DATA_BYTES);
+    let compressed =
+        Compressed { codec: claimed.codec, data_bytes: claimed.data_bytes, bytes: Bytes::copy_from_slice(bytes) };
+    if let Ok(data) = compressed.decompress() {
+        assert!(data.len() == compressed.data_bytes as usize && data.len() <= MAX_DATA_BYTES);
     }
 
-    let coded = Coded::new(&packed);
+    let encoded = Encoded::new(&compressed);
     let fragments: [_; SLOTS] =
-        std::array::from_fn(|slot| (missing >> slot & 1 == 0).then(|| Bytes::copy_from_slice(coded.fragment(slot))));
+        std::array::from_fn(|slot| (missing >> slot & 1 == 0).then(|| Bytes::copy_from_slice(encoded.fragment(slot))));
     if fragments.iter().flatten().count() >= QUORUM {
-        assert_eq!(coded.payload.decode(&fragments).as_ref(), Some(&packed));
+        assert_eq!(encoded.payload.decode(&fragments).as_ref(), Some(&compressed));
     }
     claimed.verifies(0, bytes);
     claimed.decode(&fragments);
@@ -30,8 +31,8 @@ pub fn run(input: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let text = include_bytes!("block.rs");
     let seed = |data: Vec<u8>| {
-        let packed = Packed::new(&data.into());
-        join([encode(&(0b101u16, Coded::new(&packed).payload)), packed.bytes.into()])
+        let compressed = Compressed::new(&data.into());
+        join([encode(&(0b101u16, Encoded::new(&compressed).payload)), compressed.bytes.into()])
     };
     [Vec::new(), text[..20].into(), text.into(), vec![0; MAX_DATA_BYTES]].map(seed).into()
 }

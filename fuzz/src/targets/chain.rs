@@ -37,7 +37,8 @@ pub fn run(input: &[u8]) {
     for records in batches.iter().filter_map(|batch| decode(batch)) {
         let position = Position { number: state.position.number.wrapping_add(1), ..state.position };
         let manifest = Manifest { link: Link { position, previous: state.position }, records };
-        // The children of a split keep their parent's runs. A chain that widened again would find dropped entries there.
+        // The children of a split keep their parent's runs. A chain that widened again would find dropped entries
+        // there.
         let opened = |record: &Record| if let Record::BeginTerm { prefix, .. } = record { Some(*prefix) } else { None };
         let prefixes: Vec<_> = [state.prefix].into_iter().chain(manifest.records.iter().filter_map(opened)).collect();
         if !prefixes.is_sorted_by(|before, after| before.covers(*after)) {
@@ -121,8 +122,8 @@ pub fn examine(state: &State) {
             changes.add(ours).unwrap();
         }
     }
-    let mut verdict = round.verdict();
-    while let Ok((_, false)) = verdict.next_part(1024) {}
+    let mut round_result = round.round_result();
+    while let Ok((_, false)) = round_result.next_part(1024) {}
     drop(round.disputed(state));
 }
 

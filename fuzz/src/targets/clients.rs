@@ -5,10 +5,10 @@ use std::{sync::Arc, time::Duration};
 use arbitrary::{Arbitrary, Unstructured};
 use bytes::Bytes;
 use gridvault_api::{
-    Amendment, Condition, DeedId, Gateway, Grant, Health, Key, ListRequest, NewBlock, NewToken, Order, Pace, RequestId,
-    Result, Retention, Retire, Role, RootRequest, Serial, Ticket, Until, Version,
+    AdminCommand, Amendment, AuditEventId, Condition, Deletion, Gateway, Grant, Health, Key, ListRequest, NewBlock,
+    NewToken, Pace, RequestId, Result, Retention, Role, RootRequest, Serial, Ticket, Until, Version,
 };
-use gridvault_block::{Address, Codec, Domain, Epoch, Origin, Packed, Receipt};
+use gridvault_block::{Address, Codec, Compressed, Domain, Epoch, Origin, Receipt};
 use gridvault_protocol::map::Settings;
 use tokio::time::sleep;
 
@@ -47,7 +47,7 @@ enum Call {
         data: (u8, Number),
         copies: Number,
     },
-    Mispack {
+    Miscompress {
         zstd: bool,
         data_bytes: Number,
         bytes: Vec<u8>,
@@ -73,7 +73,7 @@ enum Call {
         epoch: Number,
         key: u8,
         retain: Option<(Held, Number)>,
-        retire: Option<(bool, Number)>,
+        delete: Option<(bool, Number)>,
     },
     /// The same tree under several keys.
     Roots(Held, u8),
@@ -135,10 +135,10 @@ impl Enemy<'_> {
         self.receipts[self.receipts.len() - 1 - usize::from(back) % self.receipts.len()]
     }
 
-    async fn write(&mut self, children: Vec<Receipt>, packed: Packed, copies: usize) -> Result<()> {
+    async fn write(&mut self, children: Vec<Receipt>, compressed: Compressed, copies: usize) -> Result<()> {
         let addresses: Vec<_> = children.iter().map(|child| child.address).collect();
-        let address = Address::of(Domain::SHARED, &addresses, &packed.unpack().unwrap_or_default());
-        let block = NewBlock { address, children, packed, origin: Origin::of_stream(address) };
+        let address = Address::of(Domain::SHARED, &addresses, &compressed.decompress().unwrap_or_default());
+        let block = NewBlock { address, children, compressed, origin: Origin::of_stream(address) };
         let copies = copies.min(1 + (5 << 20) / block.weight());
         self.receipts.extend(self.gateway.write(vec![block; copies], Pace::Prompt).await?.pop());
         Ok(())
@@ -149,17 +149,21 @@ impl Enemy<'_> {
         match call {
             Call::Write { children, data: (byte, length), copies } => {
                 let children = children.iter().take(3).flat_map(|(held, times)| vec![self.held(*held); times.count()]);
-                let packed = Packed::new(&vec![byte; length.count() * length.count() / 16].into());
-                self.write(children.collect(), packed, copies.count().min(8)).await?;
+                let compressed = Compressed::new(&vec![byte; length.count() * length.count() / 16].into());
+                self.write(children.collect(), compressed, copies.count().min(8)).await?;
             }
-            Call::Mispack { zstd, data_bytes, bytes } => {
+            Call::Miscompress { zstd, data_bytes, bytes } => {
                 let codec = if zstd { Codec::Zstd } else { Codec::Raw };
-                self.write(Vec::new(), Packed { codec, data_bytes: data_bytes.get() as u32, bytes: bytes.into() }, 1)
-                    .await?;
+                self.write(
+                    Vec::new(),
+                    Compressed { codec, data_bytes: data_bytes.get() as u32, bytes: bytes.into() },
+                    1,
+                )
+                .await?;
             }
             Call::Tower { mut base, fan_out, levels } => {
                 for _ in 0..levels % 40 {
-                    self.write(vec![self.held(base); 1 << (fan_out % 5)], Packed::raw(Bytes::new()), 1).await?;
+                    self.write(vec![self.held(base); 1 << (fan_out % 5)], Compressed::raw(Bytes::new()), 1).await?;
                     base = Held(0);
                 }
             }
@@ -167,7 +171,7 @@ impl Enemy<'_> {
                 let mut forged = self.held(of);
                 (forged.epoch.0, forged.subtree.height, forged.subtree.bytes) = (epoch.get(), height, bytes.get());
                 assert!(gateway.renew(vec![forged]).await.is_err() || self.is_genuine(&forged));
-                self.write(vec![forged; 2], Packed::raw(Bytes::new()), 1).await?;
+                self.write(vec![forged; 2], Compressed::raw(Bytes::new()), 1).await?;
             }
             Call::Query(held, times) => drop(gateway.query(vec![self.held(held).address; times.count()]).await?),
             Call::Read(held, times) => {
@@ -180,20 +184,21 @@ impl Enemy<'_> {
                 self.receipts.extend(gateway.renew(vec![self.held(held); times.count()]).await?.pop())
             }
             Call::Postpone(epoch) => drop(gateway.postpone(Epoch(epoch.get())).await?),
-            Call::Root { id, epoch, key: name, retain, retire } => {
+            Call::Root { id, epoch, key: name, retain, delete } => {
                 let retain = retain.map(|(held, length)| Retention {
                     receipt: self.held(held),
                     metadata: vec![0; length.count()].into(),
                 });
-                let retire = retire
-                    .map(|(only, version)| (if only { Retire::Only } else { Retire::Through })(Version(version.get())));
+                let delete = delete.map(|(only, version)| {
+                    (if only { Deletion::Only } else { Deletion::Through })(Version(version.get()))
+                });
                 let only_if = (id >= 128).then(|| Condition::still((id % 4 > 0).then_some(Version((id % 4).into()))));
                 let request = RootRequest {
                     id: RequestId([id; 16]),
                     epoch: Epoch(epoch.get()),
                     key: key(name),
                     retain,
-                    retire,
+                    delete,
                     only_if,
                     lock: (id % 8 == 7).then_some(gridvault_api::Lock {
                         version: (id % 16 == 7).then_some(Version(1)),
@@ -219,17 +224,23 @@ impl Enemy<'_> {
                 let after = after.map(|(name, version)| (key(name), Version(version.get())));
                 gateway.list(ListRequest { prefix, all_versions, partial, after, limit: limit.get() as u32 }).await?;
             }
-            Call::Collect(audit) => drop(gateway.order(Order::Collect { audit }).await?),
-            Call::Scrub => drop(gateway.order(Order::Scrub).await?),
-            Call::Budget(budget) => drop(gateway.order(Order::SetBudget { bytes_per_second: budget.get() }).await?),
+            Call::Collect(audit) => drop(gateway.execute(AdminCommand::Collect { audit }).await?),
+            Call::Scrub => drop(gateway.execute(AdminCommand::Scrub).await?),
+            Call::Budget(budget) => {
+                drop(gateway.execute(AdminCommand::SetBudget { bytes_per_second: budget.get() }).await?)
+            }
             Call::Preview(add, drain) => {
                 let drain = drain.into_iter().map(|node| node_name(usize::from(node % 16))).collect();
-                gateway.order(Order::Preview { add: add.get() as u32, drain }).await?;
+                gateway.execute(AdminCommand::Preview { add: add.get() as u32, drain }).await?;
             }
             Call::Remove { node, forget } => {
                 let node = node_name(usize::from(node % 16));
                 gateway
-                    .order(if forget { Order::Forget { node, accept_data_loss: true } } else { Order::Drain { node } })
+                    .execute(if forget {
+                        AdminCommand::Forget { node, accept_data_loss: true }
+                    } else {
+                        AdminCommand::Drain { node }
+                    })
                     .await?;
             }
             Call::Wait(time) => sleep(Duration::from_millis(time.into())).await,
@@ -262,7 +273,7 @@ impl Enemy<'_> {
                     longest_lock: longest_lock.map(|seconds| Duration::from_secs(seconds.get())),
                     room_bytes: room.map(Number::get),
                 };
-                if let Ticket::Token(token) = gateway.order(Order::CreateToken(token)).await?
+                if let Ticket::Token(token) = gateway.execute(AdminCommand::CreateToken(token)).await?
                     && bear
                 {
                     self.gateway = self.machine.gateway(TOKEN_KEY.verify(&token).expect("it is the grid's own"));
@@ -270,10 +281,12 @@ impl Enemy<'_> {
             }
             Call::Revoke(name, serial) => {
                 let serial = serial.map(|serial| Serial(serial.get() as u32));
-                gateway.order(Order::RevokeToken { name: format!("t{}", name % 4), serial }).await?;
+                gateway.execute(AdminCommand::RevokeToken { name: format!("t{}", name % 4), serial }).await?;
             }
             Call::ReadLog(time, nonce) => {
-                gateway.order(Order::ReadLog { after: DeedId { time_ms: time.get(), nonce: nonce.get() } }).await?;
+                gateway
+                    .execute(AdminCommand::ReadLog { after: AuditEventId { time_ms: time.get(), nonce: nonce.get() } })
+                    .await?;
             }
         }
         Ok(())
@@ -296,7 +309,7 @@ pub fn run(input: &[u8]) {
         let honest = grid.back_up("honest", 100).await.unwrap();
         let machine = &grid.machines[0];
         let mut enemy = Enemy { machine, gateway: machine.gateway(Grant::founder()), receipts: Vec::new() };
-        enemy.write(Vec::new(), Packed::raw(honest.clone().into()), 1).await.unwrap();
+        enemy.write(Vec::new(), Compressed::raw(honest.clone().into()), 1).await.unwrap();
         for call in calls {
             _ = enemy.call(call).await;
         }
@@ -305,8 +318,8 @@ pub fn run(input: &[u8]) {
             .client
             .with_options(gridvault_client::Options { timeout: Duration::from_secs(60), ..grid.client.options() });
         let bytes_per_second = settings().budget_bytes_per_second;
-        client.order(Order::SetBudget { bytes_per_second }).await.unwrap();
-        let ticket = client.order(Order::Collect { audit: true }).await.unwrap();
+        client.execute(AdminCommand::SetBudget { bytes_per_second }).await.unwrap();
+        let ticket = client.execute(AdminCommand::Collect { audit: true }).await.unwrap();
         let is_done = |status: &gridvault_api::Status| ticket.is_done(status) && status.health == Health::Healthy;
         let mut status = client.status().await.unwrap();
         for _ in 0..600 {

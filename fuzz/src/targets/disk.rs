@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use gridvault_block::{Address, Domain};
-use gridvault_node::{Census, inspect::Inspector};
+use gridvault_node::{FragmentCount, inspect::Inspector};
 use gridvault_protocol::{
     map::{Holder, NodeId, Position, Term},
     prefix::Prefix,
@@ -15,7 +15,7 @@ use gridvault_sim::world::{Process, SimDisk};
 use gridvault_wire::{
     Request,
     control::{Fence, Prepare, Probe},
-    peer::{Find, ReadLog, Seat, TakeInventory},
+    peer::{Find, ReadLog, Shard, TakeInventory},
 };
 
 use crate::{
@@ -43,7 +43,7 @@ pub fn run(input: &[u8]) {
         let of_chains = inspector.chains().into_iter().take(4).flat_map(|chain| questions(&inspector, chain));
         let questions: Vec<_> =
             of_chains.chain([request(&Prepare { generation: 2 }), request(&Probe::default())]).collect();
-        Census::take(&[inspector]);
+        FragmentCount::take(&[inspector]);
         if let Some(machine) = Machine::start(world, "n3", disk, 1, Arc::new(|_| {})).await {
             super::node::ask(&machine, &questions.iter().map(Vec::as_slice).collect::<Vec<_>>()).await;
         }
@@ -63,7 +63,7 @@ fn questions(inspector: &Inspector, prefix: Prefix) -> Vec<Vec<u8>> {
     vec![
         request(&Find { holder, prefix, domain: Domain::SHARED, addresses }),
         request(&ReadLog { holder, prefix, after: Position::default(), end }),
-        request(&TakeInventory(Seat { holder, prefix, term: end.term, slot: 3 })),
+        request(&TakeInventory(Shard { holder, prefix, term: end.term, slot: 3 })),
         request(&Fence { holder, prefix, term: Term(9) }),
     ]
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{AdminApi, BlockApi, ListRequest, Order, RequestId, RootRequest, Status};
+use gridvault_api::{AdminApi, AdminCommand, BlockApi, ListRequest, RequestId, RootRequest, Status};
 use gridvault_block::{Address, Epoch};
 use gridvault_grpc::{Remote, proto};
 use http_body_util::{BodyExt, Full, StreamBody};
@@ -39,7 +39,7 @@ const METHODS: [&str; 11] = [
     "Blocks/LookUp",
     "Blocks/List",
     "Operator/Status",
-    "Operator/Order",
+    "Operator/AdminCommand",
 ];
 
 struct Ends {
@@ -125,7 +125,7 @@ pub fn run(input: &[u8]) {
             7 => drop(client.look_up(key, None).await),
             8 => drop(client.list(ListRequest::default()).await),
             9 => drop(client.status().await),
-            _ => drop(client.order(Order::Scrub).await),
+            _ => drop(client.execute(AdminCommand::Scrub).await),
         }
     });
 }
@@ -135,9 +135,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let (address, short, key) = (Bytes::from(vec![7; 32]), Bytes::from(vec![9; 16]), String::from("key"));
     let receipt =
         Receipt { address: address.clone(), domain: 1, height: 1, subtree_bytes: 1, epoch: 1, mac: short.clone() };
-    let packed = Some(Packed { codec: 1, data_bytes: 16, payload: short.clone() });
+    let compressed = Some(Compressed { codec: 1, data_bytes: 16, payload: short.clone() });
     let (addresses, receipts) = (vec![address.clone()], vec![receipt.clone()]);
-    let block = NewBlock { address: address.clone(), children: receipts.clone(), packed: packed.clone(), origin: 7 };
+    let block =
+        NewBlock { address: address.clone(), children: receipts.clone(), compressed: compressed.clone(), origin: 7 };
     let root = Root {
         key: key.clone(),
         version: 1,
@@ -148,7 +149,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         ..Root::default()
     };
     let retain = Some(Retention { receipt: Some(receipt.clone()), metadata: short.clone() });
-    let retire = Some(write_root_request::Retire::Only(1));
+    let delete = Some(write_root_request::Delete::Only(1));
     let after = Some(list_request::After { key: key.clone(), version: 1 });
     let document = |json: &str| Document { json: json.into() }.encode_to_vec();
     let status = Status { nodes: vec![Default::default()], supernodes: vec![Default::default()], ..Default::default() };
@@ -163,10 +164,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
         (2, WriteRequest { blocks: vec![block], bulk: true }.encode_to_vec()),
         (3, RenewRequest { receipts }.encode_to_vec()),
         (4, PostponeRequest { oldest: 1 }.encode_to_vec()),
-        (5, ReadReply { blocks: vec![StoredBlock { children: addresses, packed }] }.encode_to_vec()),
+        (5, ReadReply { blocks: vec![StoredBlock { children: addresses, compressed }] }.encode_to_vec()),
         (
             6,
-            WriteRootRequest { id: short, epoch: 1, key: key.clone(), retain, retire, ..Default::default() }
+            WriteRootRequest { id: short, epoch: 1, key: key.clone(), retain, delete, ..Default::default() }
                 .encode_to_vec(),
         ),
         (

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use gridvault_api::Order;
+use gridvault_api::AdminCommand;
 use gridvault_coordinator::MAP_KEY;
 use gridvault_platform::Service;
 use gridvault_protocol::{
@@ -44,8 +44,8 @@ pub fn run(input: &[u8]) {
     let [stored, reports @ ..] = &split(input)[..] else { return };
     let Some(map) = decode::<Map>(stored) else { return };
     let reports: Vec<NodeReport> = reports.iter().filter_map(|report| decode(report)).collect();
-    let of = |name: &str| reports.iter().find(|report| report.card.name == name).cloned();
-    let by_node = map.nodes.iter().filter_map(|(node, member)| Some((*node, of(&member.card.name)?))).collect();
+    let of = |name: &str| reports.iter().find(|report| report.info.name == name).cloned();
+    let by_node = map.nodes.iter().filter_map(|(node, member)| Some((*node, of(&member.info.name)?))).collect();
     status(&map, &by_node, None);
     coordinate(Some(stored), reports, settings());
 }
@@ -62,18 +62,19 @@ pub fn coordinate(map: Option<&[u8]>, reports: Vec<NodeReport>, settings: Settin
             registry.connect(&process).swap(MAP_KEY, None, pack(map).into()).await.unwrap();
         }
         for report in &reports {
-            world.wires.listen(&Process::new(world, &report.card.peer_endpoint), Arc::new(Echo(report.clone())));
+            world.wires.listen(&Process::new(world, &report.info.peer_endpoint), Arc::new(Echo(report.clone())));
         }
         start_coordinator(&process, &registry, settings, Arc::new(|_| {}));
-        let (network, patience) = (process.platform().network, Duration::from_millis(100));
+        let (network, timeout) = (process.platform().network, Duration::from_millis(100));
         for report in reports {
-            _ = ask(&*network, COORDINATOR, &Register(report), patience).await;
+            _ = ask(&*network, COORDINATOR, &Register(report), timeout).await;
         }
         sleep(Duration::from_millis(500)).await;
-        let (preview, drain) = (Order::Preview { add: 1, drain: Vec::new() }, Order::Drain { node: "n2".into() });
-        let forget = Order::Forget { node: "n1".into(), accept_data_loss: true };
-        for order in [preview, Order::Collect { audit: true }, Order::Scrub, drain, forget] {
-            _ = ask(&*network, COORDINATOR, &Submit { order, deed: None }, patience).await;
+        let (preview, drain) =
+            (AdminCommand::Preview { add: 1, drain: Vec::new() }, AdminCommand::Drain { node: "n2".into() });
+        let forget = AdminCommand::Forget { node: "n1".into(), accept_data_loss: true };
+        for command in [preview, AdminCommand::Collect { audit: true }, AdminCommand::Scrub, drain, forget] {
+            _ = ask(&*network, COORDINATOR, &Submit { command, audit_event: None }, timeout).await;
         }
         sleep(Duration::from_millis(500)).await;
     });

@@ -8,7 +8,7 @@ use gridvault_wire::{
     Request,
     control::Probe,
     leader::{Announce, Write},
-    peer::{Append, Find, Seat},
+    peer::{Append, Find, Shard},
     relay::{Asks, Parcel, PassAsks, PassWrites, Writes},
 };
 use tokio::time::{sleep, timeout};
@@ -73,7 +73,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let singles = kinds.into_values().map(|last| join(requests.iter().take(4).cloned().chain([last])));
     // A grid that has its leaders never asks this.
     let first_batch = requests.iter().find(|request| request[1] == Append::KIND).expect("the node is a peer");
-    let Seat { holder, prefix, .. } = decode(&first_batch[2..]).unwrap();
+    let Shard { holder, prefix, .. } = decode(&first_batch[2..]).unwrap();
     let find = Find { holder, prefix, domain: Domain::SHARED, addresses: vec![Address([0; 32])] };
     let find = join(requests.iter().take(16).cloned().chain([encode(&(gridvault_wire::VERSION, Find::KIND, find))]));
     // Nor does a small one send bundles.

@@ -1,4 +1,4 @@
-//! The embedded registry's file, and the packed map inside it.
+//! The embedded registry's file, and the compressed map inside it.
 
 use std::{fs, sync::LazyLock};
 

@@ -11,7 +11,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use gridvault_api::*;
-use gridvault_block::{Address, Domain, Epoch, Packed, Receipt, ReceiptKey, Subtree};
+use gridvault_block::{Address, Compressed, Domain, Epoch, Receipt, ReceiptKey, Subtree};
 use gridvault_client::{Client, Options};
 use gridvault_os::OsHost;
 use hmac::{Hmac, KeyInit, Mac};
@@ -139,7 +139,7 @@ impl BlockApi for Agreeable {
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
-        Ok(vec![StoredBlock { children: Vec::new(), packed: Packed::raw(DATA.into()) }; addresses.len()])
+        Ok(vec![StoredBlock { children: Vec::new(), compressed: Compressed::raw(DATA.into()) }; addresses.len()])
     }
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
@@ -163,7 +163,7 @@ impl AdminApi for Agreeable {
         unreachable!("the endpoint does not ask")
     }
 
-    async fn order(&self, _: Order) -> Result<Ticket> {
+    async fn execute(&self, _: AdminCommand) -> Result<Ticket> {
         unreachable!("the endpoint gives none")
     }
 }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use arbitrary::{Arbitrary, Unstructured};
 use gridvault_api::{Root, StoredBlock, Version};
-use gridvault_block::{Block, Domain, Packed};
+use gridvault_block::{Block, Compressed, Domain};
 use gridvault_client::{Policy, Progress};
 
 use crate::{
@@ -60,7 +60,7 @@ pub fn run(input: &[u8]) {
             }
         };
         built.push((block.address(Domain::SHARED), height, bytes));
-        let stored = StoredBlock { packed: Packed::raw(block.data), children: block.children };
+        let stored = StoredBlock { compressed: Compressed::raw(block.data), children: block.children };
         canned.0.insert(built[built.len() - 1].0, stored);
     }
 

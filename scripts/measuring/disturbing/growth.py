@@ -56,7 +56,7 @@ def upheaval():
         # Nothing must be in the middle of being compacted when the grid is stopped.
         grid.run("gc", "--audit")
         yield "fullest/mean", fullest(grid.wait(is_settled)), "<=", 1.1
-        yield "whole blocks", grid.census()["blocks"]
+        yield "whole blocks", grid.fragment_count()["blocks"]
 
 
 def expansion():
@@ -96,7 +96,7 @@ def full():
         yield "splits", len(end["supernodes"]) - len(start["supernodes"]), ">=", len(start["supernodes"])
         yield "fullest/mean", fullest(end), "<=", 1.1
         yield "restored", grid.restore_all()
-        yield "whole blocks", grid.census()["blocks"]
+        yield "whole blocks", grid.fragment_count()["blocks"]
 
 
 def split():

@@ -26,7 +26,7 @@ NIGHT_BYTES = 4 * GIB
 # Older backups, so that repair and growth have enough to do.
 BALLAST_BYTES = 12 * GIB
 QUIET_SECONDS = 8
-PATIENCE_SECONDS = 150
+TIMEOUT_SECONDS = 150
 
 
 def scaled(size):
@@ -78,7 +78,7 @@ class Grid(LocalGrid):
     def run(self, *words, **how):
         try:
             done = subprocess.run(
-                self.command(*words), env=self.env, capture_output=True, text=True, timeout=2 * PATIENCE_SECONDS, **how
+                self.command(*words), env=self.env, capture_output=True, text=True, timeout=2 * TIMEOUT_SECONDS, **how
             )
         except subprocess.TimeoutExpired:
             raise Broken(f"`{words[0]}` does not end: {summary(self.history[-1][1])}") from None
@@ -93,7 +93,7 @@ class Grid(LocalGrid):
     def wait(self, test=bool):
         """The first status that passes the test, of those asked for from now on."""
         began = time.time()
-        while time.time() < began + PATIENCE_SECONDS:
+        while time.time() < began + TIMEOUT_SECONDS:
             if self.history and self.history[-1][0] >= began and test(status := self.history[-1][1]):
                 return status
             time.sleep(0.02)
@@ -133,7 +133,7 @@ class Grid(LocalGrid):
         """Calls `event` in the middle of a night, and has nights go on, so many seconds at a time, until it returns."""
 
         def in_a_night():
-            ensure(self.night_ended.wait(PATIENCE_SECONDS), "a night does not end")
+            ensure(self.night_ended.wait(TIMEOUT_SECONDS), "a night does not end")
             time.sleep(0.2)
             return event()
 
@@ -170,11 +170,11 @@ class Grid(LocalGrid):
     def live_disks(self):
         return [disk for name in self.pids("node") for disk in (self.folder / "data" / name).glob("disk-*")]
 
-    def census(self):
+    def fragment_count(self):
         """Stops the grid. Fails unless each block has 12 fragments on the nodes that ran, and nothing is left over."""
         self.wait(is_settled)
         disks = self.live_disks()
         self.local("down")
-        census = json.loads(self.run("inspect", *disks))
-        ensure(census["damaged_blocks"] == 0, f"blocks are damaged: {census}")
-        return census
+        fragment_count = json.loads(self.run("inspect", *disks))
+        ensure(fragment_count["damaged_blocks"] == 0, f"blocks are damaged: {fragment_count}")
+        return fragment_count

@@ -34,7 +34,7 @@ def busiest_leader(status):
 
 def fragment_bytes(status, name=None):
     """On one node, or on all. Unlike the bytes on the disks, this leaves out the copies in their journals."""
-    return sum(one["packed_bytes"] / 9 * (one["peers"].count(name) if name else SLOTS) for one in status["supernodes"])
+    return sum(one["compressed_bytes"] / 9 * (one["peers"].count(name) if name else SLOTS) for one in status["supernodes"])
 
 
 def fullest(status):

@@ -76,7 +76,7 @@ def cascade():
         yield "stall s", grid.stall(window), "<", 3
         yield "healthy after s", window[1] - window[0]
         yield "restored", grid.restore_all()
-        yield "whole blocks", grid.census()["blocks"]
+        yield "whole blocks", grid.fragment_count()["blocks"]
 
 
 def repair_scale():
@@ -114,7 +114,7 @@ def collection():
 
 
 def space():
-    """60 nights of which 7 are kept, and one `gc`. Then everything is retired."""
+    """60 nights of which 7 are kept, and one `gc`. Then everything is deleted."""
     with Grid(16) as grid:
 
         def collect(name):
@@ -127,15 +127,15 @@ def space():
 
         grid.back_up("--nights", 60, keep=7)
         yield from collect("first")
-        packed = grid.wait()["packed_bytes"]
-        yield "live compressed MB", packed / MB
-        yield "disk/live", on_disk() / packed, "<=", 1.42
+        compressed = grid.wait()["compressed_bytes"]
+        yield "live compressed MB", compressed / MB
+        yield "disk/live", on_disk() / compressed, "<=", 1.42
         yield "restored", grid.restore_all()
-        census = grid.census()
-        yield "blocks", census["blocks"], "==", census["reachable_blocks"]
+        fragment_count = grid.fragment_count()
+        yield "blocks", fragment_count["blocks"], "==", fragment_count["reachable_blocks"]
         grid.local("up")
         for line in grid.run("ls", "--json").splitlines():
             grid.run("rm", json.loads(line)["key"])
         yield from collect("second")
-        yield "blocks at the end", grid.census()["blocks"], "==", 0
+        yield "blocks at the end", grid.fragment_count()["blocks"], "==", 0
         yield "disk MB at the end", on_disk() / MB

@@ -6,10 +6,10 @@ mod small;
 use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Result, ensure};
-use gridvault_api::{Key, Order, Root};
+use gridvault_api::{AdminCommand, Key, Root};
 use parking_lot::Mutex;
 
-use crate::{Recipe, Run, backups, dice::Dice, population, tally::Tally};
+use crate::{Recipe, Run, backups, dice::Dice, population, totals::Totals};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Workload {
@@ -118,11 +118,11 @@ impl Run {
         for _ in 0..self.settings.clients.div_ceil(self.settings.shard.count).min(roots.len() as u64) {
             let (client, queue) = (self.client(), queue.clone());
             jobs.push(async move {
-                let (mut tally, next) = (Tally::default(), || queue.lock().pop());
+                let (mut totals, next) = (Totals::default(), || queue.lock().pop());
                 while let Some(root) = next() {
-                    backups::restore(&client, &root, &mut tally).await;
+                    backups::restore(&client, &root, &mut totals).await;
                 }
-                ((), tally)
+                ((), totals)
             });
         }
         self.phase(name, jobs).await.map(drop)
@@ -131,10 +131,10 @@ impl Run {
     async fn collect(&mut self) -> Result<()> {
         let client = self.observer.clone();
         let collect = async move {
-            let ticket = client.order(Order::Collect { audit: false }).await?;
+            let ticket = client.execute(AdminCommand::Collect { audit: false }).await?;
             client.wait_for(&ticket, |_| ()).await
         };
-        let job = self.settings.shard.leads().then_some(async { (collect.await.map(drop), Tally::default()) });
+        let job = self.settings.shard.leads().then_some(async { (collect.await.map(drop), Totals::default()) });
         let (outcomes, _) = self.phase("collect", Vec::from_iter(job)).await?;
         Ok(outcomes.into_iter().collect::<Result<(), _>>()?)
     }

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::Result;
-use gridvault_api::{Key, Retire, Root};
+use gridvault_api::{Deletion, Key, Root};
 use gridvault_client::Client;
 use tokio::time::Instant;
 
 use super::{Workload, prefix};
-use crate::{Recipe, Run, backups, run::Measured, tally::Tally};
+use crate::{Recipe, Run, backups, run::Measured, totals::Totals};
 
 /// A machine with something to back up.
 struct Machine {
@@ -20,18 +20,18 @@ struct Machine {
 }
 
 impl Machine {
-    async fn back_up(mut self, night: u32, keep: usize) -> (Self, Tally) {
-        let (recipe, mut tally) = (Recipe { night, ..self.recipe }, Tally::default());
-        self.kept.extend(backups::back_up(&self.client, &self.key, recipe, Instant::now(), &mut tally).await);
+    async fn back_up(mut self, night: u32, keep: usize) -> (Self, Totals) {
+        let (recipe, mut totals) = (Recipe { night, ..self.recipe }, Totals::default());
+        self.kept.extend(backups::back_up(&self.client, &self.key, recipe, Instant::now(), &mut totals).await);
         let expired = self.kept.len().saturating_sub(keep);
         let last_expired = self.kept.drain(..expired).next_back();
         if let Some(root) = last_expired
-            && let Err(error) = self.client.retire(&self.key, Retire::Through(root.version)).await
+            && let Err(error) = self.client.delete(&self.key, Deletion::Through(root.version)).await
         {
             tracing::error!("version {} of {} did not expire: {error}", root.version, self.key);
-            tally.failed += 1;
+            totals.failed += 1;
         }
-        (self, tally)
+        (self, totals)
     }
 }
 

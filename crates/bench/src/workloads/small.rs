@@ -14,7 +14,7 @@ use gridvault_client::Client;
 use tokio::time::Instant;
 
 use super::Workload;
-use crate::{Recipe, Run, Shard, backups, population, tally::Tally};
+use crate::{Recipe, Run, Shard, backups, population, totals::Totals};
 
 pub(super) fn backup(seed: u64, number: u64) -> (Key, Recipe) {
     let (key, recipe) = population::small(seed, number);
@@ -52,16 +52,16 @@ impl Schedule {
     }
 
     /// Returns the client's largest backup and its last.
-    async fn serve(self: Arc<Self>, client: Client) -> (Vec<Root>, Tally) {
-        let mut tally = Tally::default();
+    async fn serve(self: Arc<Self>, client: Client) -> (Vec<Root>, Totals) {
+        let mut totals = Totals::default();
         let (mut largest, mut last): (Option<Root>, Option<Root>) = (None, None);
         while let Some((number, due)) = self.next().await {
             let (key, recipe) = backup(self.seed, number);
-            let Some(root) = backups::back_up(&client, &key, recipe, due, &mut tally).await else { continue };
+            let Some(root) = backups::back_up(&client, &key, recipe, due, &mut totals).await else { continue };
             let is_largest = largest.as_ref().is_none_or(|largest| root.bytes > largest.bytes);
             *(if is_largest { &mut largest } else { &mut last }) = Some(root);
         }
-        (largest.into_iter().chain(last).collect(), tally)
+        (largest.into_iter().chain(last).collect(), totals)
     }
 }
 

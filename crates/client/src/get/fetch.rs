@@ -20,7 +20,7 @@ const MAX_WRONG_REPLIES: usize = 3;
 
 /// A block, and its size if that is known.
 ///
-/// One of another size is refused before it is unpacked, or a tree could fill the reader's memory by calling large
+/// One of another size is refused before it is decompressed, or a tree could fill the reader's memory by calling large
 /// blocks small.
 pub(crate) type Wanted = (Address, Option<u64>);
 
@@ -35,7 +35,7 @@ pub(crate) struct Fetched {
     blocks: BTreeMap<Address, StoredBlock>,
 }
 
-/// Blocks that are being unpacked and hashed.
+/// Blocks that are being decompressed and hashed.
 pub(crate) struct Checking {
     turn: Turn,
     outcome: BoxFuture<'static, Result<Vec<Block>>>,
@@ -69,13 +69,13 @@ pub(crate) async fn fetch(session: &Session, wanted: &[Wanted]) -> Result<Fetche
     Ok(fetched)
 }
 
-/// Zstd lets one byte be packed into a megabyte, so a batch of small leaves could weigh far more than the window.
+/// Zstd lets one byte be compressed into a megabyte, so a batch of small leaves could weigh far more than the window.
 fn shed_padding(reply: &mut [StoredBlock]) {
-    if reply.iter().any(|block| block.packed.bytes.len() > block.packed.data_bytes as usize + 1024) {
-        // All are copied, since they share the reply's memory. One that does not unpack now fails its check later.
-        for StoredBlock { packed, .. } in reply {
-            let data = packed.unpack().map(|data| Bytes::copy_from_slice(&data)).unwrap_or_default();
-            (packed.codec, packed.bytes) = (Codec::Raw, data);
+    if reply.iter().any(|block| block.compressed.bytes.len() > block.compressed.data_bytes as usize + 1024) {
+        // All are copied, since they share the reply's memory. One that does not decompress now fails its check later.
+        for StoredBlock { compressed, .. } in reply {
+            let data = compressed.decompress().map(|data| Bytes::copy_from_slice(&data)).unwrap_or_default();
+            (compressed.codec, compressed.bytes) = (Codec::Raw, data);
         }
     }
 }
@@ -124,7 +124,7 @@ async fn read_some(session: &Session, addresses: &[Address]) -> Result<Vec<Store
     })
 }
 
-/// A block that is repeated is unpacked once.
+/// A block that is repeated is decompressed once.
 fn check(domain: Domain, stored: Vec<(Wanted, Option<StoredBlock>)>) -> Result<Vec<Block>> {
     let mut checked = BTreeMap::<Address, Block>::new();
     let check = |((address, bytes), block): (Wanted, Option<StoredBlock>)| {
@@ -140,25 +140,28 @@ fn check(domain: Domain, stored: Vec<(Wanted, Option<StoredBlock>)>) -> Result<V
 }
 
 fn has_size(block: &StoredBlock, bytes: Option<u64>) -> bool {
-    bytes.is_none_or(|bytes| bytes == u64::from(block.packed.data_bytes))
+    bytes.is_none_or(|bytes| bytes == u64::from(block.compressed.data_bytes))
 }
 
 #[cfg(test)]
 mod tests {
-    use gridvault_block::Packed;
+    use gridvault_block::Compressed;
 
     use super::*;
 
     #[test]
     fn a_padded_block_waits_without_its_padding() {
         let (block, skipped) = (Block::leaf(vec![7; 100]), 500_000u32);
-        let packed = Packed::new(&block.data);
-        let frames = [&packed.bytes[..], &[0x50, 0x2a, 0x4d, 0x18], &skipped.to_le_bytes(), &vec![0; skipped as usize]];
-        let mut reply =
-            [StoredBlock { children: Vec::new(), packed: Packed { bytes: frames.concat().into(), ..packed } }];
+        let compressed = Compressed::new(&block.data);
+        let frames =
+            [&compressed.bytes[..], &[0x50, 0x2a, 0x4d, 0x18], &skipped.to_le_bytes(), &vec![0; skipped as usize]];
+        let mut reply = [StoredBlock {
+            children: Vec::new(),
+            compressed: Compressed { bytes: frames.concat().into(), ..compressed },
+        }];
         shed_padding(&mut reply);
         let [stored] = reply;
-        assert_eq!(stored.packed.bytes.len(), 100);
+        assert_eq!(stored.compressed.bytes.len(), 100);
         assert!(stored.verify(Domain::SHARED, block.address(Domain::SHARED)).is_ok());
     }
 }

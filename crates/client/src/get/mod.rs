@@ -1,7 +1,9 @@
-//! A restore, in three stages: walk the pointer blocks, fetch leaves in large batches, and unpack them in small ones.
+//! A restore, in three stages: walk the pointer blocks, fetch leaves in large batches, and decompress them in small
+//! ones.
 //!
 //! Batches are large because each costs the grid a message to every node, and because a disk can order only the reads
-//! that it sees together. Leaves stay packed until the reader is nearly there, and are then unpacked on many cores.
+//! that it sees together. Leaves stay compressed until the reader is nearly there, and are then decompressed on many
+//! cores.
 
 pub(crate) mod fetch;
 mod verify;
@@ -21,10 +23,10 @@ use crate::{
     tree::{Part, is_of_a_stream},
 };
 
-/// Batches that are on their way, or being unpacked. Each has this share of the window, and is packed.
+/// Batches that are on their way, or being decompressed. Each has this share of the window, and is compressed.
 const BATCHES: usize = 3;
 const MAX_LEAVES_IN_BATCH: usize = 2048;
-/// The jobs of unpacking that a batch is cut into, and how many of them run ahead of the reader.
+/// The jobs of decompressing that a batch is cut into, and how many of them run ahead of the reader.
 const JOBS: usize = 8;
 /// One gateway passes on a GB a second for each of its threads, so a long restore takes turns at several. It is long if
 /// it is this many windows, beside which their connections cost little.
@@ -154,7 +156,7 @@ impl Restore {
             }
             Ok(())
         };
-        futures::future::try_join(walking, self.unpack(domain, fetched, jobs)).await.map(drop)
+        futures::future::try_join(walking, self.decompress(domain, fetched, jobs)).await.map(drop)
     }
 
     fn batch_bytes(&self) -> u64 {
@@ -210,7 +212,7 @@ impl Restore {
         Ok(())
     }
 
-    async fn unpack(
+    async fn decompress(
         &self,
         domain: Domain,
         mut batches: mpsc::Receiver<Coming<Batch>>,

@@ -8,8 +8,8 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use gridvault_api::{self as api, MAX_ADDRESSES, MAX_UNPACKED_BYTES, MAX_WRITE_BYTES, NewBlock, Pace};
-use gridvault_block::Packed;
+use gridvault_api::{self as api, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_WRITE_BYTES, NewBlock, Pace};
+use gridvault_block::Compressed;
 use tokio::{
     sync::{OwnedSemaphorePermit, oneshot},
     time::{Instant, sleep},
@@ -24,7 +24,7 @@ use crate::{Error, Result};
 /// The data in one job of compression.
 const JOB_BYTES: usize = 2 << 20;
 /// What a stream gets when it shares its gateway with some tens of others: 10 MB/s.
-const PATIENCE_FOR_A_KIB: Duration = Duration::from_micros(100);
+const TIMEOUT_FOR_A_KIB: Duration = Duration::from_micros(100);
 const ASK_EVERY: Duration = Duration::from_millis(20);
 
 /// A block on its way, and what is let go when it has arrived.
@@ -55,8 +55,8 @@ impl Upload<'_> {
         loop {
             self.query(&Vec::from_iter(leaves.iter().map(|leaf| leaf.address))).await?;
             leaves.retain(|leaf| self.ledger.is_undertaken(&leaf.address));
-            let patience = PUT_OFF_FOR.min(PATIENCE_FOR_A_KIB * (data_bytes(&leaves) >> 10) as u32);
-            if since.elapsed() + ASK_EVERY > patience {
+            let timeout = PUT_OFF_FOR.min(TIMEOUT_FOR_A_KIB * (data_bytes(&leaves) >> 10) as u32);
+            if since.elapsed() + ASK_EVERY > timeout {
                 leaves.into_iter().for_each(|leaf| self.outbox.post_leaf(leaf));
                 return Ok(());
             }
@@ -67,7 +67,7 @@ impl Upload<'_> {
     pub async fn deliver(&self, Load { leaves, mut pointers }: Load) -> Result<()> {
         self.progress.new.add(data_bytes(&leaves) as u64);
         // Leaves that compress by half then fill one write. The other half of the limit is ample for pointer blocks.
-        let mut parts = evenly(leaves, MAX_UNPACKED_BYTES / 2, |leaf| leaf.data.len());
+        let mut parts = evenly(leaves, MAX_DECOMPRESSED_BYTES / 2, |leaf| leaf.data.len());
         parts.resize_with(parts.len().max(1), Vec::new);
         let parts = parts.into_iter().map(|leaves| Load { leaves, pointers: std::mem::take(&mut pointers) });
         try_join_all(parts.map(|part| self.pack_and_write(part))).await.map(drop)
@@ -77,12 +77,14 @@ impl Upload<'_> {
         let room = self.packing_room.acquire_many((data_bytes(&leaves) / PERMIT_BYTES) as u32).await;
         let host = &self.session.client.host;
         let jobs = evenly(leaves, JOB_BYTES, |leaf| leaf.data.len()).into_iter();
-        let packed = join_all(jobs.map(|leaves| host.compute(|| Vec::from_iter(leaves.into_iter().map(pack))))).await;
-        let packed_bytes: usize = packed.iter().flatten().map(|parcel| parcel.block.packed.bytes.len()).sum();
-        let _room = room.ok().and_then(|mut room| room.split(packed_bytes / PERMIT_BYTES));
+        let compressed =
+            join_all(jobs.map(|leaves| host.compute(|| Vec::from_iter(leaves.into_iter().map(pack))))).await;
+        let compressed_bytes: usize =
+            compressed.iter().flatten().map(|parcel| parcel.block.compressed.bytes.len()).sum();
+        let _room = room.ok().and_then(|mut room| room.split(compressed_bytes / PERMIT_BYTES));
 
         let parcel = |NewPointer { block, stored }| Parcel { block, _share: None, stored: Some(stored) };
-        let parcels = pointers.into_iter().map(parcel).chain(packed.into_iter().flatten()).collect();
+        let parcels = pointers.into_iter().map(parcel).chain(compressed.into_iter().flatten()).collect();
         let writes = evenly(parcels, MAX_WRITE_BYTES, |parcel| parcel.block.weight());
         try_join_all(writes.into_iter().map(|parcels| self.write(parcels))).await.map(drop)
     }
@@ -151,9 +153,9 @@ fn evenly<T>(items: Vec<T>, limit: usize, weight: impl Fn(&T) -> usize) -> Vec<V
 }
 
 fn pack(NewLeaf { address, data, origin, share }: NewLeaf) -> Parcel {
-    let packed = Packed::new(&data);
+    let compressed = Compressed::new(&data);
     // As it stands it is a view of the source's buffer, or of one with room for the worst case.
-    let packed = Packed { bytes: Bytes::copy_from_slice(&packed.bytes), ..packed };
-    let share = share.and_then(|mut share| share.split(share.num_permits().min(packed.bytes.len() / PERMIT_BYTES)));
-    Parcel { block: NewBlock { address, children: Vec::new(), packed, origin }, _share: share, stored: None }
+    let compressed = Compressed { bytes: Bytes::copy_from_slice(&compressed.bytes), ..compressed };
+    let share = share.and_then(|mut share| share.split(share.num_permits().min(compressed.bytes.len() / PERMIT_BYTES)));
+    Parcel { block: NewBlock { address, children: Vec::new(), compressed, origin }, _share: share, stored: None }
 }

@@ -3,7 +3,7 @@
 //! A block passes through the files in this order:
 //!
 //! 1. `source` reads a portion of the stream, and `leaves` cuts and hashes it.
-//! 2. `grower` puts pointer blocks over the leaves, and hands them on in waves.
+//! 2. `tree_builder` puts pointer blocks over the leaves, and hands them on in waves.
 //! 3. `upload` asks the grid for a wave's blocks, and posts those that are missing.
 //! 4. `outbox` gathers them until they are worth a write, and `delivery` compresses and sends that.
 //! 5. `ledger` holds each receipt until the block's parent is stored, and `keeper` renews it meanwhile.
@@ -11,12 +11,12 @@
 //! This file runs them together, and then writes the root.
 
 mod delivery;
-mod grower;
 mod keeper;
 mod leaves;
 mod ledger;
 mod outbox;
 mod source;
+mod tree_builder;
 mod upload;
 
 use std::{
@@ -32,15 +32,15 @@ use futures::{
     future::{BoxFuture, try_join},
     stream,
 };
-use gridvault_api::{self as api, INCOMPLETE_MARKER, Key, Lock, MAX_METADATA_BYTES, Retention, Retire, Root, Until};
+use gridvault_api::{self as api, Deletion, INCOMPLETE_MARKER, Key, Lock, MAX_METADATA_BYTES, Retention, Root, Until};
 use gridvault_block::{Domain, Origin, Receipt};
 use tokio::{sync::mpsc, time::sleep};
 
 use self::{
-    grower::Grower,
     keeper::keep,
     leaves::leaves,
     source::{Input, Portion, Seekable, Source},
+    tree_builder::TreeBuilder,
     upload::{Pending, Upload},
 };
 use crate::{
@@ -52,11 +52,11 @@ pub use source::Piece;
 
 #[derive(Clone, Debug, Default)]
 pub struct PutOptions {
-    /// Retire the key's older versions in the same step.
+    /// Delete the key's older versions in the same step.
     pub replace: bool,
     /// Fail if the stream is empty and the key's newest version is not, which most often means that its source failed.
     pub refuse_empty: bool,
-    /// Until then nobody can retire the new version.
+    /// Until then nobody can delete the new version.
     pub lock: Option<Until>,
     /// The caller's own, returned with the root.
     pub metadata: Bytes,
@@ -216,13 +216,13 @@ impl Put<'_> {
     async fn retain(&self, upload: &Upload<'_>, top: &Pending) -> Result<Root> {
         let mut receipt = upload.settle(top).await?;
         let lock = self.options.lock.map(|until| Lock { version: None, until });
-        let (metadata, retire) = (self.metadata()?, self.older_versions(receipt.subtree.bytes).await?);
+        let (metadata, delete) = (self.metadata()?, self.older_versions(receipt.subtree.bytes).await?);
         for _ in 0..MAX_TRIES {
             self.session.client.gateways.saw_epoch(receipt.epoch);
             let change = || {
                 receipt = top.need.state().receipt().unwrap_or(receipt);
                 let retain = Some(Retention { receipt, metadata: metadata.clone() });
-                Change { retain, retire, lock, ..Change::default() }
+                Change { retain, delete, lock, ..Change::default() }
             };
             match roots::write(self.session, self.key, change).await {
                 Ok(Some(root)) => return Ok(root),
@@ -242,20 +242,20 @@ impl Put<'_> {
         match (progress.has_omissions.load(Relaxed), replace) {
             (false, _) => Ok(metadata.clone()),
             (true, false) => Ok([INCOMPLETE_MARKER, metadata].concat().into()),
-            (true, true) => Err(invalid("an incomplete backup may not replace others; nothing is stored or retired")),
+            (true, true) => Err(invalid("an incomplete backup may not replace others; nothing is stored or deleted")),
         }
     }
 
-    /// The versions that a stream of this size retires, unless it may not be stored on top of them at all.
-    async fn older_versions(&self, bytes: u64) -> Result<Option<Retire>> {
+    /// The versions that a stream of this size deletes, unless it may not be stored on top of them at all.
+    async fn older_versions(&self, bytes: u64) -> Result<Option<Deletion>> {
         let (replace, is_suspect) = (self.options.replace, self.options.refuse_empty && bytes == 0);
         let newest = if replace || is_suspect { roots::newest_own(self.session, self.key).await? } else { None };
         match newest {
             Some(Root { version, bytes: 1.., .. }) if is_suspect => Err(invalid(format!(
-                "the input is empty and version {version} is not, so nothing is stored or retired; \
+                "the input is empty and version {version} is not, so nothing is stored or deleted; \
                  if that is meant, pass --allow-empty"
             ))),
-            newest => Ok(newest.filter(|_| replace).map(|newest| Retire::Through(newest.version))),
+            newest => Ok(newest.filter(|_| replace).map(|newest| Deletion::Through(newest.version))),
         }
     }
 }
@@ -297,10 +297,10 @@ async fn store_tree<'u>(
     leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send,
 ) -> Result<Pending> {
     let (waves, mut to_store) = mpsc::unbounded_channel();
-    let mut grower = Grower::new(upload, domain, Origin::of_stream(key.address()), waves);
+    let mut tree_builder = TreeBuilder::new(upload, domain, Origin::of_stream(key.address()), waves);
     let growing = async move {
-        grower.push_leaves(leaves).await?;
-        Ok(grower.close().await)
+        tree_builder.push_leaves(leaves).await?;
+        Ok(tree_builder.close().await)
     };
     let waves = stream::poll_fn(|context| to_store.poll_recv(context)).map(Ok);
     // In this order, room that a wave has made is taken before the outbox would hurry for the lack of it.

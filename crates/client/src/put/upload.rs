@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::try_join_all;
 use gridvault_api::{Answer, MAX_ADDRESSES, NewBlock};
-use gridvault_block::{Address, Origin, Packed, Receipt};
+use gridvault_block::{Address, Compressed, Origin, Receipt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{
@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// Compressed blocks, and the messages that they are copied into, take memory beside the source's buffers.
-const MAX_PACKED_BYTES: usize = 18 << 20;
+const MAX_COMPRESSED_BYTES: usize = 18 << 20;
 
 /// A block whose parent is not stored yet.
 pub(super) struct Pending {
@@ -70,7 +70,7 @@ impl<'a> Upload<'a> {
             session,
             ledger: Arc::default(),
             outbox,
-            packing_room: Semaphore::new(MAX_PACKED_BYTES / PERMIT_BYTES),
+            packing_room: Semaphore::new(MAX_COMPRESSED_BYTES / PERMIT_BYTES),
             progress,
             is_small,
             is_all_new: AtomicBool::new(false),
@@ -108,11 +108,15 @@ impl<'a> Upload<'a> {
     }
 
     async fn store_pointer(&self, parent: Parent) -> Result<()> {
-        let packed = Packed::new(&parent.data);
+        let compressed = Compressed::new(&parent.data);
         for _ in 0..MAX_TRIES {
             let children = self.receipts(&parent.children).await?;
-            let block =
-                NewBlock { address: parent.need.address, children, packed: packed.clone(), origin: parent.origin };
+            let block = NewBlock {
+                address: parent.need.address,
+                children,
+                compressed: compressed.clone(),
+                origin: parent.origin,
+            };
             let (stored, outcome) = oneshot::channel();
             self.outbox.post_pointer(NewPointer { block, stored });
             if outcome.await.is_ok() {

@@ -13,7 +13,7 @@ use std::{
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use gridvault_api::{Pace, *};
-use gridvault_block::{Address, Block, Domain, Epoch, Packed, Receipt, ReceiptKey, Subtree};
+use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Receipt, ReceiptKey, Subtree};
 use gridvault_client::{Chunking, Client, Options};
 use gridvault_platform::{Host, Job, ProcessUsage};
 use parking_lot::{Mutex, MutexGuard};
@@ -75,7 +75,7 @@ impl Grid {
     /// Stores a block as a hostile client might.
     pub fn plant(&self, block: Block) -> Address {
         let address = block.address(Domain::SHARED);
-        let stored = StoredBlock { children: block.children, packed: Packed::new(&block.data) };
+        let stored = StoredBlock { children: block.children, compressed: Compressed::new(&block.data) };
         self.state().blocks.insert(address, (stored, Subtree { height: 0, bytes: 0 }));
         address
     }
@@ -94,7 +94,7 @@ impl State {
     fn store(&mut self, block: &NewBlock) -> Result<Receipt> {
         block.children.iter().try_for_each(|child| self.honour(child))?;
         let children = block.children.iter().map(|child| child.address).collect();
-        let stored = StoredBlock { children, packed: block.packed.clone() };
+        let stored = StoredBlock { children, compressed: block.compressed.clone() };
         let subtree = Subtree::of(stored.clone().verify(Domain::SHARED, block.address)?.data.len(), &block.children)?;
         self.blocks.insert(block.address, (stored, subtree));
         self.written.push(block.address);
@@ -102,7 +102,7 @@ impl State {
     }
 
     fn write_root(&mut self, request: RootRequest) -> Result<Option<Root>> {
-        let RootRequest { id, epoch, key, retain, retire, .. } = request;
+        let RootRequest { id, epoch, key, retain, delete, .. } = request;
         if !self.epoch.honours(epoch) {
             return Err(Error::Expired);
         }
@@ -110,7 +110,7 @@ impl State {
             return Ok(answer.clone());
         }
         retain.iter().try_for_each(|retention| self.honour(&retention.receipt))?;
-        self.roots.retain(|root| root.key != key || !retire.is_some_and(|retire| retire.names(root.version)));
+        self.roots.retain(|root| root.key != key || !delete.is_some_and(|delete| delete.names(root.version)));
         let root = retain.map(|Retention { receipt, metadata }| {
             self.versions += 1;
             let (address, bytes) = (receipt.address, receipt.subtree.bytes);
@@ -250,7 +250,7 @@ impl AdminApi for Door {
         self.serve("status", |state| Ok(Status { epoch: state.epoch, ..Status::default() })).await
     }
 
-    async fn order(&self, _: Order) -> Result<Ticket> {
+    async fn execute(&self, _: AdminCommand) -> Result<Ticket> {
         Ok(Ticket::Done)
     }
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use grid::{Grid, WINDOW_BYTES};
-use gridvault_api::{Key, Retire, Root, Version};
+use gridvault_api::{Deletion, Key, Root, Version};
 use gridvault_block::{Address, Block};
 use gridvault_client::{Client, Error, Piece, Progress, PutOptions, Result, Stored};
 
@@ -173,11 +173,11 @@ async fn versions_are_listed_replaced_and_removed() {
     for night in 0..5 {
         put(&client, &[night]).await.unwrap();
     }
-    assert_eq!(client.remove(&ledger(), Some(Version(2))).await.unwrap(), Retire::Only(Version(2)));
+    assert_eq!(client.remove(&ledger(), Some(Version(2))).await.unwrap(), Deletion::Only(Version(2)));
     assert_eq!(versions().await, [1, 3, 4, 5]);
     client.put_bytes(&ledger(), "new", PutOptions { replace: true, ..PutOptions::default() }).await.unwrap();
     assert_eq!(versions().await, [6]);
-    assert_eq!(client.remove(&ledger(), None).await.unwrap(), Retire::Through(Version(6)));
+    assert_eq!(client.remove(&ledger(), None).await.unwrap(), Deletion::Through(Version(6)));
     assert!(client.remove(&ledger(), None).await.unwrap_err().is_not_found());
 }
 
@@ -273,7 +273,7 @@ async fn a_wrong_block_ends_a_download_for_good() {
     let client = grid.client();
     let root = put(&client, &data).await.unwrap().root;
     for (block, _) in grid.state().blocks.values_mut().filter(|(block, _)| block.children.is_empty()).take(1) {
-        block.packed.bytes = vec![0; block.packed.bytes.len()].into();
+        block.compressed.bytes = vec![0; block.compressed.bytes.len()].into();
     }
     let (mut download, mut read) = (client.get(&root, 0..root.bytes), Vec::new());
     while let Ok(bytes) = download.next().await {

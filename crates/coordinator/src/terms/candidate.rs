@@ -6,7 +6,7 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered}
 use gridvault_protocol::{
     SLOTS,
     map::{Holder, Map, Position, Slot, Supernode},
-    steering::{Ending, Fenced, Outlook},
+    placement::{Ending, Fenced, HealthView},
 };
 use gridvault_wire::{
     Fault, Request, ask,
@@ -16,9 +16,9 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::shared::Shared;
 
-const FENCE_PATIENCE: Duration = Duration::from_secs(3);
+const FENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Adopting may mean copying a checkpoint.
-const ADOPT_PATIENCE: Duration = Duration::from_secs(20);
+const ADOPT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Once 9 are fenced, the others get this long. If the leader is among them, it has nothing to take back.
 const GRACE: Duration = Duration::from_millis(100);
 
@@ -28,9 +28,9 @@ const GRACE: Duration = Duration::from_millis(100);
 pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Option<Position> {
     let predecessor = supernode.predecessor.as_ref().map(|before| before.supernode());
     let (ended, map) = (predecessor.as_ref().unwrap_or(supernode), shared.map());
-    let outlook = shared.watch.lock().outlook_on(&map, ended);
+    let health_view = shared.watch.lock().health_view_on(&map, ended);
     let (ending, calls) = (Ending::of(&map, ended), FuturesUnordered::new());
-    let mut attempt = Attempt { shared, map: &map, supernode: ended, outlook, ending, calls, fenced: Vec::new() };
+    let mut attempt = Attempt { shared, map: &map, supernode: ended, health_view, ending, calls, fenced: Vec::new() };
 
     // If the next term has written a batch, all its peers had joined it, and hold the closing one.
     let has_closed = |last: Position| predecessor.is_some() && last.term > ended.term;
@@ -46,7 +46,7 @@ struct Attempt<'a> {
     shared: &'a Shared,
     map: &'a Map,
     supernode: &'a Supernode,
-    outlook: Outlook,
+    health_view: HealthView,
     ending: Ending,
     /// Fences that are slow stay here while the others adopt the end.
     calls: FuturesUnordered<BoxFuture<'a, Answer>>,
@@ -63,11 +63,12 @@ impl Attempt<'_> {
     /// Gathers answers for as long as they are worth waiting for, or breaks off at one that `settles_it`.
     async fn fence(&mut self, slow: &[u8], settles_it: impl Fn(Position) -> bool) -> ControlFlow<()> {
         let &Supernode { prefix, term, ref slots, .. } = self.supernode;
-        let patience = FENCE_PATIENCE * self.shared.watch.lock().slack.factor().into();
-        let mut awaited: Vec<usize> = (0..SLOTS).filter(|at| self.outlook.disk(slots[*at].owner).is_some()).collect();
+        let timeout = FENCE_TIMEOUT * self.shared.watch.lock().slack.factor().into();
+        let mut awaited: Vec<usize> =
+            (0..SLOTS).filter(|at| self.health_view.disk(slots[*at].owner).is_some()).collect();
         for &index in &awaited {
             let holder = slots[index].owner;
-            let fence = call(self.shared, holder, Fence { holder, prefix, term }, patience);
+            let fence = call(self.shared, holder, Fence { holder, prefix, term }, timeout);
             self.calls.push(fence.map(move |last| Answer::Fenced(index, last)).boxed());
         }
         awaited.retain(|index| !slow.contains(&(*index as u8)));
@@ -85,7 +86,7 @@ impl Attempt<'_> {
             if settles_it(last) {
                 return ControlFlow::Break(());
             }
-            self.fenced.push((slots[index].owner, Fenced { last, same_mount: self.outlook.serves(&slots[index]) }));
+            self.fenced.push((slots[index].owner, Fenced { last, same_mount: self.health_view.serves(&slots[index]) }));
         }
         ControlFlow::Continue(())
     }
@@ -96,7 +97,7 @@ impl Attempt<'_> {
         let sources = self.sources(end);
         let adopt = |holder| {
             let adopt = Adopt { holder, prefix, term, end, sources: sources.clone() };
-            call(shared, holder, adopt, ADOPT_PATIENCE).map(|done| Answer::Adopted(done.is_some())).boxed()
+            call(shared, holder, adopt, ADOPT_TIMEOUT).map(|done| Answer::Adopted(done.is_some())).boxed()
         };
         self.calls.extend(self.fenced.iter().map(|(holder, _)| adopt(*holder)));
         let mut adopted = 0;
@@ -117,15 +118,15 @@ impl Attempt<'_> {
         holders.retain(|holder| !self.map.is_forgotten(*holder));
         holders.sort_by_key(|holder| {
             let last = self.fenced.iter().find(|(other, _)| other == holder).map(|(_, answer)| answer.last);
-            (last < Some(end), last.is_none(), !self.outlook.is_up(holder.node))
+            (last < Some(end), last.is_none(), !self.health_view.is_up(holder.node))
         });
         holders.into_iter().filter_map(|holder| Some((holder, self.map.endpoint(holder.node)?.to_string()))).collect()
     }
 }
 
-async fn call<R: Request>(shared: &Shared, holder: Holder, request: R, patience: Duration) -> Option<R::Reply> {
+async fn call<R: Request>(shared: &Shared, holder: Holder, request: R, timeout: Duration) -> Option<R::Reply> {
     let endpoint = shared.map().endpoint(holder.node)?.to_string();
-    let reply = shared.unless_down(holder.node, ask(shared.network(), &endpoint, &request, patience)).await;
+    let reply = shared.unless_down(holder.node, ask(shared.network(), &endpoint, &request, timeout)).await;
     let complain = |fault: &Fault| shared.coordinator.warn(format!("{endpoint} cannot help to end a term: {fault}"));
     reply.inspect_err(complain).ok()
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use gridvault_protocol::{
     QUORUM, SLOTS,
     map::{Holder, Map, Position, Slot, Supernode, Term},
+    placement::{self, Cause, Ending, HealthView, Layout, PlannedChange},
     prefix::Prefix,
     report::Condition,
-    steering::{self, Cause, Ending, Layout, Outlook, Wish},
 };
 use tokio::time::Instant;
 
@@ -23,9 +23,9 @@ const MAX_DOUBLINGS: u32 = 6;
 /// A term that is open without complaint at this age clears the record.
 const PROVEN_AFTER: Duration = Duration::from_secs(3);
 /// A leader that has not taken up its term, or has peers that it cannot reach or replace, is changed after this.
-const LEADER_PATIENCE: Duration = Duration::from_secs(3);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Once a supernode has been blocked for so long, one node's word that it cannot reach a laggard is enough.
-const BLOCKED_PATIENCE: Duration = Duration::from_secs(4);
+const BLOCKED_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub struct Case {
     pub term: Term,
@@ -59,7 +59,7 @@ pub enum Stage {
 /// The grid as one look at it has found it.
 pub struct Scene<'a> {
     pub map: &'a Map,
-    pub outlook: &'a Outlook,
+    pub health_view: &'a HealthView,
     pub layout: Layout,
     pub watch: &'a Watch,
     pub stall: Stall,
@@ -94,39 +94,39 @@ impl Case {
     }
 
     /// Whether the supernode is between two terms, and has not been for long.
-    pub fn is_changing(&self, outlook: &Outlook, supernode: &Supernode) -> bool {
+    pub fn is_changing(&self, health_view: &HealthView, supernode: &Supernode) -> bool {
         let is_young = self.term != supernode.term || self.began.elapsed() < PROVEN_AFTER;
-        matches!(self.stage, Stage::Ending | Stage::HandOver) || (is_young && !outlook.is_open(supernode))
+        matches!(self.stage, Stage::Ending | Stage::HandOver) || (is_young && !health_view.is_open(supernode))
     }
 
-    /// `wish` is granted only if there is no other reason.
-    pub fn due(&mut self, scene: &Scene, supernode: &Supernode, wish: Option<Wish>) -> Option<Due> {
+    /// `planned_change` is granted only if there is no other reason.
+    pub fn due(&mut self, scene: &Scene, supernode: &Supernode, planned_change: Option<PlannedChange>) -> Option<Due> {
         self.follow(supernode);
         if !self.may_end(scene, supernode) {
             return None;
         }
-        let Scene { map, outlook, layout, stall, .. } = scene;
+        let Scene { map, health_view, layout, stall, .. } = scene;
         let (mut cause, broken) = self.complaints(scene, supernode);
         self.add_the_unreached(scene, supernode, &mut cause);
-        let cannot_close = supernode.predecessor.as_ref().is_some_and(|before| !outlook.all_serve(&before.slots));
+        let cannot_close = supernode.predecessor.as_ref().is_some_and(|before| !health_view.all_serve(&before.slots));
         let broken = broken || cannot_close;
-        let next = steering::successor(map, outlook, layout, supernode, &cause);
+        let next = placement::successor(map, health_view, layout, supernode, &cause);
         let pairs = || supernode.slots.iter().zip(&next.slots);
         // A dead owner with no stand-in is no reason: the term is as good as a new read-only one.
         let changed = next.leader != supernode.leader
             || pairs().any(|(old, new)| old.owner != new.owner || (new.mount.is_some() && new.mount != old.mount));
         if !changed && !broken && self.stage == Stage::Running {
-            cause.wish = Some(wish?);
+            cause.planned_change = Some(planned_change?);
         }
         let replaced = pairs().zip(0..).filter(|((old, new), index)| {
-            let full = outlook.disk(old.owner).is_some_and(|disk| disk.full);
+            let full = health_view.disk(old.owner).is_some_and(|disk| disk.full);
             old.owner != new.owner && (full || cause.slow.contains(index))
         });
         let (stragglers, mut offenders): (_, Vec<_>) =
             replaced.map(|((old, _), _)| old.owner).partition(|holder| stall.stragglers.contains(holder));
         offenders.extend(cause.depose.then_some(supernode.leading_slot().owner));
         let complaint = broken || cause.depose || !cause.slow.is_empty();
-        let hand_over = !complaint && self.stage == Stage::Running && steering::may_hand_over(outlook, supernode);
+        let hand_over = !complaint && self.stage == Stage::Running && placement::may_hand_over(health_view, supernode);
         Some(Due { supernode: supernode.clone(), cause, complaint, offenders, stragglers, hand_over })
     }
 
@@ -156,15 +156,15 @@ impl Case {
     }
 
     /// Whether enough of its disks are there, none is worth waiting for, and no attempt is under way.
-    fn may_end(&mut self, Scene { map, outlook, watch, .. }: &Scene, supernode: &Supernode) -> bool {
+    fn may_end(&mut self, Scene { map, health_view, watch, .. }: &Scene, supernode: &Supernode) -> bool {
         let ending = Ending::of(map, supernode);
-        let up = || supernode.slots.iter().filter(|slot| outlook.disk(slot.owner).is_some());
-        let restarted = up().filter(|slot| !outlook.serves(slot)).count() > SLOTS - QUORUM;
+        let up = || supernode.slots.iter().filter(|slot| health_view.disk(slot.owner).is_some());
+        let restarted = up().filter(|slot| !health_view.serves(slot)).count() > SLOTS - QUORUM;
         if !ending.is_possible_with(up().count()) || (restarted && self.gathering_until.is_none()) {
             self.gathering_until = Some(Instant::now() + GATHERING);
         }
         let mut members = supernode.slots.iter().filter(|slot| slot.mount.is_some() && !map.is_forgotten(slot.owner));
-        let awaited = self.is_gathering() && members.any(|slot| !outlook.is_up(slot.owner.node));
+        let awaited = self.is_gathering() && members.any(|slot| !health_view.is_up(slot.owner.node));
         let idle = match self.stage {
             Stage::Running => true,
             Stage::RetryAt(at) => Instant::now() >= at,
@@ -175,19 +175,24 @@ impl Case {
 
     /// Owners that answer no ping are not merely slow. To do without them is progress, even in a general stall, and
     /// however many terms have gone before.
-    fn add_the_unreached(&mut self, Scene { outlook, watch, .. }: &Scene, supernode: &Supernode, cause: &mut Cause) {
-        let laggards = outlook.chain(supernode).map_or(&[][..], |chain| &chain.laggards);
-        let is_blocked = !outlook.is_open(supernode) || !laggards.is_empty();
+    fn add_the_unreached(
+        &mut self,
+        Scene { health_view, watch, .. }: &Scene,
+        supernode: &Supernode,
+        cause: &mut Cause,
+    ) {
+        let laggards = health_view.chain(supernode).map_or(&[][..], |chain| &chain.laggards);
+        let is_blocked = !health_view.is_open(supernode) || !laggards.is_empty();
         self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or_else(Instant::now));
         if self.stage != Stage::Running || self.is_gathering() {
             return;
         }
-        let patience = BLOCKED_PATIENCE * watch.slack.factor().into();
-        let is_overdue = self.blocked_since.is_some_and(|since| since.elapsed() >= patience);
-        let are_few = outlook.cut_off.len() <= SLOTS - QUORUM;
-        for (index, slot) in (0..).zip(&supernode.slots).filter(|(_, slot)| outlook.serves(slot)) {
-            let is_missed = laggards.contains(&index) && outlook.accused.contains(&slot.owner.node);
-            if (are_few && outlook.cut_off.contains(&slot.owner.node)) || (is_overdue && is_missed) {
+        let timeout = BLOCKED_TIMEOUT * watch.slack.factor().into();
+        let is_overdue = self.blocked_since.is_some_and(|since| since.elapsed() >= timeout);
+        let are_few = health_view.cut_off.len() <= SLOTS - QUORUM;
+        for (index, slot) in (0..).zip(&supernode.slots).filter(|(_, slot)| health_view.serves(slot)) {
+            let is_missed = laggards.contains(&index) && health_view.accused.contains(&slot.owner.node);
+            if (are_few && health_view.cut_off.contains(&slot.owner.node)) || (is_overdue && is_missed) {
                 cause.unreached.push(index);
                 cause.slow.extend(Some(index).filter(|index| !cause.slow.contains(index)));
             }
@@ -195,15 +200,16 @@ impl Case {
     }
 
     /// What the leader has against its term, as far as it is time to listen, and whether the term is broken.
-    fn complaints(&mut self, Scene { outlook, stall, .. }: &Scene, supernode: &Supernode) -> (Cause, bool) {
+    fn complaints(&mut self, Scene { health_view, stall, .. }: &Scene, supernode: &Supernode) -> (Cause, bool) {
         if self.stage != Stage::Running {
             return (self.cause.clone(), self.complaint);
         }
-        let chain = outlook.chain(supernode);
+        let chain = health_view.chain(supernode);
         let lags = |index: &u8| chain.is_some_and(|chain| chain.laggards.contains(index));
-        // Or each supernode would find that out for itself, with its next batch, and a backup would wait for each in turn.
-        let is_cut_off = |slot: &Slot| outlook.cut_off.contains(&slot.owner.node);
-        let serving = (0..).zip(&supernode.slots).filter(|(_, slot)| outlook.serves(slot));
+        // Or each supernode would find that out for itself, with its next batch, and a backup would wait for each in
+        // turn.
+        let is_cut_off = |slot: &Slot| health_view.cut_off.contains(&slot.owner.node);
+        let serving = (0..).zip(&supernode.slots).filter(|(_, slot)| health_view.serves(slot));
         let slow: Vec<u8> = serving.filter(|(index, slot)| lags(index) || is_cut_off(slot)).map(|it| it.0).collect();
         // A leader that no gateway reaches has no batch to write, and so may never notice.
         let isolated = chain.is_some_and(|chain| chain.isolated || is_cut_off(supernode.leading_slot()));
@@ -219,10 +225,10 @@ impl Case {
             return (Cause::default(), false);
         }
         let broken = condition == Some(Condition::Broken);
-        if troubled && should_make_way(outlook, supernode, &slow, isolated) {
+        if troubled && should_make_way(health_view, supernode, &slow, isolated) {
             return (Cause { depose: true, ..Cause::default() }, broken);
         }
-        let Some(since) = self.troubled_since.filter(|since| since.elapsed() >= stall.patience) else {
+        let Some(since) = self.troubled_since.filter(|since| since.elapsed() >= stall.timeout) else {
             // A straggler gets a stand-in if there is one. The term works, so it is never held against the leader.
             let slow = (0..).zip(&supernode.slots).filter(|(_, slot)| stall.stragglers.contains(&slot.owner));
             // If its terms keep breaking, the fault may be the leader's.
@@ -230,21 +236,22 @@ impl Case {
             return (Cause { slow: slow.map(|(index, _)| index).collect(), depose, ..Cause::default() }, broken);
         };
         let slow = if isolated { vec![supernode.leader] } else { slow };
-        let depose = isolated || since.elapsed() > stall.patience + LEADER_PATIENCE;
+        let depose = isolated || since.elapsed() > stall.timeout + LEADER_TIMEOUT;
         (Cause { slow, depose, ..Cause::default() }, broken)
     }
 }
 
-/// Whether a rift is what troubles the leader, and some peer stands apart from it. That one would reach both sides, so
-/// no owner need be replaced.
-fn should_make_way(outlook: &Outlook, supernode: &Supernode, slow: &[u8], isolated: bool) -> bool {
-    let is_beside_rift = |slot: &Slot| outlook.beside_rifts.contains(&slot.owner.node);
-    // All who have missed one node that was cut off are beside a rift, so that alone is not enough.
-    let is_parted = isolated || slow.iter().any(|index| is_beside_rift(&supernode.slots[usize::from(*index)]));
+/// Whether a partial partition is what troubles the leader, and some peer stands apart from it. That one would reach
+/// both sides, so no owner need be replaced.
+fn should_make_way(health_view: &HealthView, supernode: &Supernode, slow: &[u8], isolated: bool) -> bool {
+    let is_beside_partial_partition = |slot: &Slot| health_view.beside_partial_partitions.contains(&slot.owner.node);
+    // All who have missed one node that was cut off are beside a partial partition, so that alone is not enough.
+    let is_parted =
+        isolated || slow.iter().any(|index| is_beside_partial_partition(&supernode.slots[usize::from(*index)]));
     is_parted
-        && is_beside_rift(supernode.leading_slot())
-        && !supernode.slots.iter().any(|slot| outlook.cut_off.contains(&slot.owner.node))
-        && supernode.slots.iter().any(|slot| outlook.serves(slot) && !is_beside_rift(slot))
+        && is_beside_partial_partition(supernode.leading_slot())
+        && !supernode.slots.iter().any(|slot| health_view.cut_off.contains(&slot.owner.node))
+        && supernode.slots.iter().any(|slot| health_view.serves(slot) && !is_beside_partial_partition(slot))
 }
 
 fn backoff(unit: Duration, times: u32) -> Duration {

@@ -1,4 +1,4 @@
-//! When each supernode's term is to end: at once for a death, with growing patience for a complaint, and for the
+//! When each supernode's term is to end: at once for a death, with growing timeout for a complaint, and for the
 //! balancer's sake only when all is calm.
 
 mod candidate;
@@ -10,8 +10,8 @@ use std::{collections::BTreeMap, time::Duration};
 pub use candidate::end;
 use gridvault_protocol::{
     map::{Holder, Map, Position, Supernode},
+    placement::{self, Cause, HealthView, Layout, PlannedChange},
     prefix::Prefix,
-    steering::{self, Cause, Layout, Outlook, Wish},
 };
 use tokio::time::Instant;
 
@@ -33,14 +33,14 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// Puts the successors of ended terms into the draft, and drops the formers that are done with.
-    pub fn draft(&mut self, map: &mut Map, outlook: &Outlook, watch: &Watch) {
-        steering::finish_handovers(map, outlook);
-        let mut layout = Layout::new(map, outlook);
-        self.drop_formers(map, outlook, &layout, watch);
-        steering::reinstate_formers(map, outlook);
+    /// Puts the successors of ended terms into the draft, and drops the previous owners that are done with.
+    pub fn draft(&mut self, map: &mut Map, health_view: &HealthView, watch: &Watch) {
+        placement::finish_handovers(map, health_view);
+        let mut layout = Layout::new(map, health_view);
+        self.drop_previous_owners(map, health_view, &layout, watch);
+        placement::reinstate_previous_owners(map, health_view);
         if self.cases.values().any(|case| matches!(case.stage, Stage::Ended(_) | Stage::HandOver)) {
-            layout = Layout::new(map, outlook);
+            layout = Layout::new(map, health_view);
         }
         for (&prefix, case) in &mut self.cases {
             let may_change = || map.supernodes.get(&prefix).is_some_and(|now| watch.has_quorum(map, now));
@@ -48,12 +48,12 @@ impl Terms {
                 Stage::Running | Stage::Ending | Stage::RetryAt(_) => {}
                 _ if !may_change() => {}
                 Stage::Ended(end) => {
-                    steering::end_term(map, outlook, &mut layout, (prefix, case.term), end, &case.cause)
+                    placement::end_term(map, health_view, &mut layout, (prefix, case.term), end, &case.cause)
                 }
-                Stage::Rescued(predecessor, end) => steering::rescue_handover(map, predecessor, end),
+                Stage::Rescued(predecessor, end) => placement::rescue_handover(map, predecessor, end),
                 Stage::HandOver => match map.supernodes.get(&prefix).filter(|now| now.term == case.term).cloned() {
-                    Some(now) if steering::may_hand_over(outlook, &now) => {
-                        steering::hand_over(map, outlook, &mut layout, &now, &case.cause);
+                    Some(now) if placement::may_hand_over(health_view, &now) => {
+                        placement::hand_over(map, health_view, &mut layout, &now, &case.cause);
                     }
                     _ => case.stage = Stage::Running,
                 },
@@ -66,7 +66,7 @@ impl Terms {
         self.cases.values().any(|case| matches!(case.stage, Stage::Ended(_) | Stage::HandOver | Stage::Rescued(..)))
     }
 
-    fn drop_formers(&mut self, map: &mut Map, outlook: &Outlook, layout: &Layout, watch: &Watch) {
+    fn drop_previous_owners(&mut self, map: &mut Map, health_view: &HealthView, layout: &Layout, watch: &Watch) {
         let homes = map
             .supernodes
             .values()
@@ -74,8 +74,10 @@ impl Terms {
         let since = |home| self.away_since.get(&home).copied().unwrap_or_else(Instant::now);
         self.away_since = homes.map(|home| (home, since(home))).collect();
 
-        let patience = map.settings.rebuild_after;
-        steering::drop_formers(map, outlook, layout, |prefix, home| self.away_for(prefix, home, watch) >= patience);
+        let timeout = map.settings.rebuild_after;
+        placement::drop_previous_owners(map, health_view, layout, |prefix, home| {
+            self.away_for(prefix, home, watch) >= timeout
+        });
     }
 
     fn away_for(&self, prefix: Prefix, home: Holder, watch: &Watch) -> Duration {
@@ -92,34 +94,46 @@ impl Terms {
     }
 
     /// The terms that should end now.
-    pub fn due(&mut self, map: &Map, outlook: &Outlook, watch: &Watch, wishes: BTreeMap<Prefix, Wish>) -> Vec<Due> {
+    pub fn due(
+        &mut self,
+        map: &Map,
+        health_view: &HealthView,
+        watch: &Watch,
+        planned_changes: BTreeMap<Prefix, PlannedChange>,
+    ) -> Vec<Due> {
         self.cases.retain(|prefix, _| map.supernodes.contains_key(prefix));
-        let (layout, stall) = (Layout::new(map, outlook), self.stalls.review(map, outlook));
-        let scene = Scene { map, outlook, layout, watch, stall };
-        let mut wishes = self.ration(map, outlook, wishes);
+        let (layout, stall) = (Layout::new(map, health_view), self.stalls.review(map, health_view));
+        let scene = Scene { map, health_view, layout, watch, stall };
+        let mut planned_changes = self.ration(map, health_view, planned_changes);
         let due = map.supernodes.values().filter_map(|supernode| {
             let case = self.cases.entry(supernode.prefix).or_insert_with(|| Case::new(supernode.term, 0));
-            case.due(&scene, supernode, wishes.remove(&supernode.prefix))
+            case.due(&scene, supernode, planned_changes.remove(&supernode.prefix))
         });
         due.collect()
     }
 
-    /// The wishes that there is room for. A new term costs 12 nodes some syncs, and writes wait behind them.
-    fn ration(&self, map: &Map, outlook: &Outlook, wishes: BTreeMap<Prefix, Wish>) -> BTreeMap<Prefix, Wish> {
+    /// The planned changes that there is room for. A new term costs 12 nodes some syncs, and writes wait behind them.
+    fn ration(
+        &self,
+        map: &Map,
+        health_view: &HealthView,
+        planned_changes: BTreeMap<Prefix, PlannedChange>,
+    ) -> BTreeMap<Prefix, PlannedChange> {
         let changing = map.supernodes.values().filter(|supernode| {
-            self.cases.get(&supernode.prefix).is_none_or(|case| case.is_changing(outlook, supernode))
+            self.cases.get(&supernode.prefix).is_none_or(|case| case.is_changing(health_view, supernode))
         });
         let mut allowance = (map.nodes.len() / 2).saturating_sub(changing.count());
         // The oldest terms first. If the same few always went ahead, the rest of the plan would never follow, and the
         // next plan would take their moves back.
-        let mut wishes: Vec<_> = wishes.into_iter().collect();
-        wishes.sort_by_key(|(prefix, _)| self.cases.get(prefix).map(|case| case.began));
-        wishes.retain(|(_, wish)| {
+        let mut planned_changes: Vec<_> = planned_changes.into_iter().collect();
+        planned_changes.sort_by_key(|(prefix, _)| self.cases.get(prefix).map(|case| case.began));
+        planned_changes.retain(|(_, planned_change)| {
             let allowed = allowance > 0;
-            allowance = allowance.saturating_sub(if *wish == Wish::Split { TERMS_PER_SPLIT } else { 1 });
+            allowance =
+                allowance.saturating_sub(if *planned_change == PlannedChange::Split { TERMS_PER_SPLIT } else { 1 });
             allowed
         });
-        wishes.into_iter().collect()
+        planned_changes.into_iter().collect()
     }
 
     /// Returns the term to fence, unless the next draft can simply hand it over.

@@ -5,12 +5,12 @@ use std::{collections::BTreeSet, time::Duration};
 use gridvault_protocol::{
     QUORUM, SLOTS,
     map::{Holder, Map},
+    placement::HealthView,
     report::ChainReport,
-    steering::Outlook,
 };
 use tokio::time::Instant;
 
-const GENERAL_STALL_PATIENCE: Duration = Duration::from_secs(10);
+const GENERAL_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// So many nodes that are slow or on probation can still be faults of their own.
 const LATELY_SLOW: usize = 6;
 
@@ -23,45 +23,45 @@ pub struct Stalls {
 /// What is to be done about slowness just now.
 pub struct Stall {
     /// How long a leader's complaint must last to be heeded.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// Those to replace. What one leader has found holds for all: a slow node cannot see it where it leads itself.
     pub stragglers: BTreeSet<Holder>,
 }
 
 impl Stalls {
-    pub fn review(&mut self, map: &Map, outlook: &Outlook) -> Stall {
-        let stragglers = blamed(map, outlook, |chain, _| chain.stragglers.clone());
-        if !is_general_stall(map, outlook) {
+    pub fn review(&mut self, map: &Map, health_view: &HealthView) -> Stall {
+        let stragglers = blamed(map, health_view, |chain, _| chain.stragglers.clone());
+        if !is_general_stall(map, health_view) {
             self.straggler_at = None;
-            return Stall { patience: Duration::ZERO, stragglers };
+            return Stall { timeout: Duration::ZERO, stragglers };
         }
         gridvault_protocol::mark("a general stall");
         // One now and then, since the stragglers may be all that keeps it general.
-        let (patience, now) = (GENERAL_STALL_PATIENCE, Instant::now());
+        let (timeout, now) = (GENERAL_STALL_TIMEOUT, Instant::now());
         let is_due = self.straggler_at.take_if(|at| *at <= now).is_some();
-        self.straggler_at.get_or_insert(now + patience);
-        Stall { patience, stragglers: stragglers.into_iter().take(usize::from(is_due)).collect() }
+        self.straggler_at.get_or_insert(now + timeout);
+        Stall { timeout, stragglers: stragglers.into_iter().take(usize::from(is_due)).collect() }
     }
 }
 
-fn is_general_stall(map: &Map, outlook: &Outlook) -> bool {
-    let slow = blamed(map, outlook, |chain, leader| {
+fn is_general_stall(map: &Map, health_view: &HealthView) -> bool {
+    let slow = blamed(map, health_view, |chain, leader| {
         chain.laggards.iter().chain(&chain.stragglers).copied().chain(chain.isolated.then_some(leader)).collect()
     });
     let mut nodes: BTreeSet<_> = slow.iter().map(|holder| holder.node).collect();
     let at_once = nodes.len();
     // In a large grid that is saturated, nodes fall behind one after another, and each is replaced before the next.
-    nodes.extend(outlook.on_probation.iter().map(|holder| holder.node));
+    nodes.extend(health_view.on_probation.iter().map(|holder| holder.node));
     at_once > (SLOTS - QUORUM).max(map.nodes.len() / 10) || nodes.len() > LATELY_SLOW.max(map.nodes.len() / 40)
 }
 
 /// The serving owners of the slots that `blame` picks, given each leader's report and its own slot.
-fn blamed(map: &Map, outlook: &Outlook, blame: impl Fn(&ChainReport, u8) -> Vec<u8>) -> BTreeSet<Holder> {
+fn blamed(map: &Map, health_view: &HealthView, blame: impl Fn(&ChainReport, u8) -> Vec<u8>) -> BTreeSet<Holder> {
     let mut holders = BTreeSet::new();
     for supernode in map.supernodes.values() {
-        let indices = outlook.chain(supernode).into_iter().flat_map(|chain| blame(chain, supernode.leader));
+        let indices = health_view.chain(supernode).into_iter().flat_map(|chain| blame(chain, supernode.leader));
         let slots = indices.filter_map(|index| supernode.slots.get(usize::from(index)));
-        holders.extend(slots.filter(|slot| outlook.serves(slot)).map(|slot| slot.owner));
+        holders.extend(slots.filter(|slot| health_view.serves(slot)).map(|slot| slot.owner));
     }
     holders
 }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use gridvault_api::Error;
 
-use super::{Report, Rule, epochs::Epochs, roots::Life, service::READ_PATIENCE};
+use super::{Report, Rule, epochs::Epochs, roots::Life, service::READ_TIMEOUT};
 use crate::{
     faults::{Fault, GIVEN_UP},
     record::{Entry, Event, FIRST_CLIENT, Held, Id, Time},
@@ -51,7 +51,7 @@ pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, faults: &[Fault
                     report.add(Rule::Kept, index, format!("{error:?}, reading {} blocks under {claim}", ids.len()));
                 }
             }
-            // Only its own client retires a stream, so it was live throughout.
+            // Only its own client deletes a stream, so it was live throughout.
             Event::Restore { root, stored, answer } => match answer {
                 Ok(restored) if restored == stored => {}
                 Ok(_) => report.add(Rule::Bytes, index, format!("{root:?} was restored with other bytes")),
@@ -66,7 +66,7 @@ pub fn check(entries: &[Entry], lives: &[Life], epochs: &Epochs, faults: &[Fault
 
 /// A read that said "lost" while its holders were given up. They get as long to start again as a read may wait.
 fn is_true_loss(entry: &Entry, faults: &[Fault]) -> bool {
-    let covers = |fault: &Fault| fault.start < entry.end && entry.start < fault.end + READ_PATIENCE;
+    let covers = |fault: &Fault| fault.start < entry.end && entry.start < fault.end + READ_TIMEOUT;
     matches!(entry.event, Event::Read { answer: Err(Error::Lost(_)), .. })
         && faults.iter().any(|fault| fault.what.contains(GIVEN_UP) && covers(fault))
 }

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use gridvault_api::{Condition, Retire, Version};
+use gridvault_api::{Condition, Deletion, Version};
 
 use crate::record::{NEVER, Time};
 
@@ -20,7 +20,7 @@ pub enum Action {
     /// A request was refused because this did not hold.
     Conflict(Condition),
     /// A request was refused because this named a locked version.
-    Locked(Retire),
+    Locked(Deletion),
     Newest(Option<Version>),
     Has(Version, bool),
     All(BTreeSet<Version>),
@@ -30,7 +30,7 @@ pub enum Action {
 pub struct Change {
     /// Known only if somebody saw it, so such a step has an end.
     pub adds: Option<Version>,
-    pub retires: Option<Retire>,
+    pub deletes: Option<Deletion>,
     pub locks: Option<Version>,
     pub only_if: Option<Condition>,
 }
@@ -76,7 +76,7 @@ impl State {
     fn allows(&self, change: &Change) -> bool {
         change.adds.is_none_or(|added| Some(added) == self.due)
             && change.only_if.is_none_or(|condition| self.holds(condition))
-            && !names_any(change.retires, &self.locked)
+            && !names_any(change.deletes, &self.locked)
             && change.locks.is_none_or(|version| change.adds == Some(version) || self.live.contains(&version))
     }
 
@@ -85,12 +85,12 @@ impl State {
         match &step.action {
             Action::Change(change) => {
                 change.adds.is_none()
-                    && !names_any(change.retires, &self.live)
+                    && !names_any(change.deletes, &self.live)
                     && change.locks.is_none_or(|version| self.locked.contains(&version))
                     && (step.end == NEVER || self.allows(change))
             }
             Action::Conflict(condition) => !self.holds(*condition),
-            Action::Locked(retire) => names_any(Some(*retire), &self.locked),
+            Action::Locked(delete) => names_any(Some(*delete), &self.locked),
             Action::Newest(version) => self.live.last() == version.as_ref(),
             Action::Has(version, is_live) => self.live.contains(version) == *is_live,
             Action::All(versions) => self.live == *versions,
@@ -112,22 +112,22 @@ impl State {
     }
 
     fn after(&self, index: usize, steps: &[Step], versions: &BTreeSet<Version>) -> Option<Self> {
-        let Action::Change(change @ Change { adds, retires, locks, .. }) = steps[index].action else { return None };
+        let Action::Change(change @ Change { adds, deletes, locks, .. }) = steps[index].action else { return None };
         if !self.allows(&change) {
             return None;
         }
         let due = adds.map_or(self.due, |added| versions.range(added..).nth(1).copied());
         let mut state = Self { due, ..self.clone() };
         state.open.retain(|&open| open != index);
-        state.live.retain(|&live| !retires.is_some_and(|retire| retire.names(live)));
+        state.live.retain(|&live| !deletes.is_some_and(|delete| delete.names(live)));
         state.live.extend(adds);
         state.locked.extend(locks);
         Some(state)
     }
 }
 
-fn names_any(retire: Option<Retire>, versions: &BTreeSet<Version>) -> bool {
-    retire.is_some_and(|retire| versions.iter().any(|&version| retire.names(version)))
+fn names_any(delete: Option<Deletion>, versions: &BTreeSet<Version>) -> bool {
+    delete.is_some_and(|delete| versions.iter().any(|&version| delete.names(version)))
 }
 
 pub fn search(mut steps: Vec<Step>) -> Result<(), Stuck> {
@@ -170,16 +170,16 @@ mod tests {
         steps.iter().enumerate().filter(|(_, step)| step.start <= deadline).any(|(index, step)| {
             let (mut live, mut locked, mut highest) = (live.clone(), locked.clone(), highest);
             let fits = match step.action.clone() {
-                Action::Change(Change { adds, retires, locks, only_if }) => {
-                    let may = adds.is_none_or(|added| added > highest) && !names_any(retires, &locked);
-                    live.retain(|&version| retires.is_none_or(|retire| !retire.names(version)));
+                Action::Change(Change { adds, deletes, locks, only_if }) => {
+                    let may = adds.is_none_or(|added| added > highest) && !names_any(deletes, &locked);
+                    live.retain(|&version| deletes.is_none_or(|delete| !delete.names(version)));
                     live.extend(adds);
                     locked.extend(locks);
                     highest = adds.unwrap_or(highest);
                     may && only_if.is_none_or(|condition| condition == newest) && locked.is_subset(&live)
                 }
                 Action::Conflict(condition) => condition != newest,
-                Action::Locked(retire) => names_any(Some(retire), &locked),
+                Action::Locked(delete) => names_any(Some(delete), &locked),
                 Action::Newest(version) => Condition::still(version) == newest,
                 Action::Has(version, is_live) => live.contains(&version) == is_live,
                 Action::All(versions) => versions == live,
@@ -196,10 +196,10 @@ mod tests {
             let mut end = start + dice.random_range(0..7);
             let seen = made.iter().filter(|&&(_, at)| at < start).map(|&(version, _)| version).choose(dice);
             let any = made.choose(dice).map(|&(version, _)| version);
-            let retire = seen.map(if dice.random() { Retire::Only } else { Retire::Through });
-            let action = match (dice.random_range(0..14), retire) {
+            let delete = seen.map(if dice.random() { Deletion::Only } else { Deletion::Through });
+            let action = match (dice.random_range(0..14), delete) {
                 (0, _) => Action::Conflict(Condition::still(any)),
-                (1, Some(retire)) => Action::Locked(retire),
+                (1, Some(delete)) => Action::Locked(delete),
                 (2 | 3, _) => Action::Newest(any),
                 (4, _) => Action::Has(any.unwrap_or_default(), dice.random()),
                 (5, _) => Action::All(made.iter().map(|made| made.0).filter(|_| dice.random_ratio(3, 4)).collect()),
@@ -209,9 +209,9 @@ mod tests {
                     made.extend(adds.map(|version| (version, end)));
                     end = if adds.is_none() && dice.random_ratio(1, 3) { NEVER } else { end };
                     let locks = adds.or(seen).filter(|_| dice.random_ratio(1, 4));
-                    let retires = retire.filter(|_| dice.random() && (adds.is_some() || locks.is_none()));
+                    let deletes = delete.filter(|_| dice.random() && (adds.is_some() || locks.is_none()));
                     let only_if = dice.random_ratio(1, 4).then(|| Condition::still(any));
-                    Action::Change(Change { adds, retires, locks, only_if })
+                    Action::Change(Change { adds, deletes, locks, only_if })
                 }
             };
             steps.push(Step { start, end, action, entry });
@@ -220,14 +220,14 @@ mod tests {
     }
 
     #[test]
-    fn the_short_cuts_change_no_verdict() {
-        let (mut dice, mut verdicts) = (StdRng::seed_from_u64(1), [0, 0]);
+    fn the_short_cuts_change_no_result() {
+        let (mut dice, mut results) = (StdRng::seed_from_u64(1), [0, 0]);
         for _ in 0..200_000 {
             let steps = history(&mut dice);
             let is_sound = has_order(&steps, &BTreeSet::new(), &BTreeSet::new(), Version(0));
             assert_eq!(search(steps.clone()).is_ok(), is_sound, "{steps:#?}");
-            verdicts[usize::from(is_sound)] += 1;
+            results[usize::from(is_sound)] += 1;
         }
-        assert!(verdicts.iter().all(|&count| count > 40_000), "{verdicts:?}");
+        assert!(results.iter().all(|&count| count > 40_000), "{results:?}");
     }
 }

@@ -1,7 +1,7 @@
 //! Judges a record. Each [`Rule`] is a row of `docs/promises.md`.
 
+mod audit_events;
 mod blocks;
-mod deeds;
 mod epochs;
 mod guards;
 mod linear;
@@ -14,7 +14,7 @@ mod timeline;
 use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result};
-use gridvault_api::{Error, Order};
+use gridvault_api::{AdminCommand, Error};
 
 use crate::{
     faults::{self, Fault, VIOLATION, seconds},
@@ -99,7 +99,7 @@ pub fn judge(entries: &[Entry], faults: &[Fault]) -> Report {
     service::check(entries, faults, &epochs, &mut report);
     objects::check(entries, &mut report);
     guards::check(entries, faults, &mut report);
-    deeds::check(entries, &mut report);
+    audit_events::check(entries, &mut report);
     tally(entries, &mut report);
 
     let last = entries.len().saturating_sub(1);
@@ -137,9 +137,9 @@ fn tally(entries: &[Entry], report: &mut Report) {
             (Event::Version { call: VersionCall::Remove { outcome: Outcome::Refused, .. }, .. }, _) => {
                 "S3 deletions refused for a lock"
             }
-            (Event::Deed { .. }, _) => "deletions sought in the log",
+            (Event::AuditEvent { .. }, _) => "deletions sought in the log",
             (Event::Version { .. }, _) => "S3 calls on versions",
-            (Event::Order { order: Order::RevokeToken { .. }, .. }, None) => "revocations",
+            (Event::AdminCommand { command: AdminCommand::RevokeToken { .. }, .. }, None) => "revocations",
             (_, Some(error)) if error.is_retryable() => "calls with a retryable error",
             (Event::Read { .. }, None) => "reads",
             (Event::Write { .. }, None) => "writes",
@@ -166,7 +166,7 @@ fn tally(entries: &[Entry], report: &mut Report) {
     }
 }
 
-/// Judges a record on disk, prints the verdict and draws the timeline. True if every promise was kept.
+/// Judges a record on disk, prints the result and draws the timeline. True if every promise was kept.
 pub fn files(record: &Path, faults: Option<&Path>, timeline: &Path) -> Result<bool> {
     const SHOWN_OF_EACH_RULE: usize = 8;
     let entries = record::read(record)?;
@@ -187,7 +187,7 @@ pub fn files(record: &Path, faults: Option<&Path>, timeline: &Path) -> Result<bo
             println!("  {}: {detail}", place.unwrap_or_default().trim_end());
         }
     }
-    let verdict = if report.violations.is_empty() { "Every promise was kept" } else { "Promises were broken" };
-    println!("\n{verdict}. The timeline is in {}.", timeline.display());
+    let result = if report.violations.is_empty() { "Every promise was kept" } else { "Promises were broken" };
+    println!("\n{result}. The timeline is in {}.", timeline.display());
     Ok(report.violations.is_empty())
 }

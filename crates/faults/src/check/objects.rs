@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridvault_api::{Retire, Version};
+use gridvault_api::{Deletion, Version};
 
 use super::{
     Report, Rule,
@@ -27,17 +27,17 @@ pub fn check(entries: &[Entry], report: &mut Report) {
             _ => {}
         }
     }
-    let verdict = |gave_up| if gave_up { "the search gave up before it explained" } else { "no order explains" };
+    let result = |gave_up| if gave_up { "the search gave up before it explained" } else { "no order explains" };
     for (key, calls) in plain {
         if let Err((step, gave_up)) = register::search(&plain_steps(&calls, report)) {
-            report.add(Rule::Objects, step.entry, format!("{key}: {} {step:?}", verdict(gave_up)));
+            report.add(Rule::Objects, step.entry, format!("{key}: {} {step:?}", result(gave_up)));
         }
     }
     for (key, calls) in versioned {
         let mut steps = additions(&calls, report);
         steps.extend(calls.iter().filter_map(|&(index, entry, call)| versioned_step(index, entry, call)));
         if let Err(linear::Stuck { step, live, gave_up }) = linear::search(steps) {
-            let detail = format!("{key}: {} {:?}; live were {live:?}", verdict(gave_up), step.action);
+            let detail = format!("{key}: {} {:?}; live were {live:?}", result(gave_up), step.action);
             report.add(Rule::Objects, step.entry, detail);
         }
     }
@@ -147,9 +147,9 @@ fn versioned_step(index: usize, entry: &Entry, call: &VersionCall) -> Option<lin
     };
     Some(match *call {
         VersionCall::Add { .. } => return None,
-        VersionCall::Remove { version, outcome: Outcome::Refused } => step(Action::Locked(Retire::Only(version))),
+        VersionCall::Remove { version, outcome: Outcome::Refused } => step(Action::Locked(Deletion::Only(version))),
         VersionCall::Remove { version, outcome } => {
-            change(Change { retires: Some(Retire::Only(version)), ..Change::default() }, outcome)
+            change(Change { deletes: Some(Deletion::Only(version)), ..Change::default() }, outcome)
         }
         VersionCall::Lock { version, outcome: Outcome::Refused } => step(Action::Has(version, false)),
         VersionCall::Lock { version, outcome } => change(Change { locks: Some(version), ..Change::default() }, outcome),

@@ -111,14 +111,14 @@ mod tests {
     }
 
     #[test]
-    fn the_short_cuts_change_no_verdict() {
-        let (mut dice, mut verdicts) = (StdRng::seed_from_u64(1), [0, 0]);
+    fn the_short_cuts_change_no_result() {
+        let (mut dice, mut results) = (StdRng::seed_from_u64(1), [0, 0]);
         for _ in 0..200_000 {
             let steps = history(&mut dice);
             let is_sound = has_order(&steps, None);
             assert_eq!(search(&steps).is_ok(), is_sound, "{steps:#?}");
-            verdicts[usize::from(is_sound)] += 1;
+            results[usize::from(is_sound)] += 1;
         }
-        assert!(verdicts.iter().all(|&count| count > 30_000), "{verdicts:?}");
+        assert!(results.iter().all(|&count| count > 30_000), "{results:?}");
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridvault_api::{Error, Retire, Version};
+use gridvault_api::{Deletion, Error, Version};
 
 use super::{
     Report, Rule,
@@ -39,7 +39,7 @@ impl Request<'_> {
 pub fn refusal(sent: &SentRoot, error: &Error) -> Option<Action> {
     match (error, sent.locks) {
         (Error::Conflict, _) => sent.only_if.map(Action::Conflict),
-        (Error::Denied(_), _) => sent.retire.map(Action::Locked),
+        (Error::Denied(_), _) => sent.delete.map(Action::Locked),
         (Error::NotFound(_), Some(Locks::Old(version))) => Some(Action::Has(version, false)),
         _ => None,
     }
@@ -99,8 +99,8 @@ pub fn check<'a>(entries: &'a [Entry], report: &mut Report) -> Vec<Life<'a>> {
         lives.extend(history.lives(entries));
         if let Err(stuck) = linear::search(history.steps(entries, report)) {
             let (action, live) = (&stuck.step.action, &stuck.live);
-            let verdict = if stuck.gave_up { "the search gave up before it explained" } else { "no order explains" };
-            report.add(Rule::Roots, stuck.step.entry, format!("{key}: {verdict} {action:?}; live were {live:?}"));
+            let result = if stuck.gave_up { "the search gave up before it explained" } else { "no order explains" };
+            report.add(Rule::Roots, stuck.step.entry, format!("{key}: {result} {action:?}; live were {live:?}"));
         }
     }
     lives
@@ -182,9 +182,9 @@ impl<'a> History<'a> {
         // When each version was first named, alone or as the highest of many.
         let (mut only, mut through) = (BTreeMap::new(), BTreeMap::new());
         for request in self.requests.values().filter(|request| request.may_have_acted()) {
-            let first = match request.sent.retire {
-                Some(Retire::Only(version)) => only.entry(version).or_insert(NEVER),
-                Some(Retire::Through(version)) => through.entry(version).or_insert(NEVER),
+            let first = match request.sent.delete {
+                Some(Deletion::Only(version)) => only.entry(version).or_insert(NEVER),
+                Some(Deletion::Through(version)) => through.entry(version).or_insert(NEVER),
                 None => continue,
             };
             *first = request.start.min(*first);
@@ -225,7 +225,7 @@ impl<'a> History<'a> {
                 Locks::Old(version) => Some(version),
             });
             let action =
-                Action::Change(Change { adds, retires: request.sent.retire, locks, only_if: request.sent.only_if });
+                Action::Change(Change { adds, deletes: request.sent.delete, locks, only_if: request.sent.only_if });
             steps.push(Step {
                 start: request.start,
                 end: request.acknowledged.min(seen),

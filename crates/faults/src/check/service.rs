@@ -11,9 +11,9 @@ use crate::{
 };
 
 /// The documents give no figures, so these are ours: far more than a failover should take.
-pub const READ_PATIENCE: Time = 15 * SECOND;
-const WRITE_PATIENCE: Time = 30 * SECOND;
-/// A caller that has tried fewer gateways than this may have met only those that are down or retired.
+pub const READ_TIMEOUT: Time = 15 * SECOND;
+const WRITE_TIMEOUT: Time = 30 * SECOND;
+/// A caller that has tried fewer gateways than this may have met only those that are down or deleted.
 const ENOUGH_GATEWAYS: u32 = 6;
 
 pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut Report) {
@@ -81,7 +81,7 @@ pub fn check(entries: &[Entry], faults: &[Fault], epochs: &Epochs, report: &mut 
             }
             Event::Wait { need, failures, last } if *failures >= ENOUGH_GATEWAYS => {
                 let waited = longest_unexcused(entry, *need, faults);
-                if waited > if *need == Need::Read { READ_PATIENCE } else { WRITE_PATIENCE } {
+                if waited > if *need == Need::Read { READ_TIMEOUT } else { WRITE_TIMEOUT } {
                     add(Rule::Served, format!("{need:?} went unserved for {:.0} s: {last}", seconds(waited)));
                 }
             }
@@ -112,7 +112,7 @@ pub fn error_of(event: &Event) -> Option<&Error> {
         Event::LookUp { answer, .. } => answer.as_ref().err(),
         Event::List { answer, .. } => answer.as_ref().err(),
         Event::Status { answer } => answer.as_ref().err(),
-        Event::Order { answer, .. } => answer.as_ref().err(),
+        Event::AdminCommand { answer, .. } => answer.as_ref().err(),
         Event::S3Failure { error, .. } => Some(error),
         _ => None,
     }
@@ -145,7 +145,7 @@ fn answers_match(event: &Event) -> bool {
 
 /// A grid that is still forming may be unavailable. After an outage, nodes get as long to start as a read may wait.
 fn is_false_alarm(status: &SeenStatus, entry: &Entry, faults: &[Fault]) -> bool {
-    let covers = |fault: &Fault| fault.start < entry.end && entry.start < fault.end + READ_PATIENCE;
+    let covers = |fault: &Fault| fault.start < entry.end && entry.start < fault.end + READ_TIMEOUT;
     (status.lost_blocks > 0 || status.health == Health::Unavailable)
         && entry.client != FIRST_CLIENT
         && !faults.iter().any(|fault| fault.excuses(Need::Read) && covers(fault))

@@ -4,8 +4,8 @@
 //! answered, leaves a history that nothing explains.
 
 use gridvault_api::{
-    AdminApi, Amendment, Answer, BlockApi, Error, Grant, ListRequest, NewToken, Order, Pace, Result, Retire, Role,
-    Root, RootRequest, Ticket, Token, TokenKey,
+    AdminApi, AdminCommand, Amendment, Answer, BlockApi, Deletion, Error, Grant, ListRequest, NewToken, Pace, Result,
+    Role, Root, RootRequest, Ticket, Token, TokenKey,
 };
 use gridvault_block::{Domain, Receipt};
 use gridvault_grpc::ClientConfig;
@@ -16,9 +16,9 @@ use crate::record::{Event, Need, now};
 
 /// All are confined to the keys of this run, or to its buckets.
 pub struct Lesser {
-    /// May retire, in a domain of its own.
+    /// May delete, in a domain of its own.
     tenant: Account,
-    /// May retire, in the shared domain.
+    /// May delete, in the shared domain.
     neighbour: Account,
     appender: Account,
     reader: Account,
@@ -33,9 +33,9 @@ pub struct Lesser {
     pub config: ClientConfig,
 }
 
-pub fn new_token(name: String, role: Role, prefix: String, domain: Option<String>) -> Order {
+pub fn new_token(name: String, role: Role, prefix: String, domain: Option<String>) -> AdminCommand {
     let request = rand::random();
-    Order::CreateToken(NewToken { request, name, role, prefix, domain, longest_lock: None, room_bytes: None })
+    AdminCommand::CreateToken(NewToken { request, name, role, prefix, domain, longest_lock: None, room_bytes: None })
 }
 
 pub fn token_in(ticket: Ticket) -> Result<Token> {
@@ -51,8 +51,9 @@ impl Caller {
         let (own, aside) = (self.load.prefix.clone(), self.load.aside.clone());
         let mut make = async |role, prefix: &str, has_domain: bool| {
             let name = self.fresh_name();
-            let order = &new_token(name.clone(), role, prefix.into(), has_domain.then_some(name));
-            let token = token_in(self.retry(Need::Write, |tap| async move { tap.order(order.clone()).await }).await?)?;
+            let command = &new_token(name.clone(), role, prefix.into(), has_domain.then_some(name));
+            let token =
+                token_in(self.retry(Need::Write, |tap| async move { tap.execute(command.clone()).await }).await?)?;
             let domain = Token::stated_grant(&token.id)?.domain;
             account(Some(token), domain)
         };
@@ -143,14 +144,14 @@ impl Caller {
         self.account = account.clone();
         let (gateway, outside) = (self.any_gateway().remote, format!("outside/{}", root.key).parse()?);
         for (act, request) in [
-            ("retire a version", self.request(&root.key, None, Some(Retire::Only(root.version)))),
-            ("replace a version", self.request(&root.key, Some(receipt), Some(Retire::Through(root.version)))),
+            ("delete a version", self.request(&root.key, None, Some(Deletion::Only(root.version)))),
+            ("replace a version", self.request(&root.key, Some(receipt), Some(Deletion::Through(root.version)))),
             ("write outside its prefix", self.request(&outside, Some(receipt), None)),
         ] {
             self.trespass(&format!("{who} to {act}"), gateway.write_root(request)).await;
         }
         let promotion = new_token(self.fresh_name(), Role::Admin, String::new(), None);
-        self.trespass(&format!("{who} to make a token"), gateway.order(promotion)).await;
+        self.trespass(&format!("{who} to make a token"), gateway.execute(promotion)).await;
         Ok(())
     }
 
@@ -176,8 +177,8 @@ impl Caller {
         self.trespass("a renewal in another domain", gateway.renew(vec![receipt])).await;
         let request = self.request(&self.key("stolen")?, Some(receipt), None);
         self.trespass("a root over a tree of another domain", gateway.write_root(request)).await;
-        // To the stranger there is no such version, and retiring none is no error. Only the effect counts.
-        let _ = limited(gateway.write_root(self.request(&root.key, None, Some(Retire::Through(root.version))))).await;
+        // To the stranger there is no such version, and deleting none is no error. Only the effect counts.
+        let _ = limited(gateway.write_root(self.request(&root.key, None, Some(Deletion::Through(root.version))))).await;
         Ok(())
     }
 

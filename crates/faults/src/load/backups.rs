@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::StreamExt;
-use gridvault_api::{Error, Gateway, Result, Retire, Root};
+use gridvault_api::{Deletion, Error, Gateway, Result, Root};
 use gridvault_client::{Chunking, Client, Options, PutOptions};
 use rand::prelude::*;
 
@@ -67,7 +67,7 @@ impl Caller {
             self.restore(root).await;
         }
         if let [.., old, _, _, _] = &versions[..] {
-            self.retire(&key, Retire::Through(old.version)).await?;
+            self.delete(&key, Deletion::Through(old.version)).await?;
         }
         self.pause(0..500).await;
         Ok(())

@@ -9,22 +9,22 @@ use std::{
 
 use futures::future::BoxFuture;
 use gridvault_api::{
-    AdminApi, BlockApi, Error, Key, ListRequest, NewBlock, Order, Pace, RequestId, Result, Retention, Retire, Root,
-    RootRequest, Ticket, Version,
+    AdminApi, AdminCommand, BlockApi, Deletion, Error, Key, ListRequest, NewBlock, Pace, RequestId, Result, Retention,
+    Root, RootRequest, Ticket, Version,
 };
-use gridvault_block::{Address, Epoch, Origin, Packed, Receipt};
+use gridvault_block::{Address, Compressed, Epoch, Origin, Receipt};
 use rand::prelude::*;
 
 use super::{Load, account::Account, tap::Tap, tree::Tree};
 use crate::record::{Event, Need, Pending, SECOND, Time, now};
 
-/// Longer than the checker's patience, so that giving up never hides a stall.
+/// Longer than the checker's timeout, so that giving up never hides a stall.
 const GIVE_UP_AFTER: Time = 90 * SECOND;
 
 pub struct Caller {
     pub load: Arc<Load>,
     pub name: String,
-    /// The administrator's, unless a story changes it.
+    /// The administrator's, unless a scenario changes it.
     pub account: Account,
     pub dice: StdRng,
     names: u64,
@@ -114,10 +114,10 @@ impl Caller {
     }
 
     /// Orders need a coordinator, and no document says how soon there is one. So waiting for it is no offence.
-    pub async fn order(&mut self, order: &Order) -> Result<Ticket> {
+    pub async fn execute(&mut self, command: &AdminCommand) -> Result<Ticket> {
         let start = now();
         loop {
-            match self.any_gateway().order(order.clone()).await {
+            match self.any_gateway().execute(command.clone()).await {
                 Err(error) if error.is_retryable() && self.has_time(start) => self.pause(100..500).await,
                 answer => return answer,
             }
@@ -131,8 +131,9 @@ impl Caller {
 
     /// Packs it either way, so that copies of one block differ (R9).
     pub fn pack(&mut self, tree: &Tree, children: Vec<Receipt>) -> NewBlock {
-        let packed = if self.dice.random() { Packed::new(&tree.data) } else { Packed::raw(tree.data.clone()) };
-        NewBlock { address: tree.address, children, packed, origin: Origin::of_stream(tree.address) }
+        let compressed =
+            if self.dice.random() { Compressed::new(&tree.data) } else { Compressed::raw(tree.data.clone()) };
+        NewBlock { address: tree.address, children, compressed, origin: Origin::of_stream(tree.address) }
     }
 
     pub async fn write(&mut self, blocks: &[NewBlock]) -> Result<Vec<Receipt>> {
@@ -184,7 +185,7 @@ impl Caller {
         self.walk(vec![top], &mut BTreeSet::new()).await
     }
 
-    pub fn request(&mut self, key: &Key, retain: Option<Receipt>, retire: Option<Retire>) -> RootRequest {
+    pub fn request(&mut self, key: &Key, retain: Option<Receipt>, delete: Option<Deletion>) -> RootRequest {
         let tag = self.fresh_name();
         let id = RequestId(std::array::from_fn(|index| blake3::hash(tag.as_bytes()).as_bytes()[index]));
         let retain = retain.map(|receipt| Retention { receipt, metadata: tag.into() });
@@ -193,7 +194,7 @@ impl Caller {
             epoch: self.load.epoch().max(Epoch::FIRST),
             key: key.clone(),
             retain,
-            retire,
+            delete,
             only_if: None,
             lock: None,
             held_until_ms: 0,
@@ -210,8 +211,8 @@ impl Caller {
         self.send(&request).await?.ok_or_else(too_few_answers)
     }
 
-    pub async fn retire(&mut self, key: &Key, retire: Retire) -> Result<()> {
-        let request = self.request(key, None, Some(retire));
+    pub async fn delete(&mut self, key: &Key, delete: Deletion) -> Result<()> {
+        let request = self.request(key, None, Some(delete));
         self.send(&request).await.map(drop)
     }
 
@@ -251,7 +252,7 @@ pub async fn all_pages(tap: &Tap, prefix: &str) -> Result<Vec<Root>> {
     }
 }
 
-/// The checker finds the cause in the record. This only ends the story that met it.
+/// The checker finds the cause in the record. This only ends the scenario that met it.
 fn too_few_answers() -> Error {
     Error::Invalid("the answers do not match the questions".into())
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use gridvault_api::{Act, AdminApi, DeedId, Health, Order, RESERVED_KEYS, Result, Status, Ticket};
+use gridvault_api::{Act, AdminApi, AdminCommand, AuditEventId, Health, RESERVED_KEYS, Result, Status, Ticket};
 
 use super::caller::{Caller, all_pages};
 use crate::record::{Event, Id, Need, SECOND, Time, now};
@@ -13,10 +13,10 @@ impl Caller {
         let is_well = |status: &Status| status.health == Health::Healthy && status.settled;
         // After one goal is missed the rest would only repeat the wait. The final read is worth having anyway.
         let _ = self.reach("healthy and settled", now(), is_well).await
-            && self.carry_out(Order::Collect { audit: false }).await
-            // The first covers what was retired, and this one the uploads that were abandoned at the end.
-            && self.carry_out(Order::Collect { audit: true }).await
-            && self.carry_out(Order::Scrub).await
+            && self.carry_out(AdminCommand::Collect { audit: false }).await
+            // The first covers what was deleted, and this one the uploads that were abandoned at the end.
+            && self.carry_out(AdminCommand::Collect { audit: true }).await
+            && self.carry_out(AdminCommand::Scrub).await
             && self.reach("healthy and settled after collection", now(), is_well).await;
 
         self.note(now(), Event::FinalRead);
@@ -49,12 +49,17 @@ impl Caller {
     }
 
     async fn read_log(&mut self) -> Result<BTreeSet<String>> {
-        let (mut names, mut after) = (BTreeSet::new(), DeedId::default());
-        while let Ticket::Deeds(deeds) = self.order(&Order::ReadLog { after }).await?
-            && let Some(last) = deeds.last().filter(|last| last.id > after)
+        let (mut names, mut after) = (BTreeSet::new(), AuditEventId::default());
+        while let Ticket::AuditEvents(audit_events) = self.execute(&AdminCommand::ReadLog { after }).await?
+            && let Some(last) = audit_events.last().filter(|last| last.id > after)
         {
             after = last.id;
-            names.extend(deeds.into_iter().filter(|deed| matches!(deed.act, Act::Retired { .. })).map(|deed| deed.by));
+            names.extend(
+                audit_events
+                    .into_iter()
+                    .filter(|audit_event| matches!(audit_event.act, Act::Deleted { .. }))
+                    .map(|audit_event| audit_event.by),
+            );
         }
         Ok(names)
     }
@@ -68,10 +73,10 @@ impl Caller {
         Ok(seen.into_iter().map(Id::from).collect())
     }
 
-    async fn carry_out(&mut self, order: Order) -> bool {
-        let (start, goal) = (now(), format!("{order:?}"));
+    async fn carry_out(&mut self, command: AdminCommand) -> bool {
+        let (start, goal) = (now(), format!("{command:?}"));
         while self.has_time(start) {
-            if let Ok(ticket) = self.any_gateway().order(order.clone()).await {
+            if let Ok(ticket) = self.any_gateway().execute(command.clone()).await {
                 return self.reach(&goal, start, |status| ticket.is_done(status)).await;
             }
             self.pause(200..300).await;

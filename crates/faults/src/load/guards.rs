@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{BlockApi, Condition, Error, Lock, Result, Retire, RootRequest, Until, Version};
+use gridvault_api::{BlockApi, Condition, Deletion, Error, Lock, Result, RootRequest, Until, Version};
 use rand::prelude::*;
 
 use super::caller::Caller;
@@ -17,21 +17,21 @@ fn lock(version: Option<Version>) -> Option<Lock> {
 impl Caller {
     /// Changes a key that others are changing too, but only if it is still as it was seen.
     ///
-    /// No other story writes this key. So a version that lands unseen stops all writers until one has seen it, and the
-    /// checker knows every version that can be the reason for a conflict.
+    /// No other scenario writes this key. So a version that lands unseen stops all writers until one has seen it, and
+    /// the checker knows every version that can be the reason for a conflict.
     pub async fn contender(&mut self) -> Result<()> {
         let key = self.key("contended")?;
         let tree = self.shared_tree(0);
         let receipt = self.store(&tree).await?;
         let newest = self.newest(&key).await?;
-        let retire = [None, newest.map(Retire::Only), newest.map(Retire::Through)][self.dice.random_range(0..3)];
-        let retain = (retire.is_none() || self.dice.random()).then_some(receipt);
-        let request = RootRequest { only_if: Some(Condition::still(newest)), ..self.request(&key, retain, retire) };
+        let delete = [None, newest.map(Deletion::Only), newest.map(Deletion::Through)][self.dice.random_range(0..3)];
+        let retain = (delete.is_none() || self.dice.random()).then_some(receipt);
+        let request = RootRequest { only_if: Some(Condition::still(newest)), ..self.request(&key, retain, delete) };
         self.pause(0..20).await;
         self.send_badly(&request).await
     }
 
-    /// Locks the newer of two versions, perhaps while it is being retired, and then tries to be rid of it.
+    /// Locks the newer of two versions, perhaps while it is being deleted, and then tries to be rid of it.
     pub async fn keeper(&mut self) -> Result<()> {
         let key = self.fresh_name().parse()?;
         let trees = [self.fresh_tree(0), self.fresh_tree(1)];
@@ -41,7 +41,7 @@ impl Caller {
         let request =
             RootRequest { lock: lock(None).filter(|_| is_born_locked), ..self.request(&key, Some(receipt), None) };
         let Some(root) = self.send(&request).await? else { return Ok(()) };
-        let (only, through) = (Some(Retire::Only(root.version)), Some(Retire::Through(root.version)));
+        let (only, through) = (Some(Deletion::Only(root.version)), Some(Deletion::Through(root.version)));
         if is_born_locked {
             let lock = Some(Lock { version: Some(root.version), until: Until::After(Duration::from_millis(1)) });
             let (request, gateway) =
@@ -49,14 +49,14 @@ impl Caller {
             self.trespass("a lock to be shortened", gateway.write_root(request)).await;
         } else {
             let locking = RootRequest { lock: lock(Some(root.version)), ..self.request(&key, None, None) };
-            let (retiring, mut rival) = (self.request(&key, None, only), self.companion());
+            let (deleting, mut rival) = (self.request(&key, None, only), self.companion());
             // Either may win.
-            let _ = tokio::join!(self.send(&locking), rival.send(&retiring));
+            let _ = tokio::join!(self.send(&locking), rival.send(&deleting));
         }
-        for (retains, retire) in [(false, only), (true, through), (false, through)] {
+        for (retains, delete) in [(false, only), (true, through), (false, through)] {
             self.sleep_epochs(0..2).await;
             let retain = if retains { Some(self.store(&trees[0]).await?) } else { None };
-            let request = self.request(&key, retain, retire);
+            let request = self.request(&key, retain, delete);
             match self.send_badly(&request).await {
                 Ok(()) | Err(Error::Denied(_)) => self.list(key.as_str()).await?,
                 Err(error) => return Err(error),

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Amendment, BlockApi, Error, Key, Lock, Result, Retire, Root, RootRequest, Until};
+use gridvault_api::{Amendment, BlockApi, Deletion, Error, Key, Lock, Result, Root, RootRequest, Until};
 use rand::prelude::*;
 
 use super::{
@@ -22,10 +22,10 @@ impl Caller {
         let root = self.retain_aside(None).await?;
         self.hold(&root, FAR_OFF_MS).await?;
         self.sleep_epochs(0..3).await;
-        self.try_retiring(&root, Guard::Held).await?;
+        self.try_deleting(&root, Guard::Held).await?;
         self.read_tree(root.address).await?;
         self.hold(&root, 0).await?;
-        self.try_retiring(&root, Guard::Lifted).await.map(drop)
+        self.try_deleting(&root, Guard::Lifted).await.map(drop)
     }
 
     pub async fn short_locker(&mut self) -> Result<()> {
@@ -34,7 +34,7 @@ impl Caller {
         let root = self.retain_aside(Some(lock)).await?;
         let latest_end = now() + lasts;
         let guard = Guard::Locked { since, earliest_end: since + lasts, latest_end };
-        while !self.try_retiring(&root, guard).await? && now() < latest_end + 5 * SECOND {}
+        while !self.try_deleting(&root, guard).await? && now() < latest_end + 5 * SECOND {}
         Ok(())
     }
 
@@ -70,10 +70,10 @@ impl Caller {
     }
 
     /// True if it has gone.
-    async fn try_retiring(&mut self, root: &Root, guard: Guard) -> Result<bool> {
+    async fn try_deleting(&mut self, root: &Root, guard: Guard) -> Result<bool> {
         self.pause(0..2000).await;
-        let retire = if self.dice.random() { Retire::Only(root.version) } else { Retire::Through(root.version) };
-        let (start, request) = (now(), self.request(&root.key, None, Some(retire)));
+        let delete = if self.dice.random() { Deletion::Only(root.version) } else { Deletion::Through(root.version) };
+        let (start, request) = (now(), self.request(&root.key, None, Some(delete)));
         let is_refused = match self.send_aside(&request).await {
             Err(Error::Denied(_)) => true,
             answer => answer.map(|_| false)?,

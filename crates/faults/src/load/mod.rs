@@ -9,7 +9,7 @@ mod guards;
 mod holds;
 mod revocation;
 mod s3;
-mod stories;
+mod scenarios;
 mod tap;
 mod tree;
 
@@ -53,7 +53,7 @@ pub struct Options {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Story {
+enum Scenario {
     Loose,
     Writer,
     Reader,
@@ -82,41 +82,41 @@ enum Story {
     ObjectForger,
 }
 
-impl Story {
+impl Scenario {
     fn uses_s3(self) -> bool {
-        use Story::*;
+        use Scenario::*;
         matches!(self, ObjectUser | VersionUser | ObjectHolder | ObjectTrespasser | ObjectForger)
     }
 }
 
 /// Revenants and the tardy are many because they mostly sleep.
-const TEAM: [(Story, u32); 26] = [
-    (Story::Loose, 2),
-    (Story::Writer, 6),
-    (Story::Reader, 4),
-    (Story::Contender, 3),
-    (Story::Keeper, 2),
-    (Story::Revenant, 10),
-    (Story::Tardy, 16),
-    (Story::Archivist, 2),
-    (Story::Restorer, 2),
-    (Story::Nightly, 2),
-    (Story::Long, 2),
-    (Story::Forger, 1),
-    (Story::Tenant, 1),
-    (Story::Trespasser, 1),
-    (Story::Operator, 1),
-    (Story::Watcher, 2),
-    (Story::Holder, 1),
-    (Story::ShortLocker, 2),
-    (Story::Revoker, 1),
-    (Story::ObjectUser, 4),
-    (Story::VersionUser, 3),
-    (Story::ObjectHolder, 2),
-    (Story::ObjectTrespasser, 1),
-    (Story::Annotator, 1),
-    (Story::Visitor, 1),
-    (Story::ObjectForger, 1),
+const TEAM: [(Scenario, u32); 26] = [
+    (Scenario::Loose, 2),
+    (Scenario::Writer, 6),
+    (Scenario::Reader, 4),
+    (Scenario::Contender, 3),
+    (Scenario::Keeper, 2),
+    (Scenario::Revenant, 10),
+    (Scenario::Tardy, 16),
+    (Scenario::Archivist, 2),
+    (Scenario::Restorer, 2),
+    (Scenario::Nightly, 2),
+    (Scenario::Long, 2),
+    (Scenario::Forger, 1),
+    (Scenario::Tenant, 1),
+    (Scenario::Trespasser, 1),
+    (Scenario::Operator, 1),
+    (Scenario::Watcher, 2),
+    (Scenario::Holder, 1),
+    (Scenario::ShortLocker, 2),
+    (Scenario::Revoker, 1),
+    (Scenario::ObjectUser, 4),
+    (Scenario::VersionUser, 3),
+    (Scenario::ObjectHolder, 2),
+    (Scenario::ObjectTrespasser, 1),
+    (Scenario::Annotator, 1),
+    (Scenario::Visitor, 1),
+    (Scenario::ObjectForger, 1),
 ];
 
 /// What the clients have in common.
@@ -165,11 +165,12 @@ pub async fn run(
     }
 
     let mut clients = JoinSet::new();
-    for (story, count) in TEAM.into_iter().filter(|(story, _)| !story.uses_s3() || !load.endpoints.is_empty()) {
+    for (scenario, count) in TEAM.into_iter().filter(|(scenario, _)| !scenario.uses_s3() || !load.endpoints.is_empty())
+    {
         for number in 0..count * options.teams {
             clients.spawn(repeat(
-                Caller::new(&load, format!("{story:?}-{number}").to_lowercase()),
-                story,
+                Caller::new(&load, format!("{scenario:?}-{number}").to_lowercase()),
+                scenario,
                 lesser.clone(),
             ));
         }
@@ -208,42 +209,46 @@ async fn greet(admin: Account, endpoints: Vec<String>, recorder: Arc<Recorder>, 
     bail!("the grid did not take writes within {} s", options.settle_seconds)
 }
 
-async fn repeat(mut caller: Caller, story: Story, lesser: Option<Arc<Lesser>>) {
+async fn repeat(mut caller: Caller, scenario: Scenario, lesser: Option<Arc<Lesser>>) {
     loop {
         // Whatever went wrong is in the record.
-        let _ = match story {
-            Story::Loose => caller.loose_blocks().await,
-            Story::Writer => caller.busy_writer().await,
-            Story::Reader => caller.busy_reader().await,
-            Story::Contender => caller.contender().await,
-            Story::Keeper => caller.keeper().await,
-            Story::Revenant => caller.revenant(false).await,
-            Story::Tardy => caller.revenant(true).await,
-            Story::Archivist => caller.archivist().await,
-            Story::Restorer => caller.archive_reader().await,
-            Story::Nightly => caller.backup(false).await,
-            Story::Long => caller.backup(true).await,
-            Story::Forger => caller.forger().await,
-            Story::Tenant | Story::Trespasser | Story::Revoker | Story::ObjectTrespasser | Story::Visitor => {
-                match (&lesser, story) {
-                    (Some(lesser), Story::Tenant) => caller.tenant(lesser).await,
-                    (Some(lesser), Story::Revoker) => caller.revoker(lesser).await,
-                    (Some(lesser), Story::ObjectTrespasser) => caller.object_trespasser(lesser).await,
-                    (Some(lesser), Story::Visitor) => caller.visitor(lesser).await,
+        let _ = match scenario {
+            Scenario::Loose => caller.loose_blocks().await,
+            Scenario::Writer => caller.busy_writer().await,
+            Scenario::Reader => caller.busy_reader().await,
+            Scenario::Contender => caller.contender().await,
+            Scenario::Keeper => caller.keeper().await,
+            Scenario::Revenant => caller.revenant(false).await,
+            Scenario::Tardy => caller.revenant(true).await,
+            Scenario::Archivist => caller.archivist().await,
+            Scenario::Restorer => caller.archive_reader().await,
+            Scenario::Nightly => caller.backup(false).await,
+            Scenario::Long => caller.backup(true).await,
+            Scenario::Forger => caller.forger().await,
+            Scenario::Tenant
+            | Scenario::Trespasser
+            | Scenario::Revoker
+            | Scenario::ObjectTrespasser
+            | Scenario::Visitor => {
+                match (&lesser, scenario) {
+                    (Some(lesser), Scenario::Tenant) => caller.tenant(lesser).await,
+                    (Some(lesser), Scenario::Revoker) => caller.revoker(lesser).await,
+                    (Some(lesser), Scenario::ObjectTrespasser) => caller.object_trespasser(lesser).await,
+                    (Some(lesser), Scenario::Visitor) => caller.visitor(lesser).await,
                     (Some(lesser), _) => caller.trespasser(lesser).await,
                     // The grid asks for no tokens.
                     (None, _) => std::future::pending().await,
                 }
             }
-            Story::Holder => caller.holder().await,
-            Story::Annotator => caller.annotator().await,
-            Story::ObjectForger => caller.object_forger().await,
-            Story::ShortLocker => caller.short_locker().await,
-            Story::ObjectUser => caller.object_user().await,
-            Story::VersionUser => caller.version_user().await,
-            Story::ObjectHolder => caller.object_holder().await,
-            Story::Operator => caller.operator().await,
-            Story::Watcher => caller.any_gateway().hello().await.map(|welcome| {
+            Scenario::Holder => caller.holder().await,
+            Scenario::Annotator => caller.annotator().await,
+            Scenario::ObjectForger => caller.object_forger().await,
+            Scenario::ShortLocker => caller.short_locker().await,
+            Scenario::ObjectUser => caller.object_user().await,
+            Scenario::VersionUser => caller.version_user().await,
+            Scenario::ObjectHolder => caller.object_holder().await,
+            Scenario::Operator => caller.operator().await,
+            Scenario::Watcher => caller.any_gateway().hello().await.map(|welcome| {
                 caller.load.epoch.fetch_max(welcome.epoch.0, Ordering::Relaxed);
             }),
         };

@@ -1,6 +1,7 @@
-//! A client whose token is revoked. It tries only what security.md says that even a node that is cut off cannot pass on.
+//! A client whose token is revoked. It tries only what security.md says that even a node that is cut off cannot pass
+//! on.
 
-use gridvault_api::{BlockApi, Error, ListRequest, Order, Result, Retire, Role};
+use gridvault_api::{AdminCommand, BlockApi, Deletion, Error, ListRequest, Result, Role};
 use gridvault_block::Domain;
 use gridvault_grpc::ClientConfig;
 
@@ -16,28 +17,28 @@ impl Caller {
     pub async fn revoker(&mut self, lesser: &Lesser) -> Result<()> {
         self.account = self.load.admin.clone();
         let name = self.fresh_name();
-        let token = token_in(self.order(&new_token(name.clone(), Role::Write, String::new(), None)).await?)?;
+        let token = token_in(self.execute(&new_token(name.clone(), Role::Write, String::new(), None)).await?)?;
         let config = ClientConfig { token: Some(token), ..lesser.config.clone() };
         let bearer = Account::new(&config, Domain::SHARED).map_err(|error| Error::Invalid(error.to_string()))?;
         self.account = bearer.clone();
         let (key, tree) = (name.parse()?, self.fresh_tree(1));
         let receipt = self.store(&tree).await?;
         let (older, root) = (self.retain(&key, receipt).await?, self.retain(&key, receipt).await?);
-        self.retire(&key, Retire::Only(older.version)).await?;
-        self.note(now(), Event::Deed { by: name.clone() });
+        self.delete(&key, Deletion::Only(older.version)).await?;
+        self.note(now(), Event::AuditEvent { by: name.clone() });
 
         self.account = self.load.admin.clone();
-        self.order(&Order::RevokeToken { name, serial: None }).await?;
+        self.execute(&AdminCommand::RevokeToken { name, serial: None }).await?;
         self.account = bearer;
         for _ in 0..4 {
             let (gateway, listing) =
                 (self.any_gateway().remote, ListRequest { prefix: key.to_string(), ..Default::default() });
-            let (retiring, retaining) =
-                (self.request(&key, None, Some(Retire::Only(root.version))), self.request(&key, Some(receipt), None));
+            let (deleting, retaining) =
+                (self.request(&key, None, Some(Deletion::Only(root.version))), self.request(&key, Some(receipt), None));
             tokio::join!(
                 self.trespass("a revoked token to look up", gateway.look_up(key.clone(), None)),
                 self.trespass("a revoked token to list", gateway.list(listing)),
-                self.trespass("a revoked token to retire a version", gateway.write_root(retiring)),
+                self.trespass("a revoked token to delete a version", gateway.write_root(deleting)),
                 self.trespass("a revoked token to add a version", gateway.write_root(retaining)),
             );
             self.trespass_s3("a revoked token", None).await;

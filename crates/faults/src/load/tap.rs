@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, Answer, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Root, RootRequest,
-    Status, StoredBlock, Ticket, Version, Welcome,
+    AdminApi, AdminCommand, Answer, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Pace, Result, Root,
+    RootRequest, Status, StoredBlock, Ticket, Version, Welcome,
 };
 use gridvault_block::{Address, Domain, Epoch, Receipt};
 use gridvault_grpc::Remote;
@@ -63,7 +63,7 @@ impl Tap {
     }
 
     fn hash(&self, block: &StoredBlock) -> Id {
-        block.packed.unpack().map_or(Id(0), |data| Address::of(self.domain, &block.children, &data).into())
+        block.compressed.decompress().map_or(Id(0), |data| Address::of(self.domain, &block.children, &data).into())
     }
 }
 
@@ -102,7 +102,7 @@ impl BlockApi for Tap {
     async fn write(&self, new: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
         let blocks = new.iter().map(|block| Sent { id: block.address.into(), children: held(&block.children) });
         let blocks = blocks.collect();
-        let bytes = new.iter().map(|block| u64::from(block.packed.data_bytes)).sum();
+        let bytes = new.iter().map(|block| u64::from(block.compressed.data_bytes)).sum();
         self.record(self.remote.write(new, pace), |answer| Event::Write {
             blocks,
             bytes,
@@ -124,7 +124,7 @@ impl BlockApi for Tap {
         let ids = ids(&addresses);
         self.record(self.remote.read(addresses), |answer| Event::Read {
             ids,
-            bytes: answer.iter().flat_map(|blocks| *blocks).map(|block| u64::from(block.packed.data_bytes)).sum(),
+            bytes: answer.iter().flat_map(|blocks| *blocks).map(|block| u64::from(block.compressed.data_bytes)).sum(),
             answer: answer.map(|blocks| blocks.iter().map(|block| self.hash(block)).collect()),
         })
         .await
@@ -137,7 +137,7 @@ impl BlockApi for Tap {
             epoch: sent.epoch.0,
             key: sent.key.to_string(),
             retain: retain.map(|retain| ((&retain.receipt).into(), String::from_utf8_lossy(&retain.metadata).into())),
-            retire: sent.retire,
+            delete: sent.delete,
             only_if: sent.only_if,
             locks: sent.lock.map(|lock| lock.version.map_or(Locks::New, Locks::Old)),
         };
@@ -170,7 +170,11 @@ impl AdminApi for Tap {
         self.record(self.remote.status(), |answer| Event::Status { answer: answer.map(Into::into) }).await
     }
 
-    async fn order(&self, order: Order) -> Result<Ticket> {
-        self.record(self.remote.order(order.clone()), |answer| Event::Order { order, answer: answer.map(drop) }).await
+    async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
+        self.record(self.remote.execute(command.clone()), |answer| Event::AdminCommand {
+            command,
+            answer: answer.map(drop),
+        })
+        .await
     }
 }

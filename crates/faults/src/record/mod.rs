@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::Context;
-use gridvault_api::{Condition, Error, Health, Order, Result, Retire, Root, Status, Version};
+use gridvault_api::{AdminCommand, Condition, Deletion, Error, Health, Result, Root, Status, Version};
 use gridvault_block::{Address, Receipt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -113,7 +113,7 @@ pub struct SentRoot {
     pub key: String,
     /// The receipt for the top of the tree, and the tag.
     pub retain: Option<(Held, String)>,
-    pub retire: Option<Retire>,
+    pub delete: Option<Deletion>,
     pub only_if: Option<Condition>,
     pub locks: Option<Locks>,
 }
@@ -227,8 +227,8 @@ pub enum Event {
     Status {
         answer: Result<SeenStatus>,
     },
-    Order {
-        order: Order,
+    AdminCommand {
+        command: AdminCommand,
         answer: Result<()>,
     },
     /// A request that the grid must refuse.
@@ -301,11 +301,11 @@ pub enum Event {
     ReadAside {
         answer: Result<Vec<Id>>,
     },
-    /// A token of this name has retired a version. It does nothing else that is logged, so its entry is never dropped.
-    Deed {
+    /// A token of this name has deleted a version. It does nothing else that is logged, so its entry is never dropped.
+    AuditEvent {
         by: String,
     },
-    /// The names of all tokens that have retired something, by the grid's log.
+    /// The names of all tokens that have deleted something, by the grid's log.
     Log {
         answer: Result<BTreeSet<String>>,
     },

@@ -1,7 +1,7 @@
 //! Faults that take an operator to mend, or that an operator causes. Each follows `docs/operations.md`, under load.
 
 use anyhow::Result;
-use gridvault_api::{AdminApi, Order, Status};
+use gridvault_api::{AdminApi, AdminCommand, Status};
 use nix::sys::signal::Signal;
 use rand::prelude::*;
 
@@ -77,12 +77,12 @@ impl Nemesis<'_> {
 
         let are_down = |status: &Status| status.nodes.iter().all(|node| !(node.up && lost.contains(&node.name)));
         let mut is_well = self.wait_until("without them", are_down)?;
-        let careful = Order::Forget { node: lost[0].clone(), accept_data_loss: false };
-        if is_well && let Some(ticket) = self.ask(|gateway| async move { gateway.order(careful).await }) {
+        let careful = AdminCommand::Forget { node: lost[0].clone(), accept_data_loss: false };
+        if is_well && let Some(ticket) = self.ask(|gateway| async move { gateway.execute(careful).await }) {
             self.note(start, format!("{VIOLATION} a loss that nobody had accepted was not refused: {ticket:?}"))?;
         }
         for node in lost {
-            is_well = is_well && self.order(Order::Forget { node, accept_data_loss: true })?.is_some();
+            is_well = is_well && self.execute(AdminCommand::Forget { node, accept_data_loss: true })?.is_some();
         }
         self.pause(2000..20_000);
         injury.heal(self.grid)?;

@@ -1,4 +1,4 @@
-//! The whole test on one machine: a grid, the load, the faults and the verdict.
+//! The whole test on one machine: a grid, the load, the faults and the result.
 
 mod disasters;
 mod disks;

@@ -6,7 +6,7 @@
 use std::{fs::File, io::Write, sync::Arc, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result};
-use gridvault_api::{AdminApi, Health, Order, Status, Ticket};
+use gridvault_api::{AdminApi, AdminCommand, Health, Status, Ticket};
 use gridvault_grpc::Remote;
 use rand::prelude::*;
 use tokio::runtime::Handle;
@@ -124,7 +124,7 @@ impl Nemesis<'_> {
 
         open.push(self.hurt_endpoint()?);
 
-        // Some outlast the checker's patience, so that waiting for a fault to end is no way to pass.
+        // Some outlast the checker's timeout, so that waiting for a fault to end is no way to pass.
         let hold = [500..3000, 500..3000, 3000..12_000, 3000..12_000, 18_000..20_000, 35_000..36_000];
         let hold = hold[self.dice.random_range(0..hold.len())].clone();
         let hold = Duration::from_millis(self.dice.random_range(hold));
@@ -172,7 +172,7 @@ impl Nemesis<'_> {
                     self.grid.launch(new)?;
                 }
                 let node = spared.pop().context("no node is left to drain")?;
-                self.order(Order::Drain { node: self.grid.processes[node].name.clone() })?;
+                self.execute(AdminCommand::Drain { node: self.grid.processes[node].name.clone() })?;
                 self.grid.processes[node].is_leaving = true;
                 vec![node]
             }
@@ -194,7 +194,7 @@ impl Nemesis<'_> {
         }
         // Rot is not known, and so counts as a node down, until a scrub has looked.
         if kinds.iter().any(|kind| matches!(kind, Kind::Rot | Kind::Decay)) {
-            let Some(ticket) = self.order(Order::Scrub)? else { return Ok(false) };
+            let Some(ticket) = self.execute(AdminCommand::Scrub)? else { return Ok(false) };
             if !(self.wait_until("scrubbed", |status| ticket.is_done(status))? && self.wait_until_healthy()?) {
                 return Ok(false);
             }
@@ -257,15 +257,15 @@ impl Nemesis<'_> {
         self.ask(|gateway| async move { gateway.status().await })
     }
 
-    pub fn order(&mut self, order: Order) -> Result<Option<Ticket>> {
-        let (start, order) = (now(), &order);
+    pub fn execute(&mut self, command: AdminCommand) -> Result<Option<Ticket>> {
+        let (start, command) = (now(), &command);
         while now() - start < self.options.settle_seconds * SECOND {
-            if let Some(ticket) = self.ask(|gateway| async move { gateway.order(order.clone()).await }) {
+            if let Some(ticket) = self.ask(|gateway| async move { gateway.execute(command.clone()).await }) {
                 return Ok(Some(ticket));
             }
             sleep(Duration::from_millis(300));
         }
-        self.note(start, format!("{VIOLATION} the grid did not take the order {order:?}"))?;
+        self.note(start, format!("{VIOLATION} the grid did not take the order {command:?}"))?;
         Ok(None)
     }
 

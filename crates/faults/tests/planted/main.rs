@@ -3,7 +3,7 @@
 mod guards;
 mod s3;
 
-use gridvault_api::{Condition, Error, Health, Result, Retire, Version};
+use gridvault_api::{Condition, Deletion, Error, Health, Result, Version};
 use gridvault_faults::{
     check::{Rule, judge},
     faults,
@@ -66,12 +66,12 @@ impl Record {
         self.add(Event::Read { ids: vec![id], bytes: 1, answer: answer.map(|id| vec![id]) })
     }
 
-    fn change(&mut self, backup: Option<u64>, retire: Option<Retire>, answer: Result<Option<u64>>) -> &mut Self {
+    fn change(&mut self, backup: Option<u64>, delete: Option<Deletion>, answer: Result<Option<u64>>) -> &mut Self {
         let tag = backup.map(|backup| root(backup).tag);
         let retain = tag.clone().map(|tag| (Held { id: TOP, epoch: EPOCH }, tag));
-        let id = Id::of(format!("{backup:?} {retire:?}").as_bytes());
+        let id = Id::of(format!("{backup:?} {delete:?}").as_bytes());
         let answer = answer.map(|version| version.zip(tag).map(|(version, tag)| SeenRoot { tag, ..root(version) }));
-        let request = SentRoot { id, epoch: EPOCH, key: "ledger".into(), retain, retire, only_if: None, locks: None };
+        let request = SentRoot { id, epoch: EPOCH, key: "ledger".into(), retain, delete, only_if: None, locks: None };
         self.add(Event::WriteRoot { request, answer })
     }
 
@@ -89,7 +89,7 @@ impl Record {
 
     fn lock(&mut self, version: u64, answer: Result<()>) -> &mut Self {
         let (key, locks) = ("ledger".into(), Some(Locks::Old(Version(version))));
-        let request = SentRoot { id: Id(version), epoch: EPOCH, key, retain: None, retire: None, only_if: None, locks };
+        let request = SentRoot { id: Id(version), epoch: EPOCH, key, retain: None, delete: None, only_if: None, locks };
         self.add(Event::WriteRoot { request, answer: answer.map(|()| Some(root(version))) })
     }
 
@@ -97,8 +97,8 @@ impl Record {
         self.change(Some(backup), None, version.map(Some))
     }
 
-    fn retire(&mut self, version: u64, answer: Result<()>) -> &mut Self {
-        self.change(None, Some(Retire::Only(Version(version))), answer.map(|()| None))
+    fn delete(&mut self, version: u64, answer: Result<()>) -> &mut Self {
+        self.change(None, Some(Deletion::Only(Version(version))), answer.map(|()| None))
     }
 
     fn look_up(&mut self, version: Result<u64>) -> &mut Self {
@@ -131,7 +131,7 @@ impl Record {
 fn a_sound_record_passes_and_one_cut_short_does_not() {
     let mut record = Record::new();
     assert_eq!(
-        record.retain(2, Ok(2)).look_up(Ok(2)).retire(2, Ok(())).look_up(Ok(1)).broken_under(""),
+        record.retain(2, Ok(2)).look_up(Ok(2)).delete(2, Ok(())).look_up(Ok(1)).broken_under(""),
         [Rule::Complete]
     );
     assert_eq!(record.final_read(&[1], &[TOP, LEAF]).broken_under(""), []);
@@ -169,8 +169,8 @@ fn a_lost_root_is_rejected() {
 }
 
 #[test]
-fn a_retired_root_stays_retired() {
-    assert_eq!(Record::new().retire(1, Ok(())).look_up(Ok(1)).broken(), [Rule::Roots]);
+fn a_deleted_root_stays_deleted() {
+    assert_eq!(Record::new().delete(1, Ok(())).look_up(Ok(1)).broken(), [Rule::Roots]);
 }
 
 #[test]
@@ -180,7 +180,7 @@ fn a_write_that_timed_out_may_land_later_but_not_be_undone() {
     assert_eq!(record.look_up(Ok(1)).broken(), [Rule::Roots]);
 
     let mut record = Record::new();
-    assert_eq!(record.retire(1, Err(timed_out())).look_up(Ok(1)).look_up(Err(not_found())).broken(), []);
+    assert_eq!(record.delete(1, Err(timed_out())).look_up(Ok(1)).look_up(Err(not_found())).broken(), []);
     assert_eq!(record.look_up(Ok(1)).broken(), [Rule::Roots]);
 }
 
@@ -193,14 +193,14 @@ fn a_request_makes_one_version_or_none_if_it_was_refused() {
 
 #[test]
 fn versions_only_rise() {
-    assert_eq!(Record::new().retain(3, Ok(3)).retire(3, Ok(())).retain(2, Ok(2)).broken(), [Rule::Roots]);
-    assert_eq!(Record::new().retire(1, Ok(())).retain(2, Ok(1)).broken(), [Rule::Roots]);
+    assert_eq!(Record::new().retain(3, Ok(3)).delete(3, Ok(())).retain(2, Ok(2)).broken(), [Rule::Roots]);
+    assert_eq!(Record::new().delete(1, Ok(())).retain(2, Ok(1)).broken(), [Rule::Roots]);
 }
 
 #[test]
 fn a_replacement_is_one_step() {
     let mut record = Record::new();
-    record.change(Some(2), Some(Retire::Through(Version(1))), Err(timed_out()));
+    record.change(Some(2), Some(Deletion::Through(Version(1))), Err(timed_out()));
     assert_eq!(record.look_up(Err(not_found())).look_up(Ok(2)).broken(), [Rule::Roots]);
 }
 
@@ -223,28 +223,28 @@ fn a_conflict_needs_a_reason_and_is_final() {
 
     let mut record = Record::new();
     record.retain(2, Err(timed_out())).only_if(None).retain(2, Err(Error::Conflict)).only_if(None);
-    assert_eq!(record.retire(1, Ok(())).broken(), []);
+    assert_eq!(record.delete(1, Ok(())).broken(), []);
     assert_eq!(record.look_up(Ok(2)).broken(), [Rule::Roots]);
 }
 
 #[test]
-fn a_locked_version_is_never_retired() {
-    assert_eq!(Record::new().lock(1, Ok(())).retire(1, Ok(())).broken(), [Rule::Roots]);
-    assert_eq!(Record::new().lock(1, Ok(())).retire(1, Ok(())).begun_earlier(2).broken(), [Rule::Roots]);
-    assert_eq!(Record::new().lock(1, Ok(())).retire(1, Err(denied())).look_up(Ok(1)).broken(), []);
-    assert_eq!(Record::new().lock(1, Err(not_found())).retire(1, Ok(())).begun_earlier(2).broken(), []);
+fn a_locked_version_is_never_deleted() {
+    assert_eq!(Record::new().lock(1, Ok(())).delete(1, Ok(())).broken(), [Rule::Roots]);
+    assert_eq!(Record::new().lock(1, Ok(())).delete(1, Ok(())).begun_earlier(2).broken(), [Rule::Roots]);
+    assert_eq!(Record::new().lock(1, Ok(())).delete(1, Err(denied())).look_up(Ok(1)).broken(), []);
+    assert_eq!(Record::new().lock(1, Err(not_found())).delete(1, Ok(())).begun_earlier(2).broken(), []);
 
     let mut record = Record::new();
     record.retain(2, Ok(2)).but(|request| request.locks = Some(Locks::New));
-    assert_eq!(record.retire(2, Err(timed_out())).look_up(Ok(1)).broken(), [Rule::Roots]);
+    assert_eq!(record.delete(2, Err(timed_out())).look_up(Ok(1)).broken(), [Rule::Roots]);
 }
 
 #[test]
 fn a_lock_refuses_a_whole_request_and_nothing_else_does() {
     let mut record = Record::new();
-    record.retain(2, Ok(2)).lock(2, Ok(())).change(None, Some(Retire::Through(Version(2))), Err(denied()));
+    record.retain(2, Ok(2)).lock(2, Ok(())).change(None, Some(Deletion::Through(Version(2))), Err(denied()));
     assert_eq!(record.final_read(&[2], &[TOP, LEAF]).broken(), [Rule::Roots]);
-    assert_eq!(Record::new().retire(1, Err(denied())).broken(), [Rule::Roots]);
+    assert_eq!(Record::new().delete(1, Err(denied())).broken(), [Rule::Roots]);
 }
 
 #[test]
@@ -256,7 +256,7 @@ fn a_trespass_that_succeeds_is_rejected() {
 
 #[test]
 fn a_deletion_that_is_not_in_the_log_is_rejected() {
-    let broken = |answer| Record::new().add(Event::Deed { by: "db1".into() }).add(Event::Log { answer }).broken();
+    let broken = |answer| Record::new().add(Event::AuditEvent { by: "db1".into() }).add(Event::Log { answer }).broken();
     assert_eq!(broken(Ok(["db1".into()].into())), []);
     assert_eq!(broken(Ok(["db2".into()].into())), [Rule::Log]);
     assert_eq!(broken(Err(timed_out())), [Rule::Log]);
@@ -273,7 +273,7 @@ fn a_lost_block_is_rejected() {
 fn a_block_without_a_root_lasts_as_long_as_its_receipt() {
     for (epoch_afterwards, broken) in [(EPOCH + 1, vec![Rule::Kept]), (EPOCH + 2, vec![])] {
         let mut record = Record::new();
-        record.retire(1, Ok(())).read(LEAF, Err(not_found())).write(Id(3), &[], epoch_afterwards);
+        record.delete(1, Ok(())).read(LEAF, Err(not_found())).write(Id(3), &[], epoch_afterwards);
         assert_eq!(record.broken(), broken);
     }
 }
@@ -353,15 +353,15 @@ fn a_write_that_eleven_nodes_acknowledged_is_rejected() {
 
 #[test]
 fn a_block_must_be_there_until_a_deletion_names_its_root() {
-    let sent = |retire| {
+    let sent = |delete| {
         let mut record = Record::new();
-        record.retain(2, Ok(2)).retain(3, Ok(3)).retire(3, Ok(())).change(None, Some(retire), Err(timed_out()));
+        record.retain(2, Ok(2)).retain(3, Ok(3)).delete(3, Ok(())).change(None, Some(delete), Err(timed_out()));
         record.write(Id(3), &[], EPOCH + 2).read(LEAF, Err(not_found())).broken()
     };
-    assert_eq!(sent(Retire::Only(Version(2))), [Rule::Kept]);
-    assert_eq!(sent(Retire::Through(Version(1))), [Rule::Kept]);
-    assert_eq!(sent(Retire::Through(Version(2))), []);
-    assert_eq!(sent(Retire::Through(Version(3))), []);
+    assert_eq!(sent(Deletion::Only(Version(2))), [Rule::Kept]);
+    assert_eq!(sent(Deletion::Through(Version(1))), [Rule::Kept]);
+    assert_eq!(sent(Deletion::Through(Version(2))), []);
+    assert_eq!(sent(Deletion::Through(Version(3))), []);
 }
 
 /// Several times what a busy key sees in an hour.
@@ -370,7 +370,7 @@ fn one_stale_root_is_found_among_very_many_sound_ones() {
     const VERSIONS: u64 = 100_000;
     let mut record = Record::new();
     for version in 2..=VERSIONS {
-        record.change(Some(version), Some(Retire::Through(Version(version - 1))), Ok(Some(version)));
+        record.change(Some(version), Some(Deletion::Through(Version(version - 1))), Ok(Some(version)));
         record.begun_earlier(3).look_up(Ok(version));
     }
     assert_eq!(record.broken(), []);

@@ -29,7 +29,7 @@ impl Record {
         self.put_if(object, None, outcome)
     }
 
-    fn delete(&mut self, only_if: Option<u64>, outcome: Outcome) -> &mut Self {
+    fn delete_object(&mut self, only_if: Option<u64>, outcome: Outcome) -> &mut Self {
         self.object(ObjectCall::Write { content: None, only_if: only_if.map(Id).map(OnlyIf::Etag), outcome })
     }
 
@@ -60,7 +60,7 @@ fn a_stale_or_lost_object_is_rejected() {
     assert_eq!(Record::new().put(1, Done).put(2, Done).saw(Some(1)).broken(), [Rule::Objects]);
     assert_eq!(Record::new().put(1, Done).put(2, Done).saw(Some(1)).begun_earlier(2).broken(), []);
     assert_eq!(Record::new().put(1, Done).saw(None).broken(), [Rule::Objects]);
-    assert_eq!(Record::new().put(1, Done).delete(None, Done).saw(Some(1)).broken(), [Rule::Objects]);
+    assert_eq!(Record::new().put(1, Done).delete_object(None, Done).saw(Some(1)).broken(), [Rule::Objects]);
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn a_put_that_was_not_answered_lands_once_or_never() {
     assert_eq!(record.put(3, Done).saw(Some(1)).broken(), [Rule::Objects]);
 
     let mut record = Record::new();
-    assert_eq!(record.delete(None, Unknown).put(1, Done).saw(None).broken(), []);
+    assert_eq!(record.delete_object(None, Unknown).put(1, Done).saw(None).broken(), []);
     assert_eq!(record.put(2, Done).saw(None).broken(), [Rule::Objects]);
 }
 
@@ -96,7 +96,7 @@ fn of_two_puts_with_one_condition_only_one_wins() {
         assert_eq!(second(Done), [Rule::Objects]);
         assert_eq!(second(Refused), []);
     }
-    assert_eq!(Record::new().put(1, Done).put(2, Done).delete(Some(1), Done).broken(), [Rule::Objects]);
+    assert_eq!(Record::new().put(1, Done).put(2, Done).delete_object(Some(1), Done).broken(), [Rule::Objects]);
 }
 
 #[test]

@@ -16,14 +16,14 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use gridvault_block::{Block, Domain, Origin, Packed, Subtree};
+use gridvault_block::{Block, Compressed, Domain, Origin, Subtree};
 use gridvault_node::inspect::Inspector;
 use gridvault_os::OsDisk;
 use gridvault_platform::Disk;
 use gridvault_protocol::{
     SLOTS,
     checkpoint::{Delta, Reader, Run, Writer},
-    coding::Coded,
+    erasure::Encoded,
     frame,
     limits::PIECE_BYTES,
     manifest::{ContainerId, Link, Location, MAX_CONTAINER_BLOCKS, Manifest, Record, Shape},
@@ -75,7 +75,7 @@ pub fn plant(dir: &Path, backups: u64) -> Result<()> {
                 let children = (height > 0).then(|| block.children.into());
                 let shape = Shape { domain: Domain::SHARED, subtree: Subtree { height, bytes }, children };
                 let prefix = map.supernode_of(&address).expect("they cover every address").prefix;
-                shares.entry(prefix).or_default().push((address, shape, Coded::new(&Packed::raw(block.data))));
+                shares.entry(prefix).or_default().push((address, shape, Encoded::new(&Compressed::raw(block.data))));
             };
             let top = top_of(backup, |tree| {
                 let levels = [tree.leaves, tree.pointers, vec![tree.top]].into_iter().zip(0..);
@@ -104,17 +104,17 @@ fn all_at_once(jobs: impl Iterator<Item = impl FnOnce() -> Result<()> + Send>) -
 }
 
 impl Bed {
-    fn add_container(&mut self, blocks: &[(gridvault_block::Address, Shape, Coded)]) -> Result<()> {
+    fn add_container(&mut self, blocks: &[(gridvault_block::Address, Shape, Encoded)]) -> Result<()> {
         let (previous, mut offset) = (self.state.position, 0);
         let container = ContainerId { term: previous.term, number: self.containers };
         self.containers += 1;
         for (slot, folder) in (0..SLOTS).zip(&self.folders) {
-            let fragments: Vec<_> = blocks.iter().map(|(_, _, coded)| coded.fragment(slot)).collect();
+            let fragments: Vec<_> = blocks.iter().map(|(_, _, encoded)| encoded.fragment(slot)).collect();
             let name = format!("container-{}-{}.{slot}", container.term, container.number);
             fs::write(folder.join(name), fragments.concat())?;
         }
-        let record = |(address, shape, coded): &(_, Shape, Coded)| {
-            let location = Location { container, offset, payload: coded.payload, origin: Origin::default() };
+        let record = |(address, shape, encoded): &(_, Shape, Encoded)| {
+            let location = Location { container, offset, payload: encoded.payload, origin: Origin::default() };
             offset = location.end();
             Record::Block { address: *address, shape: shape.clone(), location, oldest_receipt: None }
         };

@@ -1,6 +1,6 @@
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use gridvault_api::{Retire, Root, is_under, rfc3339};
+use gridvault_api::{Deletion, Root, is_under, rfc3339};
 use gridvault_client::Policy;
 use serde_json::json;
 
@@ -10,7 +10,7 @@ use super::{
 };
 use crate::connect::GridArgs;
 
-const RETIRED_AT_ONCE: usize = 32;
+const DELETED_AT_ONCE: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,7 +21,7 @@ pub struct Args {
     /// Judge all the keys as one series, as when each night has a key of its own [default: each key by itself]
     #[arg(long)]
     together: bool,
-    /// Show what would be retired, and retire nothing
+    /// Show what would be deleted, and delete nothing
     #[arg(long, short = 'n')]
     dry_run: bool,
     /// One object a line, with key, version, domain, time, keep, reasons and incomplete
@@ -81,18 +81,18 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         }
     }
 
-    let (retired, kept) = (count(expired.len(), "version"), roots.len() - expired.len());
+    let (deleted, kept) = (count(expired.len(), "version"), roots.len() - expired.len());
     if args.dry_run {
-        note(format_args!("Would retire {retired} and keep {kept}; nothing was changed"));
+        note(format_args!("Would delete {deleted} and keep {kept}; nothing was changed"));
         return Ok(());
     }
-    let retire = async |root: &Root| {
-        let retiring = client.retire(&root.key, Retire::Only(root.version));
-        retiring.await.with_context(|| format!("cannot retire {}", named(root)))
+    let delete = async |root: &Root| {
+        let deleting = client.delete(&root.key, Deletion::Only(root.version));
+        deleting.await.with_context(|| format!("cannot delete {}", named(root)))
     };
-    stream::iter(expired).map(Ok).try_for_each_concurrent(RETIRED_AT_ONCE, retire).await?;
+    stream::iter(expired).map(Ok).try_for_each_concurrent(DELETED_AT_ONCE, delete).await?;
     note(format_args!(
-        "Retired {retired} and kept {kept}. Collection will free the space; `gridvault gc` does so now."
+        "Deleted {deleted} and kept {kept}. Collection will free the space; `gridvault gc` does so now."
     ));
     Ok(())
 }
@@ -115,6 +115,6 @@ async fn verdict(
     let (backup, whose) = (named(root), domains.suffix(root.domain).await?);
     Ok(match keep {
         true => format!("keep    {time}  {backup} ({}){whose}", reasons.join(", ")),
-        false => format!("retire  {time}  {backup}{whose}"),
+        false => format!("delete  {time}  {backup}{whose}"),
     })
 }

@@ -13,7 +13,7 @@ use crate::{connect::GridArgs, units::parse_lock_duration};
 pub struct Args {
     /// The backup's name
     key: Key,
-    /// How long from now nobody, an administrator included, can retire it
+    /// How long from now nobody, an administrator included, can delete it
     #[arg(long = "for", value_name = "DURATION", value_parser = parse_lock_duration)]
     length: Duration,
     /// Which version [default: the newest]

@@ -1,9 +1,9 @@
-//! `gridvault log`: who retired what, and who gave which order.
+//! `gridvault log`: who deleted what, and who gave which order.
 
 use std::time::{Duration, SystemTime};
 
 use anyhow::bail;
-use gridvault_api::{Act, Deed, DeedId, Order, Ticket, rfc3339};
+use gridvault_api::{Act, AdminCommand, AuditEvent, AuditEventId, Ticket, rfc3339};
 use serde_json::json;
 
 use super::{
@@ -31,14 +31,16 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let scope = args.domain.connect(grid).await?;
     let (client, mut domains) = (&scope.unconfined, scope.domain_names());
     let now = SystemTime::UNIX_EPOCH.elapsed()?;
-    let mut after = DeedId { time_ms: now.saturating_sub(args.since.unwrap_or(now)).as_millis() as u64, nonce: 0 };
+    let mut after =
+        AuditEventId { time_ms: now.saturating_sub(args.since.unwrap_or(now)).as_millis() as u64, nonce: 0 };
     loop {
-        let Ticket::Deeds(deeds) = client.order(Order::ReadLog { after }).await? else {
+        let Ticket::AuditEvents(audit_events) = client.execute(AdminCommand::ReadLog { after }).await? else {
             bail!("the grid did not answer with its log");
         };
-        let Some(last) = deeds.last() else { return Ok(()) };
+        let Some(last) = audit_events.last() else { return Ok(()) };
         after = last.id;
-        for Deed { id, by, serial, act } in deeds.iter().filter(|deed| args.by.as_ref().is_none_or(|by| *by == deed.by))
+        for AuditEvent { id, by, serial, act } in
+            audit_events.iter().filter(|audit_event| args.by.as_ref().is_none_or(|by| *by == audit_event.by))
         {
             if scope.domain.is_some_and(|chosen| act.domain() != Some(chosen)) {
                 continue;
@@ -57,14 +59,14 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
 
 fn told(act: &Act) -> String {
     match act {
-        Act::Retired { key, last, versions: 1, bytes, .. } => {
-            format!("retired {} version {last} ({})", shown(key), size(*bytes))
+        Act::Deleted { key, last, versions: 1, bytes, .. } => {
+            format!("deleted {} version {last} ({})", shown(key), size(*bytes))
         }
-        Act::Retired { key, first, last, versions, bytes, .. } => {
+        Act::Deleted { key, first, last, versions, bytes, .. } => {
             let versions = count(*versions as usize, "version");
-            format!("retired {versions} of {}, from {first} to {last} ({})", shown(key), size(*bytes))
+            format!("deleted {versions} of {}, from {first} to {last} ({})", shown(key), size(*bytes))
         }
-        Act::Thwarted { key, version, .. } => format!("failed to retire {}: version {version} is locked", shown(key)),
+        Act::Thwarted { key, version, .. } => format!("failed to delete {}: version {version} is locked", shown(key)),
         Act::Locked { key, version, until_ms, .. } => {
             format!("locked {} version {version} until {}", shown(key), rfc3339(*until_ms))
         }
@@ -73,8 +75,8 @@ fn told(act: &Act) -> String {
             format!("held {} version {version} until {}", shown(key), rfc3339(*until_ms))
         }
         Act::Annotated { key, version, .. } => format!("changed the annotation of {} version {version}", shown(key)),
-        Act::Ordered(Order::CreateToken(token)) => format!("created the {} token {}", token.role, token.name),
-        Act::Ordered(Order::RevokeToken { name, .. }) => format!("revoked the token {}", name.escape_debug()),
-        Act::Ordered(order) => format!("ordered {}", json!(order)),
+        Act::Ordered(AdminCommand::CreateToken(token)) => format!("created the {} token {}", token.role, token.name),
+        Act::Ordered(AdminCommand::RevokeToken { name, .. }) => format!("revoked the token {}", name.escape_debug()),
+        Act::Ordered(command) => format!("ordered {}", json!(command)),
     }
 }

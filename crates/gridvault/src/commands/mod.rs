@@ -1,5 +1,6 @@
 //! The commands that are clients of a grid.
 
+pub mod admin_commands;
 mod backup;
 pub mod console;
 mod expire;
@@ -8,7 +9,6 @@ mod get;
 mod list;
 mod lock;
 mod log;
-pub mod orders;
 mod pipe;
 mod producer;
 mod put;
@@ -37,26 +37,26 @@ pub enum Command {
     Files(files::Args),
     /// List backups
     Ls(list::Args),
-    /// Retire all versions of a key so far, or one of them
+    /// Delete all versions of a key so far, or one of them
     Rm(remove::Args),
-    /// Keep a version from being retired, or keep it so for longer
+    /// Keep a version from being deleted, or keep it so for longer
     Lock(lock::Args),
     /// Lift a version's hold, such as S3's legal hold or governance mode. A lock stays
     Release(release::Args),
-    /// Retire the versions that a retention policy does not keep
+    /// Delete the versions that a retention policy does not keep
     Expire(expire::Args),
     /// Read and check one backup, or scrub the whole grid
     Verify(verify::Args),
     /// Show the grid's health, space and nodes
     Status(status::Args),
-    /// Free the space of all that has been retired
-    Gc(orders::GcArgs),
+    /// Free the space of all that has been deleted
+    Gc(admin_commands::GcArgs),
     /// Show or set how fast each node may repair, move and scrub
-    Budget(orders::BudgetArgs),
+    Budget(admin_commands::BudgetArgs),
     /// Make, list and revoke the tokens that let clients in
     #[command(subcommand)]
     Token(token::Command),
-    /// Show who has retired what, and who has given which order
+    /// Show who has deleted what, and who has given which order
     Log(log::Args),
 }
 
@@ -77,8 +77,8 @@ impl Command {
             Self::Release(args) => release::run(grid, args).await,
             Self::Token(command) => token::run(grid, command).await,
             Self::Log(args) => log::run(grid, args).await,
-            Self::Gc(args) => orders::gc(&grid.client()?, args).await,
-            Self::Budget(args) => orders::budget(&grid.client()?, args).await,
+            Self::Gc(args) => admin_commands::gc(&grid.client()?, args).await,
+            Self::Budget(args) => admin_commands::budget(&grid.client()?, args).await,
         }
     }
 }

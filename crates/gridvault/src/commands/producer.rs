@@ -33,7 +33,7 @@ impl Producer {
         match self.child.wait()? {
             status if status.success() => Ok(()),
             status => {
-                Err(io::Error::other(format!("{} failed ({status}), so nothing is stored or retired", self.name)))
+                Err(io::Error::other(format!("{} failed ({status}), so nothing is stored or deleted", self.name)))
             }
         }
     }

@@ -44,10 +44,10 @@ pub struct Args {
 /// Whether and how the new version is retained.
 #[derive(clap::Args)]
 pub struct Terms {
-    /// Retire the key's older versions in the same step
+    /// Delete the key's older versions in the same step
     #[arg(long)]
     replace: bool,
-    /// Until then nobody, an administrator included, can retire this version
+    /// Until then nobody, an administrator included, can delete this version
     #[arg(long, value_name = "DURATION", value_parser = crate::units::parse_lock_duration)]
     lock_for: Option<Duration>,
     /// Store even an empty directory, or empty input on top of a version that is not empty
@@ -59,7 +59,7 @@ impl Terms {
     pub fn options(&self, config: &ClientConfig, key: &Key) -> anyhow::Result<PutOptions> {
         // The grid would refuse too, but only after the whole backup had been sent.
         if let Some(grant) = config.grant() {
-            let allowed = if self.replace { grant.may_retire(key) } else { grant.may_retain(key) };
+            let allowed = if self.replace { grant.may_delete(key) } else { grant.may_retain(key) };
             allowed.with_context(|| format!("cannot store {}", shown(key)))?;
         }
         Ok(PutOptions {
@@ -141,7 +141,7 @@ impl Opened {
     /// Call it at the end of the input. A file ends early if, say, the next dump has begun to overwrite it.
     fn check_size(&self) -> io::Result<()> {
         match self.file.metadata()?.len() < self.bytes {
-            true => Err(io::Error::other("the file has shrunk while it was read, so nothing is stored or retired")),
+            true => Err(io::Error::other("the file has shrunk while it was read, so nothing is stored or deleted")),
             false => Ok(()),
         }
     }

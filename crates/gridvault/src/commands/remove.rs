@@ -1,5 +1,5 @@
 use anyhow::Context;
-use gridvault_api::{Key, Retire, Version};
+use gridvault_api::{Deletion, Key, Version};
 
 use super::{
     console::{note, shown},
@@ -22,16 +22,16 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let (scope, key) = (args.domain.connect(grid).await?, shown(&args.key));
     // The grid would refuse too, but only if there is such a key.
     if let Some(grant) = scope.config.grant() {
-        grant.may_retire(&args.key).with_context(|| format!("cannot remove {key}"))?;
+        grant.may_delete(&args.key).with_context(|| format!("cannot remove {key}"))?;
     }
     let remove = async {
         let found = scope.look_up(&args.key, args.version).await?.version;
-        let retire = if args.version.is_some() { Retire::Only(found) } else { Retire::Through(found) };
-        scope.client.retire(&args.key, retire).await.map(|()| retire)
+        let delete = if args.version.is_some() { Deletion::Only(found) } else { Deletion::Through(found) };
+        scope.client.delete(&args.key, delete).await.map(|()| delete)
     };
     match remove.await.with_context(|| format!("cannot remove {key}"))? {
-        Retire::Only(version) => note(format_args!("Retired {key} version {version}")),
-        Retire::Through(version) => note(format_args!("Retired {key} up to version {version}")),
+        Deletion::Only(version) => note(format_args!("Deleted {key} version {version}")),
+        Deletion::Through(version) => note(format_args!("Deleted {key} up to version {version}")),
     }
     Ok(())
 }

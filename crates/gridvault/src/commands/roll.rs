@@ -45,7 +45,7 @@ pub async fn run(client: &Client, Args { mut names, wait, command }: Args) -> an
 }
 
 /// A node that is back must also have had its slots handed back, or its stand-ins would be the next to go.
-async fn until_whole(client: &Client, restarted: Option<&str>, patience: Duration) -> anyhow::Result<()> {
+async fn until_whole(client: &Client, restarted: Option<&str>, timeout: Duration) -> anyhow::Result<()> {
     let is_whole = |status: &Status| {
         status.health == Health::Healthy
             && status.supernodes.iter().all(|supernode| supernode.moving_slots == 0)
@@ -53,7 +53,7 @@ async fn until_whole(client: &Client, restarted: Option<&str>, patience: Duratio
     };
     let began = Instant::now();
     while !is_whole(&client.status().await?) {
-        ensure!(began.elapsed() < patience, Error::Unavailable("the grid is not whole; see `gridvault status`".into()));
+        ensure!(began.elapsed() < timeout, Error::Unavailable("the grid is not whole; see `gridvault status`".into()));
         sleep(Duration::from_millis(200)).await;
     }
     Ok(())

@@ -129,18 +129,18 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
         up().map(|node| node.capacity_bytes).fold(0, u64::saturating_add),
     );
     let fullest = up().map(|node| percent(node.used_bytes, node.capacity_bytes)).max().unwrap_or(0);
-    let [logical, packed, stored] = [status.logical_bytes, status.packed_bytes, status.stored_bytes].map(size);
+    let [logical, compressed, stored] = [status.logical_bytes, status.compressed_bytes, status.stored_bytes].map(size);
     let [may_lose, hosts, racks] = [(margin.nodes, "node"), (margin.hosts, "host"), (margin.racks, "rack")]
         .map(|(number, thing)| count(number as usize, thing));
     let supernodes = count(status.supernodes.len(), "supernode");
     let coordinator = status.coordinator.as_deref().unwrap_or("none");
     let waiting = size(collection.condemned_bytes + collection.garbage_bytes);
-    let round = format!("{} of {} verdicts", collection.verdicts, status.supernodes.len());
+    let round = format!("{} of {} round results", collection.round_results, status.supernodes.len());
     let mut rows = vec![
         ("Health", headline(status)),
         ("May lose", format!("{may_lose}, {hosts} or {racks}")),
         ("Nodes", format!("{} of {} up; {supernodes}; coordinator: {coordinator}", up().count(), nodes.len())),
-        ("Backups", format!("{logical}, in {} blocks of {packed}, coded into {stored}", status.blocks)),
+        ("Backups", format!("{logical}, in {} blocks of {compressed}, coded into {stored}", status.blocks)),
         (
             "Space",
             format!("{} of {} ({}%; fullest node {fullest}%)", size(used), size(capacity), percent(used, capacity)),
@@ -225,7 +225,7 @@ fn supernode_row(supernode: &SupernodeStatus) -> Vec<String> {
         supernode.fragments.to_string(),
         supernode.moving_slots.to_string(),
         supernode.blocks.to_string(),
-        size(supernode.packed_bytes),
+        size(supernode.compressed_bytes),
         supernode.term.to_string(),
         supernode.leader.clone(),
     ]

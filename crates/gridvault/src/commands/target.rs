@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, bail};
-use gridvault_api::{DEFAULT_DOMAIN, Key, Order, Role, Root, Ticket, Version};
+use gridvault_api::{AdminCommand, DEFAULT_DOMAIN, Key, Role, Root, Ticket, Version};
 use gridvault_block::Domain;
 use gridvault_client::Client;
 use gridvault_grpc::{ClientConfig, Traffic};
@@ -59,7 +59,7 @@ impl Scope {
     }
 
     async fn domains(&self) -> anyhow::Result<BTreeMap<String, Domain>> {
-        match self.unconfined.order(Order::ListDomains).await.context("cannot list the domains")? {
+        match self.unconfined.execute(AdminCommand::ListDomains).await.context("cannot list the domains")? {
             Ticket::Domains(domains) => Ok(domains),
             _ => bail!("the grid did not answer with its domains"),
         }

@@ -8,14 +8,14 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use clap::{Subcommand, builder::TypedValueParser};
-use gridvault_api::{Grant, Issued, NewToken, Order, Role, Ticket, rfc3339};
+use gridvault_api::{AdminCommand, Grant, Issued, NewToken, Role, Ticket, rfc3339};
 use gridvault_grpc::ClientConfig;
 use gridvault_tls::{Authority, write_new_secret};
 use serde_json::json;
 
 use super::{
+    admin_commands::execute_by_name,
     console::{keep_stdout_private, note, print},
-    orders::order_by_name,
 };
 use crate::{
     authority,
@@ -73,12 +73,12 @@ pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
     match command {
         Command::Create(args) => create(grid, args).await?,
         Command::Revoke { name } => {
-            let order = Order::RevokeToken { name: name.clone(), serial: None };
-            order_by_name(&grid.client()?, order).await.with_context(|| format!("cannot revoke {name}"))?;
+            let command = AdminCommand::RevokeToken { name: name.clone(), serial: None };
+            execute_by_name(&grid.client()?, command).await.with_context(|| format!("cannot revoke {name}"))?;
             note(format_args!("Revoked {name}"));
         }
         Command::List { json } => {
-            let Ticket::Tokens(tokens) = grid.client()?.order(Order::ListTokens).await? else {
+            let Ticket::Tokens(tokens) = grid.client()?.execute(AdminCommand::ListTokens).await? else {
                 bail!("the grid did not answer with its tokens");
             };
             if !json {
@@ -110,7 +110,7 @@ async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
     let client = grid.client_with(&config, Arc::default())?;
     // A restore may have nothing but this configuration, and must work whichever three nodes are down.
     config.gateways = client.discover_gateways().await.with_context(|| format!("cannot create {name}"))?;
-    let made = client.order(Order::CreateToken(new)).await;
+    let made = client.execute(AdminCommand::CreateToken(new)).await;
     let Ticket::Token(token) = made.with_context(|| format!("cannot create {name}"))? else {
         bail!("the grid did not answer with a token");
     };

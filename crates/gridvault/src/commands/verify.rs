@@ -5,7 +5,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use gridvault_api::{Health, Key, Order, Root, Status, Version};
+use gridvault_api::{AdminCommand, Health, Key, Root, Status, Version};
 use gridvault_client::{Client, Error, Options, Progress};
 use gridvault_directory::{Encoded, Problem};
 
@@ -86,7 +86,7 @@ async fn all(scope: &Scope) -> anyhow::Result<()> {
     if walked {
         walk(scope).await?;
     }
-    let ticket = client.order(Order::Scrub).await.context("cannot start a scrub")?;
+    let ticket = client.execute(AdminCommand::Scrub).await.context("cannot start a scrub")?;
     loop {
         let spinner = console::spinner();
         let mut troubled_since = None;
@@ -140,7 +140,7 @@ async fn walk(scope: &Scope) -> anyhow::Result<()> {
     let (bar, progress) = (console::bar(Some(roots.iter().map(|root| root.bytes).sum())), &Progress::default());
     let check = async |root| match client.verify(root, progress).await {
         Ok(()) => None,
-        // One that was retired meanwhile may rightly have been collected.
+        // One that was deleted meanwhile may rightly have been collected.
         Err(_) if client.look_up(&root.key, Some(root.version)).await.is_err_and(|error| error.is_not_found()) => None,
         Err(Error::Broken(why)) => Some(format!("{}: {why}", named(root))),
         Err(error) => Some(format!("{}: {error}", named(root))),

@@ -11,7 +11,7 @@ use clap::Args;
 use gridvault_node::{Node, NodeConfig};
 use gridvault_os::OsDisk;
 use gridvault_platform::{Disk, Endpoint};
-use gridvault_protocol::map::Card;
+use gridvault_protocol::map::NodeInfo;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -113,7 +113,7 @@ fn open_disks(folders: &[PathBuf]) -> anyhow::Result<Vec<Arc<dyn Disk>>> {
 async fn serve(options: Options, security: Security, disks: Vec<Arc<dyn Disk>>) -> anyhow::Result<()> {
     let peers = listen(options.peer_listen.as_deref().unwrap_or(PEER_LISTEN)).await?;
     let clients = listen(options.gateway_listen.as_deref().unwrap_or(GATEWAY_LISTEN)).await?;
-    let card = Card {
+    let info = NodeInfo {
         name: options.name.map_or_else(host_name, Ok)?,
         peer_endpoint: advertised(&peers, options.peer_advertise)?,
         gateway_endpoint: advertised(&clients, options.gateway_advertise)?,
@@ -121,7 +121,7 @@ async fn serve(options: Options, security: Security, disks: Vec<Arc<dyn Disk>>) 
         rack: options.rack.unwrap_or_else(|| "default".into()),
     };
     let config = NodeConfig {
-        card: card.clone(),
+        info: info.clone(),
         relay_from_nodes: options.relay_from.unwrap_or(RELAY_FROM_NODES),
         coordinators: if options.coordinators.is_empty() {
             vec![coordinator::LISTEN.into()]
@@ -140,13 +140,13 @@ async fn serve(options: Options, security: Security, disks: Vec<Arc<dyn Disk>>) 
     super::tell_systemd_of_start();
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
-        name = card.name,
-        peers = card.peer_endpoint,
-        clients = card.gateway_endpoint,
+        name = info.name,
+        peers = info.peer_endpoint,
+        clients = info.gateway_endpoint,
         "the node is listening"
     );
     tokio::select! {
         outcome = gridvault_grpc::serve(clients, node.gate(security.token_key()), security.acceptor(&["h2"])?) => Ok(outcome?),
-        () = network.serve(peers, card.peer_endpoint, node.clone()) => Ok(()),
+        () = network.serve(peers, info.peer_endpoint, node.clone()) => Ok(()),
     }
 }

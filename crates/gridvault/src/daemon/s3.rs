@@ -25,7 +25,7 @@ const LISTEN: &str = "127.0.0.1:7413";
 const MEMORY_BYTES: u64 = 1 << 30;
 const ABANDON_AFTER: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 /// Less than the minute after which most S3 clients give up, so that they are told why.
-const GRID_PATIENCE: Duration = Duration::from_secs(50);
+const GRID_TIMEOUT: Duration = Duration::from_secs(50);
 const DISCOVER_EVERY: Duration = Duration::from_secs(60);
 const MAX_THREADS: usize = 16;
 /// S3 clients insist on signing, even for a grid that asks for no tokens.
@@ -65,7 +65,7 @@ pub struct Options {
     /// For the data of all requests together [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<Size>,
-    /// Retire a multipart upload that has had no new part for this long [default: 7d]
+    /// Delete a multipart upload that has had no new part for this long [default: 7d]
     #[arg(long, value_name = "DURATION")]
     pub abandon_after: Option<Span>,
     /// End when this file has gone. For `gridvault local`
@@ -101,7 +101,7 @@ async fn serve(options: Options) -> anyhow::Result<()> {
         tracing::warn!("{warning}");
     }
     let token_key = security.token_key().unwrap_or(NO_SECRET);
-    let patient = gridvault_client::Options { timeout: GRID_PATIENCE, ..Default::default() };
+    let patient = gridvault_client::Options { timeout: GRID_TIMEOUT, ..Default::default() };
     let own_pass = Pass::new(trust.clone(), &token_key.sign(&Grant::authority()));
     let own_client = connect::client(OsHost::current(), gateways, own_pass, patient, Default::default());
     tokio::spawn(keep_discovering_gateways(own_client.clone()));

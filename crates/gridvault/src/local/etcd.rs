@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use super::grid::{Grid, Member, PEER_PORT, Role};
 
 /// etcd refuses a change of members until the others have been connected for five seconds.
-const REJOIN_PATIENCE: Duration = Duration::from_secs(30);
+const REJOIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub fn command(grid: &Grid, member: &Member) -> Vec<OsString> {
     let cluster: Vec<_> = grid.with_role(Role::Etcd).map(|other| format!("{}={}", other.name, socket(other))).collect();
@@ -80,7 +80,7 @@ pub fn prepare(grid: &Grid, member: &Member) -> anyhow::Result<()> {
     let started = Instant::now();
     loop {
         match replace_member(post, &socket(member)) {
-            Err(_) if started.elapsed() < REJOIN_PATIENCE => std::thread::sleep(Duration::from_millis(250)),
+            Err(_) if started.elapsed() < REJOIN_TIMEOUT => std::thread::sleep(Duration::from_millis(250)),
             outcome => return outcome.with_context(|| format!("etcd will not take {} back", member.name)),
         }
     }

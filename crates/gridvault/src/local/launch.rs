@@ -24,9 +24,9 @@ use crate::{
     daemon::{coordinator, node, s3, security::SecurityOptions},
 };
 
-const BIND_PATIENCE: Duration = Duration::from_secs(20);
+const BIND_TIMEOUT: Duration = Duration::from_secs(20);
 /// A node that is still reading its disks after this long is left to it.
-const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Starts stopped members, and waits until they listen. Returns a message for each that has ended instead.
 pub fn start(grid: &mut Grid, names: &[String]) -> anyhow::Result<Vec<String>> {
@@ -35,7 +35,7 @@ pub fn start(grid: &mut Grid, names: &[String]) -> anyhow::Result<Vec<String>> {
         etcd::prepare(grid, member)?;
     }
     let predecessors = chosen.iter().filter_map(|&at| grid.members()[at].process.as_ref());
-    process::wait_until_gone(&predecessors.filter(|old| old.is_dying()).collect::<Vec<_>>(), BIND_PATIENCE);
+    process::wait_until_gone(&predecessors.filter(|old| old.is_dying()).collect::<Vec<_>>(), BIND_TIMEOUT);
 
     let turn = Turn::take();
     assign_ports(grid, &chosen, &turn)?;
@@ -50,12 +50,10 @@ pub fn start(grid: &mut Grid, names: &[String]) -> anyhow::Result<Vec<String>> {
     // Even after a failure, or `down` would not know of those that did start.
     grid.save().and(spawned)?;
     let started: Vec<&Member> = chosen.iter().map(|&at| &grid.members()[at]).collect();
-    wait_for_each(&started, BIND_PATIENCE, |member| member.ports.iter().all(|&port| connect(port).is_some()));
+    wait_for_each(&started, BIND_TIMEOUT, |member| member.ports.iter().all(|&port| connect(port).is_some()));
     drop(turn);
 
-    wait_for_each(&started, RECOVERY_PATIENCE, |member| {
-        member.role != Role::Node || greets(member.ports[GATEWAY_PORT])
-    });
+    wait_for_each(&started, RECOVERY_TIMEOUT, |member| member.role != Role::Node || greets(member.ports[GATEWAY_PORT]));
     Ok(started.iter().filter(|member| member.pid().is_none()).map(|member| obituary(grid, member)).collect())
 }
 
@@ -156,10 +154,10 @@ fn registry(grid: &Grid, coordinator: &Member) -> coordinator::RegistryOptions {
     }
 }
 
-fn wait_for_each(members: &[&Member], patience: Duration, is_ready: impl Fn(&Member) -> bool) {
+fn wait_for_each(members: &[&Member], timeout: Duration, is_ready: impl Fn(&Member) -> bool) {
     let started = Instant::now();
     for member in members {
-        while member.pid().is_some() && !is_ready(member) && started.elapsed() < patience {
+        while member.pid().is_some() && !is_ready(member) && started.elapsed() < timeout {
             std::thread::sleep(Duration::from_millis(10));
         }
     }

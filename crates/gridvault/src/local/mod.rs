@@ -120,7 +120,7 @@ impl Args {
 fn up(mut grid: Grid, nodes: Option<u16>, options: &GridOptions) -> anyhow::Result<()> {
     let present = grid.with_role(Role::Node).count();
     let wanted = nodes.map_or(if present == 0 { USUAL_NODES.into() } else { present }, usize::from);
-    ensure!(wanted >= present, "this grid has {present} nodes already; to retire one, use `gridvault node drain`");
+    ensure!(wanted >= present, "this grid has {present} nodes already; to delete one, use `gridvault node drain`");
     grid.set_options(options)?;
     grid.add(Role::Node, wanted - present);
     grid.add(Role::S3, 1 - grid.with_role(Role::S3).count());

@@ -22,7 +22,7 @@ const LOWEST: u16 = 160 * RUN;
 /// Where the kernel's range starts, unless it has been changed.
 const USUAL_EPHEMERAL: u16 = 32768;
 /// After which whoever has the turn is taken to be frozen.
-const TURN_PATIENCE: Duration = Duration::from_secs(60);
+const TURN_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub fn endpoint(port: u16) -> String {
     format!("{}:{port}", Ipv4Addr::LOCALHOST)
@@ -45,7 +45,7 @@ impl Turn {
             match SocketAddr::from_abstract_name("gridvault-local-ports")
                 .and_then(|name| UnixDatagram::bind_addr(&name))
             {
-                Err(error) if error.kind() == std::io::ErrorKind::AddrInUse && started.elapsed() < TURN_PATIENCE => {
+                Err(error) if error.kind() == std::io::ErrorKind::AddrInUse && started.elapsed() < TURN_TIMEOUT => {
                     std::thread::sleep(Duration::from_millis(10));
                 }
                 outcome => return Self { _name: outcome.ok() },

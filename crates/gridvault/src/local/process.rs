@@ -127,10 +127,10 @@ pub fn stop(processes: &[&Process]) -> anyhow::Result<()> {
 }
 
 /// Whether they all went in time.
-pub fn wait_until_gone(processes: &[&Process], patience: Duration) -> bool {
+pub fn wait_until_gone(processes: &[&Process], timeout: Duration) -> bool {
     let started = Instant::now();
     while processes.iter().any(|process| process.life() != Life::Gone) {
-        if started.elapsed() > patience {
+        if started.elapsed() > timeout {
             return false;
         }
         std::thread::sleep(Duration::from_millis(10));

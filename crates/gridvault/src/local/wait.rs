@@ -13,10 +13,10 @@ use super::{
 };
 use crate::commands::console::{note, waiting};
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a grid that takes writes waits for the last of its nodes, which may be frozen or forgotten.
-const STRAGGLER_PATIENCE: Duration = Duration::from_secs(20);
-const ASK_PATIENCE: Duration = Duration::from_secs(10);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(20);
+const ASK_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn until_writable(grid: &Grid) -> anyhow::Result<()> {
     let mut writable_since = None;
@@ -25,7 +25,7 @@ pub async fn until_writable(grid: &Grid) -> anyhow::Result<()> {
             return false;
         }
         let missing = grid.names(|node| node.role == Role::Node && node.pid().is_some() && !is_up(status, &node.name));
-        let given_up = writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_PATIENCE;
+        let given_up = writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_TIMEOUT;
         if given_up && !missing.is_empty() {
             note(format_args!("These are running, but are not up: {}.", missing.join(", ")));
         }
@@ -50,7 +50,7 @@ async fn until(grid: &Grid, mut is_reached: impl FnMut(&Status) -> bool) -> anyh
     // In turn, so that no one frozen node holds this up.
     for node in watched.iter().filter(|member| member.role == Role::Node).cycle() {
         let gateway = Remote::new(&node.endpoint(GATEWAY_PORT), &pass, Default::default())?;
-        let why = match timeout(ASK_PATIENCE, gateway.status()).await {
+        let why = match timeout(ASK_TIMEOUT, gateway.status()).await {
             Ok(Ok(status)) if is_reached(&status) => return Ok(()),
             Ok(Ok(Status { ungoverned: Some(ungoverned), .. })) => {
                 format!("{} For this grid, that is `gridvault local rebuild`.", ungoverned.advice)
@@ -62,7 +62,7 @@ async fn until(grid: &Grid, mut is_reached: impl FnMut(&Status) -> bool) -> anyh
         if let Some(ended) = watched.iter().find(|member| member.pid().is_none()) {
             bail!("{}", obituary(grid, ended));
         }
-        if started.elapsed() > PATIENCE {
+        if started.elapsed() > TIMEOUT {
             bail!(Error::Unavailable(format!("{why}; the logs are in {}", grid.dir().join("logs").display())));
         }
         waiting(&why, started.elapsed());

@@ -13,14 +13,14 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_api::{
-    AdminApi, Amendment, Answer, BlockApi, Condition, DELETE_MARKER, DeedId, Error, Grant, Key, ListRequest, Lock,
-    NewBlock, NewToken, Order, Pace, RequestId, Retention, Retire, Role, Root, RootRequest, Serial, Token, TokenKey,
-    Until, Version,
+    AdminApi, AdminCommand, Amendment, Answer, AuditEventId, BlockApi, Condition, DELETE_MARKER, Deletion, Error,
+    Grant, Key, ListRequest, Lock, NewBlock, NewToken, Pace, RequestId, Retention, Role, Root, RootRequest, Serial,
+    Token, TokenKey, Until, Version,
 };
-use gridvault_block::{Block, Domain, Origin, Packed, Receipt};
+use gridvault_block::{Block, Compressed, Domain, Origin, Receipt};
 use gridvault_grpc::{ClientConfig, Remote};
 
-use crate::harness::{Grid, MIB, Outcome, PATIENCE, Retrying, data, recipe, wait_until};
+use crate::harness::{Grid, MIB, Outcome, Retrying, TIMEOUT, data, recipe, wait_until};
 
 const HOUR: Until = Until::After(Duration::from_secs(3600));
 
@@ -49,7 +49,7 @@ fn key(name: &str) -> Key {
 fn block(domain: Domain, data: &'static str, children: &[Receipt]) -> Vec<NewBlock> {
     let block = Block { data: data.into(), children: children.iter().map(|child| child.address).collect() };
     let (address, origin) = (block.address(domain), Origin::default());
-    vec![NewBlock { address, children: children.to_vec(), packed: Packed::raw(block.data), origin }]
+    vec![NewBlock { address, children: children.to_vec(), compressed: Compressed::raw(block.data), origin }]
 }
 
 fn retention(name: &str, receipt: Receipt) -> RootRequest {
@@ -59,7 +59,7 @@ fn retention(name: &str, receipt: Receipt) -> RootRequest {
         epoch: receipt.epoch,
         key: key(name),
         retain,
-        retire: None,
+        delete: None,
         only_if: None,
         lock: None,
         held_until_ms: 0,
@@ -67,8 +67,8 @@ fn retention(name: &str, receipt: Receipt) -> RootRequest {
     }
 }
 
-fn deletion(name: &str, receipt: Receipt, retire: Retire) -> RootRequest {
-    RootRequest { retain: None, retire: Some(retire), ..retention(name, receipt) }
+fn deletion(name: &str, receipt: Receipt, delete: Deletion) -> RootRequest {
+    RootRequest { retain: None, delete: Some(delete), ..retention(name, receipt) }
 }
 
 fn refusal<T>(outcome: Result<T, Error>) -> Option<Error> {
@@ -81,7 +81,7 @@ fn is_denied<T>(outcome: Result<T, Error>) -> bool {
 
 /// Every call that there is, with the least role that may make it, and its error if it had one.
 async fn try_everything(gateway: &Retrying, leaf: Receipt, name: &str) -> Vec<(&'static str, Role, Option<Error>)> {
-    let (first, all) = (Version(1), Retire::Through(Version(u64::MAX)));
+    let (first, all) = (Version(1), Deletion::Through(Version(u64::MAX)));
     let bare = || RootRequest { retain: None, ..retention(name, leaf) };
     let lock = |version| Some(Lock { version, until: Until::At { time_ms: 1 } });
     let amend = Some(Amendment {
@@ -111,9 +111,9 @@ async fn try_everything(gateway: &Retrying, leaf: Receipt, name: &str) -> Vec<(&
         ("amend", Role::Admin, root(RootRequest { amend, ..bare() }).await),
         ("reserved key", Role::Admin, root(retention(".gridvault/test", leaf)).await),
         ("delete marker", Role::Write, root(RootRequest { retain: marker, ..bare() }).await),
-        ("retire one", Role::Write, root(deletion(name, leaf, Retire::Only(first))).await),
-        ("replace", Role::Write, root(RootRequest { retire: Some(all), ..retention(name, leaf) }).await),
-        ("retire all", Role::Write, root(deletion(name, leaf, all)).await),
+        ("delete one", Role::Write, root(deletion(name, leaf, Deletion::Only(first))).await),
+        ("replace", Role::Write, root(RootRequest { delete: Some(all), ..retention(name, leaf) }).await),
+        ("delete all", Role::Write, root(deletion(name, leaf, all)).await),
     ];
     let (prefix, name, node) = (String::new(), format!("made-for-{name}"), || "no-such-node".to_owned());
     let token = NewToken {
@@ -125,19 +125,19 @@ async fn try_everything(gateway: &Retrying, leaf: Receipt, name: &str) -> Vec<(&
         longest_lock: None,
         room_bytes: None,
     };
-    for order in [
-        Order::Scrub,
-        Order::Drain { node: node() },
-        Order::Forget { node: node(), accept_data_loss: true },
-        Order::SetBudget { bytes_per_second: 100 << 20 },
-        Order::Preview { add: 1, drain: Vec::new() },
-        Order::CreateToken(token),
-        Order::RevokeToken { name, serial: None },
-        Order::ListTokens,
-        Order::ReadLog { after: DeedId::default() },
-        Order::Collect { audit: false },
+    for command in [
+        AdminCommand::Scrub,
+        AdminCommand::Drain { node: node() },
+        AdminCommand::Forget { node: node(), accept_data_loss: true },
+        AdminCommand::SetBudget { bytes_per_second: 100 << 20 },
+        AdminCommand::Preview { add: 1, drain: Vec::new() },
+        AdminCommand::CreateToken(token),
+        AdminCommand::RevokeToken { name, serial: None },
+        AdminCommand::ListTokens,
+        AdminCommand::ReadLog { after: AuditEventId::default() },
+        AdminCommand::Collect { audit: false },
     ] {
-        tried.push(("an order", Role::Admin, refusal(gateway.order(order).await)));
+        tried.push(("an order", Role::Admin, refusal(gateway.execute(command).await)));
     }
     tried
 }
@@ -255,10 +255,10 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
         assert!(matches!(blue.write(block(of_red, guess, &[]), Pace::Prompt).await, Err(Error::Invalid(_))));
     }
 
-    // Under the same name, another domain neither hides a backup nor retires it.
+    // Under the same name, another domain neither hides a backup nor deletes it.
     for name in ["r", "plain"] {
-        let all = Some(Retire::Through(Version(u64::MAX)));
-        blue.write_root(RootRequest { retire: all, ..retention(name, own) }).await.unwrap();
+        let all = Some(Deletion::Through(Version(u64::MAX)));
+        blue.write_root(RootRequest { delete: all, ..retention(name, own) }).await.unwrap();
     }
     assert_eq!(grid.keys_of("red"), ["r 1", "r 2"]);
     for restored in [grid.run_as("red", "get r"), grid.run("get plain --domain default"), grid.run("get b")] {
@@ -267,7 +267,7 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     grid.run("rm b").succeeds();
     grid.run_as("blue", "get b").exits(3);
 
-    // Nor does it have an administrator retire it unawares.
+    // Nor does it have an administrator delete it unawares.
     grid.run("expire r --keep-last 2").succeeds();
     grid.run("expire r --keep-last 2 --together").succeeds();
     grid.run_as("red", "put r").succeeds();
@@ -299,7 +299,7 @@ async fn a_lock_binds_everybody_until_it_ends() {
     assert!(log.contains("changed the annotation of ledger version 2"), "{log}");
     let lift = Some(Lock { version: Some(locked), until: Until::At { time_ms: 0 } });
     assert!(is_denied(admin.write_root(RootRequest { lock: lift, ..bare() }).await));
-    assert!(is_denied(admin.write_root(deletion("ledger", leaf, Retire::Only(locked))).await));
+    assert!(is_denied(admin.write_root(deletion("ledger", leaf, Deletion::Only(locked))).await));
     let extension = Some(Lock { version: Some(locked), until: HOUR });
     client.write_root(RootRequest { lock: extension, ..bare() }).await.unwrap();
     assert_eq!(grid.keys_of("client"), ["ledger 1", "ledger 2"]);
@@ -343,7 +343,7 @@ async fn refused_deletions_take_no_more_than_a_tokens_room_however_many_come_at_
     enemy.write_root(retention(&name, leaf)).await.unwrap();
     // Not repeated: a request that finds no room is told to try again, and those answers are counted.
     let delete =
-        |only_if| enemy.0.write_root(RootRequest { only_if, ..deletion(&name, leaf, Retire::Only(Version(1))) });
+        |only_if| enemy.0.write_root(RootRequest { only_if, ..deletion(&name, leaf, Deletion::Only(Version(1))) });
     let answers = futures::future::join_all((0..200).map(|_| delete(Some(Condition::Absent)))).await;
     // Each conflict is remembered, with its key.
     let conflicts = answers.iter().filter(|answer| **answer == Err(Error::Conflict)).count();
@@ -354,7 +354,7 @@ async fn refused_deletions_take_no_more_than_a_tokens_room_however_many_come_at_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn what_a_small_request_can_make_the_grid_hold_or_unpack_is_bounded() {
+async fn what_a_small_request_can_make_the_grid_hold_or_decompress_is_bounded() {
     let grid = Grid::up("");
     let client = grid.token("client", "--role append");
     let is_invalid = |error: Option<Error>| matches!(error, Some(Error::Invalid(_)));
@@ -363,13 +363,13 @@ async fn what_a_small_request_can_make_the_grid_hold_or_unpack_is_bounded() {
     assert!(is_invalid(refusal(client.list(prefixed(2049)).await)));
 
     let zeros = Block { data: vec![0; 1 << 20].into(), children: Vec::new() };
-    let (address, packed) = (zeros.address(Domain::SHARED), Packed::new(&zeros.data));
-    let zeros = NewBlock { address, children: Vec::new(), packed, origin: Origin::default() };
+    let (address, compressed) = (zeros.address(Domain::SHARED), Compressed::new(&zeros.data));
+    let zeros = NewBlock { address, children: Vec::new(), compressed, origin: Origin::default() };
     let leaf = client.write(vec![zeros.clone(); 16], Pace::Prompt).await.unwrap()[0];
     assert!(is_invalid(refusal(client.write(vec![zeros; 17], Pace::Prompt).await)));
 
-    let revocation = Order::RevokeToken { name: "n".repeat(100_000), serial: Some(Serial(999)) };
-    assert!(is_invalid(refusal(grid.gateway().order(revocation).await)));
+    let revocation = AdminCommand::RevokeToken { name: "n".repeat(100_000), serial: Some(Serial(999)) };
+    assert!(is_invalid(refusal(grid.gateway().execute(revocation).await)));
 
     // Some keys have so many versions that their supernodes must be asked twice for one page.
     let retain = Some(Retention { receipt: leaf, metadata: vec![0; 8 << 10].into() });
@@ -436,12 +436,12 @@ async fn a_revoked_token_is_ended_on_every_node_and_all_is_on_record() {
     grid.run_as("heir", "token revoke admin").succeeds();
     grid.run("ls").exits(77);
     let log = String::from_utf8(grid.run_as("heir", "log").succeeds().stdout).unwrap();
-    let deeds = log.lines().map(|line| line.split_whitespace().skip(1).collect::<Vec<_>>().join(" "));
+    let audit_events = log.lines().map(|line| line.split_whitespace().skip(1).collect::<Vec<_>>().join(" "));
     assert_eq!(
-        deeds.filter(|deed| !deed.contains("s3")).collect::<Vec<_>>(),
+        audit_events.filter(|audit_event| !audit_event.contains("s3")).collect::<Vec<_>>(),
         [
             "admin created the write token thief",
-            "thief retired loot version 1 (10 B)",
+            "thief deleted loot version 1 (10 B)",
             "admin revoked the token thief",
             "admin created the read token thief",
             "(authority) created the admin token heir",
@@ -481,7 +481,7 @@ async fn a_full_grid_keeps_its_reserve_and_tells_no_domain_of_another() {
     let (mut asked, mut fillings) = (0, 1..);
     let began = Instant::now();
     while asked == 0 {
-        assert!(began.elapsed() < PATIENCE, "the grid never stayed full");
+        assert!(began.elapsed() < TIMEOUT, "the grid never stayed full");
         // On a slow machine it may give up before the grid is full, and for another reason.
         let put = grid.command("--config enemy.toml put rubbish --timeout 3s");
         let rubbish = recipe(100 + fillings.next().unwrap(), 1024 * MIB);

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use gridvault_api::{BlockApi, Error, MAX_ADDRESSES, NewBlock, Pace, RequestId, Retention, RootRequest};
 use gridvault_block::{
-    Address, Block, Codec, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, Origin, Packed, Receipt, Subtree,
+    Address, Block, Codec, Compressed, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, Origin, Receipt, Subtree,
 };
 
 use crate::harness::{Grid, MIB, data, recipe, wait_until};
@@ -19,7 +19,7 @@ fn block(data: impl Into<Bytes>, children: &[Receipt]) -> NewBlock {
     NewBlock {
         address: block.address(Domain::SHARED),
         children: children.to_vec(),
-        packed: Packed::raw(block.data),
+        compressed: Compressed::raw(block.data),
         origin: Origin::default(),
     }
 }
@@ -57,16 +57,17 @@ async fn bad_blocks_are_refused_and_not_stored() {
     let gateway = grid.gateway();
     let leaf = gateway.write(vec![block("leaf", &[])], Pace::Prompt).await.unwrap()[0];
     let nothing = Receipt { address: Address([7; 32]), ..leaf };
-    let zeros = |length| NewBlock { packed: Packed::new(&vec![0; length].into()), ..block(vec![0; length], &[]) };
+    let zeros =
+        |length| NewBlock { compressed: Compressed::new(&vec![0; length].into()), ..block(vec![0; length], &[]) };
     let bomb = zeros(256 << 20);
-    let garbled = Packed { codec: Codec::Zstd, data_bytes: 7, bytes: "garbled".into() };
+    let garbled = Compressed { codec: Codec::Zstd, data_bytes: 7, bytes: "garbled".into() };
     let cases = [
         ("oversized", block(vec![1; MAX_DATA_BYTES + 1], &[])),
         ("larger than a message", block(vec![1; 16 << 20], &[])),
         ("wrong address", NewBlock { address: block("other", &[]).address, ..block("bytes", &[]) }),
         ("bomb", bomb.clone()),
-        ("bomb that lies", NewBlock { packed: Packed { data_bytes: 1000, ..bomb.packed }, ..zeros(1000) }),
-        ("not zstd", NewBlock { packed: garbled, ..block("garbled", &[]) }),
+        ("bomb that lies", NewBlock { compressed: Compressed { data_bytes: 1000, ..bomb.compressed }, ..zeros(1000) }),
+        ("not zstd", NewBlock { compressed: garbled, ..block("garbled", &[]) }),
         ("forged MAC", block("a", &[Receipt { mac: [0; 16], ..leaf }])),
         ("forged size", block("b", &[Receipt { subtree: Subtree { height: 0, bytes: 5 }, ..leaf }])),
         ("forged epoch", block("c", &[Receipt { epoch: Epoch(1 << 40), ..leaf }])),

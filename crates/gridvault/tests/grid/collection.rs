@@ -37,7 +37,7 @@ async fn gc_leaves_exactly_the_reachable_blocks_and_at_last_none() {
     }
     grid.run("gc --audit").succeeds();
     let end = grid.status();
-    assert_eq!((end.blocks, end.packed_bytes, end.logical_bytes), (0, 0, 0));
+    assert_eq!((end.blocks, end.compressed_bytes, end.logical_bytes), (0, 0, 0));
     assert!(end.stored_bytes < after.stored_bytes / 10, "{} bytes are left", end.stored_bytes);
 }
 
@@ -47,7 +47,7 @@ fn after_gc_the_disks_hold_at_most_1_42_times_the_live_compressed_bytes() {
     grid.run("bench night --seed 1 --clients 4 --size 512MiB --nights 12 --keep 2").succeeds();
     grid.run("gc").succeeds();
     let status = grid.status();
-    let ratio = status.stored_bytes as f64 / status.packed_bytes as f64;
+    let ratio = status.stored_bytes as f64 / status.compressed_bytes as f64;
     assert!((1.33..=1.42).contains(&ratio), "{ratio}");
 }
 
@@ -55,7 +55,7 @@ fn after_gc_the_disks_hold_at_most_1_42_times_the_live_compressed_bytes() {
 fn blocks_that_are_reused_while_they_are_collected_survive() {
     let grid = Grid::up("--epoch-every 1s");
     grid.under_load(|_| {
-        // The same data is retired and backed up again, each time at a later stage of its collection.
+        // The same data is deleted and backed up again, each time at a later stage of its collection.
         for epochs_dead in 0..5 {
             grid.assert_restores(&[grid.back_up("again", Recipe { night: epochs_dead, ..recipe(0, 16 * MIB) })]);
             grid.run("rm again").succeeds();

@@ -76,7 +76,10 @@ fn after_growth_the_disks_hold_twelve_fragments_of_every_block_and_nothing_else(
     grid.local("down").succeeds();
     let live = grid.names("node").into_iter().filter(|name| !dead.contains(name));
     let disks: Vec<_> = live.map(|name| grid.folder_of(&name).join("disk-1").display().to_string()).collect();
-    let census = grid.run(&format!("inspect {}", disks.join(" "))).succeeds().json();
-    assert!(census["blocks"].as_u64() > Some(1000) && census["supernodes"].as_u64() > Some(16), "{census}");
+    let fragment_count = grid.run(&format!("inspect {}", disks.join(" "))).succeeds().json();
+    assert!(
+        fragment_count["blocks"].as_u64() > Some(1000) && fragment_count["supernodes"].as_u64() > Some(16),
+        "{fragment_count}"
+    );
     grid.run(&format!("inspect {}", disks[1..].join(" "))).exits(1);
 }

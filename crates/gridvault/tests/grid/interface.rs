@@ -45,7 +45,7 @@ fn json_has_the_documented_fields() {
 }
 
 #[test]
-fn versions_stay_until_they_are_retired_and_are_never_reused() {
+fn versions_stay_until_they_are_deleted_and_are_never_reused() {
     let grid = Grid::up("");
     let [first, second, third] = [0, 1, 2].map(|client| grid.back_up("key", recipe(client, 1000)));
     assert_eq!(grid.versions("key"), [first.version, second.version, third.version]);

@@ -48,14 +48,14 @@ fn count(backup: &Backup, field: &str) -> u64 {
 fn a_later_night_sends_and_stores_only_about_what_changed() {
     let grid = Grid::up("");
     let monday = grid.back_up("db", recipe(0, 128 * MIB));
-    let after_monday = grid.status().packed_bytes;
+    let after_monday = grid.status().compressed_bytes;
     assert!(count(&monday, "new_bytes") >= 128 * MIB && after_monday > 50 * MIB);
 
     // 5% is new, and the leaves at both ends of each run change with it.
     let tuesday = grid.back_up("db", Recipe { night: 1, ..monday.recipe });
     assert!((4 * MIB..10 * MIB).contains(&count(&tuesday, "new_bytes")), "{tuesday:?}");
     assert!(count(&tuesday, "sent_bytes") < count(&monday, "sent_bytes") / 10, "{tuesday:?}");
-    assert!(grid.status().packed_bytes < after_monday + after_monday / 10);
+    assert!(grid.status().compressed_bytes < after_monday + after_monday / 10);
 
     // This moves every byte.
     let shifted = grid.command("put db --json").feed(b"a new first line".chain(tuesday.recipe.stream())).json();
@@ -70,14 +70,14 @@ fn clients_share_blocks_even_when_they_write_them_at_once() {
     let second = grid.back_up("second", Recipe { image: true, ..recipe(1, 64 * MIB) });
     assert!(count(&second, "new_bytes") < count(&first, "new_bytes") - 7 * MIB, "they share 8 MiB: {second:?}");
 
-    let before = grid.status().packed_bytes;
+    let before = grid.status().compressed_bytes;
     std::thread::scope(|scope| {
         for client in 0..8 {
             let grid = &grid;
             scope.spawn(move || grid.assert_restores(&[grid.back_up(&format!("twin/{client}"), recipe(2, 16 * MIB))]));
         }
     });
-    assert!(grid.status().packed_bytes < before + 10 * MIB);
+    assert!(grid.status().compressed_bytes < before + 10 * MIB);
 }
 
 #[test]
@@ -89,7 +89,7 @@ fn empty_streams_and_streams_of_one_repeated_byte_work() {
         assert!(grid.run("get same").succeeds().stdout == vec![byte; length as usize]);
         grid.run("verify same").succeeds();
     }
-    assert!(grid.status().packed_bytes < MIB);
+    assert!(grid.status().compressed_bytes < MIB);
 }
 
 #[test]

@@ -203,7 +203,7 @@ fn any_endpoint_carries_an_upload_on_and_one_that_is_abandoned_is_collected() {
 
     begin("abandoned");
     let _sweeper = Second::start(&grid, "--abandon-after 1s");
-    wait_until("the upload is retired", || grid.run("ls .gridvault/").succeeds().stdout.is_empty());
+    wait_until("the upload is deleted", || grid.run("ls .gridvault/").succeeds().stdout.is_empty());
     grid.run("gc").succeeds();
     assert!(grid.status().blocks <= 1);
 }
@@ -232,7 +232,7 @@ fn an_endpoint_whose_clock_is_fast_lifts_no_governance() {
 }
 
 #[test]
-fn a_delete_that_began_before_versioning_retires_nothing_that_it_keeps() {
+fn a_delete_that_began_before_versioning_deletes_nothing_that_it_keeps() {
     let (grid, runtime) = (Grid::up(""), Runtime::new().unwrap());
     let shell = Shell::new(&grid);
     shell.run("aws s3 mb s3://race");

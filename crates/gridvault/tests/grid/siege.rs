@@ -139,7 +139,7 @@ async fn garbage_slow_and_oversized_requests_on_every_port_harm_no_other_client(
         open.extend(join_all((0..16).map(|_| enemy.say(&gateway, &calls))).await.into_iter().map(Result::unwrap));
     }
 
-    // More strangers who say nothing than any lobby holds.
+    // More strangers who say nothing than any handshake limiter holds.
     let mut silent = Vec::new();
     for port in &ports {
         for _ in 0..(most_files / 8).min(1200) {

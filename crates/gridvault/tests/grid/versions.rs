@@ -26,7 +26,7 @@ async fn complaint(folder: &Path, line: &str, words: &'static str) -> String {
     let log = BufReader::new(daemon.stderr.take().unwrap()).lines();
     let mut messages = log.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap()["message"].to_string());
     let found = tokio::task::spawn_blocking(move || messages.find(|message| message.contains(words)));
-    let found = tokio::time::timeout(crate::harness::PATIENCE, found).await;
+    let found = tokio::time::timeout(crate::harness::TIMEOUT, found).await;
     daemon.kill().and_then(|()| daemon.wait()).unwrap();
     found.unwrap().unwrap().expect("the daemon has ended without saying so")
 }

@@ -25,8 +25,12 @@ fn a_scrub_mends_containers_that_were_deleted_while_their_node_had_them_open() {
     grid.run("verify").succeeds();
     grid.settle();
     grid.local("down").succeeds();
-    let census = serde_json::from_slice::<Value>(&inspect(&grid, &grid.names("node")).stdout).unwrap();
-    assert!(census["blocks"].as_u64() > Some(0) && census["blocks_by_fragments"][12] == census["blocks"], "{census}");
+    let fragment_count = serde_json::from_slice::<Value>(&inspect(&grid, &grid.names("node")).stdout).unwrap();
+    assert!(
+        fragment_count["blocks"].as_u64() > Some(0)
+            && fragment_count["blocks_by_fragments"][12] == fragment_count["blocks"],
+        "{fragment_count}"
+    );
 }
 
 #[test]
@@ -39,12 +43,12 @@ fn inspect_counts_the_blocks_of_a_grid_that_was_stopped_while_it_took_no_writes(
     wait_until("no supernode takes writes", || grid.status().supernodes.iter().all(|supernode| !supernode.writable));
     grid.local("down").succeeds();
 
-    let census = |nodes| serde_json::from_slice::<Value>(&inspect(&grid, nodes).exits(1).stdout).unwrap();
+    let fragment_count = |nodes| serde_json::from_slice::<Value>(&inspect(&grid, nodes).exits(1).stdout).unwrap();
     // With the dead nodes' disks, whose slots have gone to stand-ins, any three others may be missing.
     for (nodes, is_readable) in [(&nodes[2..], true), (&nodes[..10], true), (&nodes[5..], false)] {
-        let census = census(nodes);
-        assert!(census["blocks"] == blocks && census["roots"] == 1, "{census}");
-        assert_eq!(census["unreadable_blocks"] == 0, is_readable, "{census}");
+        let fragment_count = fragment_count(nodes);
+        assert!(fragment_count["blocks"] == blocks && fragment_count["roots"] == 1, "{fragment_count}");
+        assert_eq!(fragment_count["unreadable_blocks"] == 0, is_readable, "{fragment_count}");
     }
 }
 

@@ -52,7 +52,7 @@ class Versions(Case):
         self.call("delete_object", "a")
         self.assertEqual(self.history(), [("a", kept, False)])
 
-    def test_a_put_that_began_before_versioning_retires_nothing_that_it_keeps(self):
+    def test_a_put_that_began_before_versioning_deletes_nothing_that_it_keeps(self):
         url = urllib.parse.urlsplit(self.s3.generate_presigned_url("put_object", {"Bucket": self.bucket, "Key": "a"}))
         slow = http.client.HTTPConnection(url.netloc)
         slow.request("PUT", f"{url.path}?{url.query}", headers={"Content-Length": 2 * MIB, "Expect": "100-continue"})

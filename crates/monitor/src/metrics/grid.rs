@@ -42,7 +42,7 @@ fn space(out: &mut Sheet, status: &Status) -> fmt::Result {
     let capacity = status.nodes.iter().filter(|node| node.up).map(|node| node.capacity_bytes).fold(0, u64::saturating_add);
     out.gauge("gridvault_grid_blocks", "Blocks stored.", status.blocks)?;
     out.gauge("gridvault_grid_logical_bytes", "All live backups, as their owners see them.", status.logical_bytes)?;
-    out.gauge("gridvault_grid_packed_bytes", "After deduplication and compression.", status.packed_bytes)?;
+    out.gauge("gridvault_grid_compressed_bytes", "After deduplication and compression.", status.compressed_bytes)?;
     out.gauge("gridvault_grid_stored_bytes", "What the nodes that are up store.", status.stored_bytes)?;
     out.gauge("gridvault_grid_capacity_bytes", "What the nodes that are up may store.", capacity)
 }

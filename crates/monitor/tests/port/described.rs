@@ -54,7 +54,7 @@ fn supernode(number: u64, prefix: String, nodes: &[NodeStatus]) -> SupernodeStat
         writable: true,
         fragments: 12 - missing,
         moving_slots: missing,
-        packed_bytes: (20 * TIB) >> (prefix.len() - 10),
+        compressed_bytes: (20 * TIB) >> (prefix.len() - 10),
         splitting: (470..500).contains(&number),
         prefix,
         ..SupernodeStatus::default()
@@ -87,7 +87,7 @@ impl Subject for Described {
             margin: Margin { nodes: 2, hosts: 2, racks: 2 },
             blocks: 350_000_000_000,
             logical_bytes: 310_000 * TIB,
-            packed_bytes: 20_480 * TIB,
+            compressed_bytes: 20_480 * TIB,
             stored_bytes: 27_500 * TIB,
             pending_bytes: 41 * TIB,
             seconds_left: Some(9000),

@@ -58,18 +58,18 @@ impl Context {
     }
 
     /// A wait after which some node is blamed, made longer while answers are late all over the grid.
-    pub fn stretched(&self, patience: Duration) -> Duration {
+    pub fn stretched(&self, timeout: Duration) -> Duration {
         let probed = self.probed.lock();
-        patience * probed.as_ref().filter(|it| it.at.elapsed() < SLACK_LASTS).map_or(1, |it| it.slack.into())
+        timeout * probed.as_ref().filter(|it| it.at.elapsed() < SLACK_LASTS).map_or(1, |it| it.slack.into())
     }
 
     /// Asks all of them, since only the active one answers or refuses.
     pub async fn ask_the_active_coordinator<R: Request>(
         &self,
         request: &R,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<R::Reply, Error> {
-        let ask = |coordinator| gridvault_wire::ask(&*self.network, coordinator, request, patience);
+        let ask = |coordinator| gridvault_wire::ask(&*self.network, coordinator, request, timeout);
         let mut answers: FuturesUnordered<_> = self.coordinators.iter().map(String::as_str).map(ask).collect();
         while let Some(answer) = answers.next().await {
             match answer {

@@ -22,7 +22,7 @@ pub use self::{coordinators::FORSAKEN_AFTER, silence::PING_EVERY};
 use self::{coordinators::Probed, silence::Pings};
 use crate::{
     beat::Beat, budget::Budget, expected::Expected, hearing::Hearing, meter::Meter, shunned::Shunned,
-    turnstile::Turnstile,
+    write_throttle::WriteThrottle,
 };
 
 /// No rebuild is so many generations ahead of a node's map. A promise to one that claims to be could use them all up.
@@ -43,7 +43,7 @@ pub struct Context {
     pings: Pings,
     readers_pings: Pings,
     pub hearing: Hearing,
-    pub turnstile: Turnstile,
+    pub write_throttle: WriteThrottle,
     pub meter: Meter,
     pub spill_memory: Arc<Memory>,
     map: watch::Sender<Option<Arc<Map>>>,
@@ -78,7 +78,7 @@ impl Context {
             expected: Expected::default(),
             pings: Pings::default(),
             readers_pings: Pings::default(),
-            turnstile: Turnstile::default(),
+            write_throttle: WriteThrottle::default(),
             meter: Meter::default(),
             spill_memory: Arc::default(),
             map,
@@ -149,16 +149,16 @@ impl Context {
         self.map().map_or(0, |map| map.version)
     }
 
-    pub async fn ask<R: Request>(&self, node: NodeId, request: &R, patience: Duration) -> Result<R::Reply, Fault> {
+    pub async fn ask<R: Request>(&self, node: NodeId, request: &R, timeout: Duration) -> Result<R::Reply, Fault> {
         let map = self.map()?;
         let endpoint = map.endpoint(node).ok_or_else(|| Fault::Unreachable("the node has left the grid".into()))?;
-        self.hearing.listen(node, gridvault_wire::ask(&*self.network, endpoint, request, patience)).await
+        self.hearing.listen(node, gridvault_wire::ask(&*self.network, endpoint, request, timeout)).await
     }
 }
 
-/// Gives up on `work` after `patience`, with a reason that names what was being waited for.
-pub async fn within<T>(patience: Duration, what: &str, work: impl Future<Output = T>) -> Result<T, Fault> {
-    tokio::time::timeout(patience, work).await.map_err(|_| Fault::NotNow(format!("still waiting for {what}")))
+/// Gives up on `work` after `timeout`, with a reason that names what was being waited for.
+pub async fn within<T>(timeout: Duration, what: &str, work: impl Future<Output = T>) -> Result<T, Fault> {
+    tokio::time::timeout(timeout, work).await.map_err(|_| Fault::NotNow(format!("still waiting for {what}")))
 }
 
 /// The present value if it passes `test`, or else the first that does.

@@ -10,9 +10,9 @@ use tokio::time::Instant;
 use super::Context;
 
 pub const PING_EVERY: Duration = Duration::from_millis(600);
-const PING_PATIENCE: Duration = Duration::from_millis(1200);
+const PING_TIMEOUT: Duration = Duration::from_millis(1200);
 /// For a node that has not answered since the last. A call may be sent again to it, and its client must not wait twice.
-const PING_PATIENCE_AGAIN: Duration = Duration::from_millis(500);
+const PING_TIMEOUT_AGAIN: Duration = Duration::from_millis(500);
 
 impl Context {
     /// Returns once the node answers neither pings nor anything else. Meanwhile it is named as [`Self::unreached`].
@@ -33,8 +33,8 @@ impl Context {
                 return Ok(());
             }
             before_each();
-            let patience = if self.hearing.is_given_up(node) { PING_PATIENCE_AGAIN } else { PING_PATIENCE };
-            let pinged = self.ask(node, &Ping, self.stretched(patience)).await;
+            let timeout = if self.hearing.is_given_up(node) { PING_TIMEOUT_AGAIN } else { PING_TIMEOUT };
+            let pinged = self.ask(node, &Ping, self.stretched(timeout)).await;
             if is_heard(began.elapsed()) { Ok(()) } else { pinged }
         };
         let first_pause = if self.hearing.is_given_up(node) { Duration::ZERO } else { PING_EVERY };
@@ -46,7 +46,7 @@ impl Context {
 
     /// Named well before they are given up, so that a leader can be replaced while its clients are still here.
     pub fn unreached(&self) -> Vec<NodeId> {
-        self.hearing.pinged_in_vain(self.stretched(PING_PATIENCE / 3))
+        self.hearing.pinged_in_vain(self.stretched(PING_TIMEOUT / 3))
     }
 }
 

@@ -6,8 +6,8 @@ use std::{pin::Pin, sync::Arc};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, Answer, BlockApi, DELETE_MARKER, Error, Gate, Grant, Key, ListRequest, Listing, NewBlock, Order, Pace,
-    Reserve, Result, Role, Root, RootRequest, Serial, Status, StoredBlock, Ticket, TokenKey, Version, Welcome,
+    AdminApi, AdminCommand, Answer, BlockApi, DELETE_MARKER, Error, Gate, Grant, Key, ListRequest, Listing, NewBlock,
+    Pace, Reserve, Result, Role, Root, RootRequest, Serial, Status, StoredBlock, Ticket, TokenKey, Version, Welcome,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 
@@ -103,9 +103,9 @@ impl BlockApi for Guard {
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
         let grant = self.grant()?;
-        if request.retire.is_some() || request.retain.as_ref().is_some_and(|it| it.metadata.starts_with(DELETE_MARKER))
+        if request.delete.is_some() || request.retain.as_ref().is_some_and(|it| it.metadata.starts_with(DELETE_MARKER))
         {
-            grant.may_retire(&request.key)?;
+            grant.may_delete(&request.key)?;
         }
         if request.amend.is_some() {
             grant.require(Role::Admin, "amend a version")?;
@@ -142,12 +142,12 @@ impl AdminApi for Guard {
         self.0.view().await
     }
 
-    async fn order(&self, order: Order) -> Result<Ticket> {
-        if order == Order::ListDomains {
+    async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
+        if command == AdminCommand::ListDomains {
             self.reader()?;
         } else {
             self.grant()?.require(Role::Admin, "administer the grid")?;
         }
-        self.0.order(order).await
+        self.0.execute(command).await
     }
 }

@@ -133,7 +133,7 @@ impl Parts {
     }
 
     fn page(&self) -> Result<Listing> {
-        // If roots were retired meanwhile, the page could now run past the end of what is known of some supernode.
+        // If roots were deleted meanwhile, the page could now run past the end of what is known of some supernode.
         let ends = self.by_prefix.values().filter(|part| part.more).filter_map(|part| part.roots.last().map(order));
         let cut = ends.chain(self.horizon.as_ref().map(|(key, version)| (key, *version))).min();
         let mut page = self.merged();
@@ -141,7 +141,7 @@ impl Parts {
         page.more |= cut.is_some();
         match page.roots.is_empty() && page.more {
             // Its reader would have no root to go on from, and would take the listing for complete.
-            true => Err(Error::Unavailable("a page's backups were all retired while it was being listed".into())),
+            true => Err(Error::Unavailable("a page's backups were all deleted while it was being listed".into())),
             false => Ok(page),
         }
     }

@@ -3,33 +3,33 @@
 //! This is where hostile input ends: limits and receipts are checked here, and nodes trust each other from here on.
 
 mod admin;
+mod admin_commands;
 mod guard;
 mod list;
-mod orders;
 mod postponements;
 mod reach;
 mod read;
 mod retries;
-mod roll_call;
 mod roots;
 mod route;
 mod scatter;
+mod status_poll;
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use gridvault_api::{
-    Answer, BlockApi, Error, Grant, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_UNPACKED_BYTES, MAX_WRITE_BYTES,
+    Answer, BlockApi, Error, Grant, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_WRITE_BYTES,
     NewBlock, Pace, Reserve, Result, Root, RootRequest, StoredBlock, TokenKey, Version, Welcome,
 };
 use gridvault_block::{Address, BadBlock, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_protocol::{
     manifest::Shape,
-    map::{Map, Standing},
+    map::{Map, Membership},
 };
 use gridvault_wire::leader::{Announce, Query, Renew, Upload, Write};
 
-pub use self::{guard::NodeGate, postponements::Postponements, roll_call::bear_witness};
+pub use self::{guard::NodeGate, postponements::Postponements, status_poll::bear_witness};
 use crate::{context::Context, relay::Relay};
 
 /// A client is told of at most this many other gateways.
@@ -61,12 +61,12 @@ impl Gateway {
         }
     }
 
-    fn upload(&self, map: &Map, NewBlock { address, children, packed, origin }: NewBlock) -> Result<Upload> {
-        let largest = packed.bytes.len().max(packed.data_bytes as usize);
+    fn upload(&self, map: &Map, NewBlock { address, children, compressed, origin }: NewBlock) -> Result<Upload> {
+        let largest = compressed.bytes.len().max(compressed.data_bytes as usize);
         if largest > MAX_DATA_BYTES {
             return Err(BadBlock::TooLarge(largest).into());
         }
-        let subtree = Subtree::of(packed.data_bytes as usize, &children)?;
+        let subtree = Subtree::of(compressed.data_bytes as usize, &children)?;
         children.iter().try_for_each(|receipt| self.check_receipt(map, receipt))?;
         let oldest_receipt = children.iter().map(|receipt| receipt.epoch).min();
         let children = (!children.is_empty()).then(|| children.iter().map(|receipt| receipt.address).collect());
@@ -74,7 +74,7 @@ impl Gateway {
             address,
             shape: Shape { domain: self.grant.domain, subtree, children },
             oldest_receipt,
-            packed,
+            compressed,
             origin,
         })
     }
@@ -97,12 +97,12 @@ fn check_count(items: usize) -> Result<()> {
 impl BlockApi for Gateway {
     async fn hello(&self) -> Result<Welcome> {
         let map = self.begin(0)?;
-        let active: Vec<_> = map.nodes.values().filter(|member| member.standing == Standing::Active).collect();
+        let active: Vec<_> = map.nodes.values().filter(|member| member.membership == Membership::Active).collect();
         let from = self.context.host.random() as usize % active.len().max(1);
         // From all over the grid: nodes that joined together are often in one rack.
         let count = active.len().min(GATEWAYS_NAMED);
         let named = (0..count).map(|step| active[(from + step * active.len() / count) % active.len()]);
-        let gateways = named.map(|member| member.card.gateway_endpoint.clone()).collect();
+        let gateways = named.map(|member| member.info.gateway_endpoint.clone()).collect();
         Ok(Welcome { domain: self.grant.domain, epoch: map.collection.epoch, gateways })
     }
 
@@ -133,13 +133,15 @@ impl BlockApi for Gateway {
             return Err(Error::Invalid(format!("a write of {weight} bytes is over the limit of {MAX_WRITE_BYTES}")));
         }
         let uploads = blocks.into_iter().map(|block| self.upload(&map, block)).collect::<Result<Vec<_>>>()?;
-        let unpacked: usize = uploads.iter().map(|upload| upload.packed.data_bytes as usize).sum();
-        if unpacked > MAX_UNPACKED_BYTES {
-            let why = format!("a write that unpacks to {unpacked} bytes is over the limit of {MAX_UNPACKED_BYTES}");
+        let decompressed: usize = uploads.iter().map(|upload| upload.compressed.data_bytes as usize).sum();
+        if decompressed > MAX_DECOMPRESSED_BYTES {
+            let why = format!(
+                "a write that decompresses to {decompressed} bytes is over the limit of {MAX_DECOMPRESSED_BYTES}"
+            );
             return Err(Error::Invalid(why));
         }
         let timing = self.context.meter.begin(|served| &mut served.writes);
-        let _turn = self.context.turnstile.pass(weight, pace).await;
+        let _turn = self.context.write_throttle.pass(weight, pace).await;
         let receipts =
             self.scatter(&uploads, |upload| upload.address, |leader, uploads| Write { leader, uploads, pace }).await?;
         self.postpone_for(&receipts);
@@ -172,7 +174,7 @@ impl BlockApi for Gateway {
         check_count(addresses.len())?;
         let timing = self.context.meter.begin(|served| &mut served.reads);
         let blocks = self.read_blocks(&addresses, reserve).await.map_err(|error| self.context.explain(error))?;
-        timing.succeeded(blocks.iter().map(|block| block.packed.data_bytes.into()));
+        timing.succeeded(blocks.iter().map(|block| block.compressed.data_bytes.into()));
         Ok(blocks)
     }
 

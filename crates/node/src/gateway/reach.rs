@@ -11,7 +11,7 @@ use gridvault_protocol::{
     QUORUM,
     map::{NodeId, Slot, Supernode},
 };
-use gridvault_wire::peer::Seat;
+use gridvault_wire::peer::Shard;
 use tokio::time::sleep;
 
 use super::{
@@ -21,7 +21,7 @@ use super::{
 use crate::context::PING_EVERY;
 
 /// A node that was given up long ago has this long to show that it is back.
-const MIN_PATIENCE: Duration = Duration::from_millis(1200);
+const MIN_TIMEOUT: Duration = Duration::from_millis(1200);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 impl Gateway {
@@ -32,7 +32,7 @@ impl Gateway {
         let groups = by_supernode(&map, addresses.iter().copied().enumerate()).unwrap_or_default();
         let supernodes: Vec<_> = groups.into_iter().map(|(supernode, _)| supernode).collect();
         let nodes: BTreeSet<_> =
-            supernodes.iter().flat_map(|it| Seat::all_of(it)).map(|seat| seat.holder.node).collect();
+            supernodes.iter().flat_map(|it| Shard::all_of(it)).map(|shard| shard.holder.node).collect();
 
         let keep_pinging = async |node: &NodeId| {
             loop {
@@ -41,7 +41,7 @@ impl Gateway {
             }
         };
         let too_few_answer = async {
-            sleep(self.context.stretched(MIN_PATIENCE)).await;
+            sleep(self.context.stretched(MIN_TIMEOUT)).await;
             loop {
                 let silent = nodes.iter().copied().filter(|node| self.context.hearing.is_given_up(*node)).collect();
                 if supernodes.iter().any(|supernode| slots_in_reach(supernode, &silent) < QUORUM) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use gridvault_api::{Error, MAX_READ_BYTES, Reserve, Result, StoredBlock};
-use gridvault_block::{Address, Packed};
+use gridvault_block::{Address, Compressed};
 use gridvault_protocol::{
     QUORUM, SLOTS,
     locate::Whereabouts,
@@ -13,7 +13,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     leader::{Locate, Located},
-    peer::{Find, Ping, Reach, Seat},
+    peer::{Find, Ping, Reach, Shard},
 };
 
 use super::{
@@ -29,7 +29,7 @@ const WINDOW: usize = 512;
 const RESTORE_BLOCKS: usize = 32;
 /// A leader has this long to answer, and then as long again for a ping.
 const FROZEN_AFTER: Duration = Duration::from_millis(200);
-const FIND_PATIENCE: Duration = Duration::from_secs(1);
+const FIND_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Gateway {
     pub(super) async fn read_blocks(&self, addresses: &[Address], reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
@@ -41,7 +41,7 @@ impl Gateway {
                 read = Retries::new(&self.context).run(|| self.read_window(window, bytes, reserve)) => read?,
                 error = self.until_out_of_reach(window) => return Err(error),
             };
-            bytes += read.iter().map(|block| weight(block.packed.bytes.len(), &block.children)).sum::<usize>();
+            bytes += read.iter().map(|block| weight(block.compressed.bytes.len(), &block.children)).sum::<usize>();
             blocks.extend(read);
         }
         Ok(blocks)
@@ -58,17 +58,19 @@ impl Gateway {
         let mut places = self.locate_all(&map, addresses).await?;
         let mut wanted = 0;
         while let Some(place) = places.get(wanted).filter(|_| bytes <= MAX_READ_BYTES) {
-            let packed_bytes = place.copies.iter().map(|copy| copy.payload.packed_bytes).max().unwrap_or(0);
-            bytes += weight(packed_bytes as usize, place.shape.children());
+            let compressed_bytes = place.copies.iter().map(|copy| copy.payload.compressed_bytes).max().unwrap_or(0);
+            bytes += weight(compressed_bytes as usize, place.shape.children());
             wanted += 1;
         }
         places.truncate(wanted);
         reserve(bytes)?;
 
-        let packed = self.fetch(&map, addresses, &places).await?;
-        let block =
-            |(place, packed): (&Whereabouts, _)| StoredBlock { children: place.shape.children().to_vec(), packed };
-        Ok(places.iter().zip(packed).map(block).collect())
+        let compressed = self.fetch(&map, addresses, &places).await?;
+        let block = |(place, compressed): (&Whereabouts, _)| StoredBlock {
+            children: place.shape.children().to_vec(),
+            compressed,
+        };
+        Ok(places.iter().zip(compressed).map(block).collect())
     }
 
     async fn locate_all(&self, map: &Map, addresses: &[Address]) -> Result<Vec<Whereabouts>> {
@@ -120,9 +122,9 @@ impl Gateway {
     /// Long before a leader is given up, its peers can be asked as well. That costs them reads, so one that is only
     /// busy is waited for.
     async fn find_if_frozen(&self, supernode: &Supernode, addresses: &[Address]) -> Option<Vec<Whereabouts>> {
-        let ((node, _), patience) = (supernode.leader()?, self.context.stretched(FROZEN_AFTER));
-        tokio::time::sleep(patience).await;
-        self.context.ask(node, &Ping, patience).await.err()?;
+        let ((node, _), timeout) = (supernode.leader()?, self.context.stretched(FROZEN_AFTER));
+        tokio::time::sleep(timeout).await;
+        self.context.ask(node, &Ping, timeout).await.err()?;
         gridvault_protocol::mark("a hedged search");
         self.context.shunned.add(node);
         self.find(supernode, addresses).await
@@ -130,16 +132,18 @@ impl Gateway {
 
     /// R7: with no leader, from the disks of its peers. One that is behind may not know a block, so others are tried.
     async fn find(&self, supernode: &Supernode, addresses: &[Address]) -> Option<Vec<Whereabouts>> {
-        let mut seats: Vec<_> = Seat::all_of(supernode).collect();
-        let first = self.context.host.random() as usize % seats.len();
-        seats.rotate_left(first);
-        seats.sort_by_cached_key(|seat| (self.context.shunned.contains(seat.holder.node), !seat.is_owners(supernode)));
+        let mut shards: Vec<_> = Shard::all_of(supernode).collect();
+        let first = self.context.host.random() as usize % shards.len();
+        shards.rotate_left(first);
+        shards.sort_by_cached_key(|shard| {
+            (self.context.shunned.contains(shard.holder.node), !shard.is_owners(supernode))
+        });
         let mut denials = 0;
-        for seat @ Seat { holder, prefix, .. } in seats {
+        for shard @ Shard { holder, prefix, .. } in shards {
             let find = Find { holder, prefix, domain: self.grant.readable(), addresses: addresses.to_vec() };
-            match self.context.ask(holder.node, &find, FIND_PATIENCE).await {
+            match self.context.ask(holder.node, &find, FIND_TIMEOUT).await {
                 Ok(found) if found.iter().all(Option::is_some) => return found.into_iter().collect(),
-                Ok(_) => denials += usize::from(seat.is_owners(supernode)),
+                Ok(_) => denials += usize::from(shard.is_owners(supernode)),
                 // Its node is well, and only lacks that disk.
                 Err(Fault::Misdirected) => {}
                 Err(_) => self.context.shunned.add(holder.node),
@@ -153,9 +157,9 @@ impl Gateway {
     }
 
     /// One for each place. A block that has several copies is read from the likeliest first.
-    async fn fetch(&self, map: &Map, addresses: &[Address], places: &[Whereabouts]) -> Result<Vec<Packed>> {
+    async fn fetch(&self, map: &Map, addresses: &[Address], places: &[Whereabouts]) -> Result<Vec<Compressed>> {
         let reach = if addresses.len() >= RESTORE_BLOCKS { Reach::Around } else { Reach::Exact };
-        let mut read: Vec<Option<Packed>> = vec![None; places.len()];
+        let mut read: Vec<Option<Compressed>> = vec![None; places.len()];
         for attempt in 0.. {
             let copy = |index: usize| places[index].copies.iter().nth_back(attempt).copied();
             let open = (0..places.len()).filter(|&index| read[index].is_none() && copy(index).is_some());
@@ -169,7 +173,7 @@ impl Gateway {
             let indexes: Vec<_> = groups.into_iter().flat_map(|(_, indexes)| indexes).collect();
             for (index, gathered) in indexes.into_iter().zip(gathered) {
                 match gathered {
-                    Ok(packed) => read[index] = Some(packed),
+                    Ok(compressed) => read[index] = Some(compressed),
                     Err(_) if attempt + 1 < places[index].copies.len() => {}
                     Err(shortfall) => {
                         let supernode = supernode_of(map, &addresses[index])?;
@@ -191,7 +195,7 @@ impl Gateway {
         shortfall: &Shortfall,
     ) -> Error {
         let why = format!("block {address} has only {} of the {QUORUM} fragments that it needs", shortfall.found);
-        let in_doubt = |shortfall: &Shortfall| shortfall.might_be_met(|seat| !map.is_forgotten(seat.holder));
+        let in_doubt = |shortfall: &Shortfall| shortfall.might_be_met(|shard| !map.is_forgotten(shard.holder));
         if !in_doubt(shortfall) {
             // A second look, since fragments that were being handed over could have slipped between two questions.
             let again = gather(&self.context, supernode, &place.copies, Purpose::Client(Reach::Exact)).await;
@@ -209,6 +213,6 @@ impl Gateway {
     }
 }
 
-fn weight(packed_bytes: usize, children: &[Address]) -> usize {
-    packed_bytes + 40 * (1 + children.len())
+fn weight(compressed_bytes: usize, children: &[Address]) -> usize {
+    compressed_bytes + 40 * (1 + children.len())
 }

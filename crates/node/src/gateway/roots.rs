@@ -8,13 +8,13 @@ use super::{Gateway, retries::Retries};
 /// Whether its parts go together, and are within their limits.
 pub fn check_form(request: &RootRequest) -> Result<()> {
     let invalid = |why: &str| Err(Error::Invalid(why.into()));
-    let RootRequest { retain, retire, lock, amend, .. } = request;
-    let changes_versions = retain.is_some() || retire.is_some();
+    let RootRequest { retain, delete, lock, amend, .. } = request;
+    let changes_versions = retain.is_some() || delete.is_some();
     if amend.is_some() && (changes_versions || lock.is_some()) {
         return invalid("an amendment comes alone");
     }
     if amend.is_none() && !changes_versions && lock.is_none() {
-        return invalid("a root request must retain, retire or lock");
+        return invalid("a root request must retain, delete or lock");
     }
     if lock.is_some_and(|lock| if lock.version.is_some() { changes_versions } else { retain.is_none() }) {
         return invalid("a lock goes with a retention, or names a version and comes alone");

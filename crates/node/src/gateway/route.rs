@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::Gateway;
 
 /// For a leader that is alive. Giving up on a busy one sooner would only add a retry to its load.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 /// Most requests are answered long before this, and so cost no subscription to the map.
 pub const WATCH_AFTER: Duration = Duration::from_millis(100);
 
@@ -66,7 +66,7 @@ impl Gateway {
             }
             tokio::select! {
                 biased;
-                reply = self.context.ask(node, &request, PATIENCE) => reply,
+                reply = self.context.ask(node, &request, TIMEOUT) => reply,
                 fault = sleep(WATCH_AFTER).then(|()| self.context.until_silent(node)) => Err(fault),
             }
         };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use gridvault_api::{Error, Result, TRANSFER_PATIENCE};
+use gridvault_api::{Error, Result, TRANSFER_TIMEOUT};
 use gridvault_block::Address;
 use gridvault_protocol::map::{Leader, Map, Supernode};
 use gridvault_wire::{Fault, Request};
@@ -61,7 +61,7 @@ impl Gateway {
         }
     }
 
-    /// In a saturated grid one pass outlasts all patience. If most of it got through and no leader is out of reach, the
+    /// In a saturated grid one pass outlasts all timeout. If most of it got through and no leader is out of reach, the
     /// rest is worth another try, or the client would send everything again.
     fn is_headway<A>(&self, shares: &[Share<A>], began: Instant) -> bool {
         let failed = || shares.iter().filter(|share| share.reply.is_err());
@@ -70,7 +70,7 @@ impl Gateway {
             && !failed().any(|share| self.is_out_of_reach(share.supernode))
             // Otherwise the leader that fails may be this very node, long since replaced.
             && self.context.coordinator().is_some()
-            && began.elapsed() < if shares.iter().any(is_fresh) { TRANSFER_PATIENCE } else { SURELY_AWAITED_FOR }
+            && began.elapsed() < if shares.iter().any(is_fresh) { TRANSFER_TIMEOUT } else { SURELY_AWAITED_FOR }
     }
 
     /// Fails if a reply is a final error. Otherwise returns the worst of those that call for a pause.

@@ -3,20 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use gridvault_block::Packed;
+use gridvault_block::Compressed;
 use gridvault_protocol::{
     QUORUM, SLOTS,
     manifest::{ContainerId, Location},
     map::{NodeId, Supernode},
 };
-use gridvault_wire::peer::{FragmentSpan, Seat};
+use gridvault_wire::peer::{FragmentSpan, Shard};
 
 use super::Shortfall;
 
 pub struct Gathering<'a> {
     pub supernode: &'a Supernode,
     /// In the order in which they are asked.
-    pub sources: Vec<Seat>,
+    pub sources: Vec<Shard>,
     /// The owners' files in which a bad fragment was found.
     pub rotten: BTreeSet<(ContainerId, u8)>,
     blocks: Vec<Block>,
@@ -43,11 +43,11 @@ enum Asked {
 
 impl<'a> Gathering<'a> {
     pub fn new(supernode: &'a Supernode, locations: &[Location], is_avoided: impl Fn(NodeId) -> bool) -> Self {
-        let mut sources: Vec<_> = Seat::all_of(supernode).collect();
+        let mut sources: Vec<_> = Shard::all_of(supernode).collect();
         // The first nine slots need no decoding, but in a slot that has changed hands it takes a guess whom to ask.
-        sources.sort_by_cached_key(|seat| {
-            let slot = &supernode.slots[usize::from(seat.slot)];
-            (is_avoided(seat.holder.node) || slot.mount.is_none(), !slot.formers.is_empty())
+        sources.sort_by_cached_key(|shard| {
+            let slot = &supernode.slots[usize::from(shard.slot)];
+            (is_avoided(shard.holder.node) || slot.mount.is_none(), !slot.previous_owners.is_empty())
         });
         let asked = vec![Asked::No; sources.len()];
         let block = |&location| Block { location, fragments: Default::default(), found: 0, asked: asked.clone() };
@@ -67,13 +67,13 @@ impl<'a> Gathering<'a> {
         }
         for (index, block) in self.blocks.iter_mut().enumerate() {
             let mut covered = block.fragments.each_ref().map(Option::is_some);
-            for (seat, _) in self.sources.iter().zip(&block.asked).filter(|(_, asked)| **asked == Asked::Waiting) {
-                covered[usize::from(seat.slot)] = true;
+            for (shard, _) in self.sources.iter().zip(&block.asked).filter(|(_, asked)| **asked == Asked::Waiting) {
+                covered[usize::from(shard.slot)] = true;
             }
             let mut short = QUORUM.saturating_sub(covered.iter().filter(|covered| **covered).count());
-            for (source, seat) in self.sources.iter().enumerate() {
-                if short > 0 && block.asked[source] == Asked::No && !covered[usize::from(seat.slot)] {
-                    (block.asked[source], covered[usize::from(seat.slot)], short) = (Asked::Waiting, true, short - 1);
+            for (source, shard) in self.sources.iter().enumerate() {
+                if short > 0 && block.asked[source] == Asked::No && !covered[usize::from(shard.slot)] {
+                    (block.asked[source], covered[usize::from(shard.slot)], short) = (Asked::Waiting, true, short - 1);
                     requests.entry(source).or_default().push(index);
                 }
             }
@@ -81,7 +81,7 @@ impl<'a> Gathering<'a> {
         requests
     }
 
-    pub fn is_former(&self, source: usize) -> bool {
+    pub fn is_previous_owner(&self, source: usize) -> bool {
         !self.sources[source].is_owners(self.supernode)
     }
 
@@ -90,15 +90,15 @@ impl<'a> Gathering<'a> {
     }
 
     pub fn take(&mut self, source: usize, block: usize, fragment: Option<Bytes>) {
-        let (seat, block) = (self.sources[source], &mut self.blocks[block]);
+        let (shard, block) = (self.sources[source], &mut self.blocks[block]);
         block.asked[source] = Asked::Answered;
         match fragment {
-            Some(good) if block.location.payload.verifies(seat.slot.into(), &good) => {
-                block.found += usize::from(block.fragments[usize::from(seat.slot)].replace(good).is_none());
+            Some(good) if block.location.payload.verifies(shard.slot.into(), &good) => {
+                block.found += usize::from(block.fragments[usize::from(shard.slot)].replace(good).is_none());
                 return;
             }
-            Some(_) if seat.is_owners(self.supernode) => {
-                self.rotten.insert((block.location.container, seat.slot));
+            Some(_) if shard.is_owners(self.supernode) => {
+                self.rotten.insert((block.location.container, shard.slot));
             }
             _ => {}
         }
@@ -118,13 +118,13 @@ impl<'a> Gathering<'a> {
     }
 
     /// Returns the work of putting the blocks together, which can be done on any thread.
-    pub fn finish(self) -> impl Iterator<Item = Result<Packed, Shortfall>> + Send + use<> {
+    pub fn finish(self) -> impl Iterator<Item = Result<Compressed, Shortfall>> + Send + use<> {
         let Self { sources, blocks, .. } = self;
         blocks.into_iter().map(move |block| {
             block.location.payload.decode(&block.fragments).ok_or_else(|| {
                 let silent = sources.iter().zip(&block.asked).filter(|(_, asked)| **asked != Asked::Answered);
                 let silent =
-                    silent.map(|(seat, _)| *seat).filter(|seat| block.fragments[usize::from(seat.slot)].is_none());
+                    silent.map(|(shard, _)| *shard).filter(|shard| block.fragments[usize::from(shard.slot)].is_none());
                 Shortfall { found: block.found, silent: silent.collect() }
             })
         })

@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use gridvault_block::Packed;
+use gridvault_block::Compressed;
 use gridvault_protocol::{
     QUORUM,
     manifest::Location,
@@ -21,9 +21,9 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     leader::Suspect,
-    peer::{CopyFragments, FragmentSpan, FragmentsRead, Reach, ReadFragments, Seat, Urgency},
+    peer::{CopyFragments, FragmentSpan, FragmentsRead, Reach, ReadFragments, Shard, Urgency},
 };
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::gathering::Gathering;
 use crate::context::{Context, PING_EVERY};
@@ -60,13 +60,13 @@ impl Purpose {
 pub struct Shortfall {
     pub found: usize,
     /// The holders that did not answer, in slots for which nothing was found.
-    pub silent: Vec<Seat>,
+    pub silent: Vec<Shard>,
 }
 
 impl Shortfall {
     /// Whether there might be nine after all, if the silent holders that pass `counts` were to answer.
-    pub fn might_be_met(&self, counts: impl Fn(&Seat) -> bool) -> bool {
-        let slots: BTreeSet<_> = self.silent.iter().filter(|seat| counts(seat)).map(|seat| seat.slot).collect();
+    pub fn might_be_met(&self, counts: impl Fn(&Shard) -> bool) -> bool {
+        let slots: BTreeSet<_> = self.silent.iter().filter(|shard| counts(shard)).map(|shard| shard.slot).collect();
         self.found + slots.len() >= QUORUM
     }
 }
@@ -74,15 +74,15 @@ impl Shortfall {
 /// One holder's fragments of `locations`, unchecked, unless it is so slow that decoding them would be better.
 pub async fn copy_or_shun(
     context: &Context,
-    seat: Seat,
+    shard: Shard,
     locations: Vec<Location>,
     urgency: Urgency,
 ) -> Option<Vec<Option<Bytes>>> {
-    let spans = locations.iter().map(|location| FragmentSpan::of(seat.prefix, seat.slot, location)).collect();
-    let copy = timeout(LONGEST_WAIT, read(context, seat.holder, spans, Purpose::Background(urgency)));
+    let spans = locations.iter().map(|location| FragmentSpan::of(shard.prefix, shard.slot, location)).collect();
+    let copy = tokio::time::timeout(LONGEST_WAIT, read(context, shard.holder, spans, Purpose::Background(urgency)));
     let spans = copy.await.ok().and_then(Result::ok);
     if spans.is_none() {
-        context.shunned.add(seat.holder.node);
+        context.shunned.add(shard.holder.node);
     }
     spans.map(|spans| spans.into_fragments().collect())
 }
@@ -95,8 +95,8 @@ async fn read(
 ) -> Result<FragmentsRead, Fault> {
     match purpose {
         Purpose::Client(reach) => {
-            let patience = Duration::from_secs(if reach == Reach::Around { 30 } else { 10 });
-            context.ask(holder.node, &ReadFragments { holder, spans, reach }, patience).await
+            let timeout = Duration::from_secs(if reach == Reach::Around { 30 } else { 10 });
+            context.ask(holder.node, &ReadFragments { holder, spans, reach }, timeout).await
         }
         Purpose::Background(urgency) => {
             let request = CopyFragments(ReadFragments { holder, spans, reach: Reach::Exact }, urgency);
@@ -106,15 +106,15 @@ async fn read(
 }
 
 /// Returns if a holder that has been asked is not worth waiting for, since it answers not even pings.
-async fn until_given_up(context: &Context, holder: Holder, purpose: Purpose, is_former: bool) -> Fault {
+async fn until_given_up(context: &Context, holder: Holder, purpose: Purpose, is_previous_owner: bool) -> Fault {
     match purpose {
         // The client may do better at another gateway. The pause spares most reads the pings.
         Purpose::Client(_) => {
             sleep(PING_EVERY).await;
             context.until_silent_to_readers(holder.node).await
         }
-        // A former may be dead for good, and a repair that waits for it keeps others from their turns.
-        Purpose::Background(_) if is_former => context.until_silent(holder.node).await,
+        // A previous owner may be dead for good, and a repair that waits for it keeps others from their turns.
+        Purpose::Background(_) if is_previous_owner => context.until_silent(holder.node).await,
         Purpose::Background(_) => std::future::pending().await,
     }
 }
@@ -124,7 +124,7 @@ pub async fn gather(
     supernode: &Supernode,
     locations: &[Location],
     purpose: Purpose,
-) -> Vec<Result<Packed, Shortfall>> {
+) -> Vec<Result<Compressed, Shortfall>> {
     gather_many(context, &[(supernode, locations.to_vec())], purpose).await
 }
 
@@ -133,7 +133,7 @@ pub async fn gather_many(
     context: &Context,
     shares: &[(&Supernode, Vec<Location>)],
     purpose: Purpose,
-) -> Vec<Result<Packed, Shortfall>> {
+) -> Vec<Result<Compressed, Shortfall>> {
     let is_avoided = |node| context.shunned.contains(node) || context.outrun.contains(node);
     let begin = |&(supernode, ref locations): &(_, Vec<_>)| Gathering::new(supernode, locations, is_avoided);
     let mut gatherings: Vec<_> = shares.iter().map(begin).collect();
@@ -141,12 +141,12 @@ pub async fn gather_many(
     while !gatherings.iter().all(Gathering::is_complete) {
         for (holder, asked) in next_requests(&mut gatherings) {
             let spans = asked.iter().map(|it| gatherings[it.share].span(it.source, it.block)).collect();
-            let is_former = asked.iter().all(|it| gatherings[it.share].is_former(it.source));
+            let is_previous_owner = asked.iter().all(|it| gatherings[it.share].is_previous_owner(it.source));
             calls.push(async move {
                 let reply = tokio::select! {
                     biased;
                     reply = read(context, holder, spans, purpose) => reply,
-                    fault = until_given_up(context, holder, purpose, is_former) => Err(fault),
+                    fault = until_given_up(context, holder, purpose, is_previous_owner) => Err(fault),
                 };
                 (holder, asked, reply)
             });
@@ -215,7 +215,7 @@ async fn report_rot(context: &Context, gathering: &Gathering<'_>) {
 /// Who has yet to answer, and how long the others took.
 struct Watch {
     began: Instant,
-    /// The last request, or the last time that patience ran out.
+    /// The last request, or the last time that timeout ran out.
     since: Instant,
     awaited: BTreeSet<Holder>,
     overdue: BTreeSet<Holder>,

@@ -1,9 +1,9 @@
-//! A leader's part in access: tokens, the log of deeds, and the time that locks and roots go by.
+//! A leader's part in access: tokens, the log of audit events, and the time that locks and roots go by.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use gridvault_api::{Deed, Grant, Issued};
+use gridvault_api::{AuditEvent, Grant, Issued};
 use gridvault_block::Domain;
 use gridvault_protocol::{
     QUORUM,
@@ -13,14 +13,14 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    access::{FileDeeds, Issue, ReadClock, ReadDeeds, ReadDomains, ReadTokens},
+    access::{FileAuditEvents, Issue, ReadAuditEvents, ReadClock, ReadDomains, ReadTokens},
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Leader;
 
-const CLOCK_PATIENCE: Duration = Duration::from_secs(2);
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A leader dates roots by its own clock while that is this close to its peers', as they were no longer ago than this.
 const MAX_SKEW: Duration = Duration::from_secs(10);
 const WITNESSED_FOR: Duration = Duration::from_secs(60);
@@ -30,12 +30,12 @@ const WITNESSED_FOR: Duration = Duration::from_secs(60);
 pub struct Witnessed(Mutex<Option<(u64, Instant)>>);
 
 impl Leader {
-    pub async fn issue(self: Arc<Self>, Issue { token, deed, .. }: Issue) -> Result<Grant, Fault> {
+    pub async fn issue(self: Arc<Self>, Issue { token, audit_event, .. }: Issue) -> Result<Grant, Fault> {
         self.is_office()?;
         let ((_, state), map) = (self.ready_for_writers().await?, self.context.map()?);
         let bearer = state.tokens.named(&token.name).map(|issued| issued.grant.serial);
         let revoked = bearer.filter(|serial| map.access.revoked.contains(serial));
-        match self.record(Record::Issue { token: token.into(), revoked, deed: deed.into() }).await? {
+        match self.record(Record::Issue { token: token.into(), revoked, audit_event: audit_event.into() }).await? {
             Outcome::Issued(grant) => Ok(*grant),
             Outcome::Refused(error) => Err(error.into()),
             _ => Err(Fault::Fenced),
@@ -59,15 +59,21 @@ impl Leader {
         Ok(seen.map(|(name, domain)| (name.to_owned(), domain)).collect())
     }
 
-    pub async fn file_deeds(self: Arc<Self>, FileDeeds { deeds, .. }: FileDeeds) -> Result<(), Fault> {
+    pub async fn file_audit_events(
+        self: Arc<Self>,
+        FileAuditEvents { audit_events, .. }: FileAuditEvents,
+    ) -> Result<(), Fault> {
         self.is_office()?;
         self.ready_for_writers().await?;
-        self.record(Record::Deeds(deeds)).await.map(drop)
+        self.record(Record::AuditEvents(audit_events)).await.map(drop)
     }
 
-    pub async fn read_deeds(self: Arc<Self>, ReadDeeds { after, .. }: ReadDeeds) -> Result<Vec<Deed>, Fault> {
+    pub async fn read_audit_events(
+        self: Arc<Self>,
+        ReadAuditEvents { after, .. }: ReadAuditEvents,
+    ) -> Result<Vec<AuditEvent>, Fault> {
         let state = self.confirmed_state().await?;
-        Ok(self.context.host.compute(move || state.roots.deeds.page(after)).await)
+        Ok(self.context.host.compute(move || state.roots.audit_events.page(after)).await)
     }
 
     fn is_office(&self) -> Result<(), Fault> {
@@ -92,8 +98,8 @@ impl Leader {
     /// The median of nine peers' clocks. Four may be wrong, in either direction, and it still lies between two that
     /// are right.
     pub(super) async fn witnessed_time_ms(&self) -> Result<u64, Fault> {
-        let patience = self.context.stretched(CLOCK_PATIENCE);
-        let ask = async |slot: &Slot| self.context.ask(slot.owner.node, &ReadClock, patience).await;
+        let timeout = self.context.stretched(CLOCK_TIMEOUT);
+        let ask = async |slot: &Slot| self.context.ask(slot.owner.node, &ReadClock, timeout).await;
         let answers: FuturesUnordered<_> = self.supernode.slots.iter().map(ask).collect();
         let mut clocks: Vec<u64> = answers.filter_map(|answer| ready(answer.ok())).take(QUORUM).collect().await;
         if clocks.len() < QUORUM {

@@ -14,7 +14,7 @@ impl Leader {
         let (log_bytes, max_bytes) = self.backlog();
         let is_held = |item: &Item| match item {
             // A deletion may be what makes room for the checkpoint, so deletions go on for as long again.
-            Item::Record(Record::Root { request, .. }) if request.retain.is_none() && request.retire.is_some() => {
+            Item::Record(Record::Root { request, .. }) if request.retain.is_none() && request.delete.is_some() => {
                 log_bytes / 2 > max_bytes
             }
             Item::Block { .. } | Item::Record(Record::Root { .. } | Record::Touch { .. }) => true,

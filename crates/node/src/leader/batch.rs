@@ -6,7 +6,7 @@ use gridvault_api::Error;
 use gridvault_block::{Address, Epoch, Origin};
 use gridvault_protocol::{
     SLOTS,
-    coding::Coded,
+    erasure::Encoded,
     frame,
     limits::Limits,
     manifest::{ContainerId, Location, MAX_CONTAINER_BLOCKS, Record, Shape},
@@ -31,17 +31,19 @@ pub enum Item {
         address: Address,
         shape: Shape,
         oldest_receipt: Option<Epoch>,
-        coded: Coded,
+        encoded: Encoded,
         origin: Origin,
     },
 }
 
 impl Item {
-    /// What it adds to a batch before coding, and never less than it adds to the manifest (R19).
+    /// What it adds to a batch before erasure coding, and never less than it adds to the manifest (R19).
     pub fn weight(&self) -> usize {
         RECORD_WEIGHT
             + match self {
-                Self::Block { shape, coded, .. } => coded.payload.packed_bytes as usize + 32 * shape.children().len(),
+                Self::Block { shape, encoded, .. } => {
+                    encoded.payload.compressed_bytes as usize + 32 * shape.children().len()
+                }
                 Self::Record(record) => frame::body_bytes(record),
             }
     }
@@ -49,8 +51,8 @@ impl Item {
     /// The room that it needs on each disk. All may pass through the journal, and so counts twice. A record counts once
     /// more, for the room that a disk keeps free for its next checkpoint.
     fn disk_bytes(&self) -> u64 {
-        let Self::Block { shape, coded, .. } = self else { return 0 };
-        2 * u64::from(coded.payload.fragment_bytes()) + 3 * (BLOCK_RECORD_BYTES + 32 * shape.children().len() as u64)
+        let Self::Block { shape, encoded, .. } = self else { return 0 };
+        2 * u64::from(encoded.payload.fragment_bytes()) + 3 * (BLOCK_RECORD_BYTES + 32 * shape.children().len() as u64)
     }
 }
 
@@ -58,7 +60,7 @@ impl Item {
 pub struct Batch {
     pub weight: usize,
     records: Vec<Record>,
-    blocks: Vec<(Location, Coded)>,
+    blocks: Vec<(Location, Encoded)>,
     addresses: BTreeSet<Address>,
     disk_bytes: u64,
     /// The roots as its records will leave them, if it has any root requests.
@@ -79,7 +81,7 @@ impl Batch {
     pub fn into_parts(self) -> (Vec<Record>, Option<[Fragments; SLOTS]>) {
         let fragments = self.blocks.first().map(|&(Location { container, offset, .. }, _)| {
             std::array::from_fn(|slot| {
-                let fragments: Vec<_> = self.blocks.iter().map(|(_, coded)| coded.fragment(slot)).collect();
+                let fragments: Vec<_> = self.blocks.iter().map(|(_, encoded)| encoded.fragment(slot)).collect();
                 Fragments { container, offset, bytes: fragments.concat().into() }
             })
         });
@@ -126,13 +128,13 @@ impl Leader {
             {
                 (Record::Touch { address, oldest_receipt }, None)
             }
-            Item::Block { address, shape, oldest_receipt, coded, origin } => {
+            Item::Block { address, shape, oldest_receipt, encoded, origin } => {
                 let (container, offset) = match batch.blocks.last() {
                     Some((last, _)) => (last.container, last.end()),
                     None => self.place(state),
                 };
-                let location = Location { container, offset, payload: coded.payload, origin };
-                batch.blocks.push((location, coded));
+                let location = Location { container, offset, payload: encoded.payload, origin };
+                batch.blocks.push((location, encoded));
                 (Record::Block { address, shape, location, oldest_receipt }, Some(location))
             }
         };
@@ -155,7 +157,7 @@ mod tests {
     use gridvault_api::{
         Amendment, MAX_ADDRESSES, MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, RequestId, RootRequest, Version,
     };
-    use gridvault_block::{MAX_DATA_BYTES, Packed};
+    use gridvault_block::{Compressed, MAX_DATA_BYTES};
     use gridvault_protocol::{
         limits::{BATCH_BYTES, MAX_PROPOSAL_BYTES},
         map::Term,
@@ -178,7 +180,7 @@ mod tests {
     fn r19_the_largest_write_and_the_largest_rewrite_are_never_refused() {
         const { assert!(MAX_WRITE_BYTES + MAX_ADDRESSES * RECORD_WEIGHT <= MAX_PROPOSAL_BYTES) };
         let into = ContainerId { term: Term(u64::MAX), number: u32::MAX };
-        let payload = Coded::new(&Packed::raw(vec![0; MAX_DATA_BYTES].into())).payload;
+        let payload = Encoded::new(&Compressed::raw(vec![0; MAX_DATA_BYTES].into())).payload;
         let copy = (Address([0; 32]), Location { container: into, offset: u32::MAX, payload, origin: Origin(0) });
         // A container that is just short of its limit takes one more batch.
         let blocks = MAX_CONTAINER_BLOCKS as usize + (BATCH_BYTES + MAX_PROPOSAL_BYTES) / RECORD_WEIGHT;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use gridvault_api::{Answer, Error, Pace};
 use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
 use gridvault_protocol::{
-    coding::Coded,
+    erasure::Encoded,
     locate::{Whereabouts, pointers_among},
     manifest::{Location, Record},
     map::Map,
@@ -16,14 +16,14 @@ use gridvault_wire::{
     leader::{Announce, Locate, Located, Query, Renew, Upload, Write},
 };
 
-use super::{Leader, OPENING_PATIENCE, batch::Item, not_writable};
+use super::{Leader, OPENING_TIMEOUT, batch::Item, not_writable};
 use crate::context::within;
 
 /// Less than this is verified in under a millisecond, and waking another thread would add a tenth to that or more.
 const WORTH_A_THREAD_BYTES: usize = 1 << 20;
 
 /// After this long, a reader does better to ask the other peers.
-const DISK_PATIENCE: Duration = Duration::from_millis(700);
+const DISK_TIMEOUT: Duration = Duration::from_millis(700);
 
 impl Leader {
     pub async fn query(self: Arc<Self>, Query { domain, addresses, .. }: Query) -> Result<Vec<Option<Receipt>>, Fault> {
@@ -83,7 +83,7 @@ impl Leader {
         let is_hit =
             |Upload { address, shape, .. }: &Upload| matches!(self.offer(&state, shape.domain, address), Offer::Hit(_));
         let hits = uploads.iter().map(is_hit).collect();
-        let data_bytes: usize = uploads.iter().map(|upload| upload.packed.data_bytes as usize).sum();
+        let data_bytes: usize = uploads.iter().map(|upload| upload.compressed.data_bytes as usize).sum();
         let verified = match data_bytes <= WORTH_A_THREAD_BYTES {
             true => verify_and_code(uploads, hits),
             false => self.context.host.compute(|| verify_and_code(uploads, hits)).await,
@@ -106,7 +106,8 @@ impl Leader {
         Ok(receipts)
     }
 
-    /// R6: a new copy of a damaged block takes the old one's place only once it is acknowledged, and so known to be whole.
+    /// R6: a new copy of a damaged block takes the old one's place only once it is acknowledged, and so known to be
+    /// whole.
     async fn heal_with(&self, copies: Vec<(Address, Option<Location>)>, pace: Pace) -> Result<(), Fault> {
         let state = self.state().await?;
         let mut unsound = BTreeMap::<Address, Option<Location>>::new();
@@ -149,7 +150,7 @@ impl Leader {
         let (state, term) = (self.state().await?, self.supernode.term);
         let entries: Vec<_> = request.addresses.iter().map(|address| state.entry(request.domain, address)).collect();
         let pointers = pointers_among(&request.addresses, &entries);
-        let children = within(DISK_PATIENCE, "the leader's disk", self.children(&pointers)).await??;
+        let children = within(DISK_TIMEOUT, "the leader's disk", self.children(&pointers)).await??;
         if children.contains(&None) {
             return Err(Fault::NotNow("a block was collected while it was being located".into()));
         }
@@ -168,7 +169,7 @@ impl Leader {
             self.reconciler.first_look().await;
             self.chain_where(|chain| chain.open).await
         };
-        let chain = tokio::time::timeout(OPENING_PATIENCE, ready).await;
+        let chain = tokio::time::timeout(OPENING_TIMEOUT, ready).await;
         Ok((self.context.map()?, chain.map_err(|_| not_writable())?.state))
     }
 
@@ -199,14 +200,14 @@ struct Verified {
 /// R2: every upload is checked, even one that is a hit. There is an item for each of the others.
 fn verify_and_code(uploads: Vec<Upload>, hits: Vec<bool>) -> Result<(Vec<Verified>, Vec<Item>), BadBlock> {
     let (mut blocks, mut items) = (Vec::with_capacity(uploads.len()), Vec::new());
-    for (Upload { address, shape, oldest_receipt, packed, origin }, is_hit) in uploads.into_iter().zip(hits) {
-        let actual = Address::of(shape.domain, shape.children(), &packed.unpack()?);
+    for (Upload { address, shape, oldest_receipt, compressed, origin }, is_hit) in uploads.into_iter().zip(hits) {
+        let actual = Address::of(shape.domain, shape.children(), &compressed.decompress()?);
         if actual != address {
             return Err(BadBlock::WrongAddress { expected: address, actual });
         }
         blocks.push(Verified { address, shape: (&shape).into(), is_hit });
         if !is_hit {
-            items.push(Item::Block { address, shape, oldest_receipt, coded: Coded::new(&packed), origin });
+            items.push(Item::Block { address, shape, oldest_receipt, encoded: Encoded::new(&compressed), origin });
         }
     }
     Ok((blocks, items))

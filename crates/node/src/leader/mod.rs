@@ -33,7 +33,7 @@ use gridvault_protocol::{
     report::{ChainReport, Condition},
     state::{Recount, State},
 };
-use gridvault_wire::{Fault, peer::Seat};
+use gridvault_wire::{Fault, peer::Shard};
 use tokio::sync::watch;
 
 pub use self::roster::Roster;
@@ -52,14 +52,15 @@ use crate::{
 };
 
 /// How long a request waits for a term that is still opening, before its gateway is told to try again.
-const OPENING_PATIENCE: Duration = Duration::from_millis(500);
-/// Writers wait while the child of a split counts its blocks, so that is done in 16 parts, on as many cores as there are.
+const OPENING_TIMEOUT: Duration = Duration::from_millis(500);
+/// Writers wait while the child of a split counts its blocks, so that is done in 16 parts, on as many cores as there
+/// are.
 const RECOUNT_HALVINGS: u32 = 4;
 
 pub struct Leader {
     context: Arc<Context>,
     tasks: Tasks,
-    /// As it was when the term began. Only `formers` and `home` may have changed in the map since.
+    /// As it was when the term began. Only `previous_owners` and `home` may have changed in the map since.
     supernode: Supernode,
     /// The one that it leads from, which has the children of pointer blocks.
     disk: Arc<Peer>,
@@ -91,7 +92,8 @@ fn not_writable() -> Fault {
 
 impl Leader {
     fn start(context: Arc<Context>, disk: Arc<Peer>, supernode: Supernode, before: Option<&Self>) -> Arc<Self> {
-        // R18: the same addresses, frozen by an advance that was acknowledged, give the same round. No need to replay it.
+        // R18: the same addresses, frozen by an advance that was acknowledged, give the same round. No need to replay
+        // it.
         let same = |it: &&Self| it.supernode.prefix == supernode.prefix && it.chain().is_some_and(|chain| chain.open);
         // Its temporary file is on the disk that it was led from.
         let rounds = before.filter(same).filter(|before| Arc::ptr_eq(&before.disk, &disk));
@@ -138,11 +140,11 @@ impl Leader {
     /// Publishes the state with which the term begins, and returns it with the term's first batch.
     async fn load(&self, before: Option<Chain>) -> Result<(Arc<State>, Manifest), Fault> {
         let Supernode { prefix, term, start, leader, ref slots, .. } = self.supernode;
-        let seat = self.peers.joined(leader).await?;
+        let shard = self.peers.joined(leader).await?;
         let previous_acknowledged = before.as_ref().is_some_and(|chain| chain.open && chain.state.position == start);
         let known = before.map(|chain| Arc::unwrap_or_clone(chain.state));
         let mut state =
-            self.disk.load_state(seat, start, known).await.inspect_err(|fault| self.peers.give_up(fault))?;
+            self.disk.load_state(shard, start, known).await.inspect_err(|fault| self.peers.give_up(fault))?;
 
         let peers = Box::new(slots.each_ref().map(|slot| slot.owner));
         let link = Link { position: Position { term, number: start.number + 1 }, previous: start };
@@ -162,8 +164,8 @@ impl Leader {
         Ok((state, first))
     }
 
-    fn own_seat(&self) -> Seat {
-        self.peers.seats[usize::from(self.supernode.leader) % SLOTS]
+    fn own_shard(&self) -> Shard {
+        self.peers.shards[usize::from(self.supernode.leader) % SLOTS]
     }
 
     /// Of pointer blocks, from this leader's own disk.
@@ -171,7 +173,7 @@ impl Leader {
         match addresses {
             [] => Ok(Vec::new()),
             _ => {
-                self.disk.children(self.own_seat(), addresses.into()).await.map_err(|fault| self.failed_to_read(fault))
+                self.disk.children(self.own_shard(), addresses.into()).await.map_err(|fault| self.failed_to_read(fault))
             }
         }
     }
@@ -195,7 +197,7 @@ impl Leader {
 
     /// For reading, which a term allows before all 12 have joined it.
     async fn state(&self) -> Result<Arc<State>, Fault> {
-        Ok(within(OPENING_PATIENCE, "the leader to load its state", self.chain_where(|_| true)).await?.state)
+        Ok(within(OPENING_TIMEOUT, "the leader to load its state", self.chain_where(|_| true)).await?.state)
     }
 
     /// The supernode as the map has it now, unless the term has ended.

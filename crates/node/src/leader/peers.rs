@@ -22,7 +22,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault, Request,
-    peer::{Append, Confirm, Fragments, Join, Joined, Seat},
+    peer::{Append, Confirm, Fragments, Join, Joined, Shard},
 };
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
@@ -31,14 +31,14 @@ use super::{lateness::Lateness, wait::Wait};
 use crate::context::Context;
 
 /// A request that has had no answer for this long is sent again.
-const PATIENCE: Duration = Duration::from_secs(8);
-const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(8);
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 const LAG: Duration = Duration::from_millis(1200);
 const ISOLATED_AFTER: Duration = Duration::from_secs(2);
 
 pub struct Peers {
     context: Arc<Context>,
-    pub seats: [Seat; SLOTS],
+    pub shards: [Shard; SLOTS],
     /// An owner that was down when the term was made can never join it.
     pub mounted: [bool; SLOTS],
     joined: watch::Sender<[bool; SLOTS]>,
@@ -53,10 +53,10 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(context: Arc<Context>, Supernode { prefix, term, slots, .. }: &Supernode) -> Self {
-        let seat = |slot: usize| Seat { holder: slots[slot].owner, prefix: *prefix, term: *term, slot: slot as u8 };
+        let shard = |slot: usize| Shard { holder: slots[slot].owner, prefix: *prefix, term: *term, slot: slot as u8 };
         Self {
             context,
-            seats: std::array::from_fn(seat),
+            shards: std::array::from_fn(shard),
             mounted: slots.each_ref().map(|slot| slot.mount.is_some()),
             joined: watch::Sender::default(),
             spare_bytes: [u64::MAX; SLOTS].map(AtomicU64::new),
@@ -71,16 +71,16 @@ impl Peers {
     /// One peer's failure does not stop the others, since nine are enough to answer lookups.
     pub async fn join_all(&self) -> Result<(), Fault> {
         self.begin_waiting();
-        join_all(self.seats.map(|seat| self.join(seat))).await.into_iter().collect()
+        join_all(self.shards.map(|shard| self.join(shard))).await.into_iter().collect()
     }
 
-    async fn join(&self, seat: Seat) -> Result<(), Fault> {
-        let slot = usize::from(seat.slot);
+    async fn join(&self, shard: Shard) -> Result<(), Fault> {
+        let slot = usize::from(shard.slot);
         if !self.mounted[slot] {
             return std::future::pending().await;
         }
         let mut copied = 0;
-        while let Joined::Copying { copied_bytes } = self.insist(seat, &Join(seat)).await? {
+        while let Joined::Copying { copied_bytes } = self.insist(shard, &Join(shard)).await? {
             if copied_bytes != std::mem::replace(&mut copied, copied_bytes) {
                 self.note(|wait| wait.note_progress(slot));
             }
@@ -95,10 +95,10 @@ impl Peers {
     }
 
     /// Waits until this slot's owner has joined.
-    pub async fn joined(&self, slot: u8) -> Result<Seat, Fault> {
+    pub async fn joined(&self, slot: u8) -> Result<Shard, Fault> {
         let slot = usize::from(slot) % SLOTS;
         self.joined.subscribe().wait_for(|joined| joined[slot]).await.map_err(|_| Fault::Fenced)?;
-        Ok(self.seats[slot])
+        Ok(self.shards[slot])
     }
 
     /// R4: returns once the batch is durable on all 12, and waits for as long as that could still happen.
@@ -111,14 +111,14 @@ impl Peers {
         let (manifest, mut fragments) = (Bytes::from(frame::encode(manifest)), fragments.into_iter().flatten());
         let began = Instant::now();
         let append = async |request: Append| {
-            let slot = usize::from(request.seat.slot);
-            self.note_room(slot, self.insist(request.seat, &request).await?.spare_bytes);
+            let slot = usize::from(request.shard.slot);
+            self.note_room(slot, self.insist(request.shard, &request).await?.spare_bytes);
             self.note(|wait| wait.note_answer(slot));
             Ok::<_, Fault>(began.elapsed())
         };
         self.begin_waiting();
         let requests =
-            self.seats.map(|seat| Append { seat, manifest: manifest.clone(), fragments: fragments.next(), pace });
+            self.shards.map(|shard| Append { shard, manifest: manifest.clone(), fragments: fragments.next(), pace });
         let times = try_join_all(requests.map(append)).await?;
         self.lateness.lock().note_batch(&times);
         Ok(())
@@ -128,17 +128,17 @@ impl Peers {
     /// it from the others.
     pub async fn close(&self, link: Link) {
         let manifest = Bytes::from(frame::encode(&Manifest { link, records: Vec::new() }));
-        let append = async |seat| {
-            self.insist(seat, &Append { seat, manifest: manifest.clone(), fragments: None, pace: Pace::Prompt }).await
+        let append = async |shard| {
+            self.insist(shard, &Append { shard, manifest: manifest.clone(), fragments: None, pace: Pace::Prompt }).await
         };
-        join_all(self.seats.map(append)).await;
+        join_all(self.shards.map(append)).await;
     }
 
     /// Asks until the peer answers, or says that it never will in this term.
-    async fn insist<R: Request>(&self, seat: Seat, request: &R) -> Result<R::Reply, Fault> {
+    async fn insist<R: Request>(&self, shard: Shard, request: &R) -> Result<R::Reply, Fault> {
         let mut pause = Duration::from_millis(20);
         loop {
-            match self.context.ask(seat.holder.node, request, PATIENCE).await {
+            match self.context.ask(shard.holder.node, request, TIMEOUT).await {
                 Err(Fault::Unreachable(_) | Fault::NotNow(_)) => tokio::time::sleep(pause).await,
                 reply => return reply.inspect_err(|fault| self.give_up(fault)),
             }
@@ -148,7 +148,7 @@ impl Peers {
 
     /// R7: succeeds only if, at some time after the call, the term had not yet ended.
     pub async fn confirm(&self) -> Result<(), Fault> {
-        let patience = self.context.stretched(CONFIRM_PATIENCE);
+        let timeout = self.context.stretched(CONFIRM_TIMEOUT);
         let begun_before = self.confirmations_begun.load(Relaxed);
         let confirm = async {
             let mut confirmed = self.confirmed.lock().await;
@@ -156,8 +156,8 @@ impl Peers {
                 return Some(());
             }
             let number = self.confirmations_begun.fetch_add(1, Relaxed) + 1;
-            let ask = async |seat: Seat| self.context.ask(seat.holder.node, &Confirm(seat), patience).await;
-            let mut answers: FuturesUnordered<_> = self.seats.map(ask).into_iter().collect();
+            let ask = async |shard: Shard| self.context.ask(shard.holder.node, &Confirm(shard), timeout).await;
+            let mut answers: FuturesUnordered<_> = self.shards.map(ask).into_iter().collect();
             let mut confirmations = 0;
             while confirmations < QUORUM {
                 match answers.next().await? {
@@ -170,14 +170,14 @@ impl Peers {
             *confirmed = number;
             Some(())
         };
-        let confirmed = tokio::time::timeout(patience, confirm).await.ok().flatten();
+        let confirmed = tokio::time::timeout(timeout, confirm).await.ok().flatten();
         confirmed.ok_or_else(|| Fault::NotNow(format!("fewer than {QUORUM} of a supernode's {SLOTS} peers answer")))
     }
 
     /// Notes that no batch can be acknowledged in this term any more.
     pub fn give_up(&self, fault: &Fault) {
         if !self.broken.swap(true, Relaxed) {
-            let Seat { prefix, term, .. } = self.seats[0];
+            let Shard { prefix, term, .. } = self.shards[0];
             tracing::debug!(?prefix, %term, %fault, "the term is broken");
         }
     }
@@ -209,7 +209,8 @@ impl Peers {
         self.wait.lock().as_ref().is_some_and(|wait| wait.lacks_nine(self.context.stretched(ISOLATED_AFTER)))
     }
 
-    /// Returns once this leader reaches neither nine peers nor a coordinator, and so would never learn of its successor.
+    /// Returns once this leader reaches neither nine peers nor a coordinator, and so would never learn of its
+    /// successor.
     pub async fn until_cut_off(&self) {
         loop {
             tokio::time::sleep(ISOLATED_AFTER / 8).await;

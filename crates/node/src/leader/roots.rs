@@ -26,12 +26,12 @@ impl Leader {
         if !state.prefix.contains(&request.key.address()) {
             return Err(Fault::Misdirected);
         }
-        let retired_bytes = state.roots.doomed(&by, &request).next().map_or(0, |root| root.bytes);
+        let deleted_bytes = state.roots.doomed(&by, &request).next().map_or(0, |root| root.bytes);
         let meets_a_lock =
             request.lock.is_some() || request.held_until_ms > 0 || state.roots.first_locked(&by, &request, 0).is_some();
         let witnessed_ms = if meets_a_lock { Some(self.witnessed_time_ms().await?) } else { None };
         let stamp = Stamp { by, time_ms: self.date_ms().await?, witnessed_ms };
-        let bytes = request.retain.as_ref().map_or(retired_bytes, |retain| retain.receipt.subtree.bytes);
+        let bytes = request.retain.as_ref().map_or(deleted_bytes, |retain| retain.receipt.subtree.bytes);
         let pace = if bytes >= LARGE_BYTES { Pace::Bulk } else { Pace::Prompt };
         let outcome = match state.roots.screen_on_arrival(&request, &stamp, state.epoch(), self.peers.any_full()) {
             Ok(()) => self.record_at(pace, Record::Root { request: Box::new(request), stamp }).await?,

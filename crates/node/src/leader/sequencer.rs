@@ -26,7 +26,7 @@ use crate::context::within;
 const MAX_QUICK_RECORDS: usize = 512;
 const MAX_WAITING_BYTES: usize = 2 * MAX_PROPOSAL_BYTES;
 const MAX_WAITING_PROPOSALS: usize = 4096;
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 /// A chain that falls idle for this long writes an empty batch, to put on record that the last was acknowledged.
 const IDLE: Duration = Duration::from_millis(300);
 
@@ -105,7 +105,7 @@ impl Leader {
         };
         let applied = tokio::select! {
             biased;
-            applied = within(PATIENCE, "a supernode's peers", self.tasks.unless_ended(propose)) => applied?,
+            applied = within(TIMEOUT, "a supernode's peers", self.tasks.unless_ended(propose)) => applied?,
             () = self.peers.until_cut_off() => return Err(not_writable()),
         };
         applied.flatten().unwrap_or(Err(Fault::Fenced))
@@ -199,7 +199,7 @@ impl Leader {
         self.peers.append_to_all(&manifest, fragments, pace).await?;
 
         let slow = |record: &Record| {
-            matches!(record, Record::Advance { .. } | Record::Verdict { .. } | Record::Rewrite { .. })
+            matches!(record, Record::Advance { .. } | Record::RoundResult { .. } | Record::Rewrite { .. })
         };
         let is_slow = manifest.records.len() > MAX_QUICK_RECORDS || manifest.records.iter().any(slow);
         let mut next = State::clone(state);

@@ -38,9 +38,9 @@ impl Wait {
         (0..SLOTS as u8).filter(lags).collect()
     }
 
-    /// Whether fewer than nine have answered, or have made progress within `patience`.
-    pub fn lacks_nine(&self, patience: Duration) -> bool {
-        let moving = self.awaited.iter().filter(|seen| seen.is_none_or(|seen| seen.elapsed() < patience));
+    /// Whether fewer than nine have answered, or have made progress within `timeout`.
+    pub fn lacks_nine(&self, timeout: Duration) -> bool {
+        let moving = self.awaited.iter().filter(|seen| seen.is_none_or(|seen| seen.elapsed() < timeout));
         self.ninth_answer.is_none() && moving.count() < QUORUM
     }
 }

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::store::Edit;
 
-pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(2);
 /// How far back two logs are compared before one is copied whole. A void tail is one batch long.
 const COMPARED_POSITIONS: usize = 4;
 
@@ -38,7 +38,7 @@ struct Source<'a> {
 }
 
 impl Peer {
-    /// Makes the replica's log pass through `end`, durably. The caller holds its pen.
+    /// Makes the replica's log pass through `end`, durably. The caller holds its write lock.
     pub(super) async fn catch_up(
         &self,
         replica: &Replica,
@@ -100,7 +100,7 @@ impl Peer {
             if frames.is_empty() || log.extend(&frames).is_err() {
                 return Err(Fault::NotNow(Corrupt.to_string()));
             }
-            let _room = self.store.book_for_log(frames.len())?;
+            let _room = self.store.reserve_for_log(frames.len())?;
             replica.notes.lock().copied_bytes += frames.len() as u64;
             self.store.commit(Edit::replace_from(log_file(replica.chain), offset, frames)).await?;
             replica.notes.lock().log = log.clone();
@@ -135,7 +135,7 @@ impl Peer {
     }
 
     async fn ask<R: Request>(&self, endpoint: &str, request: &R) -> Result<R::Reply, Fault> {
-        gridvault_wire::ask(&*self.context.network, endpoint, request, PATIENCE).await
+        gridvault_wire::ask(&*self.context.network, endpoint, request, TIMEOUT).await
     }
 
     pub async fn compare(self: Arc<Self>, Compare { prefix, end, mine, .. }: Compare) -> Result<Comparison, Fault> {

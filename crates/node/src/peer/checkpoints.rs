@@ -1,7 +1,7 @@
 //! A log's checkpoint: taking a new one from the leader, and fetching one that the log came without.
 //!
 //! A disk may join a term with the log alone. Until it has all the runs of a checkpoint that its log follows, its log
-//! does not pass its check: so the disk counts as behind, and no former holder may delete its own (R8, R11).
+//! does not pass its check: so the disk counts as behind, and no previous owner may delete its own (R8, R11).
 
 use std::sync::Arc;
 
@@ -14,17 +14,17 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    peer::{AskBases, CheckpointStep, Checkpointing, ReadLog, ReadRun, Seat, Urgency},
+    peer::{AskBases, CheckpointStep, Checkpointing, ReadLog, ReadRun, Shard, Urgency},
 };
 
 use super::{
     Peer,
-    catch_up::PATIENCE,
+    catch_up::TIMEOUT,
     log::{Log, log_file, run_file},
     replica::Replica,
     supernode_of,
 };
-use crate::store::{Booking, ChainFile, FileName, Volume};
+use crate::store::{ChainFile, FileName, Reservation, Volume};
 
 /// A large file is synced as it grows. One sync at its end would hold up the journal's for seconds.
 const SYNC_EVERY_BYTES: u64 = 16 << 20;
@@ -33,22 +33,22 @@ const SYNC_EVERY_BYTES: u64 = 16 << 20;
 pub(super) type Source = (Holder, Prefix);
 
 impl Peer {
-    pub async fn checkpoint(self: Arc<Self>, Checkpointing(seat, step): Checkpointing) -> Result<(), Fault> {
-        let replica = self.known_replica(seat.prefix)?;
-        replica.check_joined(seat.term)?;
+    pub async fn checkpoint(self: Arc<Self>, Checkpointing(shard, step): Checkpointing) -> Result<(), Fault> {
+        let replica = self.known_replica(shard.prefix)?;
+        replica.check_joined(shard.term)?;
         match step {
             // A piece that comes twice, or late, has the same bytes.
             CheckpointStep::Write { run, offset, bytes } => {
                 if let Some(_runs) = replica.runs_lock.try_lock().ok().filter(|_| offset == 0) {
                     self.remove_other_runs(&replica, Some(run)).await?;
                 }
-                self.write_piece(run_file(seat.prefix, run), offset, bytes).await
+                self.write_piece(run_file(shard.prefix, run), offset, bytes).await
             }
             // It has all the older runs too, unless it missed the last trim.
             CheckpointStep::Seal(checkpoint) => {
                 let _runs = replica.runs_lock.lock().await;
-                let leader = supernode_of(&*self.context.map()?, &seat)?.leading_slot().owner;
-                self.obtain(&replica, &checkpoint, (leader, seat.prefix), Some(Urgency::High)).await?;
+                let leader = supernode_of(&*self.context.map()?, &shard)?.leading_slot().owner;
+                self.obtain(&replica, &checkpoint, (leader, shard.prefix), Some(Urgency::High)).await?;
                 replica.notes.lock().sealed = Some(checkpoint);
                 Ok(())
             }
@@ -58,10 +58,10 @@ impl Peer {
                     if replica.notes.lock().sealed.as_ref() != Some(&checkpoint) {
                         return Err(Fault::Misdirected);
                     }
-                    self.rebase(&replica, seat, Some(checkpoint), None).await?;
+                    self.rebase(&replica, shard, Some(checkpoint), None).await?;
                 }
                 // The space is not free while the journal has a copy of what was trimmed.
-                self.store.flush_journal_of(log_file(seat.prefix)).await
+                self.store.flush_journal_of(log_file(shard.prefix)).await
             }
         }
     }
@@ -72,27 +72,27 @@ impl Peer {
     pub(super) async fn complete_base(
         &self,
         replica: &Replica,
-        seat: Seat,
+        shard: Shard,
         urgency: Option<Urgency>,
     ) -> Result<(), Fault> {
         let _runs = replica.runs_lock.lock().await;
-        replica.check_joined(seat.term)?;
+        replica.check_joined(shard.term)?;
         if replica.has_base(&self.store.volume) {
             return Ok(());
         }
-        let ask = async |Seat { holder, prefix, .. }| {
-            (holder, self.context.ask(holder.node, &AskBases { holder, prefix }, PATIENCE).await)
+        let ask = async |Shard { holder, prefix, .. }| {
+            (holder, self.context.ask(holder.node, &AskBases { holder, prefix }, TIMEOUT).await)
         };
         let mut answers: FuturesUnordered<_> =
-            Seat::all_of(supernode_of(&*self.context.map()?, &seat)?).map(ask).collect();
+            Shard::all_of(supernode_of(&*self.context.map()?, &shard)?).map(ask).collect();
         let mut fault = Fault::NotNow("no peer in reach has the checkpoint".into());
         while let Some((holder, bases)) = answers.next().await {
             for (chain, base) in bases.unwrap_or_default() {
-                let Err(failed) = self.take_base(replica, seat, (holder, chain), base, urgency).await else {
+                let Err(failed) = self.take_base(replica, shard, (holder, chain), base, urgency).await else {
                     gridvault_protocol::mark("a checkpoint fetched after joining");
                     return Ok(());
                 };
-                if self.store.volume.failure().is_some() || replica.check_joined(seat.term).is_err() {
+                if self.store.volume.failure().is_some() || replica.check_joined(shard.term).is_err() {
                     return Err(failed);
                 }
                 fault = Fault::NotNow(format!("fetching the checkpoint: {failed}"));
@@ -112,7 +112,7 @@ impl Peer {
     async fn take_base(
         &self,
         replica: &Replica,
-        seat: Seat,
+        shard: Shard,
         source @ (holder, prefix): Source,
         base: Option<Checkpoint>,
         urgency: Option<Urgency>,
@@ -121,14 +121,14 @@ impl Peer {
         if start < own.start() {
             // Before any run is fetched, see that the source's log leads from its checkpoint to this log.
             let request = ReadLog { holder, prefix, after: start, end: own.start() };
-            self.context.ask(holder.node, &request, PATIENCE).await?;
+            self.context.ask(holder.node, &request, TIMEOUT).await?;
         } else if !own.contains(start) {
             return Err(Fault::Misdirected);
         }
         if let Some(base) = &base {
             self.obtain(replica, base, source, urgency).await?;
         }
-        if base == own.base { Ok(()) } else { self.rebase(replica, seat, base, Some(source)).await }
+        if base == own.base { Ok(()) } else { self.rebase(replica, shard, base, Some(source)).await }
     }
 
     /// Makes every run of a checkpoint durable here. The caller holds `runs_lock`.
@@ -148,8 +148,8 @@ impl Peer {
             let draft = self.store.draft();
             let fetch = async {
                 self.fetch(run, source, draft, urgency).await?;
-                // The sweep that removes a log holds the pen, and will not come back for a late run.
-                let _pen = replica.pen.lock().await;
+                // The sweep that removes a log holds the write lock, and will not come back for a late run.
+                let _write_lock = replica.write_lock.lock().await;
                 if replica.log().exists() { self.store.install(draft, file).await } else { Err(Fault::Misdirected) }
             };
             if let Err(fault) = fetch.await {
@@ -164,7 +164,7 @@ impl Peer {
         let ((holder, prefix), piece_bytes) = (source, self.context.limits.piece_bytes);
         for offset in (0..run.bytes).step_by(piece_bytes) {
             let request = ReadRun { holder, prefix, run: run.id, offset, urgency };
-            let piece = self.context.ask(holder.node, &request, 10 * PATIENCE).await?;
+            let piece = self.context.ask(holder.node, &request, 10 * TIMEOUT).await?;
             if piece.len() as u64 != (run.bytes - offset).min(piece_bytes as u64) {
                 return Err(Fault::NotNow(Corrupt.to_string()));
             }
@@ -187,13 +187,13 @@ impl Peer {
     }
 
     async fn write_piece(&self, file: FileName, offset: u64, piece: bytes::Bytes) -> Result<(), Fault> {
-        self.write_booked(self.store.book_for_checkpoint(piece.len())?, file, offset, piece).await
+        self.write_reserved(self.store.reserve_for_checkpoint(piece.len())?, file, offset, piece).await
     }
 
     /// Writes one piece of a large file, past the journal.
-    pub(super) async fn write_booked(
+    pub(super) async fn write_reserved(
         &self,
-        room: Booking,
+        room: Reservation,
         file: FileName,
         offset: u64,
         piece: bytes::Bytes,

@@ -6,7 +6,7 @@ use gridvault_platform::MAX_MESSAGE_BYTES;
 use gridvault_protocol::{SLOTS, manifest::ContainerId, map::Term, prefix::Prefix};
 use gridvault_wire::{
     Fault,
-    peer::{CheckDisk, Held, Inventory, Seat, TakeInventory},
+    peer::{CheckDisk, Held, Inventory, Shard, TakeInventory},
 };
 use parking_lot::Mutex;
 
@@ -17,10 +17,10 @@ use crate::store::{ChainFile, FileName, MAX_WHOLE_BYTES, Volume};
 const MAX_FILE_BYTES: u32 = 256 << 20;
 const _: () = assert!(MAX_FILE_BYTES as u64 + MAX_MESSAGE_BYTES as u64 <= MAX_WHOLE_BYTES);
 
-pub(super) fn check_place(seat: &Seat, offset: u32) -> Result<(), Fault> {
-    match usize::from(seat.slot) < SLOTS && offset <= MAX_FILE_BYTES {
+pub(super) fn check_place(shard: &Shard, offset: u32) -> Result<(), Fault> {
+    match usize::from(shard.slot) < SLOTS && offset <= MAX_FILE_BYTES {
         true => Ok(()),
-        false => Err(Fault::Malformed(format!("no container has an offset {offset} in a slot {}", seat.slot))),
+        false => Err(Fault::Malformed(format!("no container has an offset {offset} in a slot {}", shard.slot))),
     }
 }
 
@@ -37,18 +37,18 @@ struct Check {
 }
 
 impl Checks {
-    pub fn note(&self, seat: &Seat, container: ContainerId, pass: u64) {
-        self.0.lock().insert((container, seat.slot, seat.prefix), Check { pass, only_in: None });
+    pub fn note(&self, shard: &Shard, container: ContainerId, pass: u64) {
+        self.0.lock().insert((container, shard.slot, shard.prefix), Check { pass, only_in: None });
     }
 
-    pub fn note_with_holes(&self, seat: &Seat, container: ContainerId, pass: u64) {
-        self.0.lock().insert((container, seat.slot, seat.prefix), Check { pass, only_in: Some(seat.term) });
+    pub fn note_with_holes(&self, shard: &Shard, container: ContainerId, pass: u64) {
+        self.0.lock().insert((container, shard.slot, shard.prefix), Check { pass, only_in: Some(shard.term) });
     }
 
-    fn get(&self, seat: &Seat, container: ContainerId) -> Option<u64> {
+    fn get(&self, shard: &Shard, container: ContainerId) -> Option<u64> {
         let checks = self.0.lock();
-        let checks = seat.prefix.lineage().filter_map(|prefix| checks.get(&(container, seat.slot, prefix)));
-        checks.filter(|check| check.only_in.is_none_or(|term| term == seat.term)).map(|check| check.pass).max()
+        let checks = shard.prefix.lineage().filter_map(|prefix| checks.get(&(container, shard.slot, prefix)));
+        checks.filter(|check| check.only_in.is_none_or(|term| term == shard.term)).map(|check| check.pass).max()
     }
 
     /// Forgets all that was known of a file that is kept under `chain`.
@@ -58,9 +58,9 @@ impl Checks {
     }
 }
 
-/// The file that a seat's supernode writes to. Other supernodes give their containers the same numbers.
-pub(super) fn own_file(seat: &Seat, container: ContainerId) -> FileName {
-    FileName::Chain(seat.prefix, ChainFile::Container(container, seat.slot))
+/// The file that a shard's supernode writes to. Other supernodes give their containers the same numbers.
+pub(super) fn own_file(shard: &Shard, container: ContainerId) -> FileName {
+    FileName::Chain(shard.prefix, ChainFile::Container(container, shard.slot))
 }
 
 /// The file that has a slot's fragments for `prefix`: its own, or else the one that it inherits.
@@ -70,33 +70,33 @@ pub(crate) fn container_file(volume: &Volume, prefix: Prefix, container: Contain
 }
 
 impl Peer {
-    pub async fn take_inventory(self: Arc<Self>, TakeInventory(seat): TakeInventory) -> Result<Inventory, Fault> {
-        self.claim(&seat).await?;
+    pub async fn take_inventory(self: Arc<Self>, TakeInventory(shard): TakeInventory) -> Result<Inventory, Fault> {
+        self.claim(&shard).await?;
         let (mount, spare_bytes) = (self.store.mount, self.store.spare_bytes());
         let mut inventory = Inventory { full: spare_bytes == 0, spare_bytes, ..Inventory::empty(mount) };
-        for chain in seat.prefix.lineage() {
+        for chain in shard.prefix.lineage() {
             for (file, length) in self.store.volume.files_of(chain) {
                 if let ChainFile::Container(id, slot) = file
-                    && slot == seat.slot
+                    && slot == shard.slot
                 {
-                    let (length, checked) = (length.try_into().unwrap_or(u32::MAX), self.checks.get(&seat, id));
-                    inventory.containers.entry(id).or_insert(Held { length, checked, shared: chain != seat.prefix });
+                    let (length, checked) = (length.try_into().unwrap_or(u32::MAX), self.checks.get(&shard, id));
+                    inventory.containers.entry(id).or_insert(Held { length, checked, shared: chain != shard.prefix });
                 }
             }
         }
-        if let Ok(replica) = self.known_replica(seat.prefix) {
-            inventory.joined = replica.check_joined(seat.term).is_ok();
+        if let Ok(replica) = self.known_replica(shard.prefix) {
+            inventory.joined = replica.check_joined(shard.term).is_ok();
             let log = replica.log();
             let checked = replica.notes.lock().checked;
-            inventory.log_checked = checked.filter(|_| log.has_base(&self.store.volume, seat.prefix));
+            inventory.log_checked = checked.filter(|_| log.has_base(&self.store.volume, shard.prefix));
             inventory.log_bytes = log.bytes();
             inventory.checkpoint = log.base.map(|base| base.weight()).unwrap_or_default();
         }
         Ok(inventory)
     }
 
-    pub async fn check_disk(self: Arc<Self>, CheckDisk(seat): CheckDisk) -> Result<(), Fault> {
-        self.known_replica(seat.prefix)?.check_joined(seat.term)?;
+    pub async fn check_disk(self: Arc<Self>, CheckDisk(shard): CheckDisk) -> Result<(), Fault> {
+        self.known_replica(shard.prefix)?.check_joined(shard.term)?;
         let works = self.read(|volume| Ok(volume.failure().is_none() && volume.answers_reads())).await?;
         works.then_some(()).ok_or_else(|| Fault::NotNow("the disk has failed, or answers no read".into()))
     }
@@ -111,12 +111,12 @@ mod tests {
     #[test]
     fn a_file_with_holes_is_checked_again_in_a_later_term() {
         let holder = Holder { node: NodeId(0), disk: DiskId(0) };
-        let [seat, later] = [1, 3].map(|term| Seat { holder, prefix: Prefix::ALL, term: Term(term), slot: 0 });
+        let [shard, later] = [1, 3].map(|term| Shard { holder, prefix: Prefix::ALL, term: Term(term), slot: 0 });
         let [whole, holed] = [0, 1].map(|number| ContainerId { term: Term(1), number });
         let checks = Checks::default();
-        checks.note(&seat, whole, 7);
-        checks.note_with_holes(&seat, holed, 7);
-        assert_eq!([whole, holed].map(|id| checks.get(&seat, id)), [Some(7), Some(7)]);
+        checks.note(&shard, whole, 7);
+        checks.note_with_holes(&shard, holed, 7);
+        assert_eq!([whole, holed].map(|id| checks.get(&shard, id)), [Some(7), Some(7)]);
         assert_eq!([whole, holed].map(|id| checks.get(&later, id)), [Some(7), None]);
     }
 }

@@ -11,13 +11,13 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_protocol::{
-    coding::Coded,
+    erasure::Encoded,
     manifest::ContainerId,
     map::{Holder, Supernode},
 };
 use gridvault_wire::{
     Fault,
-    peer::{Fill, Filled, Seat, Urgency, Wanted},
+    peer::{Fill, Filled, Shard, Urgency, Wanted},
 };
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -35,7 +35,7 @@ use crate::{
 
 /// For each urgency, so that what is most endangered never queues behind the rest.
 const FILLS_AT_ONCE: usize = 3;
-const QUEUE_PATIENCE: Duration = Duration::from_secs(30);
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Missing fragments are fetched about this many bytes at a time, which is nine times as much when they are decoded.
 const STEP_BYTES: u32 = 512 << 10;
 
@@ -72,21 +72,22 @@ struct Image {
     /// The disk has a file, and failed to read it for a reason that may pass. Bad sectors are not such a reason.
     unread: bool,
     in_doubt: bool,
-    /// Formers that a decoding has waited for in vain. Waiting at every step would outlast the leader's patience.
+    /// Previous owners that a decoding has waited for in vain. Waiting at every step would outlast the leader's
+    /// timeout.
     silent: BTreeSet<Holder>,
 }
 
 impl Image {
     /// Starts from all that this disk has.
-    fn from_disk(volume: &Volume, Fill { seat, container, length, wanted, .. }: Fill) -> Self {
+    fn from_disk(volume: &Volume, Fill { shard, container, length, wanted, .. }: Fill) -> Self {
         // Bytes that nobody asked for stay too: a block may have been healed into them since the leader looked.
-        let file = container_file(volume, seat.prefix, container, seat.slot);
+        let file = container_file(volume, shard.prefix, container, shard.slot);
         let read = file.map_or(Ok(Salvaged::default()), |file| volume.salvage_all(file));
         let (unread, Salvaged { mut bytes, has_bad_sectors }) = (read.is_err(), read.unwrap_or_default());
         let changed = has_bad_sectors || bytes.len() < length as usize;
         bytes.resize(bytes.len().max(length as usize), 0);
 
-        let slot = usize::from(seat.slot);
+        let slot = usize::from(shard.slot);
         let present = |Wanted { from, offset, .. }: &Wanted| {
             let fragment =
                 bytes.get(*offset as usize..).and_then(|rest| rest.get(..from.payload.fragment_bytes() as usize));
@@ -99,7 +100,7 @@ impl Image {
         if image.wanted.iter().any(|wanted| wanted.from.container != container) {
             let missing = std::mem::take(&mut image.missing);
             let sources: Vec<_> = missing.iter().map(|&index| image.wanted[index].from).collect();
-            image.missing = image.take(&missing, read_fragments(volume, seat.prefix, seat.slot, &sources));
+            image.missing = image.take(&missing, read_fragments(volume, shard.prefix, shard.slot, &sources));
         }
         image
     }
@@ -134,35 +135,36 @@ impl Image {
 
 impl Peer {
     pub async fn fill(self: Arc<Self>, request: Fill) -> Result<Filled, Fault> {
-        let Fill { seat, container, length, urgency, .. } = request;
-        check_place(&seat, request.wanted.iter().map(|wanted| wanted.offset).fold(length, u32::max))?;
-        let _turn = within(QUEUE_PATIENCE, "other repairs", self.fills.turns[urgency as usize].acquire()).await?;
+        let Fill { shard, container, length, urgency, .. } = request;
+        check_place(&shard, request.wanted.iter().map(|wanted| wanted.offset).fold(length, u32::max))?;
+        let _turn = within(QUEUE_TIMEOUT, "other repairs", self.fills.turns[urgency as usize].acquire()).await?;
         // Before the lock: a scrub may wait for its budget as long as any repair runs, and must not hold one up (R13).
         // A rewrite reads every byte from this disk, and writes it again.
         let rewrite = request.wanted.iter().any(|wanted| wanted.from.container != container);
         self.context.budget.spend((length as usize).saturating_mul(1 + usize::from(rewrite)), urgency).await;
-        let lock = self.fills.lock_of(own_file(&seat, container));
-        let _lock = within(QUEUE_PATIENCE, "another repair of the container", lock.lock()).await?;
-        let (supernode, pass) = (self.claim(&seat).await?, self.scrub_pass());
+        let lock = self.fills.lock_of(own_file(&shard, container));
+        let _lock = within(QUEUE_TIMEOUT, "another repair of the container", lock.lock()).await?;
+        let (supernode, pass) = (self.claim(&shard).await?, self.scrub_pass());
 
-        let old = container_file(&self.store.volume, seat.prefix, container, seat.slot);
+        let old = container_file(&self.store.volume, shard.prefix, container, shard.slot);
         let was_there = old.and_then(|file| self.store.volume.length(file)) >= Some(length.into());
         let mut image = self.store.run(move |volume| Ok(Image::from_disk(volume, request))).await?;
         let was_rotten = was_there && image.missing.iter().any(|&index| !image.wanted[index].damaged);
         if was_rotten {
-            tracing::warn!(chain = ?seat.prefix, ?container, disk = self.store.disk.label(), "mending rotten fragments");
+            tracing::warn!(chain = ?shard.prefix, ?container, disk = self.store.disk.label(), "mending rotten fragments");
             gridvault_protocol::mark("a rotten fragment");
-            self.checks.forget(seat.prefix, container, seat.slot);
+            self.checks.forget(shard.prefix, container, shard.slot);
         }
 
         let mut unreadable = Vec::new();
-        let mut formers: Vec<_> =
-            Seat::all_of(&supernode).filter(|other| other.slot == seat.slot && *other != seat).collect();
-        let mut consulted = formers.iter().map(|former| former.holder).collect();
+        let mut previous_owners: Vec<_> =
+            Shard::all_of(&supernode).filter(|other| other.slot == shard.slot && *other != shard).collect();
+        let mut consulted = previous_owners.iter().map(|previous_owner| previous_owner.holder).collect();
         while !image.missing.is_empty() {
             let step = image.step();
-            let step = self.copy_from_formers(&mut image, step, &mut formers, &mut consulted, urgency).await;
-            unreadable.extend(self.decode(&mut image, &step, &seat, urgency).await?);
+            let step =
+                self.copy_from_previous_owners(&mut image, step, &mut previous_owners, &mut consulted, urgency).await;
+            unreadable.extend(self.decode(&mut image, &step, &shard, urgency).await?);
         }
 
         if unreadable.iter().all(|&index| image.wanted[index].damaged) {
@@ -171,11 +173,11 @@ impl Peer {
                 return Err(Fault::NotNow("a file that cannot be read may have fragments of damaged blocks".into()));
             }
             if image.changed {
-                self.install(&seat, container, image.bytes).await?;
+                self.install(&shard, container, image.bytes).await?;
             }
             match unreadable[..] {
-                [] => self.checks.note(&seat, container, pass),
-                _ => self.checks.note_with_holes(&seat, container, pass),
+                [] => self.checks.note(&shard, container, pass),
+                _ => self.checks.note_with_holes(&shard, container, pass),
             }
         }
         Ok(Filled {
@@ -187,30 +189,30 @@ impl Peer {
         })
     }
 
-    /// Returns what is still missing. A former that fails to answer is not asked again, and one that is passed over
-    /// is taken out of `consulted`.
-    async fn copy_from_formers(
+    /// Returns what is still missing. A previous owner that fails to answer is not asked again, and one that is passed
+    /// over is taken out of `consulted`.
+    async fn copy_from_previous_owners(
         &self,
         image: &mut Image,
         mut missing: Vec<usize>,
-        formers: &mut Vec<Seat>,
+        previous_owners: &mut Vec<Shard>,
         consulted: &mut BTreeSet<Holder>,
         urgency: Urgency,
     ) -> Vec<usize> {
-        for former in formers.clone() {
+        for previous_owner in previous_owners.clone() {
             if missing.is_empty() {
                 break;
             }
-            if self.context.shunned.contains(former.holder.node) {
-                consulted.remove(&former.holder);
+            if self.context.shunned.contains(previous_owner.holder.node) {
+                consulted.remove(&previous_owner.holder);
                 continue;
             }
             let locations = missing.iter().map(|&index| image.wanted[index].from).collect();
-            match gather::copy_or_shun(&self.context, former, locations, urgency).await {
+            match gather::copy_or_shun(&self.context, previous_owner, locations, urgency).await {
                 Some(fragments) => missing = image.take(&missing, fragments),
                 None => {
-                    formers.retain(|other| *other != former);
-                    consulted.remove(&former.holder);
+                    previous_owners.retain(|other| *other != previous_owner);
+                    consulted.remove(&previous_owner.holder);
                 }
             }
         }
@@ -222,23 +224,26 @@ impl Peer {
         &self,
         image: &mut Image,
         missing: &[usize],
-        seat: &Seat,
+        shard: &Shard,
         urgency: Urgency,
     ) -> Result<Vec<usize>, Fault> {
         if missing.is_empty() {
             return Ok(Vec::new());
         }
         let locations: Vec<_> = missing.iter().map(|&index| image.wanted[index].from).collect();
-        let bytes = locations.iter().map(|location| location.payload.packed_bytes as usize).sum();
+        let bytes = locations.iter().map(|location| location.payload.compressed_bytes as usize).sum();
         self.context.budget.spend(bytes, urgency).await;
-        let mut supernode: Supernode = self.claim(seat).await?;
-        supernode.slots.iter_mut().for_each(|slot| slot.formers.retain(|former| !image.silent.contains(former)));
+        let mut supernode: Supernode = self.claim(shard).await?;
+        supernode
+            .slots
+            .iter_mut()
+            .for_each(|slot| slot.previous_owners.retain(|previous_owner| !image.silent.contains(previous_owner)));
         let blocks = gather(&self.context, &supernode, &locations, Purpose::Background(urgency)).await;
 
         for (block, &index) in blocks.iter().zip(missing) {
             let Err(shortfall) = block else { continue };
-            image.silent.extend(shortfall.silent.iter().map(|seat| seat.holder));
-            let in_doubt = shortfall.might_be_met(|seat| seat.is_owners(&supernode));
+            image.silent.extend(shortfall.silent.iter().map(|shard| shard.holder));
+            let in_doubt = shortfall.might_be_met(|shard| shard.is_owners(&supernode));
             // A damaged block must not hold the sound ones up: a dead owner's stand-in may be waiting for them.
             if in_doubt && !image.wanted[index].damaged {
                 return Err(Fault::NotNow("too few of the other owners answered".into()));
@@ -246,23 +251,23 @@ impl Peer {
             image.in_doubt |= in_doubt;
         }
         let slot = image.slot;
-        let recode = move |packed| Bytes::copy_from_slice(Coded::new(&packed).fragment(slot));
+        let recode = move |compressed| Bytes::copy_from_slice(Encoded::new(&compressed).fragment(slot));
         let recode_all = move || blocks.into_iter().map(|block| block.ok().map(recode)).collect::<Vec<_>>();
         Ok(image.take(missing, self.context.host.compute(recode_all).await))
     }
 
-    async fn install(&self, seat: &Seat, container: ContainerId, bytes: Vec<u8>) -> Result<(), Fault> {
+    async fn install(&self, shard: &Shard, container: ContainerId, bytes: Vec<u8>) -> Result<(), Fault> {
         let draft = self.store.draft();
-        let room = self.store.book_for_container(bytes.len()).await?;
+        let room = self.store.reserve_for_container(bytes.len()).await?;
         let write = move |volume: &Volume| {
             let _room = room;
             volume.write(draft, 0, &bytes).map(|()| volume.measure_space())
         };
         self.store.run(write).await?;
-        self.store.install(draft, own_file(seat, container)).await?;
+        self.store.install(draft, own_file(shard, container)).await?;
         // If the term has ended meanwhile, nobody may come to count on this file, or to say that it is not needed.
-        if self.claim(seat).await.is_err() {
-            self.sweeper.nudge(seat.prefix);
+        if self.claim(shard).await.is_err() {
+            self.sweeper.nudge(shard.prefix);
         }
         Ok(())
     }
@@ -281,7 +286,7 @@ mod tests {
     fn a_fill_waits_for_another_of_the_same_file_and_not_for_a_siblings_of_the_same_number() {
         let (fills, holder) = (Fills::default(), Holder { node: NodeId(0), disk: DiskId(0) });
         let lock =
-            |prefix| fills.lock_of(own_file(&Seat { holder, prefix, term: Term(2), slot: 0 }, ContainerId::default()));
+            |prefix| fills.lock_of(own_file(&Shard { holder, prefix, term: Term(2), slot: 0 }, ContainerId::default()));
         let [one, other] = Prefix::ALL.children().unwrap();
         let _filling = lock(one).try_lock_owned().unwrap();
         assert_eq!([one, other].map(|prefix| lock(prefix).try_lock().is_ok()), [false, true]);

@@ -11,7 +11,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    peer::{Find, Seat},
+    peer::{Find, Shard},
 };
 
 use super::{
@@ -77,14 +77,14 @@ impl Peer {
     }
 
     /// For the leader on this disk. A block that has been killed may have none.
-    pub async fn children(&self, seat: Seat, addresses: Arc<[Address]>) -> Result<Vec<Option<Children>>, Fault> {
-        let replica = self.known_replica(seat.prefix)?;
+    pub async fn children(&self, shard: Shard, addresses: Arc<[Address]>) -> Result<Vec<Option<Children>>, Fault> {
+        let replica = self.known_replica(shard.prefix)?;
         loop {
             let (log, reading, addresses) = (replica.log(), replica.clone(), addresses.clone());
             let found = self.read(move |volume| Ok(reading.children(volume, &addresses))).await?;
             // A trim has pulled the files away, and will not again soon.
             if found.is_ok() || replica.log().base == log.base {
-                return self.unless_rotten(&replica, seat, &log, found).await;
+                return self.unless_rotten(&replica, shard, &log, found).await;
             }
         }
     }

@@ -21,7 +21,7 @@ use crate::{
 const RESTORES_AT_ONCE: usize = 4;
 /// Few enough that they cannot fill their lane, which catching up shares.
 const MAX_RESTORES_WAITING: usize = 64;
-const QUEUE_PATIENCE: Duration = Duration::from_secs(20);
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The queue of the large reads that restores make. All other reads pass it by.
 pub(super) struct Restores {
@@ -125,7 +125,7 @@ impl Peer {
         self.context.budget.note_a_reader();
         let Restores { places, turns } = &self.restores;
         let _place = places.try_acquire().map_err(|_| Fault::NotNow("too many restores are waiting".into()))?;
-        let _turn = within(QUEUE_PATIENCE, "other restores", turns.acquire()).await?;
+        let _turn = within(QUEUE_TIMEOUT, "other restores", turns.acquire()).await?;
         read.await
     }
 

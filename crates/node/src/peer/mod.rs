@@ -1,6 +1,7 @@
 //! One disk as a peer of its supernodes: it keeps their logs and fragments, and does as their leaders say.
 //!
-//! To take a batch, a peer need not understand it: it knows positions, files and checksums, and keeps no state in memory.
+//! To take a batch, a peer need not understand it: it knows positions, files and checksums, and keeps no state in
+//! memory.
 //!
 //! Of each chain it keeps a `replica`: a promise and a `log`. `terms` changes those as batches come, `catch_up` and
 //! `checkpoints` copy them, `trim` shortens them, `find` and `states` read them, and `rot` drops them. Beside those lie
@@ -29,7 +30,7 @@ use gridvault_protocol::{
     map::{Map, Supernode},
     prefix::Prefix,
 };
-use gridvault_wire::{Fault, peer::Seat};
+use gridvault_wire::{Fault, peer::Shard};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, Semaphore, watch};
 
@@ -47,10 +48,10 @@ use crate::{
 };
 
 /// How long a request waits for the map that its sender already has.
-const MAP_PATIENCE: Duration = Duration::from_millis(400);
+const MAP_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// How long a request waits for its turn at the disk. Its sender can try again, or elsewhere.
-const STALL_PATIENCE: Duration = Duration::from_secs(2);
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const READS_AT_ONCE: usize = 48;
 
 pub struct Peer {
@@ -127,7 +128,7 @@ impl Peer {
             pass = Some(self.context.map_where(|map| Some(map.scrub.pass) != pass).await.scrub.pass);
             let replicas: Vec<_> = self.replicas.lock().values().cloned().collect();
             for replica in replicas {
-                let _pen = replica.pen.lock().await;
+                let _write_lock = replica.write_lock.lock().await;
                 let promise = replica.promise();
                 if promise != Promise::default() && promise != Promise::UNKNOWN {
                     // A failure is remembered by the volume.
@@ -153,10 +154,10 @@ impl Peer {
 
     /// The sender's supernode, once this node's map has caught up with its term. From then on, no release from an
     /// earlier term is acted on.
-    async fn claim(&self, seat: &Seat) -> Result<Supernode, Fault> {
-        let map = within(MAP_PATIENCE, "the map", self.context.map_where(|map| has_reached(map, seat))).await?;
+    async fn claim(&self, shard: &Shard) -> Result<Supernode, Fault> {
+        let map = within(MAP_TIMEOUT, "the map", self.context.map_where(|map| has_reached(map, shard))).await?;
         drop(self.claims.read().await);
-        supernode_of(&map, seat).cloned()
+        supernode_of(&map, shard).cloned()
     }
 
     /// Reads for another node. A stalled disk holds only so many of these, and turns the rest away.
@@ -164,7 +165,7 @@ impl Peer {
         &self,
         job: impl FnOnce(&Volume) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Fault> {
-        let _turn = within(STALL_PATIENCE, "the disk", self.reads.acquire()).await?;
+        let _turn = within(STALL_TIMEOUT, "the disk", self.reads.acquire()).await?;
         self.store.run(job).await
     }
 
@@ -173,11 +174,11 @@ impl Peer {
     }
 }
 
-/// Whether `map` has the seat's term, or a later one.
-fn has_reached(map: &Map, seat: &Seat) -> bool {
-    map.heirs(seat.prefix).next().is_some_and(|heir| heir.term >= seat.term)
+/// Whether `map` has the shard's term, or a later one.
+fn has_reached(map: &Map, shard: &Shard) -> bool {
+    map.heirs(shard.prefix).next().is_some_and(|heir| heir.term >= shard.term)
 }
 
-fn supernode_of<'a>(map: &'a Map, seat: &Seat) -> Result<&'a Supernode, Fault> {
-    map.supernodes.get(&seat.prefix).filter(|supernode| supernode.term == seat.term).ok_or(Fault::Fenced)
+fn supernode_of<'a>(map: &'a Map, shard: &Shard) -> Result<&'a Supernode, Fault> {
+    map.supernodes.get(&shard.prefix).filter(|supernode| supernode.term == shard.term).ok_or(Fault::Fenced)
 }

@@ -38,8 +38,8 @@ impl Promise {
 pub struct Replica {
     pub chain: Prefix,
     /// Held by whoever changes the files, for as long as that takes. Readers do without, and verify what they read.
-    pub pen: Arc<tokio::sync::Mutex<()>>,
-    /// Held by whoever adds runs or changes the base, which takes too long for the pen. It is taken first.
+    pub write_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Held by whoever adds runs or changes the base, which takes too long for the write lock. It is taken first.
     pub runs_lock: tokio::sync::Mutex<()>,
     /// Held while the log is checked. That may outlast many requests, and a second check would halve its budget.
     pub checking: tokio::sync::Mutex<()>,
@@ -67,8 +67,8 @@ pub struct Notes {
 
 impl Replica {
     pub fn new(chain: Prefix) -> Self {
-        let (pen, runs_lock, checking, finder, notes) = Default::default();
-        Self { chain, pen, runs_lock, checking, finder, notes }
+        let (write_lock, runs_lock, checking, finder, notes) = Default::default();
+        Self { chain, write_lock, runs_lock, checking, finder, notes }
     }
 
     /// Fails on a read error that may pass.

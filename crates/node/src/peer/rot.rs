@@ -11,12 +11,12 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    peer::{AskBases, CheckLog, Seat, Urgency},
+    peer::{AskBases, CheckLog, Shard, Urgency},
 };
 
 use super::{
     Peer,
-    catch_up::PATIENCE,
+    catch_up::TIMEOUT,
     log::{Log, log_file, run_reader},
     replica::Replica,
     supernode_of,
@@ -27,64 +27,64 @@ use crate::store::{Edit, Volume, is_for_want_of_resources};
 const MIN_OTHER_CHECKPOINTS: usize = 7;
 
 impl Peer {
-    pub async fn check_log(self: Arc<Self>, CheckLog(seat): CheckLog) -> Result<(), Fault> {
+    pub async fn check_log(self: Arc<Self>, CheckLog(shard): CheckLog) -> Result<(), Fault> {
         let host = self.context.host.clone();
         // Fetching a large checkpoint may outlast the request.
         let check = async move {
-            let (replica, pass) = (self.known_replica(seat.prefix)?, self.scrub_pass());
+            let (replica, pass) = (self.known_replica(shard.prefix)?, self.scrub_pass());
             let _alone = replica.checking.try_lock().map_err(|_| Fault::NotNow("it is still being checked".into()))?;
-            self.complete_base(&replica, seat, Some(Urgency::High)).await?;
+            self.complete_base(&replica, shard, Some(Urgency::High)).await?;
             let log = replica.log();
             for run in log.runs() {
                 let mut checking = run.check();
                 while !checking.is_done() {
                     self.context.budget.spend(checking.next_bytes(), Urgency::Normal).await;
-                    let check = move |_: &Log, volume: &Volume| checking.step(&run_reader(volume, seat.prefix));
-                    checking = self.read_or_drop(&replica, seat, &log, check).await?;
+                    let check = move |_: &Log, volume: &Volume| checking.step(&run_reader(volume, shard.prefix));
+                    checking = self.read_or_drop(&replica, shard, &log, check).await?;
                 }
             }
             self.context.budget.spend(log.bytes() as usize, Urgency::Normal).await;
-            self.read_or_drop(&replica, seat, &log, move |log, volume| log.verify(volume, seat.prefix)).await?;
-            replica.check_joined(seat.term)?;
+            self.read_or_drop(&replica, shard, &log, move |log, volume| log.verify(volume, shard.prefix)).await?;
+            replica.check_joined(shard.term)?;
             replica.notes.lock().checked = Some(pass);
             Ok(())
         };
         host.detach(check).await
     }
 
-    /// Reads a log without holding its pen.
+    /// Reads a log without holding its write lock.
     pub(super) async fn read_or_drop<T: Send + 'static>(
         &self,
         replica: &Replica,
-        seat: Seat,
+        shard: Shard,
         log: &Log,
         read: impl FnOnce(&Log, &Volume) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Fault> {
-        replica.check_joined(seat.term)?;
+        replica.check_joined(shard.term)?;
         let copy = log.clone();
         let outcome = self.store.run(move |volume| Ok(read(&copy, volume))).await?;
-        self.unless_rotten(replica, seat, log, outcome).await
+        self.unless_rotten(replica, shard, log, outcome).await
     }
 
     /// If reading `log` has failed though nobody has rewritten the file, it has rotted.
     pub(super) async fn unless_rotten<T>(
         &self,
         replica: &Replica,
-        seat: Seat,
+        shard: Shard,
         log: &Log,
         outcome: io::Result<T>,
     ) -> Result<T, Fault> {
         match outcome {
             Ok(value) => return Ok(value),
             Err(error) if is_for_want_of_resources(&error) => return Err(Fault::NotNow(error.to_string())),
-            Err(error) if !self.can_spare_checkpoint(replica, seat).await => {
+            Err(error) if !self.can_spare_checkpoint(replica, shard).await => {
                 gridvault_protocol::mark("a checkpoint that is too scarce to drop");
                 return Err(Fault::NotNow(format!("{error}, and too few other disks have the checkpoint")));
             }
             Err(_) => {}
         }
-        let _pen = replica.pen.lock().await;
-        replica.check_joined(seat.term)?;
+        let _write_lock = replica.write_lock.lock().await;
+        replica.check_joined(shard.term)?;
         if replica.notes.lock().log.base != log.base {
             return Err(Fault::NotNow("the log was trimmed while it was being read".into()));
         }
@@ -93,16 +93,16 @@ impl Peer {
 
     /// A read that fails may succeed later. A disk rejoins without the checkpoint, so while reads fail everywhere, one
     /// after another could drop its own, down to the last.
-    async fn can_spare_checkpoint(&self, replica: &Replica, seat: Seat) -> bool {
+    async fn can_spare_checkpoint(&self, replica: &Replica, shard: Shard) -> bool {
         if replica.log().runs().is_empty() || !replica.has_base(&self.store.volume) {
             return true;
         }
         let Ok(map) = self.context.map() else { return false };
-        let others = supernode_of(&map, &seat).into_iter().flat_map(Seat::all_of).map(|other| other.holder);
-        let others: BTreeSet<_> = others.filter(|holder| *holder != seat.holder).collect();
+        let others = supernode_of(&map, &shard).into_iter().flat_map(Shard::all_of).map(|other| other.holder);
+        let others: BTreeSet<_> = others.filter(|holder| *holder != shard.holder).collect();
         let has_one = async |holder: Holder| {
-            let bases = self.context.ask(holder.node, &AskBases { holder, prefix: seat.prefix }, PATIENCE).await;
-            bases.is_ok_and(|bases| bases.iter().any(|(chain, _)| *chain == seat.prefix))
+            let bases = self.context.ask(holder.node, &AskBases { holder, prefix: shard.prefix }, TIMEOUT).await;
+            bases.is_ok_and(|bases| bases.iter().any(|(chain, _)| *chain == shard.prefix))
         };
         let answers: FuturesUnordered<_> = others.into_iter().map(has_one).collect();
         answers.filter(|has| ready(*has)).take(MIN_OTHER_CHECKPOINTS).count().await == MIN_OTHER_CHECKPOINTS

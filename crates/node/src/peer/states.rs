@@ -10,7 +10,7 @@ use gridvault_protocol::{
     spill::Workspace,
     state::State,
 };
-use gridvault_wire::{Fault, peer::Seat};
+use gridvault_wire::{Fault, peer::Shard};
 
 use super::{
     Peer,
@@ -42,44 +42,44 @@ impl Peer {
     /// Once the disk has joined the term. A state that is `known` to have been reached on the way saves loading it.
     pub async fn load_state(
         self: &Arc<Self>,
-        seat: Seat,
+        shard: Shard,
         start: Position,
         known: Option<State>,
     ) -> Result<State, Fault> {
-        let replica = self.known_replica(seat.prefix)?;
+        let replica = self.known_replica(shard.prefix)?;
         // The leader may be dropped at any moment, and a log must not be left half replaced.
         let (peer, incomplete) = (self.clone(), replica.clone());
-        self.context.host.detach(async move { peer.complete_base(&incomplete, seat, None).await }).await?;
+        self.context.host.detach(async move { peer.complete_base(&incomplete, shard, None).await }).await?;
         // A rebuilt map can name again a term that this node has led. Its start would not know that term's containers.
         let log = Some(replica.log()).filter(|log| log.exists() && log.last() == start).ok_or(Fault::Misdirected)?;
         let state = match (known.filter(|known| log.contains(known.position)), log.base.clone()) {
             (Some(known), _) => known,
-            (None, Some(base)) => self.load_checkpoint(&replica, seat, &log, base).await?,
+            (None, Some(base)) => self.load_checkpoint(&replica, shard, &log, base).await?,
             (None, None) => State::default(),
         };
-        self.read_or_drop(&replica, seat, &log, move |log, volume| log.replay(volume, seat.prefix, state)).await
+        self.read_or_drop(&replica, shard, &log, move |log, volume| log.replay(volume, shard.prefix, state)).await
     }
 
     async fn load_checkpoint(
         &self,
         replica: &Replica,
-        seat: Seat,
+        shard: Shard,
         log: &Log,
         base: Checkpoint,
     ) -> Result<State, Fault> {
         let open = move |_: &Log, volume: &Volume| {
-            let read = run_reader(volume, seat.prefix);
+            let read = run_reader(volume, shard.prefix);
             base.open(&read).and_then(|reader| Ok((base.rest(&reader, &read)?, Arc::new(reader))))
         };
-        let (mut state, reader) = self.read_or_drop(replica, seat, log, open).await?;
+        let (mut state, reader) = self.read_or_drop(replica, shard, log, open).await?;
         let calendar = state.index.calendar();
         let load = |part| {
             let reader = reader.clone();
-            self.store.run(move |volume| Ok(reader.load(&run_reader(volume, seat.prefix), part, calendar)))
+            self.store.run(move |volume| Ok(reader.load(&run_reader(volume, shard.prefix), part, calendar)))
         };
         let mut parts = stream::iter(reader.parts(state.prefix).collect::<Vec<_>>()).map(load).buffered(PARTS_AT_ONCE);
         while let Some(shards) = parts.try_next().await? {
-            state.index.restore(self.unless_rotten(replica, seat, log, shards).await?);
+            state.index.restore(self.unless_rotten(replica, shard, log, shards).await?);
         }
         Ok(state)
     }
@@ -91,13 +91,13 @@ impl Peer {
         (log.bytes(), log.base.as_ref().map(Checkpoint::weight).unwrap_or_default())
     }
 
-    pub async fn begin_checkpoint(&self, seat: Seat, state: State, thorough: bool) -> Result<NewRun, Fault> {
-        let (replica, run) = (self.known_replica(seat.prefix)?, self.context.host.random());
+    pub async fn begin_checkpoint(&self, shard: Shard, state: State, thorough: bool) -> Result<NewRun, Fault> {
+        let (replica, run) = (self.known_replica(shard.prefix)?, self.context.host.random());
         let log = replica.log().through(state.position).ok_or(Fault::Misdirected)?;
         let mut delta = Delta::new(self.workspace());
         let begin = move |log: &Log, volume: &Volume| {
             let mut scanned = Ok(());
-            log.scan(volume, seat.prefix, log.start(), log.last(), |manifest| {
+            log.scan(volume, shard.prefix, log.start(), log.last(), |manifest| {
                 if scanned.is_ok() {
                     scanned = delta.scan(manifest);
                 }
@@ -105,25 +105,25 @@ impl Peer {
             scanned?;
             let (last, kept) = match &log.base {
                 Some(base) => {
-                    (base.open(&run_reader(volume, seat.prefix))?, base.runs_to_keep(log.bytes(), &state, thorough))
+                    (base.open(&run_reader(volume, shard.prefix))?, base.runs_to_keep(log.bytes(), &state, thorough))
                 }
                 None => (Reader::default(), 0),
             };
             Writer::new(run, state, last, kept, delta)
         };
-        let writer = Some(self.read_or_drop(&replica, seat, &log, begin).await?);
+        let writer = Some(self.read_or_drop(&replica, shard, &log, begin).await?);
         Ok(NewRun { run, log, writer })
     }
 
-    pub async fn next_piece(&self, seat: Seat, new_run: &mut NewRun) -> Result<(Vec<u8>, Option<Checkpoint>), Fault> {
+    pub async fn next_piece(&self, shard: Shard, new_run: &mut NewRun) -> Result<(Vec<u8>, Option<Checkpoint>), Fault> {
         let (replica, mut writer) =
-            (self.known_replica(seat.prefix)?, new_run.writer.take().ok_or(Fault::Misdirected)?);
+            (self.known_replica(shard.prefix)?, new_run.writer.take().ok_or(Fault::Misdirected)?);
         let piece_bytes = self.context.limits.piece_bytes;
         let write = move |_: &Log, volume: &Volume| {
-            Ok((writer.piece(&run_reader(volume, seat.prefix), piece_bytes)?, Some(writer)))
+            Ok((writer.piece(&run_reader(volume, shard.prefix), piece_bytes)?, Some(writer)))
         };
         let piece;
-        (piece, new_run.writer) = self.read_or_drop(&replica, seat, &new_run.log, write).await?;
+        (piece, new_run.writer) = self.read_or_drop(&replica, shard, &new_run.log, write).await?;
         Ok(piece)
     }
 }

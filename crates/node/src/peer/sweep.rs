@@ -26,7 +26,7 @@ use tokio::sync::Notify;
 use super::{Peer, replica::Promise};
 use crate::store::{ChainFile, FileName};
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -67,8 +67,8 @@ impl Sweeper {
 }
 
 impl Peer {
-    pub async fn sweep_soon(self: Arc<Self>, Sweep(seat): Sweep) -> Result<(), Fault> {
-        self.sweeper.nudge(seat.prefix);
+    pub async fn sweep_soon(self: Arc<Self>, Sweep(shard): Sweep) -> Result<(), Fault> {
+        self.sweeper.nudge(shard.prefix);
         Ok(())
     }
 
@@ -85,7 +85,7 @@ impl Peer {
             swept
                 .retain(|chain, it| it.holds_under(&map, *chain) && !nudges.iter().any(|nudge| nudge.overlaps(*chain)));
             // A disk keeps all that it has while it is given up, or while another node uses a copy of it.
-            let is_here = |it: &Holder| map.nodes.get(&it.node).is_some_and(|node| node.card.name == self.context.name);
+            let is_here = |it: &Holder| map.nodes.get(&it.node).is_some_and(|node| node.info.name == self.context.name);
             let holder = map.holder_of(self.store.id).filter(is_here);
             let due: Vec<_> =
                 self.store.volume.chains().into_iter().filter(|chain| !swept.contains_key(chain)).collect();
@@ -113,13 +113,13 @@ impl Peer {
     async fn sweep(&self, map: &Map, holder: Holder, chain: Prefix) -> Result<Swept, Fault> {
         let not_now = |why: &str| Fault::NotNow(why.into());
         // Lets a late batch finish, of a term that this map has ended. No other will be taken.
-        drop(self.replica(chain).pen.lock().await);
+        drop(self.replica(chain).write_lock.lock().await);
         let files = self.store.volume.containers_of(chain);
         let ask = async |heir: &Supernode| {
             let (node, leader) = heir.leader().ok_or_else(|| not_now("there is no leader"))?;
             let (term, map_version, mount) = (heir.term, map.version, self.store.mount);
             let request = AskRelease { leader, term, map_version, holder, mount, chain, files: files.clone() };
-            self.context.ask(node, &request, PATIENCE).await
+            self.context.ask(node, &request, TIMEOUT).await
         };
         let releases: Vec<Release> = try_join_all(map.heirs(chain).map(ask)).await?;
         if releases.is_empty() {
@@ -161,7 +161,7 @@ impl Peer {
     /// The promise goes too: the saved map, which has a later term, keeps the disk from joining an old one.
     async fn remove_log(&self, map: &Map, chain: Prefix) -> Result<(), Fault> {
         let replica = self.replica(chain);
-        let _pen = replica.pen.lock().await;
+        let _write_lock = replica.write_lock.lock().await;
         self.check_unclaimed(map, chain)?;
         let saved = self.saved_map.borrow().as_ref().is_some_and(|saved| saved.version >= map.version);
         let promise = replica.promise();

@@ -7,12 +7,12 @@ use bytes::Bytes;
 use gridvault_protocol::{checkpoint::Checkpoint, frame::Corrupt, map::Position};
 use gridvault_wire::{
     Fault,
-    peer::{ReadLog, Seat},
+    peer::{ReadLog, Shard},
 };
 
 use super::{
     Peer,
-    catch_up::PATIENCE,
+    catch_up::TIMEOUT,
     checkpoints::Source,
     log::{Log, log_file},
     replica::Replica,
@@ -33,7 +33,7 @@ impl Peer {
     pub(super) async fn rebase(
         &self,
         replica: &Replica,
-        seat: Seat,
+        shard: Shard,
         base: Option<Checkpoint>,
         source: Option<Source>,
     ) -> Result<(), Fault> {
@@ -45,7 +45,7 @@ impl Peer {
             if let Some(source) = source {
                 self.copy_older_batches(&mut draft, source, replica.log().start()).await?;
             }
-            self.replace_log(replica, seat, draft).await
+            self.replace_log(replica, shard, draft).await
         };
         if let Err(fault) = replace.await {
             self.store.remove(file).await?;
@@ -64,7 +64,7 @@ impl Peer {
     ) -> Result<(), Fault> {
         while draft.log.last() < end {
             let request = ReadLog { holder, prefix, after: draft.log.last(), end };
-            let (offset, frames) = (draft.log.bytes(), self.context.ask(holder.node, &request, PATIENCE).await?);
+            let (offset, frames) = (draft.log.bytes(), self.context.ask(holder.node, &request, TIMEOUT).await?);
             if frames.is_empty() || draft.log.extend(&frames).is_err() {
                 return Err(Fault::NotNow(Corrupt.to_string()));
             }
@@ -74,18 +74,18 @@ impl Peer {
         Ok(())
     }
 
-    async fn replace_log(&self, replica: &Replica, seat: Seat, mut draft: Draft) -> Result<(), Fault> {
-        // While the disk stays in its term, the log only grows. So most of it can be copied without the pen.
+    async fn replace_log(&self, replica: &Replica, shard: Shard, mut draft: Draft) -> Result<(), Fault> {
+        // While the disk stays in its term, the log only grows. So most of it can be copied without the write lock.
         let mut is_sound = true;
         while is_sound && self.is_pieces_behind(replica, &draft) {
             is_sound = self.copy_piece(replica, &mut draft).await?;
         }
         let file = draft.file;
         self.store.run(move |volume| volume.sync(file)).await?;
-        let _pen = replica.pen.lock().await;
-        replica.check_joined(seat.term)?;
+        let _write_lock = replica.write_lock.lock().await;
+        replica.check_joined(shard.term)?;
         let old = replica.log();
-        if !draft.log.has_base(&self.store.volume, seat.prefix) {
+        if !draft.log.has_base(&self.store.volume, shard.prefix) {
             return Err(Fault::Misdirected);
         }
         while is_sound && draft.log.last() != old.last() {
@@ -94,7 +94,7 @@ impl Peer {
         if !is_sound {
             return Err(self.drop_rotten_log(replica).await);
         }
-        self.store.install_promptly(draft.file, log_file(seat.prefix)).await?;
+        self.store.install_promptly(draft.file, log_file(shard.prefix)).await?;
         if draft.log.bytes() > self.context.limits.piece_bytes as u64 {
             gridvault_protocol::mark("a trim that leaves a long log");
         }
@@ -128,6 +128,6 @@ impl Peer {
     }
 
     async fn write_draft(&self, file: FileName, offset: u64, bytes: Bytes) -> Result<(), Fault> {
-        self.write_booked(self.store.book_for_log(bytes.len())?, file, offset, bytes).await
+        self.write_reserved(self.store.reserve_for_log(bytes.len())?, file, offset, bytes).await
     }
 }

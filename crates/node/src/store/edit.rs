@@ -57,7 +57,7 @@ impl Edit {
 }
 
 /// Fragments for the end of a container, enough of them to be worth a sync of their own.
-pub struct Slab {
+pub struct DirectWrite {
     pub name: FileName,
     pub offset: u64,
     pub bytes: Bytes,

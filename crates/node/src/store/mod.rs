@@ -28,11 +28,11 @@ use tokio::sync::{Mutex, RwLock, Semaphore, mpsc, oneshot};
 use self::journal::{Journal, Request};
 pub use self::{
     bad_sectors::{Salvaged, is_for_want_of_resources},
-    edit::{Edit, Slab},
+    edit::{DirectWrite, Edit},
     identity::read_identity,
     journal::replay,
     name::{ChainFile, FileName},
-    volume::{Booking, Counters, MAX_WHOLE_BYTES, Volume},
+    volume::{Counters, MAX_WHOLE_BYTES, Reservation, Volume},
 };
 use crate::tasks::Tasks;
 
@@ -128,9 +128,15 @@ impl Store {
         self.commit_batch(edits, None, Pace::Prompt).await
     }
 
-    /// The same with a slab of fragments. A crash may leave the edits without the slab, but never a part of it.
-    pub async fn commit_batch(&self, edits: Vec<Edit>, slab: Option<Slab>, pace: Pace) -> Result<(), Fault> {
-        self.ask_journal(|reply| Request::Commit(edits, slab, pace, reply)).await?
+    /// The same with a direct write of fragments. A crash may leave the edits without the direct write, but never a
+    /// part of it.
+    pub async fn commit_batch(
+        &self,
+        edits: Vec<Edit>,
+        direct_write: Option<DirectWrite>,
+        pace: Pace,
+    ) -> Result<(), Fault> {
+        self.ask_journal(|reply| Request::Commit(edits, direct_write, pace, reply)).await?
     }
 
     /// A name to write a large file under, until it is complete.
@@ -156,7 +162,8 @@ impl Store {
         self.run(move |volume| volume.remove(name)).await
     }
 
-    /// Returns once the journal holds nothing of this file. Otherwise a replay could bring back pieces of one that has been replaced.
+    /// Returns once the journal holds nothing of this file. Otherwise a replay could bring back pieces of one that has
+    /// been replaced.
     pub async fn flush_journal_of(&self, name: FileName) -> Result<(), Fault> {
         match self.ask_journal(|reply| Request::Purge(name, reply)).await? {
             Some(flush) => flush.await,

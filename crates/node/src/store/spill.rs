@@ -30,7 +30,8 @@ impl Store {
 
 impl SpillFile for Draft {
     /// R13: like compaction, collection may take part of the reserve, and leaves the rest for checkpoints and logs.
-    /// It also leaves room for a verdict on every block, since a round keeps its file until its verdict is written.
+    /// It also leaves room for a round result on every block, since a round keeps its file until its round result is
+    /// written.
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<bool> {
         let growth = (offset + bytes.len() as u64).saturating_sub(self.volume.length(self.name).unwrap_or(0));
         if growth == 0 {
@@ -38,7 +39,7 @@ impl SpillFile for Draft {
         }
         self.volume.measure_space();
         let leaves_room = self.volume.room(LEFT_BY_CONTAINERS) >= growth + self.volume.state_bytes();
-        let Some(_booking) = self.volume.book(growth, LEFT_BY_CONTAINERS).ok().filter(|_| leaves_room) else {
+        let Some(_reservation) = self.volume.reserve(growth, LEFT_BY_CONTAINERS).ok().filter(|_| leaves_room) else {
             gridvault_protocol::mark("a page that has no room to spill");
             return Ok(false);
         };

@@ -35,21 +35,21 @@ pub struct Volume {
     counters: Arc<Counters>,
     sizes: Mutex<Sizes>,
     /// By the batches, containers and checkpoints that are being written just now.
-    booked_bytes: AtomicU64,
+    reserved_bytes: AtomicU64,
     failure: OnceLock<io::Error>,
 }
 
 /// To be kept until the write is done, and the space has been measured again.
-pub struct Booking {
+pub struct Reservation {
     volume: Arc<Volume>,
     bytes: u64,
     /// No other was held when it was made.
     pub is_alone: bool,
 }
 
-impl Drop for Booking {
+impl Drop for Reservation {
     fn drop(&mut self) {
-        self.volume.booked_bytes.fetch_sub(self.bytes, Relaxed);
+        self.volume.reserved_bytes.fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -67,7 +67,7 @@ impl Volume {
         let lengths: BTreeMap<_, _> = files.list()?.into_iter().filter_map(ours).collect();
         let state_bytes = lengths.iter().filter(|(name, _)| is_state(**name)).map(|(_, length)| length).sum();
         let sizes = Sizes { used_bytes: lengths.values().sum(), state_bytes, lengths, space: files.space()? };
-        Ok(Self { files, counters, sizes: Mutex::new(sizes), booked_bytes: 0.into(), failure: OnceLock::new() })
+        Ok(Self { files, counters, sizes: Mutex::new(sizes), reserved_bytes: 0.into(), failure: OnceLock::new() })
     }
 
     pub fn length(&self, name: FileName) -> Option<u64> {
@@ -179,10 +179,10 @@ impl Volume {
     }
 
     /// Succeeds if a write and all others under way fit in that room.
-    pub fn book(self: &Arc<Self>, bytes: u64, share: u64) -> Result<Booking, Booking> {
-        let booked = self.booked_bytes.fetch_add(bytes, Relaxed) + bytes;
-        let booking = Booking { volume: self.clone(), bytes, is_alone: booked == bytes };
-        if booked <= self.room(share) { Ok(booking) } else { Err(booking) }
+    pub fn reserve(self: &Arc<Self>, bytes: u64, share: u64) -> Result<Reservation, Reservation> {
+        let reserved = self.reserved_bytes.fetch_add(bytes, Relaxed) + bytes;
+        let reservation = Reservation { volume: self.clone(), bytes, is_alone: reserved == bytes };
+        if reserved <= self.room(share) { Ok(reservation) } else { Err(reservation) }
     }
 
     pub fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {

@@ -22,7 +22,7 @@ mod proto {
 }
 
 /// How long one member may take before the next is asked.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Talks to one member of an etcd cluster at a time, and moves to the next when that one fails.
 pub struct EtcdRegistry {
@@ -66,10 +66,10 @@ impl EtcdRegistry {
             // A member that is cut off from the others then says so at once.
             request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
             let client = KvClient::new(channel).max_decoding_message_size(usize::MAX);
-            let why = match tokio::time::timeout(PATIENCE, call(client, request)).await {
+            let why = match tokio::time::timeout(TIMEOUT, call(client, request)).await {
                 Ok(Ok(reply)) => return Ok((reply.into_inner(), failures.pop().map(RegistryError))),
                 Ok(Err(status)) => status.message().to_owned(),
-                Err(_) => format!("no reply within {PATIENCE:?}"),
+                Err(_) => format!("no reply within {TIMEOUT:?}"),
             };
             failures.push(format!("{}: {why}", self.member(turn).uri()));
             let mut current = self.current.lock();
@@ -102,7 +102,7 @@ fn endpoint(member: &str) -> Result<Endpoint, RegistryError> {
     let address = member.strip_prefix("http://").or(member.strip_prefix("https://")).unwrap_or(member);
     let endpoint = Endpoint::from_shared(format!("http://{address}")).ok().filter(|_| !address.contains("://"));
     let endpoint = endpoint.ok_or_else(|| RegistryError(format!("an etcd member is host:port, not {member:?}")))?;
-    Ok(endpoint.connect_timeout(PATIENCE))
+    Ok(endpoint.connect_timeout(TIMEOUT))
 }
 
 #[async_trait]

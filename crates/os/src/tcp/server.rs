@@ -6,7 +6,7 @@
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use gridvault_platform::Lane;
-use gridvault_tls::{Acceptor, Guest, Lobby};
+use gridvault_tls::{Acceptor, Guest, HandshakeLimiter};
 use tokio::{
     io::{AsyncRead, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -27,7 +27,7 @@ const MAX_CONNECTIONS: usize = 16_384;
 const MAX_UNSENT_BYTES: usize = 16 << 20;
 
 pub async fn accept(listener: TcpListener, tls: Acceptor, lanes: Arc<Lanes>) {
-    let lobby = Lobby::default();
+    let handshake_limiter = HandshakeLimiter::default();
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
@@ -35,7 +35,7 @@ pub async fn accept(listener: TcpListener, tls: Acceptor, lanes: Arc<Lanes>) {
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                 Ok((socket, caller)) => {
-                    let (lanes, tls, guest) = (lanes.clone(), tls.clone(), lobby.enter(caller.ip()));
+                    let (lanes, tls, guest) = (lanes.clone(), tls.clone(), handshake_limiter.enter(caller.ip()));
                     connections.spawn(async move {
                         let Err(error) = converse(socket, &tls, guest, &lanes).await;
                         tracing::debug!(%caller, %error, "a connection ended");

@@ -12,10 +12,10 @@ use tokio::{
 };
 
 /// Time for the kernel to send its SYN twice.
-const CONNECT_PATIENCE: Duration = Duration::from_millis(1500);
-/// As long as the other end's lobby waits. Until the handshake ends no nudge can be sent, so nothing else would tell
-/// that the other end has forgotten the connection.
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// As long as the other end's handshake limiter waits. Until the handshake ends no nudge can be sent, so nothing else
+/// would tell that the other end has forgotten the connection.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The kernel drops a connection that has made no headway for this long. Left alone it would back off for minutes,
 /// and the connection would stay silent long after a partition had healed.
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
@@ -27,8 +27,8 @@ pub async fn connect(
     to: &str,
     tls: &Connector,
 ) -> io::Result<(impl AsyncRead + Unpin + use<>, impl AsyncWrite + Unpin + use<>)> {
-    let socket = timeout(CONNECT_PATIENCE, TcpStream::connect(to)).await??;
-    Ok(halves(timeout(HANDSHAKE_PATIENCE, tls.connect(tuned(socket)?)).await??))
+    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(to)).await??;
+    Ok(halves(timeout(HANDSHAKE_TIMEOUT, tls.connect(tuned(socket)?)).await??))
 }
 
 /// With TLS, it returns only once the caller has proved to be a member of the grid.

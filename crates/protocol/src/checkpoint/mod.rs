@@ -26,8 +26,8 @@ use crate::{
 pub const MAX_RUNS: usize = 12;
 /// A new leader replays the log, and a stand-in copies it, while writers wait. So it is kept to this part of the runs.
 const RUNS_PER_LOG: u64 = 128;
-/// More than a verdict adds to the log for one block.
-const VERDICT_BYTES_PER_ROW: u64 = 64;
+/// More than a round result adds to the log for one block.
+const ROUND_RESULT_BYTES_PER_ROW: u64 = 64;
 
 /// Names a state and its exact bytes. A log that has been trimmed begins with one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,11 +83,12 @@ impl Weight {
     }
 
     /// R19: how long the log that follows this checkpoint may get before clients are held back. It is over twice the
-    /// length at which the next is due, and has room for a verdict on every block, so that no round stalls a backup.
+    /// length at which the next is due, and has room for a round result on every block, so that no round stalls a
+    /// backup.
     pub fn max_log_bytes(&self, least_bytes: u64, limits: &Limits) -> u64 {
         let due_bytes = self.tolerated_log_bytes().max(least_bytes);
-        let verdict_bytes = self.rows.saturating_mul(VERDICT_BYTES_PER_ROW);
-        due_bytes.saturating_mul(2).saturating_add(verdict_bytes).saturating_add(limits.log_backlog_bytes)
+        let round_result_bytes = self.rows.saturating_mul(ROUND_RESULT_BYTES_PER_ROW);
+        due_bytes.saturating_mul(2).saturating_add(round_result_bytes).saturating_add(limits.log_backlog_bytes)
     }
 
     fn tolerated_log_bytes(&self) -> u64 {

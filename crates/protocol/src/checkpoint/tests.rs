@@ -6,7 +6,7 @@ use gridvault_block::{Address, Epoch};
 use super::*;
 use crate::{
     limits::PIECE_BYTES,
-    manifest::{Record, Tally},
+    manifest::{Record, RefCount},
     prefix::Prefix,
     state::tests::{Chain, address, at, condemned, container, leaf, pointer},
 };
@@ -69,8 +69,8 @@ fn busy_chain(blocks: u32) -> Chain {
     chain.retain("monday", 0);
     chain.advance(vec![condemned(2, 1)]);
     chain.retain("tuesday", 4);
-    let verdict = Record::Verdict { epoch: Epoch(2), tallies: vec![condemned(6, 2)], last: false };
-    chain.append([verdict, pointer(2 * blocks + 2, 0, at(container(2, 0), 0), 2)]);
+    let round_result = Record::RoundResult { epoch: Epoch(2), ref_counts: vec![condemned(6, 2)], last: false };
+    chain.append([round_result, pointer(2 * blocks + 2, 0, at(container(2, 0), 0), 2)]);
     chain
 }
 
@@ -142,9 +142,9 @@ fn the_children_of_killed_blocks_make_a_new_checkpoint_due() {
     let is_due =
         |chain: &Chain, disk: &TestDisk| disk.base.as_ref().unwrap().weight().is_due(0, &chain.state, 0, false);
     assert!(!is_due(&chain, &disk));
-    let tally = Tally { condemned: Some(chain.state.epoch()), ..Tally::default() };
+    let ref_count = RefCount { condemned: Some(chain.state.epoch()), ..RefCount::default() };
     let pointers = chain.state.index.range(..).filter(|(_, entry)| entry.shape.children > 1);
-    chain.advance(pointers.map(|(address, _)| (address, tally)).collect());
+    chain.advance(pointers.map(|(address, _)| (address, ref_count)).collect());
     (0..2).for_each(|_| chain.advance(Vec::new()));
     assert!(is_due(&chain, &disk) && disk.write(&chain, 0) < whole / 4);
 }
@@ -155,7 +155,7 @@ fn no_older_run_brings_a_killed_block_back() {
     for plan in ["01234567", "01111111", "01222222", "01232121", "01201201", "0-1-2-3-", "0------1", "-0---1-1"] {
         let (mut chain, mut disk) = (Chain::new(), TestDisk::default());
         let spared = Record::Touch { address: address(2), oldest_receipt: None };
-        let counted = (address(2), Tally { count: 0, counted: true, condemned: None });
+        let counted = (address(2), RefCount { count: 0, counted: true, condemned: None });
         for (step, kept) in plan.chars().enumerate() {
             match step {
                 0 => drop(chain.append((0..4).map(|block| pointer(block, 9, at(container(1, 0), block), 1)))),

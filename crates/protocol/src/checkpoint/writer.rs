@@ -53,7 +53,9 @@ impl Delta {
                 }
                 Record::Touch { address, .. } | Record::Healed { address, .. } => note(address)?,
                 Record::Rewrite { copies, .. } => copies.iter().try_for_each(|(address, _)| note(address))?,
-                Record::Verdict { tallies, .. } => tallies.iter().try_for_each(|(address, _)| note(address))?,
+                Record::RoundResult { ref_counts, .. } => {
+                    ref_counts.iter().try_for_each(|(address, _)| note(address))?
+                }
                 _ => {}
             }
         }

@@ -1,13 +1,13 @@
-//! A supernode's part in collection: its epoch, the verdict that is waiting, and who dies when (R14 to R17).
+//! A supernode's part in collection: its epoch, the round result that is waiting, and who dies when (R14 to R17).
 //!
-//! Tallies change only at an advance, and a touch only counts for the present epoch. So all that a round reads stays
-//! frozen, with no copy, for as long as the epoch lasts.
+//! Reference counts change only at an advance, and a touch only counts for the present epoch. So all that a round reads
+//! stays frozen, with no copy, for as long as the epoch lasts.
 
 use gridvault_block::{Address, Epoch};
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, Index};
-use crate::manifest::Tally;
+use crate::manifest::RefCount;
 
 /// A block is killed by the round this many epochs after the one that condemned it. Until then a receipt for it may
 /// still be honoured, or a parent written with one may not have been counted.
@@ -45,30 +45,36 @@ impl Calendar {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Collection {
-    verdict_complete: bool,
+    round_result_complete: bool,
 }
 
 impl Collection {
-    pub fn has_verdict(&self) -> bool {
-        self.verdict_complete
+    pub fn has_round_result(&self) -> bool {
+        self.round_result_complete
     }
 
     /// Every run of a round gives the same absolute values, so parts from different leaders simply add up (R18).
-    pub(super) fn add_to_verdict(&mut self, epoch: Epoch, tallies: &[(Address, Tally)], last: bool, index: &mut Index) {
-        if epoch == index.calendar().epoch && !self.verdict_complete {
-            index.judge(tallies);
-            self.verdict_complete = last;
+    pub(super) fn add_to_round_result(
+        &mut self,
+        epoch: Epoch,
+        ref_counts: &[(Address, RefCount)],
+        last: bool,
+        index: &mut Index,
+    ) {
+        if epoch == index.calendar().epoch && !self.round_result_complete {
+            index.judge(ref_counts);
+            self.round_result_complete = last;
         }
     }
 
-    /// Returns false, and does nothing, unless `epoch` is the next and the present one has its verdict.
+    /// Returns false, and does nothing, unless `epoch` is the next and the present one has its round result.
     pub(super) fn advance(&mut self, epoch: Epoch, kill: bool, index: &mut Index) -> bool {
         let Calendar { epoch: ending, last_kill } = index.calendar();
-        if epoch != ending.next() || epoch == ending || !self.verdict_complete {
+        if epoch != ending.next() || epoch == ending || !self.round_result_complete {
             return false;
         }
         index.advance(Calendar { epoch, last_kill: if kill { Some(ending) } else { last_kill } });
-        self.verdict_complete = false;
+        self.round_result_complete = false;
         true
     }
 }

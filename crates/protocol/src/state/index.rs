@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Calendar, Container, Entry, Outcome, Recount, Shards, Touches, filtered, sums::Sums, table::Table};
 use crate::{
-    manifest::{ContainerId, Location, Shape, Tally, rewritten},
+    manifest::{ContainerId, Location, RefCount, Shape, rewritten},
     prefix::Prefix,
 };
 
@@ -112,8 +112,8 @@ impl Index {
         self.tail.is_some()
     }
 
-    pub fn packed_bytes(&self) -> u64 {
-        self.sums.packed_bytes
+    pub fn compressed_bytes(&self) -> u64 {
+        self.sums.compressed_bytes
     }
 
     /// See [`index_bytes`].
@@ -153,8 +153,8 @@ impl Index {
         if let Some(tail) = &mut self.tail {
             tail.blocks.push_back(address);
         }
-        let (tally, touched) = (Tally::default(), Touches::NOW);
-        let entry = Entry { shape: shape.into(), location, tally, verdict: None, touched };
+        let (ref_count, touched) = (RefCount::default(), Touches::NOW);
+        let entry = Entry { shape: shape.into(), location, ref_count, round_result: None, touched };
         self.add(&entry);
         self.entries.put(&[(address, entry)]);
     }
@@ -174,12 +174,12 @@ impl Index {
         }
     }
 
-    /// Notes tallies that take effect at the next advance.
-    pub(super) fn judge(&mut self, tallies: &[(Address, Tally)]) {
-        let mut judged = Vec::with_capacity(tallies.len());
-        for (address, tally) in tallies.iter().copied().collect::<BTreeMap<_, _>>() {
+    /// Notes reference counts that take effect at the next advance.
+    pub(super) fn judge(&mut self, ref_counts: &[(Address, RefCount)]) {
+        let mut judged = Vec::with_capacity(ref_counts.len());
+        for (address, ref_count) in ref_counts.iter().copied().collect::<BTreeMap<_, _>>() {
             let Some(old) = self.get(&address) else { continue };
-            let new = Entry { verdict: Some(tally), ..old };
+            let new = Entry { round_result: Some(ref_count), ..old };
             self.sums.subtract(&old);
             self.sums.add(&new);
             judged.push((address, new));
@@ -247,7 +247,7 @@ impl Index {
         self.damaged = filtered(&whole.damaged, |address, _| prefix.contains(address));
         self.entries = whole.entries.narrowed(prefix);
         if judged {
-            crate::mark("a split that meets a verdict");
+            crate::mark("a split that meets a round result");
         }
         let length = |id| whole.containers.get(&id).map_or(0, |container| container.length);
         self.containers = containers.into_iter().map(|(id, it)| (id, Container { length: length(id), ..it })).collect();

@@ -4,8 +4,8 @@
 //! and queries, checkpoints and rounds each read the copy that they started with. Only the children of pointer blocks
 //! are not here: they stay in the log and the checkpoint, where [`crate::locate`] finds them.
 
+mod audit_events;
 mod collection;
-mod deeds;
 mod entry;
 mod index;
 mod key_sizes;
@@ -26,8 +26,8 @@ use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::{
+    audit_events::AuditEvents,
     collection::{Calendar, Collection},
-    deeds::Deeds,
     entry::{Entry, Outline, Touches},
     index::{Damage, Index, index_bytes},
     key_sizes::KeySizes,
@@ -112,18 +112,20 @@ impl State {
             Record::Touch { address, oldest_receipt } => return self.touch(*address, *oldest_receipt),
             Record::CloseContainer => self.index.close(),
             Record::Root { request, stamp } => return self.roots.apply(request, stamp, self.epoch()),
-            Record::Issue { token, revoked, deed } => {
-                let issued = self.tokens.issue(token, *revoked, deed.id.time_ms);
-                let issued = issued.inspect(|_| self.roots.deeds.add(*deed.clone()));
+            Record::Issue { token, revoked, audit_event } => {
+                let issued = self.tokens.issue(token, *revoked, audit_event.id.time_ms);
+                let issued = issued.inspect(|_| self.roots.audit_events.add(*audit_event.clone()));
                 return issued.map_or_else(Outcome::Refused, |grant| Outcome::Issued(grant.into()));
             }
-            Record::Deeds(deeds) => deeds.iter().for_each(|deed| self.roots.deeds.add(deed.clone())),
+            Record::AuditEvents(audit_events) => {
+                audit_events.iter().for_each(|audit_event| self.roots.audit_events.add(audit_event.clone()))
+            }
             Record::Lost(copies) => self.index.set_damage(copies, Some(Damage::Lost)),
             Record::Whole(copies) => self.index.set_damage(copies, None),
             Record::Healed { address, location } => return self.index.heal(*address, *location),
             Record::Rewrite { into, copies } => self.index.rewrite(*into, copies),
-            Record::Verdict { epoch, tallies, last } => {
-                self.collection.add_to_verdict(*epoch, tallies, *last, &mut self.index)
+            Record::RoundResult { epoch, ref_counts, last } => {
+                self.collection.add_to_round_result(*epoch, ref_counts, *last, &mut self.index)
             }
             Record::Advance { epoch, kill } => {
                 if self.collection.advance(*epoch, *kill, &mut self.index) {
@@ -181,7 +183,7 @@ impl State {
         match self.entry(domain, address) {
             None => Offer::Missing,
             Some(_) if self.index.damage(address).is_some() => Offer::Missing,
-            Some(entry) if entry.tally.condemned.is_none() => {
+            Some(entry) if entry.ref_count.condemned.is_none() => {
                 if entry.judged().condemned.is_some() {
                     crate::mark("a hit in the condemning epoch");
                 }
@@ -195,27 +197,27 @@ impl State {
     }
 
     pub fn contents(&self) -> Contents {
-        let before_coding = |fragment_bytes: u32| u64::from(fragment_bytes) * crate::QUORUM as u64;
+        let before_encoding = |fragment_bytes: u32| u64::from(fragment_bytes) * crate::QUORUM as u64;
         let containers = self.index.containers();
         let inherited = containers.iter().take_while(|(id, _)| self.inherits(**id));
         let own = containers.iter().skip_while(|(id, _)| self.inherits(**id));
         // Damaged blocks stay where they are until they are healed or collected, and no split waits for them.
         let damaged = self.index.damaged().map(|(_, _, entry)| entry.location);
         let left_behind = damaged.filter(|location| self.inherits(location.container));
-        let left_behind: u64 = left_behind.map(|location| before_coding(location.payload.fragment_bytes())).sum();
+        let left_behind: u64 = left_behind.map(|location| before_encoding(location.payload.fragment_bytes())).sum();
         Contents {
             epoch: self.epoch(),
-            has_verdict: self.collection.has_verdict(),
+            has_round_result: self.collection.has_round_result(),
             blocks: self.index.len() as u64,
-            packed_bytes: self.index.packed_bytes(),
+            compressed_bytes: self.index.compressed_bytes(),
             index_bytes: self.index.bytes(),
             root_bytes: self.roots.sizes.total_bytes(),
             largest_key_bytes: self.roots.sizes.largest_bytes(),
             logical_bytes: self.roots.logical_bytes(),
             condemned_bytes: self.index.condemned_bytes(),
-            garbage_bytes: own.map(|(_, container)| before_coding(container.garbage_bytes())).sum(),
+            garbage_bytes: own.map(|(_, container)| before_encoding(container.garbage_bytes())).sum(),
             inherited_bytes: inherited
-                .map(|(_, container)| before_coding(container.live_bytes))
+                .map(|(_, container)| before_encoding(container.live_bytes))
                 .sum::<u64>()
                 .saturating_sub(left_behind),
         }

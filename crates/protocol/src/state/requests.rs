@@ -5,7 +5,7 @@
 //! there is room to remember it. Each token has two accounts for that:
 //!
 //! - Requests that **changed** something. Beyond its limit they are refused, unless they free space. Those need no
-//!   limit, since a version is retired only once, and was charged when it was written.
+//!   limit, since a version is deleted only once, and was charged when it was written.
 //! - Requests that changed **nothing**, such as refusals. Beyond its limit they get an error that says to retry, which
 //!   promises nothing and so need not be remembered.
 
@@ -73,7 +73,7 @@ impl Requests {
         let (name, change_bytes) = (&by.name, self.bytes_of(by.serial, true));
         match by.room_bytes {
             Some(room) if root_bytes.saturating_add(change_bytes) > room => Err(Error::Denied(format!(
-                "the token {name} has used up its room for roots; retire some, or give it more"
+                "the token {name} has used up its room for roots; delete some, or give it more"
             ))),
             None if change_bytes > MAX_CHANGE_BYTES => Err(Error::Denied(format!(
                 "the token {name} has made too many changes in two epochs; `gridvault gc` begins new ones"

@@ -14,8 +14,8 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_api::{
-    Act, Amendment, Condition, Deed, DeedId, Error, Grant, Key, ListRequest, Listing, Result, Retention, Retire, Root,
-    RootRequest, Serial, Until, Version, is_under,
+    Act, Amendment, AuditEvent, AuditEventId, Condition, Deletion, Error, Grant, Key, ListRequest, Listing, Result,
+    Retention, Root, RootRequest, Serial, Until, Version, is_under,
 };
 use gridvault_block::{Address, Domain, Epoch};
 use imbl::OrdMap;
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::rows::RootRow;
 use self::versions::Versions;
-use super::{Deeds, KeySizes, Outcome, Requests, filtered, requests::weight};
+use super::{AuditEvents, KeySizes, Outcome, Requests, filtered, requests::weight};
 use crate::{manifest::Stamp, prefix::Prefix};
 
 /// How many keys without a live version are remembered one by one, before they are folded into a floor.
@@ -48,7 +48,7 @@ pub struct Roots {
     #[serde(deserialize_with = "super::read_map")]
     root_bytes: OrdMap<Serial, u64>,
     pub sizes: KeySizes,
-    pub deeds: Deeds,
+    pub audit_events: AuditEvents,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,11 +84,11 @@ impl History {
         self.live.get(&version).filter(|root| by.readable().sees(root.domain))
     }
 
-    /// All of one domain: that of the version which `retire` names, or else the caller's.
-    fn named(&self, by: &Grant, retire: Retire) -> (Domain, RangeInclusive<Version>) {
-        let (Retire::Only(last) | Retire::Through(last)) = retire;
+    /// All of one domain: that of the version which `delete` names, or else the caller's.
+    fn named(&self, by: &Grant, delete: Deletion) -> (Domain, RangeInclusive<Version>) {
+        let (Deletion::Only(last) | Deletion::Through(last)) = delete;
         let domain = self.version(by, last).map_or(by.domain, |root| root.domain);
-        let first = if retire == Retire::Only(last) { last } else { Version::default() };
+        let first = if delete == Deletion::Only(last) { last } else { Version::default() };
         (domain, first..=last)
     }
 }
@@ -135,10 +135,10 @@ impl Roots {
         self.logical_bytes.try_into().unwrap_or(u64::MAX)
     }
 
-    /// The versions that the request would retire, unless one of them is locked.
+    /// The versions that the request would delete, unless one of them is locked.
     pub fn doomed<'a>(&'a self, by: &Grant, request: &RootRequest) -> impl Iterator<Item = &'a Root> + use<'a> {
-        let named = self.keys.get(&request.key).zip(request.retire).map(|(history, retire)| {
-            let (domain, versions) = history.named(by, retire);
+        let named = self.keys.get(&request.key).zip(request.delete).map(|(history, delete)| {
+            let (domain, versions) = history.named(by, delete);
             history.live.range(versions).map(|(_, root)| root).filter(move |root| root.domain == domain)
         });
         named.into_iter().flatten()
@@ -147,7 +147,7 @@ impl Roots {
     /// The oldest of those that is locked or held at this time.
     pub fn first_locked(&self, by: &Grant, request: &RootRequest, now_ms: u64) -> Option<&Root> {
         let history = self.keys.get(&request.key)?;
-        let (domain, versions) = history.named(by, request.retire?);
+        let (domain, versions) = history.named(by, request.delete?);
         history.live.first_locked(domain, versions, now_ms)
     }
 
@@ -195,8 +195,8 @@ impl Roots {
         is_full: bool,
     ) -> Result<(), Box<Outcome>> {
         let locked = self.first_locked(&stamp.by, request, stamp.witnessed_ms.unwrap_or(0));
-        let retire = locked.or_else(|| self.doomed(&stamp.by, request).next()).map(|root| Retire::Only(root.version));
-        self.screen(&RootRequest { retire, ..request.clone() }, stamp, epoch, is_full).map(drop)
+        let delete = locked.or_else(|| self.doomed(&stamp.by, request).next()).map(|root| Deletion::Only(root.version));
+        self.screen(&RootRequest { delete, ..request.clone() }, stamp, epoch, is_full).map(drop)
     }
 
     /// The outcome of a request that has been applied before, or that is not honoured.
@@ -210,13 +210,13 @@ impl Roots {
         (!receipt_honoured || !epoch.honours(request.epoch) || request.epoch > epoch.next()).then_some(Outcome::Expired)
     }
 
-    /// Whether the request, if it succeeds, only retires versions, or lifts a hold so that one can be retired.
+    /// Whether the request, if it succeeds, only deletes versions, or lifts a hold so that one can be deleted.
     fn frees_space(&self, by: &Grant, request: &RootRequest) -> bool {
         match &request.amend {
             Some(Amendment { version, held_until_ms: 0, .. }) => {
                 self.look_up(by, &request.key, Some(*version)).is_some_and(|root| root.held_until_ms > 0)
             }
-            _ => request.retain.is_none() && request.retire.is_some(),
+            _ => request.retain.is_none() && request.delete.is_some(),
         }
     }
 
@@ -224,9 +224,9 @@ impl Roots {
         if let Some(outcome) = self.foregone(request, &stamp.by, epoch) {
             return outcome;
         }
-        let retires = self.doomed(&stamp.by, request).next().is_some();
+        let deletes = self.doomed(&stamp.by, request).next().is_some();
         let answer = self.decide(request, stamp);
-        let changed = answer.as_ref().is_ok_and(|root| root.is_some() || retires);
+        let changed = answer.as_ref().is_ok_and(|root| root.is_some() || deletes);
         self.requests.remember(request, &stamp.by, changed, answer.clone());
         answer.map_or_else(Outcome::Refused, Outcome::Rooted)
     }
@@ -252,7 +252,7 @@ impl Roots {
             0 => 0,
             time_ms => end_of(Until::At { time_ms }, stamp)?,
         };
-        self.retire(request, stamp)?;
+        self.delete(request, stamp)?;
         let Some(Retention { receipt, metadata }) = request.retain.clone() else { return Ok(None) };
         let history =
             self.keys.entry(key.clone()).or_insert(History { last: self.floor, live: Versions::default(), bytes: 0 });
@@ -280,7 +280,7 @@ impl Roots {
         Ok(Some(root))
     }
 
-    fn retire(&mut self, request: &RootRequest, stamp: &Stamp) -> Result<()> {
+    fn delete(&mut self, request: &RootRequest, stamp: &Stamp) -> Result<()> {
         let key = request.key.clone();
         // With no witnessed time, every lock stands.
         if let Some(locked) = self.first_locked(&stamp.by, request, stamp.witnessed_ms.unwrap_or(0)).cloned() {
@@ -299,7 +299,7 @@ impl Roots {
         let bytes = doomed.iter().fold(0, |sum: u64, root| sum.saturating_add(root.bytes));
         // Reserved keys come and go by the thousand, and would push the deletions of backups out of the log.
         if !key.is_reserved() {
-            self.log(request, stamp, Act::Retired { key, domain, first, last, versions, bytes });
+            self.log(request, stamp, Act::Deleted { key, domain, first, last, versions, bytes });
         }
         Ok(())
     }
@@ -347,7 +347,7 @@ impl Roots {
         ]
         .concat();
         let nonce = blake3::hash(&seed).as_bytes().first_chunk().copied().map_or(0, u64::from_le_bytes);
-        self.deeds.add(Deed::new(DeedId { time_ms: stamp.time_ms, nonce }, &stamp.by, act));
+        self.audit_events.add(AuditEvent::new(AuditEventId { time_ms: stamp.time_ms, nonce }, &stamp.by, act));
     }
 
     fn count(&mut self, root: &Root, change: i64) {
@@ -395,7 +395,7 @@ impl Roots {
         (self.logical_bytes, self.root_bytes) = Default::default();
         self.requests.retain(|key, _| ours(key));
         self.keys.clone().values().flat_map(|history| history.live.values()).for_each(|root| self.count(root, 1));
-        self.deeds.narrow(prefix);
+        self.audit_events.narrow(prefix);
     }
 }
 

@@ -51,8 +51,8 @@ impl Container {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Sums {
-    pub packed_bytes: u64,
-    /// Now, and once the waiting verdict has taken effect.
+    pub compressed_bytes: u64,
+    /// Now, and once the waiting round result has taken effect.
     condemned_bytes: [u64; 2],
     pub blocks: u64,
     /// Of all pointer blocks, counting repeats.
@@ -61,9 +61,10 @@ pub(super) struct Sums {
 
 impl Sums {
     fn of(entry: &Entry) -> Self {
-        let packed_bytes = entry.location.payload.packed_bytes.into();
-        let condemned_bytes = [entry.tally, entry.judged()].map(|tally| tally.condemned.map_or(0, |_| packed_bytes));
-        Self { packed_bytes, condemned_bytes, blocks: 1, children: entry.shape.children.into() }
+        let compressed_bytes = entry.location.payload.compressed_bytes.into();
+        let condemned_bytes =
+            [entry.ref_count, entry.judged()].map(|ref_count| ref_count.condemned.map_or(0, |_| compressed_bytes));
+        Self { compressed_bytes, condemned_bytes, blocks: 1, children: entry.shape.children.into() }
     }
 
     pub fn condemned_bytes(&self) -> u64 {
@@ -78,13 +79,13 @@ impl Sums {
         self.combine(Self::of(entry), u64::saturating_sub);
     }
 
-    /// The waiting verdict takes effect.
+    /// The waiting round result takes effect.
     pub fn advance(&mut self) {
         self.condemned_bytes[0] = self.condemned_bytes[1];
     }
 
     fn combine(&mut self, other: Self, by: impl Fn(u64, u64) -> u64) {
-        self.packed_bytes = by(self.packed_bytes, other.packed_bytes);
+        self.compressed_bytes = by(self.compressed_bytes, other.compressed_bytes);
         self.condemned_bytes = [0, 1].map(|when| by(self.condemned_bytes[when], other.condemned_bytes[when]));
         self.blocks = by(self.blocks, other.blocks);
         self.children = by(self.children, other.children);
@@ -97,7 +98,7 @@ pub struct Recount {
     /// Without their lengths.
     pub(super) containers: BTreeMap<ContainerId, Container>,
     pub(super) sums: Sums,
-    /// Some of the blocks have a verdict waiting.
+    /// Some of the blocks have a round result waiting.
     pub(super) judged: bool,
 }
 
@@ -105,7 +106,7 @@ impl Recount {
     pub(super) fn add(&mut self, entry: &Entry) {
         self.containers.entry(entry.location.container).or_default().admit(entry.location);
         self.sums.add(entry);
-        self.judged |= entry.verdict.is_some();
+        self.judged |= entry.round_result.is_some();
     }
 
     pub fn and(mut self, Self { containers, sums, judged }: Self) -> Self {

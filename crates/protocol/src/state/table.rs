@@ -120,7 +120,7 @@ impl Table {
         self.read(rows.filter(move |(address, _)| bounds.contains(address)))
     }
 
-    /// All that have been touched lately, have a verdict waiting or are condemned, and some that were.
+    /// All that have been touched lately, have a round result waiting or are condemned, and some that were.
     pub fn marked(&self) -> impl Iterator<Item = (Address, Entry)> {
         self.read(self.shards.values().flat_map(Shard::marked))
     }
@@ -176,7 +176,8 @@ impl Table {
         let mortal = |shard: &&Shard| shard.base.may_have_condemned() || shard.recent.may_have_condemned();
         let rows = self.shards.values().filter(mortal).flat_map(Shard::marked);
         for (address, bytes) in rows.filter(|(_, bytes)| Entry::may_be_condemned(bytes)) {
-            // It reads as absent from now on. Those that an earlier advance killed would do so even if this one spared all.
+            // It reads as absent from now on. Those that an earlier advance killed would do so even if this one spared
+            // all.
             if Entry::read(bytes, calendar).is_none()
                 && let Some(dead) = Entry::read(bytes, sparing)
             {
@@ -283,7 +284,7 @@ mod tests {
 
     use super::*;
     use crate::{
-        manifest::{Shape, Tally},
+        manifest::{RefCount, Shape},
         state::{
             Touches,
             tests::{at, container},
@@ -300,9 +301,9 @@ mod tests {
             bits >> (bits % 64)
         }
 
-        fn tally(&mut self) -> Tally {
+        fn ref_count(&mut self) -> RefCount {
             let condemned = self.number().is_multiple_of(7).then(|| Epoch(self.number() % 20));
-            Tally { count: self.number(), counted: self.number().is_multiple_of(2), condemned }
+            RefCount { count: self.number(), counted: self.number().is_multiple_of(2), condemned }
         }
 
         /// Some share their first 8 bytes, or all but their last.
@@ -319,17 +320,17 @@ mod tests {
         fn entry(&mut self) -> Entry {
             let mut location = at(container(self.number(), self.number() as u32), 0);
             (location.offset, location.payload.digest) = (self.number() as u32, self.number());
-            (location.payload.data_bytes, location.payload.packed_bytes) =
+            (location.payload.data_bytes, location.payload.compressed_bytes) =
                 (self.number() as u32, self.number() as u32 >> 12);
             let subtree = Subtree { height: self.number() as u8, bytes: self.number() };
             let children = self.number().is_multiple_of(2).then(|| [].into());
             let shape = (&Shape { domain: Domain(self.number() as u32), subtree, children }).into();
-            let verdict = self.number().is_multiple_of(3).then(|| self.tally());
+            let round_result = self.number().is_multiple_of(3).then(|| self.ref_count());
             Entry {
                 shape,
                 location,
-                tally: self.tally(),
-                verdict,
+                ref_count: self.ref_count(),
+                round_result,
                 touched: Touches::from_bits((0..3).map(|ago| u8::from(self.number().is_multiple_of(9)) << ago).sum()),
             }
         }
@@ -341,7 +342,7 @@ mod tests {
             let dies =
                 kill && !entry.touched.now && entry.judged().condemned.is_some_and(|since| since.0 + 2 <= ending);
             let touched = Touches { now: false, last: entry.touched.now, before_last: entry.touched.last };
-            *entry = Entry { tally: entry.judged(), verdict: None, touched, ..*entry };
+            *entry = Entry { ref_count: entry.judged(), round_result: None, touched, ..*entry };
             dies
         };
         model.extract_if(.., dies).map(|(address, _)| address).collect()
@@ -350,8 +351,9 @@ mod tests {
     #[test]
     fn dead_rows_go_with_the_batches_after_an_advance_or_else_with_the_next() {
         let (mut dice, mut table) = (Dice(0), Table::default());
-        let tally = Tally { condemned: Some(Epoch::FIRST), ..Tally::default() };
-        let doomed = |_| (dice.address(), Entry { tally, verdict: None, touched: Touches::default(), ..dice.entry() });
+        let ref_count = RefCount { condemned: Some(Epoch::FIRST), ..RefCount::default() };
+        let doomed =
+            |_| (dice.address(), Entry { ref_count, round_result: None, touched: Touches::default(), ..dice.entry() });
         table.put(&Vec::from_iter((0..20_000).map(doomed).collect::<BTreeMap<_, _>>()));
         let advance = |table: &mut Table, epoch| {
             table.advance(Calendar { epoch: Epoch(epoch), last_kill: Some(Epoch(epoch - 1)) }, |_, _| ());

@@ -2,16 +2,16 @@
 
 use bytes::Bytes;
 use gridvault_api::{
-    Act, Amendment, Condition, Key, ListRequest, Lock, RequestId, Retention, Retire, Role, RootRequest, Serial, Until,
-    Version,
+    Act, Amendment, Condition, Deletion, Key, ListRequest, Lock, RequestId, Retention, Role, RootRequest, Serial,
+    Until, Version,
 };
 use gridvault_block::{Codec, Origin, ReceiptKey, Subtree};
 
 use super::*;
 use crate::{
     SLOTS,
-    coding::Payload,
-    manifest::{ContainerId, Link, Stamp, Tally},
+    erasure::Payload,
+    manifest::{ContainerId, Link, RefCount, Stamp},
     map::{DiskId, Holder, NodeId},
 };
 
@@ -54,10 +54,10 @@ impl Chain {
         outcomes
     }
 
-    pub fn advance(&mut self, tallies: Vec<(Address, Tally)>) {
+    pub fn advance(&mut self, ref_counts: Vec<(Address, RefCount)>) {
         let epoch = self.state.epoch();
         self.append([
-            Record::Verdict { epoch, tallies, last: true },
+            Record::RoundResult { epoch, ref_counts, last: true },
             Record::Advance { epoch: epoch.next(), kill: true },
         ]);
     }
@@ -81,8 +81,8 @@ impl Chain {
         }
     }
 
-    fn retire(&mut self, key: &str, id: u32, retire: Retire) {
-        let request = RootRequest { retain: None, retire: Some(retire), ..self.retention(key, id) };
+    fn delete(&mut self, key: &str, id: u32, delete: Deletion) {
+        let request = RootRequest { retain: None, delete: Some(delete), ..self.retention(key, id) };
         assert_eq!(self.request(&request), Outcome::Rooted(None));
     }
 
@@ -120,7 +120,7 @@ pub fn container(term: u64, number: u32) -> ContainerId {
 
 /// The place of a container's `index`th block.
 pub fn at(container: ContainerId, index: u32) -> Location {
-    let payload = Payload { codec: Codec::Raw, data_bytes: 90, packed_bytes: 90, digest: 0 };
+    let payload = Payload { codec: Codec::Raw, data_bytes: 90, compressed_bytes: 90, digest: 0 };
     Location { container, offset: index * FRAGMENT, payload, origin: Origin::default() }
 }
 
@@ -139,8 +139,8 @@ pub fn root(request: RootRequest) -> Record {
     Record::Root { request: Box::new(request), stamp: Default::default() }
 }
 
-pub fn condemned(block: u32, epoch: u64) -> (Address, Tally) {
-    (address(block), Tally { condemned: Some(Epoch(epoch)), ..Tally::default() })
+pub fn condemned(block: u32, epoch: u64) -> (Address, RefCount) {
+    (address(block), RefCount { condemned: Some(Epoch(epoch)), ..RefCount::default() })
 }
 
 fn key(name: &str) -> Key {
@@ -150,17 +150,17 @@ fn key(name: &str) -> Key {
 const FIRST: ContainerId = ContainerId { term: Term(1), number: 0 };
 
 #[test]
-fn a_lookup_finds_the_newest_version_that_is_not_retired() {
+fn a_lookup_finds_the_newest_version_that_is_not_deleted() {
     let mut chain = Chain::new();
     assert_eq!([1, 2, 3].map(|id| chain.retain("ledger", id)), [1, 2, 3]);
-    chain.retire("ledger", 4, Retire::Only(Version(3)));
+    chain.delete("ledger", 4, Deletion::Only(Version(3)));
     assert_eq!((chain.newest("ledger"), chain.state.roots.logical_bytes()), (Some(2), 180));
-    chain.retire("ledger", 5, Retire::Through(Version(3)));
+    chain.delete("ledger", 5, Deletion::Through(Version(3)));
     assert_eq!((chain.newest("ledger"), chain.state.roots.logical_bytes()), (None, 0));
 
     assert_eq!(chain.retain("ledger", 6), 4);
-    chain.retire("ledger", 7, Retire::Through(Version(3)));
-    assert_eq!(chain.newest("ledger"), Some(4), "a late deletion retires no newer backup");
+    chain.delete("ledger", 7, Deletion::Through(Version(3)));
+    assert_eq!(chain.newest("ledger"), Some(4), "a late deletion deletes no newer backup");
 }
 
 #[test]
@@ -168,7 +168,7 @@ fn a_retried_root_never_makes_a_second_version() {
     let mut chain = Chain::new();
     let request = chain.retention("ledger", 1);
     let first = chain.request(&request);
-    chain.retire("ledger", 2, Retire::Only(Version(1)));
+    chain.delete("ledger", 2, Deletion::Only(Version(1)));
     chain.open(Prefix::ALL, false);
     chain.advance(Vec::new());
     assert_eq!(chain.request(&request), first);
@@ -189,7 +189,7 @@ fn a_conditional_root_is_judged_once_at_its_place_in_the_chain() {
     assert!(matches!(chain.request(&only_if(Condition::Newest(Version(1)), next)), Outcome::Rooted(Some(_))));
     assert_eq!(chain.request(&only_if(Condition::Newest(Version(1)), stale)), Outcome::Refused(Error::Conflict));
 
-    chain.retire("lock", 5, Retire::Through(Version(2)));
+    chain.delete("lock", 5, Deletion::Through(Version(2)));
     chain.advance(Vec::new());
     assert_eq!(chain.request(&rival), Outcome::Refused(Error::Conflict), "a late copy of a request that was refused");
     assert_eq!(chain.newest("lock"), None);
@@ -199,8 +199,8 @@ fn a_conditional_root_is_judged_once_at_its_place_in_the_chain() {
 fn a_held_version_stays_until_an_amendment_that_has_seen_the_hold_lifts_it() {
     let mut chain = Chain::new();
     let version = Version(chain.retain("evidence", 1));
-    let mut send = |id, amend, retire| {
-        let request = RootRequest { retain: None, amend, retire, ..chain.retention("evidence", id) };
+    let mut send = |id, amend, delete| {
+        let request = RootRequest { retain: None, amend, delete, ..chain.retention("evidence", id) };
         matches!(chain.request(&request), Outcome::Rooted(_))
     };
     let amendment = |was: &'static str, now: &'static str, held_until_ms| {
@@ -210,9 +210,9 @@ fn a_held_version_stays_until_an_amendment_that_has_seen_the_hold_lifts_it() {
     assert!(!send(3, amendment("", "tagged", 0), None));
     let unaware_of_the_hold = amendment("held", "tagged", 0).map(|it| Amendment { was_held_until_ms: Some(0), ..it });
     assert!(!send(7, unaware_of_the_hold, None));
-    assert!(!send(4, None, Some(Retire::Through(version))));
+    assert!(!send(4, None, Some(Deletion::Through(version))));
     assert!(send(5, amendment("held", "free", 0), None));
-    assert!(send(6, None, Some(Retire::Through(version))));
+    assert!(send(6, None, Some(Deletion::Through(version))));
     assert_eq!(chain.newest("evidence"), None);
 }
 
@@ -225,9 +225,9 @@ fn an_amendment_keeps_the_metadata_and_each_of_its_changes_is_logged() {
     let amend = Some(Amendment { annotation: "tags".into(), ..Amendment::hold(&before, 5) });
     let amended = chain.request(&RootRequest { retain: None, amend, ..chain.retention("home", 2) });
     assert_eq!(amended, Outcome::Rooted(Some(Root { annotation: "tags".into(), held_until_ms: 5, ..before })));
-    let log = chain.state.roots.deeds.page(Default::default());
-    assert!(log.iter().any(|deed| matches!(deed.act, Act::Annotated { .. })));
-    assert!(log.iter().any(|deed| matches!(deed.act, Act::Held { until_ms: 5, .. })));
+    let log = chain.state.roots.audit_events.page(Default::default());
+    assert!(log.iter().any(|audit_event| matches!(audit_event.act, Act::Annotated { .. })));
+    assert!(log.iter().any(|audit_event| matches!(audit_event.act, Act::Held { until_ms: 5, .. })));
 }
 
 /// Sends a request as a leader does: only what passes the screening is written.
@@ -250,10 +250,10 @@ fn a_version_is_held_by_the_request_that_writes_it_and_no_longer_than_its_token_
     assert!(matches!(send(&mut chain, &by, too_long, false), Outcome::Refused(Error::Denied(_))));
     assert_eq!(chain.newest("evidence"), None);
     assert!(matches!(send(&mut chain, &by, held, false), Outcome::Rooted(Some(Root { held_until_ms: 1000, .. }))));
-    let log = chain.state.roots.deeds.page(Default::default());
-    assert!(log.iter().any(|deed| matches!(deed.act, Act::Held { until_ms: 1000, .. })));
-    let retire = Some(Retire::Only(Version(1)));
-    let deletion = RootRequest { retain: None, retire, ..chain.retention("evidence", 1) };
+    let log = chain.state.roots.audit_events.page(Default::default());
+    assert!(log.iter().any(|audit_event| matches!(audit_event.act, Act::Held { until_ms: 1000, .. })));
+    let delete = Some(Deletion::Only(Version(1)));
+    let deletion = RootRequest { retain: None, delete, ..chain.retention("evidence", 1) };
     assert!(matches!(send(&mut chain, &by, deletion, false), Outcome::Refused(Error::Denied(_))));
 }
 
@@ -262,7 +262,7 @@ fn r2_a_token_that_uses_anothers_request_id_neither_sees_nor_decides_its_answer(
     let (mut chain, founder) = (Chain::new(), Grant::founder());
     let other = Grant { serial: Serial(1), role: Role::Write, domain: Domain(1), ..founder.clone() };
     let request = chain.retention("ledger", 1);
-    let deletion = RootRequest { retain: None, retire: Some(Retire::Only(Version(1))), ..request.clone() };
+    let deletion = RootRequest { retain: None, delete: Some(Deletion::Only(Version(1))), ..request.clone() };
     assert_eq!(send(&mut chain, &other, deletion.clone(), false), Outcome::Rooted(None));
     assert!(matches!(send(&mut chain, &founder, request, false), Outcome::Rooted(Some(_))));
     assert_eq!(send(&mut chain, &other, deletion, false), Outcome::Rooted(None));
@@ -274,11 +274,11 @@ fn no_kind_of_request_grows_the_state_or_the_log_without_end_and_deletions_still
     let kinds: [fn(RootRequest) -> RootRequest; 7] = [
         |it| RootRequest {
             retain: None,
-            retire: Some(Retire::Only(Version(1))),
+            delete: Some(Deletion::Only(Version(1))),
             only_if: Some(Condition::Absent),
             ..it
         },
-        |it| RootRequest { retain: None, retire: Some(Retire::Only(Version(9999))), ..it },
+        |it| RootRequest { retain: None, delete: Some(Deletion::Only(Version(9999))), ..it },
         |it| RootRequest { only_if: Some(Condition::Absent), ..it },
         |it| RootRequest {
             retain: None,
@@ -311,8 +311,8 @@ fn no_kind_of_request_grows_the_state_or_the_log_without_end_and_deletions_still
             let release = hold(&chain, 3, 0);
             assert!(matches!(send(&mut chain, &by, release, is_full), Outcome::Rooted(_)));
             for name in [&name, "held"] {
-                let retire = Some(Retire::Through(Version(9999)));
-                let deletion = RootRequest { retain: None, retire, ..chain.retention(name, 4) };
+                let delete = Some(Deletion::Through(Version(9999)));
+                let deletion = RootRequest { retain: None, delete, ..chain.retention(name, 4) };
                 assert_eq!(send(&mut chain, &by, deletion, is_full), Outcome::Rooted(None));
                 assert_eq!(chain.newest(name), None);
             }
@@ -328,7 +328,7 @@ fn a_refusal_is_final_only_if_it_is_remembered() {
     let is_retryable = |outcome: &Outcome| matches!(outcome, Outcome::Refused(error) if error.is_retryable());
     assert!(outcomes.iter().any(|it| matches!(it, Outcome::Refused(Error::Denied(_)))) && is_retryable(&outcomes[19]));
 
-    chain.retire("ledger", 100, Retire::Through(Version(20)));
+    chain.delete("ledger", 100, Deletion::Through(Version(20)));
     let roomy = Grant { room_bytes: None, ..by };
     for (request, outcome) in requests.into_iter().zip(outcomes).filter(|(_, outcome)| !is_retryable(outcome)) {
         assert_eq!(send(&mut chain, &roomy, request, false), outcome);
@@ -352,7 +352,7 @@ fn versions_are_not_reused_after_their_keys_are_forgotten() {
     (0..3).for_each(|id| _ = chain.retain("0", 10_000 + id));
     for id in 0..5000 {
         chain.retain(&id.to_string(), id);
-        chain.retire(&id.to_string(), 20_000, Retire::Through(Version(4)));
+        chain.delete(&id.to_string(), 20_000, Deletion::Through(Version(4)));
     }
     chain.advance(Vec::new());
     assert_eq!(chain.retain("0", 30_000), 5);
@@ -365,7 +365,7 @@ fn pages_of_a_listing_name_each_root_once() {
     for (name, id) in ["a", "b/1", "b/1", "b/2", "b/3", "b/3", "b/4", "c"].into_iter().zip(0..) {
         chain.retain(name, id);
     }
-    chain.retire("b/2", 100, Retire::Only(Version(1)));
+    chain.delete("b/2", 100, Deletion::Only(Version(1)));
     for (all_versions, expected) in [(true, "b/1@1 b/1@2 b/3@1 b/3@2 b/4@1"), (false, "b/1@2 b/3@2 b/4@1")] {
         for limit in 0..6 {
             let mut request = ListRequest { prefix: "b/".into(), all_versions, after: None, limit, partial: false };
@@ -447,7 +447,7 @@ fn a_rewrite_moves_only_what_still_lies_in_its_sources() {
     chain.append([Record::Rewrite { into, copies: (0..3).map(|block| (address(block), at(FIRST, block))).collect() }]);
     assert_eq!([0, 1, 2].map(|block| chain.location(block)), [None, Some(elsewhere), Some(at(into, 2))]);
     assert_eq!((chain.container(FIRST), chain.container(into)), (None, Some((3, 1))));
-    assert_eq!((chain.state.index.packed_bytes(), chain.state.index.condemned_bytes()), (180, 0));
+    assert_eq!((chain.state.index.compressed_bytes(), chain.state.index.condemned_bytes()), (180, 0));
 }
 
 #[test]
@@ -505,6 +505,6 @@ fn a_state_is_not_believed_about_the_length_of_any_of_its_parts() {
 
 #[test]
 fn a_payload_larger_than_any_block_cannot_be_read() {
-    let payload = Payload { packed_bytes: u32::MAX, ..at(container(1, 0), 0).payload };
+    let payload = Payload { compressed_bytes: u32::MAX, ..at(container(1, 0), 0).payload };
     assert!(postcard::from_bytes::<Payload>(&postcard::to_stdvec(&payload).unwrap()).is_err());
 }

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     QUORUM, SLOTS,
-    map::{Holder, Map, Standing, Supernode},
-    steering::Outlook,
+    map::{Holder, Map, Membership, Supernode},
+    placement::HealthView,
 };
 
 /// Only messages and the status use it. Its size does not grow with the grid.
@@ -31,14 +31,15 @@ pub struct Outage {
 }
 
 impl Outage {
-    pub fn of(map: &Map, outlook: &Outlook) -> Option<Self> {
-        let members = || map.nodes.iter().filter(|(_, member)| member.standing != Standing::Forgotten);
-        let up = || members().filter(|(node, _)| outlook.is_up(**node));
+    pub fn of(map: &Map, health_view: &HealthView) -> Option<Self> {
+        let members = || map.nodes.iter().filter(|(_, member)| member.membership != Membership::Forgotten);
+        let up = || members().filter(|(node, _)| health_view.is_up(**node));
         let short_of_disks = up().filter(|&(&node, member)| {
-            member.disks.is_empty() || member.disks.keys().any(|&disk| outlook.disk(Holder { node, disk }).is_none())
+            member.disks.is_empty()
+                || member.disks.keys().any(|&disk| health_view.disk(Holder { node, disk }).is_none())
         });
-        let working = outlook.working_nodes().len();
-        let peers_up = |it: &Supernode| it.slots.iter().filter(|slot| outlook.disk(slot.owner).is_some()).count();
+        let working = health_view.working_nodes().len();
+        let peers_up = |it: &Supernode| it.slots.iter().filter(|slot| health_view.disk(slot.owner).is_some()).count();
         let is_outage = working < SLOTS || map.supernodes.values().any(|supernode| peers_up(supernode) < QUORUM);
         is_outage.then(|| Self {
             down: (members().count() - up().count()) as u32,

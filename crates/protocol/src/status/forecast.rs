@@ -7,37 +7,38 @@ use gridvault_api::{Health, Obstacle, Status};
 use super::contents;
 use crate::{
     QUORUM, SLOTS,
-    map::{Holder, Map, NodeId, Standing, Supernode},
-    steering::{Outlook, Plan, ROOMY},
+    map::{Holder, Map, Membership, NodeId, Supernode},
+    placement::{HealthView, Plan, ROOMY},
 };
 
 /// Fills in the status's `obstacle`, `repair_wait_seconds` and `seconds_left`, from its other fields among the rest.
-pub fn forecast(status: &mut Status, map: &Map, outlook: &Outlook, plan: &Plan, rebuild_in: Option<Duration>) {
+pub fn forecast(status: &mut Status, map: &Map, health_view: &HealthView, plan: &Plan, rebuild_in: Option<Duration>) {
     if status.settled {
         status.seconds_left = Some(0);
         return;
     }
-    status.obstacle = obstacle(status, map, outlook, plan);
+    status.obstacle = obstacle(status, map, health_view, plan);
     if status.obstacle.is_some() {
         return;
     }
     // A coordinator that has named no time has only just begun to wait.
     let wait = rebuild_in.unwrap_or(map.settings.rebuild_after).as_secs_f64().ceil() as u64;
-    let is_waiting = map.supernodes.values().any(|it| (0..SLOTS).any(|slot| waits_for_home(map, outlook, it, slot)));
+    let is_waiting =
+        map.supernodes.values().any(|it| (0..SLOTS).any(|slot| waits_for_home(map, health_view, it, slot)));
     status.repair_wait_seconds = if is_waiting { wait } else { 0 };
-    status.seconds_left = Some(copying_seconds(map, outlook, plan).max(status.repair_wait_seconds));
+    status.seconds_left = Some(copying_seconds(map, health_view, plan).max(status.repair_wait_seconds));
 }
 
-fn obstacle(status: &Status, map: &Map, outlook: &Outlook, plan: &Plan) -> Option<Obstacle> {
-    let is_active = |node: &NodeId| map.nodes.get(node).is_some_and(|member| member.standing == Standing::Active);
-    let needs_new_map = !plan.is_empty() || map.slots().any(|slot| !outlook.serves(slot) || slot.home.is_some());
+fn obstacle(status: &Status, map: &Map, health_view: &HealthView, plan: &Plan) -> Option<Obstacle> {
+    let is_active = |node: &NodeId| map.nodes.get(node).is_some_and(|member| member.membership == Membership::Active);
+    let needs_new_map = !plan.is_empty() || map.slots().any(|slot| !health_view.serves(slot) || slot.home.is_some());
     if status.supernodes.iter().any(|supernode| supernode.health == Health::Unavailable) {
         Some(Obstacle::Fragments)
-    } else if outlook.working_nodes().into_iter().filter(is_active).count() < SLOTS {
+    } else if health_view.working_nodes().into_iter().filter(is_active).count() < SLOTS {
         Some(Obstacle::Nodes)
     } else if status.doubtful_blocks > 0 {
         Some(Obstacle::Network)
-    } else if lacks_room(map, outlook) {
+    } else if lacks_room(map, health_view) {
         Some(Obstacle::Room)
     } else if status.coordinator.is_none() && needs_new_map {
         Some(Obstacle::Coordinator)
@@ -47,26 +48,28 @@ fn obstacle(status: &Status, map: &Map, outlook: &Outlook, plan: &Plan) -> Optio
 }
 
 /// Whether this slot is left unrepaired until its home disk returns, or `rebuild_after` has passed.
-fn waits_for_home(map: &Map, outlook: &Outlook, supernode: &Supernode, index: usize) -> bool {
+fn waits_for_home(map: &Map, health_view: &HealthView, supernode: &Supernode, index: usize) -> bool {
     let slot = &supernode.slots[index];
     // An owner that has just died becomes the home as soon as it has a stand-in.
     let home = slot.home.unwrap_or(slot.owner);
-    let survey = outlook.survey(supernode);
+    let survey = health_view.survey(supernode);
     let is_unreached = survey.is_some_and(|survey| survey.unreached_homes.contains(&(index as u8)));
-    let is_away = (outlook.disk(home).is_none() || is_unreached) && !outlook.is_gone(map, home);
+    let is_away = (health_view.disk(home).is_none() || is_unreached) && !health_view.is_gone(map, home);
     // Containers that have no fragment to spare are repaired without waiting.
     let can_wait = survey.is_none_or(|survey| {
         survey.spreads.iter().any(|spread| {
-            let is_held = spread[index].is_some_and(|(holder, mount)| outlook.mount(holder) == Some(mount));
-            !is_held && outlook.holding(spread).count() > QUORUM
+            let is_held = spread[index].is_some_and(|(holder, mount)| health_view.mount(holder) == Some(mount));
+            !is_held && health_view.holding(spread).count() > QUORUM
         })
     });
     is_away && can_wait
 }
 
 /// Each owner that lacks fragments of this supernode, and about how many bytes of them.
-fn shortfalls(outlook: &Outlook, supernode: &Supernode) -> Vec<(Holder, u64)> {
-    let Some(survey) = outlook.survey(supernode).filter(|survey| survey.pending_bytes > 0) else { return Vec::new() };
+fn shortfalls(health_view: &HealthView, supernode: &Supernode) -> Vec<(Holder, u64)> {
+    let Some(survey) = health_view.survey(supernode).filter(|survey| survey.pending_bytes > 0) else {
+        return Vec::new();
+    };
     let behind = supernode.slots.iter().zip(survey.caught_up).filter(|(_, caught_up)| !caught_up);
     let owners: Vec<_> = behind.map(|(slot, _)| slot.owner).collect();
     owners.iter().map(|owner| (*owner, survey.pending_bytes / owners.len() as u64)).collect()
@@ -82,30 +85,32 @@ fn sum_by_key<K: Ord>(amounts: impl Iterator<Item = (K, u64)>) -> BTreeMap<K, u6
 }
 
 /// Whether some owner cannot store the fragments that it lacks, and no other disk could take its slot.
-fn lacks_room(map: &Map, outlook: &Outlook) -> bool {
-    let incoming = sum_by_key(map.supernodes.values().flat_map(|supernode| shortfalls(outlook, supernode)));
+fn lacks_room(map: &Map, health_view: &HealthView) -> bool {
+    let incoming = sum_by_key(map.supernodes.values().flat_map(|supernode| shortfalls(health_view, supernode)));
     let used_after = |holder: Holder, used: u64| used.saturating_add(incoming.get(&holder).copied().unwrap_or(0));
     let overflows = |owner: Holder| {
-        outlook.disk(owner).is_some_and(|disk| disk.full || used_after(owner, disk.used_bytes) > disk.capacity_bytes)
+        health_view
+            .disk(owner)
+            .is_some_and(|disk| disk.full || used_after(owner, disk.used_bytes) > disk.capacity_bytes)
     };
     let can_move = |supernode: &Supernode, from: Holder| {
-        outlook.working_disks().any(|(to, disk)| {
-            let used = used_after(to, disk.used_bytes).saturating_add(outlook.slot_bytes(supernode.prefix));
+        health_view.working_disks().any(|(to, disk)| {
+            let used = used_after(to, disk.used_bytes).saturating_add(health_view.slot_bytes(supernode.prefix));
             let is_free = to.node == from.node || supernode.slots.iter().all(|slot| slot.owner.node != to.node);
             is_free && !disk.full && (used as f64) < ROOMY * disk.capacity_bytes as f64
         })
     };
     map.supernodes.values().any(|supernode| {
-        shortfalls(outlook, supernode).into_iter().any(|(owner, _)| overflows(owner) && !can_move(supernode, owner))
+        shortfalls(health_view, supernode).into_iter().any(|(owner, _)| overflows(owner) && !can_move(supernode, owner))
     })
 }
 
 /// Counts only what each node has to write, so it is a lower bound.
-fn copying_seconds(map: &Map, outlook: &Outlook, plan: &Plan) -> u64 {
-    let moves = plan.moves.iter().map(|step| (step.to, outlook.slot_bytes(step.prefix)));
-    let repairs = map.supernodes.values().flat_map(|supernode| shortfalls(outlook, supernode));
+fn copying_seconds(map: &Map, health_view: &HealthView, plan: &Plan) -> u64 {
+    let moves = plan.moves.iter().map(|step| (step.to, health_view.slot_bytes(step.prefix)));
+    let repairs = map.supernodes.values().flat_map(|supernode| shortfalls(health_view, supernode));
     let splits = map.supernodes.values().flat_map(|supernode| {
-        let share = contents(supernode, outlook).inherited_bytes / QUORUM as u64;
+        let share = contents(supernode, health_view).inherited_bytes / QUORUM as u64;
         supernode.slots.iter().map(move |slot| (slot.owner, share))
     });
     let to_write = sum_by_key(moves.chain(repairs).chain(splits).map(|(holder, bytes)| (holder.node, bytes)));

@@ -17,23 +17,23 @@ use self::{
 };
 use crate::{
     SLOTS,
-    map::{Holder, Map, NodeId, Standing, Supernode},
+    map::{Holder, Map, Membership, NodeId, Supernode},
+    placement::{HealthView, plan},
     report::{Condition, Contents, NodeReport},
-    steering::{Outlook, plan},
 };
 
 /// `reports` holds the nodes that have just answered. `rebuild_in` is from the coordinator's [`Bulletin`].
 pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Option<Duration>) -> Status {
     let reports: BTreeMap<_, _> = reports.iter().filter(|(node, report)| report.is_from(**node, map)).collect();
-    let outlook = Outlook::new(map, reports.clone());
+    let health_view = HealthView::new(map, reports.clone());
     let all = || map.supernodes.values();
-    let surveys = || all().map(|supernode| outlook.survey(supernode));
-    let sum = |field: fn(Contents) -> u64| total(all().map(|supernode| field(contents(supernode, &outlook))));
+    let surveys = || all().map(|supernode| health_view.survey(supernode));
+    let sum = |field: fn(Contents) -> u64| total(all().map(|supernode| field(contents(supernode, &health_view))));
 
-    let supernodes: Vec<_> = all().map(|supernode| supernode_status(map, &outlook, supernode)).collect();
-    let nodes = node_statuses(map, &outlook, &reports);
+    let supernodes: Vec<_> = all().map(|supernode| supernode_status(map, &health_view, supernode)).collect();
+    let nodes = node_statuses(map, &health_view, &reports);
     let health = supernodes.iter().map(|supernode| supernode.health).min().unwrap_or_default();
-    let plan = plan(map, &outlook);
+    let plan = plan(map, &health_view);
     let unconfirmed_blocks = total(surveys().flatten().map(|survey| survey.unconfirmed_blocks));
     let ungoverned = ungoverned(&reports);
     let settled = health == Health::Healthy
@@ -43,33 +43,33 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
         && surveys().flatten().all(|survey| !survey.rewriting)
         && nodes.iter().all(|node| node.drained || !node.draining)
         && reports.values().all(|report| is_swept(map, report))
-        && all().filter_map(|one| outlook.chain(one)).all(|chain| chain.laggards.is_empty() && !chain.isolated)
+        && all().filter_map(|one| health_view.chain(one)).all(|chain| chain.laggards.is_empty() && !chain.isolated)
         && plan.is_empty();
-    let has_verdict = |contents: Contents| contents.has_verdict && contents.epoch == map.collection.epoch;
+    let has_round_result = |contents: Contents| contents.has_round_result && contents.epoch == map.collection.epoch;
     let mut status = Status {
         health,
         settled,
         writable: supernodes.iter().all(|supernode| supernode.writable),
-        margin: margin(map, &outlook),
+        margin: margin(map, &health_view),
         epoch: map.collection.epoch,
         blocks: sum(|contents| contents.blocks),
-        lost_blocks: total(surveys().flatten().map(|survey| lost_blocks(survey, &outlook))),
-        doubtful_blocks: total(surveys().flatten().map(|it| doubtful_blocks(it, &outlook))),
+        lost_blocks: total(surveys().flatten().map(|survey| lost_blocks(survey, &health_view))),
+        doubtful_blocks: total(surveys().flatten().map(|it| doubtful_blocks(it, &health_view))),
         unconfirmed_blocks,
         logical_bytes: sum(|contents| contents.logical_bytes),
-        packed_bytes: sum(|contents| contents.packed_bytes),
+        compressed_bytes: sum(|contents| contents.compressed_bytes),
         stored_bytes: total(nodes.iter().map(|node| node.used_bytes)),
         pending_bytes: total(surveys().flatten().map(|survey| survey.pending_bytes)),
         planned: Planned {
             splits: plan.splits.len() as u32,
             moves: plan.moves.len() as u32,
-            bytes: total(plan.moves.iter().map(|step| outlook.slot_bytes(step.prefix))),
+            bytes: total(plan.moves.iter().map(|step| health_view.slot_bytes(step.prefix))),
         },
         seconds_left: None,
         repair_wait_seconds: 0,
         obstacle: None,
         collection: CollectionStatus {
-            verdicts: all().filter(|supernode| has_verdict(contents(supernode, &outlook))).count() as u32,
+            round_results: all().filter(|supernode| has_round_result(contents(supernode, &health_view))).count() as u32,
             condemned_bytes: sum(|contents| contents.condemned_bytes),
             garbage_bytes: sum(|contents| contents.garbage_bytes),
             compacted: surveys().map(|survey| Some(survey?.compacted)).min().flatten().unwrap_or_default(),
@@ -83,7 +83,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
         nodes,
         supernodes,
     };
-    forecast(&mut status, map, &outlook, &plan, rebuild_in);
+    forecast(&mut status, map, &health_view, &plan, rebuild_in);
     status
 }
 
@@ -92,8 +92,8 @@ fn total(numbers: impl Iterator<Item = u64>) -> u64 {
     numbers.fold(0, u64::saturating_add)
 }
 
-fn contents(supernode: &Supernode, outlook: &Outlook) -> Contents {
-    outlook.chain(supernode).and_then(|chain| chain.contents).unwrap_or_default()
+fn contents(supernode: &Supernode, health_view: &HealthView) -> Contents {
+    health_view.chain(supernode).and_then(|chain| chain.contents).unwrap_or_default()
 }
 
 /// Whether the node has this very map, and has deleted what that lets it.
@@ -103,7 +103,7 @@ fn is_swept(map: &Map, report: &NodeReport) -> bool {
 
 /// The one that most nodes have heard from.
 fn coordinator(reports: &BTreeMap<&NodeId, &NodeReport>) -> Option<String> {
-    let names = tally(reports.values().filter_map(|report| report.coordinator.as_ref()));
+    let names = count_by_key(reports.values().filter_map(|report| report.coordinator.as_ref()));
     names.into_iter().max_by_key(|(_, count)| *count).map(|(name, _)| name.clone())
 }
 
@@ -114,58 +114,59 @@ fn ungoverned(reports: &BTreeMap<&NodeId, &NodeReport>) -> Option<Ungoverned> {
     told().next().filter(|_| told().count() >= governed).cloned()
 }
 
-fn tally<T: Ord>(items: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
+fn count_by_key<T: Ord>(items: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
     let mut counts = BTreeMap::new();
     items.for_each(|item| *counts.entry(item).or_default() += 1);
     counts
 }
 
-fn supernode_status(map: &Map, outlook: &Outlook, supernode: &Supernode) -> SupernodeStatus {
-    let name = |holder: Holder| map.nodes.get(&holder.node).map(|member| member.card.name.clone()).unwrap_or_default();
+fn supernode_status(map: &Map, health_view: &HealthView, supernode: &Supernode) -> SupernodeStatus {
+    let name = |holder: Holder| map.nodes.get(&holder.node).map(|member| member.info.name.clone()).unwrap_or_default();
     let slots = &supernode.slots;
-    let serving = slots.iter().all(|slot| outlook.serves(slot));
-    let survey = outlook.survey(supernode);
-    let moving =
-        |index: &usize| !slots[*index].formers.is_empty() || survey.is_some_and(|survey| !survey.caught_up[*index]);
-    let contents = contents(supernode, outlook);
+    let serving = slots.iter().all(|slot| health_view.serves(slot));
+    let survey = health_view.survey(supernode);
+    let moving = |index: &usize| {
+        !slots[*index].previous_owners.is_empty() || survey.is_some_and(|survey| !survey.caught_up[*index])
+    };
+    let contents = contents(supernode, health_view);
     SupernodeStatus {
         prefix: supernode.prefix.to_string(),
         term: supernode.term.0,
         leader: name(supernode.leading_slot().owner),
         peers: slots.iter().map(|slot| name(slot.owner)).collect(),
-        health: health(supernode, outlook),
+        health: health(supernode, health_view),
         writable: serving
-            && outlook.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open)
-            && slots.iter().all(|slot| outlook.disk(slot.owner).is_some_and(|disk| !disk.full)),
-        fragments: fragments(supernode, outlook) as u32,
+            && health_view.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open)
+            && slots.iter().all(|slot| health_view.disk(slot.owner).is_some_and(|disk| !disk.full)),
+        fragments: fragments(supernode, health_view) as u32,
         blocks: contents.blocks,
-        packed_bytes: contents.packed_bytes,
+        compressed_bytes: contents.compressed_bytes,
         splitting: contents.inherited_bytes > 0 || survey.is_some_and(|survey| survey.inherits),
         moving_slots: (0..SLOTS).filter(moving).count() as u32,
     }
 }
 
-fn node_statuses(map: &Map, outlook: &Outlook, reports: &BTreeMap<&NodeId, &NodeReport>) -> Vec<NodeStatus> {
+fn node_statuses(map: &Map, health_view: &HealthView, reports: &BTreeMap<&NodeId, &NodeReport>) -> Vec<NodeStatus> {
     let slots = || map.supernodes.values().flat_map(|supernode| &supernode.slots);
-    let owned = tally(slots().map(|slot| slot.owner.node));
-    let held = tally(slots().flat_map(|slot| slot.holders()).map(|holder| holder.node));
-    let members = map.nodes.iter().filter(|(_, member)| member.standing != Standing::Forgotten);
+    let owned = count_by_key(slots().map(|slot| slot.owner.node));
+    let held = count_by_key(slots().flat_map(|slot| slot.holders()).map(|holder| holder.node));
+    let members = map.nodes.iter().filter(|(_, member)| member.membership != Membership::Forgotten);
     let statuses = members.map(|(&node, member)| {
         let report = reports.get(&node);
-        let draining = member.standing == Standing::Draining;
+        let draining = member.membership == Membership::Draining;
         let disks = report.map_or(&[][..], |report| &report.disks);
         let missing = member.disks.keys().filter(|id| disks.iter().all(|disk| disk.id != **id));
-        let missing = if outlook.is_up(node) { missing.count() } else { 0 };
+        let missing = if health_view.is_up(node) { missing.count() } else { 0 };
         NodeStatus {
-            name: member.card.name.clone(),
+            name: member.info.name.clone(),
             up: report.is_some(),
             used_bytes: total(disks.iter().map(|disk| disk.used_bytes)),
             capacity_bytes: match report {
                 Some(_) => total(disks.iter().map(|disk| disk.capacity_bytes)),
                 None => total(member.disks.values().copied()),
             },
-            host: member.card.host.clone(),
-            rack: member.card.rack.clone(),
+            host: member.info.host.clone(),
+            rack: member.info.rack.clone(),
             disks: member.disks.len().max(disks.len()) as u32,
             failed_disks: (missing + disks.iter().filter(|disk| disk.failed).count()) as u32,
             slots: owned.get(&node).copied().unwrap_or(0) as u32,

@@ -4,78 +4,90 @@ use std::collections::BTreeSet;
 
 use gridvault_api::{Health, Margin};
 
-use super::{tally, total};
+use super::{count_by_key, total};
 use crate::{
     QUORUM, SLOTS,
-    map::{Card, Holder, Map, NodeId, Slot, Supernode},
+    map::{Holder, Map, NodeId, NodeInfo, Slot, Supernode},
+    placement::HealthView,
     report::{Doubt, Survey},
-    steering::Outlook,
 };
 
-pub fn health(supernode: &Supernode, outlook: &Outlook) -> Health {
-    let up = supernode.slots.iter().filter(|slot| outlook.disk(slot.owner).is_some()).count();
-    let serving = supernode.slots.iter().all(|slot| outlook.serves(slot));
+pub fn health(supernode: &Supernode, health_view: &HealthView) -> Health {
+    let up = supernode.slots.iter().filter(|slot| health_view.disk(slot.owner).is_some()).count();
+    let serving = supernode.slots.iter().all(|slot| health_view.serves(slot));
     // Spreads leave out damaged blocks, and one of those may have been acknowledged just before its leader died.
     let is_whole = |survey: &Survey| !survey.mending && survey.lost_blocks == 0 && !survey.caught_up.contains(&false);
-    match outlook.survey(supernode) {
+    match health_view.survey(supernode) {
         _ if up < QUORUM => Health::Unavailable,
-        Some(survey) if lost_blocks(survey, outlook) > 0 || has_shrunk(survey, outlook) => Health::Unavailable,
-        Some(survey) if serving && is_whole(survey) && fragments(supernode, outlook) == SLOTS => Health::Healthy,
+        Some(survey) if lost_blocks(survey, health_view) > 0 || has_shrunk(survey, health_view) => Health::Unavailable,
+        Some(survey) if serving && is_whole(survey) && fragments(supernode, health_view) == SLOTS => Health::Healthy,
         _ => Health::Degraded,
     }
 }
 
 /// The fewest that any of its blocks is known to have.
-pub fn fragments(supernode: &Supernode, outlook: &Outlook) -> usize {
-    holdings(supernode, outlook).iter().map(Vec::len).min().unwrap_or(0)
+pub fn fragments(supernode: &Supernode, health_view: &HealthView) -> usize {
+    holdings(supernode, health_view).iter().map(Vec::len).min().unwrap_or(0)
 }
 
 /// A leader calls lost whatever it cannot reach. A status knows better, when it has heard from those who may hold it.
-pub fn doubtful_blocks(survey: &Survey, outlook: &Outlook) -> u64 {
-    let stands = |doubt: &&Doubt| slots_alive(&doubt.unheard, outlook).len() >= doubt.slots_needed;
+pub fn doubtful_blocks(survey: &Survey, health_view: &HealthView) -> u64 {
+    let stands = |doubt: &&Doubt| slots_alive(&doubt.unheard, health_view).len() >= doubt.slots_needed;
     total(survey.doubts.iter().filter(stands).map(|doubt| doubt.blocks))
 }
 
-pub fn lost_blocks(survey: &Survey, outlook: &Outlook) -> u64 {
-    survey.lost_blocks.saturating_sub(doubtful_blocks(survey, outlook))
+pub fn lost_blocks(survey: &Survey, health_view: &HealthView) -> u64 {
+    survey.lost_blocks.saturating_sub(doubtful_blocks(survey, health_view))
 }
 
-fn slots_alive(holders: &[(u8, Holder)], outlook: &Outlook) -> BTreeSet<usize> {
-    holders.iter().filter(|(_, holder)| outlook.disk(*holder).is_some()).map(|(slot, _)| usize::from(*slot)).collect()
+fn slots_alive(holders: &[(u8, Holder)], health_view: &HealthView) -> BTreeSet<usize> {
+    holders
+        .iter()
+        .filter(|(_, holder)| health_view.disk(*holder).is_some())
+        .map(|(slot, _)| usize::from(*slot))
+        .collect()
 }
 
 /// Whether holders have failed since the survey, so many that some container cannot be read.
-fn has_shrunk(survey: &Survey, outlook: &Outlook) -> bool {
-    let unheard = slots_alive(&survey.unheard, outlook);
+fn has_shrunk(survey: &Survey, health_view: &HealthView) -> bool {
+    let unheard = slots_alive(&survey.unheard, health_view);
     // One that was short when surveyed is counted as lost blocks already.
     survey.spreads.iter().filter(|spread| spread.iter().flatten().count() >= QUORUM).any(|spread| {
-        let is_held = |slot: &usize| spread[*slot].is_some_and(|(holder, mount)| outlook.mount(holder) == Some(mount));
+        let is_held =
+            |slot: &usize| spread[*slot].is_some_and(|(holder, mount)| health_view.mount(holder) == Some(mount));
         (0..SLOTS).filter(|slot| is_held(slot) || unheard.contains(slot)).count() < QUORUM
     })
 }
 
 /// Each set of nodes on which some of the supernode's blocks depend.
-fn holdings(supernode: &Supernode, outlook: &Outlook) -> Vec<Vec<NodeId>> {
-    let survey = outlook.survey(supernode);
+fn holdings(supernode: &Supernode, health_view: &HealthView) -> Vec<Vec<NodeId>> {
+    let survey = health_view.survey(supernode);
     let has_joined = |index: usize| survey.is_some_and(|survey| !survey.unjoined.contains(&(index as u8)));
     // Roots are in the log. An owner that has not been seen to join has it too, unless the map shows it as behind.
-    let has_log =
-        |(index, slot): &(usize, &Slot)| outlook.serves(slot) && (has_joined(*index) || !outlook.is_behind(slot));
+    let has_log = |(index, slot): &(usize, &Slot)| {
+        health_view.serves(slot) && (has_joined(*index) || !health_view.is_behind(slot))
+    };
     let log = supernode.slots.iter().enumerate().filter(has_log).map(|(_, slot)| slot.owner.node).collect();
-    let containers = survey.iter().flat_map(|survey| &survey.spreads).map(|spread| outlook.holding(spread).collect());
+    let containers =
+        survey.iter().flat_map(|survey| &survey.spreads).map(|spread| health_view.holding(spread).collect());
     containers.chain([log]).collect()
 }
 
-pub fn margin(map: &Map, outlook: &Outlook) -> Margin {
-    if map.supernodes.values().filter_map(|supernode| outlook.survey(supernode)).any(|survey| survey.lost_blocks > 0) {
+pub fn margin(map: &Map, health_view: &HealthView) -> Margin {
+    if map
+        .supernodes
+        .values()
+        .filter_map(|supernode| health_view.survey(supernode))
+        .any(|survey| survey.lost_blocks > 0)
+    {
         return Margin::default();
     }
-    let holdings: Vec<_> = map.supernodes.values().flat_map(|supernode| holdings(supernode, outlook)).collect();
+    let holdings: Vec<_> = map.supernodes.values().flat_map(|supernode| holdings(supernode, health_view)).collect();
     // The worst case is to lose first those that hold the most.
-    let losable = |domain: fn(&Card) -> &String| {
+    let losable = |domain: fn(&NodeInfo) -> &String| {
         let each = holdings.iter().map(|nodes| {
             let members = nodes.iter().filter_map(|node| map.nodes.get(node));
-            let mut held: Vec<_> = tally(members.map(|member| domain(&member.card))).into_values().collect();
+            let mut held: Vec<_> = count_by_key(members.map(|member| domain(&member.info))).into_values().collect();
             held.sort_unstable();
             let mut left = nodes.len();
             let survives = |lost: &&usize| {
@@ -86,5 +98,5 @@ pub fn margin(map: &Map, outlook: &Outlook) -> Margin {
         });
         each.min().unwrap_or(0)
     };
-    Margin { nodes: losable(|card| &card.name), hosts: losable(|card| &card.host), racks: losable(|card| &card.rack) }
+    Margin { nodes: losable(|info| &info.name), hosts: losable(|info| &info.host), racks: losable(|info| &info.rack) }
 }

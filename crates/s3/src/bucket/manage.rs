@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridvault_api::{Retire, Role};
+use gridvault_api::{Deletion, Role};
 use s3s::{S3Result, dto::*, path::check_bucket_name, s3_error};
 
 use super::{Settings, Versioning, configure, edit, find, first_key, settings};
@@ -41,7 +41,7 @@ pub async fn delete(caller: &Caller, bucket: &str) -> S3Result<()> {
         return Err(s3_error!(BucketNotEmpty));
     };
     multipart::abort_all(caller, bucket).await?;
-    caller.clerk.retire(&names::bucket(bucket)?, Retire::Through(version)).await.s3()
+    caller.clerk.delete(&names::bucket(bucket)?, Deletion::Through(version)).await.s3()
 }
 
 pub async fn list(caller: &Caller, input: ListBucketsInput) -> S3Result<ListBucketsOutput> {

@@ -2,7 +2,7 @@
 
 pub mod manage;
 
-use gridvault_api::{Condition, Retire, Role, Root, Version};
+use gridvault_api::{Condition, Deletion, Role, Root, Version};
 use gridvault_client::Change;
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
@@ -68,8 +68,8 @@ async fn edit(caller: &Caller, bucket: &str, edit: impl Fn(Option<Settings>) -> 
         if version.is_some() && old.as_ref() == Some(&new) {
             return Ok(());
         }
-        let (retire, only_if) = (version.map(Retire::Through), Some(Condition::still(version)));
-        let change = Change { retire, only_if, ..caller.note(&key, &new).await? };
+        let (delete, only_if) = (version.map(Deletion::Through), Some(Condition::still(version)));
+        let change = Change { delete, only_if, ..caller.note(&key, &new).await? };
         if caller.clerk.change(&key, change).await.unless_overtaken()?.is_some() {
             return Ok(());
         }

@@ -1,4 +1,4 @@
-//! Bounds the connections on which a request has been signed. Until then they wait in the lobby.
+//! Bounds the connections on which a request has been signed. Until then they wait in the handshake limiter.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -20,18 +20,18 @@ struct Counts {
 }
 
 /// One connection's place. It counts against the token that first signs on it.
-pub struct Seat {
+pub struct Permit {
     connections: Arc<Connections>,
     token: SetOnce<Serial>,
 }
 
 impl Connections {
-    pub fn seat(self: &Arc<Self>) -> Arc<Seat> {
-        Arc::new(Seat { connections: self.clone(), token: SetOnce::new() })
+    pub fn permit(self: &Arc<Self>) -> Arc<Permit> {
+        Arc::new(Permit { connections: self.clone(), token: SetOnce::new() })
     }
 }
 
-impl Seat {
+impl Permit {
     pub async fn until_taken(&self) {
         self.token.wait().await;
     }
@@ -52,7 +52,7 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
+impl Drop for Permit {
     fn drop(&mut self) {
         let Some(token) = self.token.get() else { return };
         let counts = &mut *self.connections.0.lock();
@@ -68,12 +68,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_token_cannot_take_every_seat() {
+    fn one_token_cannot_take_every_permit() {
         let connections = Arc::<Connections>::default();
-        let seat_for = |serial| Some(connections.seat()).filter(|seat| seat.take(Serial(serial)).is_ok());
-        let mut seats: Vec<_> = std::iter::from_fn(|| seat_for(1)).collect();
-        assert!(seats.len() == MAX_FOR_A_TOKEN && seat_for(2).is_some());
-        seats.pop();
-        assert!(seat_for(1).is_some());
+        let permit_for = |serial| Some(connections.permit()).filter(|permit| permit.take(Serial(serial)).is_ok());
+        let mut permits: Vec<_> = std::iter::from_fn(|| permit_for(1)).collect();
+        assert!(permits.len() == MAX_FOR_A_TOKEN && permit_for(2).is_some());
+        permits.pop();
+        assert!(permit_for(1).is_some());
     }
 }

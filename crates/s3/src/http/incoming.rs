@@ -28,8 +28,8 @@ const SPARE_BYTES: usize = 256 << 10;
 /// About what it takes to keep a frame, apart from its data.
 const FRAME_BYTES: usize = 64;
 /// For a backlog to be taken up: for a chunk, or all of an XML document, to arrive.
-const BACKLOG_PATIENCE: Duration = Duration::from_secs(120);
-const DRAIN_PATIENCE: Duration = Duration::from_secs(2);
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(120);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The bytes that have been read from the socket since any were last taken up by the request's handler.
 #[derive(Clone, Default)]
@@ -109,7 +109,7 @@ impl Shared {
             }
             Poll::Ready(true)
         });
-        timeout(DRAIN_PATIENCE, drain).await.unwrap_or(false)
+        timeout(DRAIN_TIMEOUT, drain).await.unwrap_or(false)
     }
 }
 
@@ -123,9 +123,9 @@ impl Body for Shared {
             return Poll::Ready(state.read_ahead.take().map(Frame::data).map(Ok));
         }
         state.is_held_back = false;
-        let deadline = state.deadline.get_or_insert_with(|| Box::pin(sleep(BACKLOG_PATIENCE)));
+        let deadline = state.deadline.get_or_insert_with(|| Box::pin(sleep(BACKLOG_TIMEOUT)));
         if state.backlog.0.fetch_max(1, Relaxed) == 0 {
-            deadline.as_mut().reset(Instant::now() + BACKLOG_PATIENCE);
+            deadline.as_mut().reset(Instant::now() + BACKLOG_TIMEOUT);
         }
         let frame = match Pin::new(&mut state.body).poll_frame(context) {
             Poll::Pending => {

@@ -9,7 +9,7 @@ mod screen;
 use std::{convert::Infallible, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use gridvault_tls::{Acceptor, Lobby};
+use gridvault_tls::{Acceptor, HandshakeLimiter};
 use hyper::{
     Request, Response, StatusCode,
     body::Incoming,
@@ -32,21 +32,21 @@ use tokio_io_timeout::TimeoutWriter;
 
 use self::connections::Connections;
 pub use self::{
-    connections::Seat,
+    connections::Permit,
     document::check_document,
     incoming::{Backlog, Shared as SharedBody},
     screen::check_head,
 };
 
 /// For a request's head to arrive, and so also how long an idle connection is kept.
-const HEAD_PATIENCE: Duration = Duration::from_secs(60);
+const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// For a client to take any of a reply.
-const WRITE_PATIENCE: Duration = Duration::from_secs(120);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The longest head, and the most that is read from a socket at once.
 const BUFFER_BYTES: usize = 128 << 10;
 
 pub async fn serve(listener: TcpListener, tls: Acceptor, service: S3Service) -> Infallible {
-    let (lobby, connections) = (Lobby::default(), Arc::<Connections>::default());
+    let (handshake_limiter, connections) = (HandshakeLimiter::default(), Arc::<Connections>::default());
     loop {
         let (socket, from) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -56,25 +56,26 @@ pub async fn serve(listener: TcpListener, tls: Acceptor, service: S3Service) -> 
                 continue;
             }
         };
-        let (guest, seat, tls, service) = (lobby.enter(from.ip()), connections.seat(), tls.clone(), service.clone());
+        let (guest, permit, tls, service) =
+            (handshake_limiter.enter(from.ip()), connections.permit(), tls.clone(), service.clone());
         tokio::spawn(async move {
             tokio::select! {
-                Err(error) = guest.prove(seat.until_taken().map(Ok)) => tracing::debug!(%error, %from, "closing"),
-                () = open(socket, tls, service, seat.clone()) => {}
+                Err(error) = guest.prove(permit.until_taken().map(Ok)) => tracing::debug!(%error, %from, "closing"),
+                () = open(socket, tls, service, permit.clone()) => {}
             }
         });
     }
 }
 
-async fn open(socket: TcpStream, tls: Acceptor, service: S3Service, seat: Arc<Seat>) {
+async fn open(socket: TcpStream, tls: Acceptor, service: S3Service, permit: Arc<Permit>) {
     // Without it the connection is only slower.
     let _ = socket.set_nodelay(true);
     let Ok(socket) = tls.accept(socket).await else { return };
     let mut socket = TimeoutWriter::new(socket);
-    socket.set_timeout(Some(WRITE_PATIENCE));
+    socket.set_timeout(Some(WRITE_TIMEOUT));
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE).max_buf_size(BUFFER_BYTES).max_headers(256);
-    let answer = service_fn(|request| answer(request, &service, seat.clone()));
+    http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(BUFFER_BYTES).max_headers(256);
+    let answer = service_fn(|request| answer(request, &service, permit.clone()));
     if let Err(error) = http.serve_connection(TokioIo::new(Box::pin(socket)), answer).await {
         tracing::debug!(%error, "a connection has ended");
     }
@@ -83,12 +84,12 @@ async fn open(socket: TcpStream, tls: Acceptor, service: S3Service, seat: Arc<Se
 async fn answer(
     request: Request<Incoming>,
     service: &S3Service,
-    seat: Arc<Seat>,
+    permit: Arc<Permit>,
 ) -> Result<Response<Body>, Infallible> {
     let (mut head, body) = request.into_parts();
     let prepared = screen::prepare(&mut head);
     let body = incoming::Shared::new(&head.headers, body);
-    head.extensions.insert(seat);
+    head.extensions.insert(permit);
     head.extensions.insert(body.backlog());
     head.extensions.insert(body.clone());
     let response = match prepared {

@@ -8,7 +8,7 @@ pub mod sweep;
 use std::{future::ready, pin::pin};
 
 use futures::{FutureExt, TryStreamExt};
-use gridvault_api::{Retire, Role, Root};
+use gridvault_api::{Deletion, Role, Root};
 use gridvault_client::{Change, Client};
 use s3s::{S3Request, S3Result, dto::*, s3_error};
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ use crate::{
     record::{Record, now_ms},
 };
 
-const RETIRED_AT_ONCE: usize = 64;
+const DELETED_AT_ONCE: usize = 64;
 
 /// What was said of the object when its upload began.
 #[derive(Serialize, Deserialize)]
@@ -106,15 +106,15 @@ pub async fn abort_all(caller: &Caller, bucket: &str) -> S3Result<()> {
 
 /// The record goes first, so nobody finds an upload that has lost some of its parts. The sweep takes any that are left.
 async fn discard(clerk: &Client, name: &UploadName, record: Option<&Root>) -> S3Result<()> {
-    let retire = |root: Root| async move {
-        let change = Change { retire: Some(Retire::Through(root.version)), ..Change::default() };
+    let delete = |root: Root| async move {
+        let change = Change { delete: Some(Deletion::Through(root.version)), ..Change::default() };
         clerk.change(&root.key, change).await.map(drop)
     };
     if let Some(record) = record {
-        retire(record.clone()).await.s3()?;
+        delete(record.clone()).await.s3()?;
     }
     // Another object's name may begin like this upload's keys.
     let is_its_own = |part: &Root| ready(UploadName::of_part(&part.key).is_some_and(|(of, _)| of == *name));
     let parts = clerk.list(&name.parts(), false).try_filter(is_its_own);
-    parts.try_for_each_concurrent(RETIRED_AT_ONCE, retire).boxed().await.s3()
+    parts.try_for_each_concurrent(DELETED_AT_ONCE, delete).boxed().await.s3()
 }

@@ -1,4 +1,4 @@
-//! Retires uploads that nobody will complete, and parts whose upload is gone. Every endpoint does, to no harm.
+//! Deletes uploads that nobody will complete, and parts whose upload is gone. Every endpoint does, to no harm.
 
 use std::{convert::Infallible, pin::pin, time::Duration};
 

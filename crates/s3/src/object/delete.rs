@@ -1,7 +1,7 @@
-//! Deleting retires versions, or in a bucket that keeps them, covers them with a delete marker.
+//! Deleting deletes versions, or in a bucket that keeps them, covers them with a delete marker.
 
 use futures::{StreamExt, stream};
-use gridvault_api::{Condition, Retire, Role};
+use gridvault_api::{Condition, Deletion, Role};
 use gridvault_client::Change;
 use s3s::{S3Result, dto::*, s3_error};
 
@@ -22,7 +22,7 @@ use crate::{
 const MAX_IN_A_BATCH: usize = 1000;
 const AT_ONCE: usize = 64;
 
-struct Deletion {
+struct DeleteRequest {
     name: String,
     version_id: Option<String>,
     expectation: Expectation,
@@ -31,7 +31,7 @@ struct Deletion {
 
 pub async fn one(caller: &Caller, input: DeleteObjectInput) -> S3Result<DeleteObjectOutput> {
     let settings = bucket::settings(caller, &input.bucket).await?;
-    let deletion = Deletion {
+    let deletion = DeleteRequest {
         name: input.key,
         version_id: input.version_id,
         expectation: input.if_match.map(Expectation::Matching).unwrap_or_default(),
@@ -51,7 +51,7 @@ pub async fn batch(caller: &Caller, input: DeleteObjectsInput) -> S3Result<Delet
     let deletions = stream::iter(objects).map(|ObjectIdentifier { key, version_id, e_tag, .. }| async move {
         let expectation = e_tag.map(ETagCondition::ETag).map(Expectation::Matching).unwrap_or_default();
         let bypasses_governance = bypass_governance_retention == Some(true);
-        let deletion = Deletion { name: key, version_id, expectation, bypasses_governance };
+        let deletion = DeleteRequest { name: key, version_id, expectation, bypasses_governance };
         deletion.run(caller, bucket, settings).await.map_err(|error| Error {
             code: Some(error.code().as_str().into()),
             message: error.message().map(Into::into),
@@ -69,7 +69,7 @@ pub async fn batch(caller: &Caller, input: DeleteObjectsInput) -> S3Result<Delet
     Ok(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() })
 }
 
-impl Deletion {
+impl DeleteRequest {
     async fn run(&self, caller: &Caller, bucket: &str, settings: &Settings) -> S3Result<DeletedObject> {
         let key = names::object(bucket, &self.name)?;
         // For a marker too, which destroys nothing but hides a backup from whoever restores the newest.
@@ -80,7 +80,7 @@ impl Deletion {
             let (protection, expectation) = (Protection::default(), self.expectation.clone());
             Some(Draft { key, description, protection, expectation }.commit(caller, settings, receipt).await?)
         } else {
-            self.retire(caller, &key).await?.filter(|object| object.description.is_delete_marker)
+            self.delete(caller, &key).await?.filter(|object| object.description.is_delete_marker)
         };
         Ok(DeletedObject {
             key: Some(self.name.clone()),
@@ -91,12 +91,13 @@ impl Deletion {
     }
 
     /// Returns what was there.
-    async fn retire(&self, caller: &Caller, key: &gridvault_api::Key) -> S3Result<Option<Object>> {
+    async fn delete(&self, caller: &Caller, key: &gridvault_api::Key) -> S3Result<Option<Object>> {
         for _ in 0..MAX_ATTEMPTS {
             let found = Object::look_up(caller, key, self.version_id.as_deref()).await?;
             self.expectation.check(found.as_ref())?;
             let Some(mut object) = found else { return Ok(None) };
-            // Versioning may have been enabled since the request began, and this version be one that it promised to keep.
+            // Versioning may have been enabled since the request began, and this version be one that it promised to
+            // keep.
             if self.version_id.is_none()
                 && !object.description.is_null
                 && bucket::settings(caller, names::bucket_of(key)).await?.versioning != Versioning::Never
@@ -111,12 +112,12 @@ impl Deletion {
                 object = object.amend(caller, lift).await?;
             }
             let version = object.root.version;
-            let (retire, only_if) = match self.version_id {
-                Some(_) => (Retire::Only(version), None),
+            let (delete, only_if) = match self.version_id {
+                Some(_) => (Deletion::Only(version), None),
                 // Even with no expectation. A write that came between may have had one, and so cannot count as later.
-                None => (Retire::Through(version), Some(Condition::Newest(version))),
+                None => (Deletion::Through(version), Some(Condition::Newest(version))),
             };
-            let change = Change { retire: Some(retire), only_if, ..Change::default() };
+            let change = Change { delete: Some(delete), only_if, ..Change::default() };
             if caller.client.change(key, change).await.unless_overtaken()?.is_some() {
                 return Ok(Some(object));
             }

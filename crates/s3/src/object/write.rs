@@ -1,7 +1,7 @@
 //! `PutObject`, and the step that all writes end in: making a tree the newest version of its key.
 
 use futures::try_join;
-use gridvault_api::{self as api, Condition, Key, Retention, Retire, Role};
+use gridvault_api::{self as api, Condition, Deletion, Key, Retention, Role};
 use gridvault_block::Receipt;
 use gridvault_client::{Change, Error};
 use hyper::{HeaderMap, header};
@@ -85,7 +85,7 @@ impl Draft {
     /// The expectation is checked against one version, and the grid takes the root only if that is still the newest.
     async fn place(&self, caller: &Caller, versioning: Versioning, mut change: Change) -> S3Result<Object> {
         let is_conditional = !matches!(self.expectation, Expectation::Anything);
-        // What cannot be retired stays behind as an older version, and the write goes ahead.
+        // What cannot be deleted stays behind as an older version, and the write goes ahead.
         let mut replaces = versioning != Versioning::Enabled && caller.grant.role >= Role::Write;
         let client = if self.description.holds.is_legal() { &caller.legal_holder } else { &caller.client };
         for attempt in 0..MAX_ATTEMPTS {
@@ -96,22 +96,22 @@ impl Draft {
             };
             self.expectation.check(newest.as_ref())?;
             let version = newest.map(|object| object.root.version);
-            // A body may take hours. Only what was there before versioning was last seen unchanged may be retired.
+            // A body may take hours. Only what was there before versioning was last seen unchanged may be deleted.
             if replaces && version.is_some() {
                 replaces = bucket::settings(caller, names::bucket_of(&self.key)).await?.versioning == versioning;
             }
-            change.retire = match version.filter(|_| replaces) {
+            change.delete = match version.filter(|_| replaces) {
                 Some(_) if versioning == Versioning::Suspended => {
-                    Object::null_version(caller, &self.key).await?.map(|null| Retire::Only(null.root.version))
+                    Object::null_version(caller, &self.key).await?.map(|null| Deletion::Only(null.root.version))
                 }
-                version => version.map(Retire::Through),
+                version => version.map(Deletion::Through),
             };
             // A plain write to a key that many fight over stops insisting on being the only version.
             let insists = is_conditional || replaces && attempt < MAX_ATTEMPTS / 2;
             change.only_if = insists.then(|| Condition::still(version));
             match client.change(&self.key, change.clone()).await {
                 Err(Error::Refused(api::Error::Conflict)) => {}
-                Err(Error::Refused(api::Error::Denied(_))) if change.retire.is_some() => replaces = false,
+                Err(Error::Refused(api::Error::Denied(_))) if change.delete.is_some() => replaces = false,
                 made => return made.s3()?.map(Object::from).ok_or_else(|| s3_error!(InternalError)),
             }
         }

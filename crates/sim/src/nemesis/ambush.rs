@@ -66,14 +66,14 @@ impl Nemesis {
         }
     }
 
-    pub(super) async fn tear_slabs(&self) {
+    pub(super) async fn tear_direct_writes(&self) {
         let (grid, dice) = (&self.grid, self.dice());
         let disks: Vec<_> = grid.nodes().iter().flat_map(|node| grid.disks(node)).collect();
         let turn = |from, to| disks.iter().filter(|it| it.ailment() == from).for_each(|it| it.set_ailment(to));
         turn(None, Some(Ailment::Quick));
         for _ in 0..3 {
             self.calm.run_until_cancelled(sleep(dice.millis(500..=2_000))).await;
-            if let Some(victim) = self.ambush_at(vec![Step::Disk("slab")], 64, Blow::PowerOff).await {
+            if let Some(victim) = self.ambush_at(vec![Step::Disk("direct_write")], 64, Blow::PowerOff).await {
                 let everyone = dice.chance(0.3);
                 self.strike(&if everyone { grid.machines() } else { vec![victim] }, Blow::PowerOff).await;
             }

@@ -24,8 +24,8 @@ pub enum Fault {
     AmbushGrowth,
     /// No container is filled for a while, so splits and moves stay unfinished.
     HeldFills,
-    /// All disks are quick enough for slabs, and some lose power between a write and its sync.
-    TornSlab,
+    /// All disks are quick enough for direct writes, and some lose power between a write and its sync.
+    TornDirectWrite,
     /// Too many disks are slow for any one to be blamed, and perhaps the network is too.
     GeneralStall,
     /// No checkpoint gets on for a while, so logs grow to their limit. Then the power may fail just after a trim.

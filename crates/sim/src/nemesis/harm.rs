@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use gridvault_api::{Health, Order};
+use gridvault_api::{AdminCommand, Health};
 use gridvault_protocol::{QUORUM, SLOTS};
 
 use super::{Nemesis, fault::Harm};
@@ -37,7 +37,7 @@ impl Nemesis {
             books => (books.harms_begun, books.hidden),
         };
         if hidden {
-            self.operator.carry_out(Order::Scrub).await?;
+            self.operator.carry_out(AdminCommand::Scrub).await?;
         }
         self.operator.wait_until("healthy", |status| status.health == Health::Healthy).await?;
         let mut books = self.books.lock();
@@ -74,7 +74,7 @@ impl Nemesis {
     /// A drained node is destroyed outside the allowance, since nothing may depend on it.
     pub(super) async fn drain(&self) -> Check {
         let Some(node) = self.dice().pick(self.grid.nodes()) else { return Ok(()) };
-        let is_member = self.grid.map().is_some_and(|map| map.nodes.values().any(|member| member.card.name == node));
+        let is_member = self.grid.map().is_some_and(|map| map.nodes.values().any(|member| member.info.name == node));
         let may_leave = |books: &Books| {
             books.leaving.len() < 4 && !books.leaving.contains(&node) && !books.forsaken.contains(&node)
         };
@@ -82,7 +82,7 @@ impl Nemesis {
             return Ok(());
         }
         self.dismiss(&node);
-        self.operator.carry_out(Order::Drain { node: node.clone() }).await?;
+        self.operator.carry_out(AdminCommand::Drain { node: node.clone() }).await?;
         self.grid.world.mark("fault: a drained node was scrapped");
         self.grid.scrap(&node);
         Ok(())
@@ -135,8 +135,8 @@ impl Nemesis {
             Harm::Forsake => {
                 self.books.lock().forsaken.insert(node.clone());
                 grid.strike(&node, self.any_blow());
-                let forget = Order::Forget { node: node.clone(), accept_data_loss: true };
-                self.calm.run_until_cancelled(self.operator.client.order(forget)).await;
+                let forget = AdminCommand::Forget { node: node.clone(), accept_data_loss: true };
+                self.calm.run_until_cancelled(self.operator.client.execute(forget)).await;
                 self.strike(&[node], Blow::Freeze).await;
             }
             Harm::Scrap => {
@@ -144,7 +144,7 @@ impl Nemesis {
                 grid.scrap(&node);
                 if dice.chance(0.5) {
                     self.pause().await;
-                    drop(self.operator.client.order(Order::Forget { node, accept_data_loss: true }).await);
+                    drop(self.operator.client.execute(AdminCommand::Forget { node, accept_data_loss: true }).await);
                 }
             }
         }

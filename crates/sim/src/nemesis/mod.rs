@@ -1,4 +1,4 @@
-//! The faults of a storm. Those that only cost time come in any number, and those that do [`harm`] are rationed.
+//! The faults of a random run. Those that only cost time come in any number, and those that do [`harm`] are rationed.
 
 mod ambush;
 mod fault;
@@ -61,7 +61,7 @@ impl Nemesis {
                 wires.let_go();
             }
             Fault::HeldCheckpoints => self.hold_checkpoints().await,
-            Fault::TornSlab => self.tear_slabs().await,
+            Fault::TornDirectWrite => self.tear_direct_writes().await,
             Fault::GeneralStall => {
                 wires.congest(if dice.chance(0.5) { dice.scale(20..=600) } else { 0 });
                 let nodes = dice.several(dice.within(4..=8), grid.nodes());
@@ -126,7 +126,7 @@ impl Nemesis {
         let (dice, nodes) = (self.dice(), self.grid.nodes());
         let leader = self.grid.map().and_then(|map| {
             let (leader, _) = dice.pick(map.supernodes.values())?.leader()?;
-            Some(map.nodes.get(&leader)?.card.name.clone())
+            Some(map.nodes.get(&leader)?.info.name.clone())
         });
         match leader {
             Some(leader) if nodes.contains(&leader) && dice.chance(0.3) => vec![leader],

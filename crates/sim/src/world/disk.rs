@@ -17,7 +17,7 @@ pub struct SimDisk {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Ailment {
-    /// No ailment at all: each job takes no time, so slabs bypass the journal however small they are.
+    /// No ailment at all: each job takes no time, so direct writes bypass the journal however small they are.
     Quick,
     /// Each job takes up to a second.
     Slow,
@@ -31,7 +31,8 @@ pub enum Ailment {
     Failing(f64),
     /// Each read fails with this chance.
     Unreadable(f64),
-    /// Only those of checkpoints do. A real one takes thousands of reads, so a rare fault strikes it and spares the log.
+    /// Only those of checkpoints do. A real one takes thousands of reads, so a rare fault strikes it and spares the
+    /// log.
     RunsUnreadable(f64),
     /// Every read of the device fails, but the kernel's cache has all files except the containers.
     OnlyCached,
@@ -267,7 +268,7 @@ impl Files for Mounted {
             Ok(())
         })?;
         if self.disk.ailment() == Some(Ailment::Quick) && name.contains("container") {
-            self.disk.world.step(&self.process, Step::Disk("slab"));
+            self.disk.world.step(&self.process, Step::Disk("direct_write"));
         }
         Ok(())
     }

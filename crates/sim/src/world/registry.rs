@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::{Miss, Process, Step, World};
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub type Registers = BTreeMap<String, (Revision, Bytes)>;
 type Observer = Box<dyn Fn(&str, &Bytes) + Send + Sync>;
@@ -68,7 +68,7 @@ impl Connection {
                 outcome => outcome.ok(),
             }
         };
-        timeout(PATIENCE, call).await.ok().flatten().ok_or_else(|| RegistryError("no reply".into()))
+        timeout(TIMEOUT, call).await.ok().flatten().ok_or_else(|| RegistryError("no reply".into()))
     }
 }
 

@@ -6,8 +6,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_api::{Error, Order, RequestId, Retention, RootRequest};
-use gridvault_block::{Address, Packed, Receipt};
+use gridvault_api::{AdminCommand, Error, RequestId, Retention, RootRequest};
+use gridvault_block::{Address, Compressed, Receipt};
 use gridvault_protocol::{
     frame,
     manifest::{Manifest, Record},
@@ -36,7 +36,7 @@ fn r1_nothing_is_taken_on_a_forged_receipt() {
 #[test]
 fn r2_a_block_that_does_not_match_its_address_is_not_stored() {
     let grid = grid();
-    let (gateway, forged) = (&grid.peers()[1], leaf(&grid.data(500), Packed::raw(grid.data(500))));
+    let (gateway, forged) = (&grid.peers()[1], leaf(&grid.data(500), Compressed::raw(grid.data(500))));
     assert!(matches!(write(&grid, gateway, &forged), Err(Error::Invalid(_))));
     assert!(!is_offered(&grid, gateway, forged.address));
 }
@@ -45,7 +45,7 @@ fn r2_a_block_that_does_not_match_its_address_is_not_stored() {
 fn r2_a_block_is_no_hit_while_its_batch_is_pending() {
     let grid = grid();
     let (peers, data) = (grid.peers(), grid.data(500));
-    let block = leaf(&data, Packed::raw(data.clone()));
+    let block = leaf(&data, Compressed::raw(data.clone()));
     grid.strike(&grid.coordinators(), Blow::Kill);
     grid.ail(&peers[11..], Ailment::Stalled);
     assert!(write(&grid, &peers[0], &block).is_err());
@@ -75,11 +75,11 @@ fn r2_a_receipt_bears_the_epoch_of_the_chain_though_the_map_is_ahead() {
         manifest.records.iter().any(|record| matches!(record, Record::Advance { .. }))
     };
     grid.hold(Leg::Request, move |_, append| advances(append));
-    grid.order(Order::Collect { audit: false });
+    grid.execute(AdminCommand::Collect { audit: false });
     grid.wait_for_map(|map| map.collection.epoch > epoch);
     grid.wait(Duration::from_millis(500));
     grid.assert_reached("a held request");
-    // With the map's epoch it would outlive a block that the pending verdict condemns.
+    // With the map's epoch it would outlive a block that the pending result condemns.
     assert_eq!(receipt(&grid, leader, root.address).epoch, epoch);
 }
 
@@ -103,7 +103,7 @@ fn r4_eleven_peers_acknowledge_nothing() {
     let grid = grid();
     let (peers, data) = (grid.peers(), grid.data(500));
     grid.strike(&[grid.coordinators(), peers[11..].to_vec()].concat(), Blow::Kill);
-    let block = leaf(&data, Packed::raw(data.clone()));
+    let block = leaf(&data, Compressed::raw(data.clone()));
     let written = write(&grid, &peers[0], &block);
     assert_eq!(grid.holders_of(block.address).len(), 11);
     assert!(written.is_err());
@@ -132,7 +132,7 @@ fn r4_an_acknowledged_backup_is_on_every_platter() {
 }
 
 #[test]
-fn r4_an_acknowledged_slab_is_on_every_platter() {
+fn r4_an_acknowledged_direct_write_is_on_every_platter() {
     for seed in 0..8 {
         let grid = SimGrid::new(seed, Shape::default());
         let (peers, ledger) = (grid.peers(), grid.data(3000));
@@ -160,7 +160,7 @@ fn r4_eleven_nodes_serve_reads_and_refuse_writes() {
 fn a_write_that_was_lost_on_its_way_is_not_sent_again_long_after() {
     let grid = grid();
     let (peers, data, is_first) = (grid.peers(), grid.data(500), AtomicBool::new(true));
-    let block = leaf(&data, Packed::raw(data.clone()));
+    let block = leaf(&data, Compressed::raw(data.clone()));
     grid.hold(Leg::Request, move |_, _: Write| is_first.swap(false, Relaxed));
     // The term ends, and the leader stays.
     grid.strike(&peers[11..], Blow::Kill);

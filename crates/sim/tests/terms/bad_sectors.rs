@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gridvault_api::{NewBlock, Order};
-use gridvault_block::Packed;
+use gridvault_api::{AdminCommand, NewBlock};
+use gridvault_block::Compressed;
 use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
 use gridvault_wire::peer::Fill;
 
@@ -19,7 +19,7 @@ fn grid_with_blocks(count: usize) -> (SimGrid, Vec<String>, Vec<NewBlock>) {
     shape.settings.container_bytes = 1 << 20;
     let grid = SimGrid::new(7, shape);
     let (peers, data) = (grid.peers(), (0..count).map(|_| grid.data(9 * FRAGMENT_BYTES as usize)));
-    let blocks: Vec<_> = data.map(|data| leaf(&data, Packed::raw(data.clone()))).collect();
+    let blocks: Vec<_> = data.map(|data| leaf(&data, Compressed::raw(data.clone()))).collect();
     blocks.iter().for_each(|block| write(&grid, &peers[0], block).unwrap());
     // Until the journals are empty, and cannot write the fragments again.
     grid.wait(Duration::from_secs(3));
@@ -41,7 +41,7 @@ fn r11_a_bad_sector_beside_a_lost_block_is_mended_and_the_lost_block_keeps_its_f
     // One of these has no readable fragment of the lost block, and the other has one of the last eight.
     spoil_block(&grid, &peers[4..6], 1);
     assert_eq!(fragments(&grid, &blocks), [8, 10]);
-    grid.order(Order::Scrub);
+    grid.execute(AdminCommand::Scrub);
     grid.wait(A_WHILE);
     assert_eq!(fragments(&grid, &blocks), [8, 12]);
     assert_eq!(grid.status().lost_blocks, 1);
@@ -58,7 +58,7 @@ fn p1_bad_sectors_under_different_blocks_of_one_container_lose_none() {
     let read = grid.call(&peers[0], async |gateway| gateway.read(addresses).await);
     assert_eq!(read.map(|blocks| blocks.len()), Ok(4));
     grid.let_go();
-    grid.carry_out(Order::Scrub);
+    grid.carry_out(AdminCommand::Scrub);
     assert_eq!(fragments(&grid, &blocks), [12; 4]);
 }
 
@@ -100,7 +100,7 @@ fn r11_reads_that_fail_now_and_then_are_not_taken_for_bad_sectors() {
 fn r11_a_disk_that_answers_only_from_the_cache_is_not_taken_for_one_with_bad_sectors() {
     let (grid, peers, blocks) = grid_with_blocks(4);
     grid.ail(&peers[1..9], Ailment::OnlyCached);
-    grid.order(Order::Scrub);
+    grid.execute(AdminCommand::Scrub);
     grid.wait(A_WHILE);
     grid.calm();
     assert_eq!(fragments(&grid, &blocks), [12; 4]);

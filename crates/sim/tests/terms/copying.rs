@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Health, Order};
-use gridvault_block::Packed;
+use gridvault_api::{AdminCommand, Health};
+use gridvault_block::Compressed;
 use gridvault_sim::{Ailment, Shape, SimGrid};
 
 use crate::{grid, interrupt_write, leaf};
@@ -16,7 +16,7 @@ fn r11_a_slot_keeps_its_fragments_all_through_a_move() {
     let spares: Vec<_> = grid.nodes().into_iter().filter(|node| !peers.contains(node)).collect();
     // The new owner can get the log from the leader, but no fragments.
     grid.cut(&spares, &peers[1..]);
-    grid.order(Order::Drain { node: peers[5].clone() });
+    grid.execute(AdminCommand::Drain { node: peers[5].clone() });
     grid.wait_for_map(|_| !grid.peers().contains(&peers[5]));
     grid.watch_fragments(Duration::from_secs(3));
     grid.calm();
@@ -30,11 +30,11 @@ fn r11_a_rewrite_that_one_peer_has_missed_replaces_nothing() {
     let (peers, ledger) = (grid.peers(), grid.data(6_000));
     grid.back_up("monday", &[ledger.clone(), grid.data(1_000)].concat().into());
     grid.back_up("tuesday", &ledger);
-    grid.retire("monday");
+    grid.delete("monday");
     // This peer takes every batch, but cannot copy its own fragments, nor fetch the others'.
     grid.ail(&peers[5..6], Ailment::Unreadable(1.0));
     grid.cut(&peers[5..6], &peers[6..]);
-    grid.order(Order::Collect { audit: false });
+    grid.execute(AdminCommand::Collect { audit: false });
     grid.watch_fragments(Duration::from_secs(30));
     grid.calm();
     grid.collect();
@@ -47,7 +47,7 @@ fn r11_a_damaged_block_stays_behind_with_the_fragments_that_it_has() {
     (shape.settings.container_bytes, shape.settings.split_at_bytes) = (1 << 20, 16 << 10);
     let grid = SimGrid::new(7, shape);
     let data = grid.data(500);
-    let block = leaf(&data, Packed::raw(data.clone()));
+    let block = leaf(&data, Compressed::raw(data.clone()));
     // Into one container with it, which the split has rewritten.
     grid.back_up("monday", &grid.data(4_000));
     let peers = interrupt_write(&grid, &block, 6);
@@ -69,7 +69,7 @@ fn a_scrub_mends_rot_wherever_it_is() {
     grid.back_up("monday", &ledger);
     for three in peers.chunks(3) {
         grid.rot(three, 20);
-        grid.carry_out(Order::Scrub);
+        grid.carry_out(AdminCommand::Scrub);
         assert_eq!(grid.settle().health, Health::Healthy);
     }
     grid.blackout();

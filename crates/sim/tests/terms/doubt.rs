@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridvault_api::{Health, Order, Pace};
-use gridvault_block::{Address, Domain, Packed};
+use gridvault_api::{AdminCommand, Health, Pace};
+use gridvault_block::{Address, Compressed, Domain};
 use gridvault_sim::{Blow, Shape, SimGrid};
 
 use crate::{grid, interrupt_write, is_offered, leaf, parent_of, read, receipt, write};
@@ -14,7 +14,7 @@ fn r6_an_adopted_block_is_no_hit_until_it_is_whole() {
     for missing in [1, 3, 4, 8] {
         let grid = grid();
         let data = grid.data(500);
-        let block = leaf(&data, Packed::raw(data.clone()));
+        let block = leaf(&data, Compressed::raw(data.clone()));
         let peers = interrupt_write(&grid, &block, missing);
         // Those that lack it can get the log from the leader, but not nine fragments.
         grid.cut(&peers[12 - missing..], &peers[1..12 - missing]);
@@ -32,7 +32,7 @@ fn r6_an_adopted_block_is_no_hit_until_it_is_whole() {
 fn r6_an_adopted_block_that_too_few_hold_is_never_found_whole() {
     let grid = grid();
     let data = grid.data(500);
-    let block = leaf(&data, Packed::raw(data.clone()));
+    let block = leaf(&data, Compressed::raw(data.clone()));
     let peers = interrupt_write(&grid, &block, 4);
     grid.settle();
     grid.assert_reached("an unconfirmed batch");
@@ -40,10 +40,10 @@ fn r6_an_adopted_block_that_too_few_hold_is_never_found_whole() {
 }
 
 #[test]
-fn r9_a_block_that_was_packed_two_ways_is_repaired_as_it_was_acknowledged() {
+fn r9_a_block_that_was_compressed_two_ways_is_repaired_as_it_was_acknowledged() {
     let grid = grid();
     let data = Bytes::from(grid.data(100).repeat(20));
-    let (raw, compressed) = (leaf(&data, Packed::raw(data.clone())), leaf(&data, Packed::new(&data)));
+    let (raw, compressed) = (leaf(&data, Compressed::raw(data.clone())), leaf(&data, Compressed::new(&data)));
     let peers = interrupt_write(&grid, &compressed, 6);
     grid.back_up("something else", &grid.data(10));
     assert_eq!(write(&grid, &peers[11], &raw), Ok(()));
@@ -64,7 +64,8 @@ fn r10_a_pointer_block_is_no_hit_while_its_child_may_be_lost() {
         // The parent's leader must not be the one that sees the loss.
         let (map, peers) = (grid.map(), grid.peers());
         let apart = |child| map.supernode_of(&child) != map.supernode_of(&Address::of(Domain::SHARED, &[child], &[]));
-        let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| (leaf(&data, Packed::raw(data.clone())), data));
+        let mut leaves =
+            (0..100).map(|_| grid.data(500)).map(|data| (leaf(&data, Compressed::raw(data.clone())), data));
         let (child, data) = leaves.find(|(child, _)| apart(child.address)).unwrap();
         let past = grid.snapshot(&peers[1..5]);
         write(&grid, &peers[0], &child).unwrap();
@@ -72,7 +73,7 @@ fn r10_a_pointer_block_is_no_hit_while_its_child_may_be_lost() {
         grid.wait(Duration::from_secs(1));
         if rotted {
             grid.rot_containers(&peers[1..5]);
-            grid.order(Order::Scrub);
+            grid.execute(AdminCommand::Scrub);
         } else {
             grid.roll_back(past);
             grid.calm();
@@ -94,7 +95,7 @@ fn r10_a_pointer_block_is_no_hit_while_its_child_may_be_lost() {
 fn a_write_that_names_a_damaged_block_twice_heals_it() {
     let grid = grid();
     let data = grid.data(500);
-    let block = leaf(&data, Packed::raw(data.clone()));
+    let block = leaf(&data, Compressed::raw(data.clone()));
     let peers = interrupt_write(&grid, &block, 6);
     grid.back_up("something else", &grid.data(10));
     assert_eq!(
@@ -110,7 +111,7 @@ fn r6_an_adopted_block_is_not_given_up_while_four_of_its_holders_are_away() {
     shape.settings.rebuild_after = Duration::from_secs(2);
     let grid = SimGrid::new(7, shape);
     let (peers, data, term) = (grid.peers(), grid.data(500), grid.supernode().term);
-    let block = leaf(&data, Packed::raw(data.clone()));
+    let block = leaf(&data, Compressed::raw(data.clone()));
     write(&grid, &peers[11], &block).unwrap();
     // No later batch says that this one was acknowledged, and the next leader has no time to look.
     grid.strike(&peers[..3], Blow::PowerOff);
@@ -130,7 +131,7 @@ fn r6_an_adopted_block_is_not_given_up_because_one_of_four_holders_that_are_away
     shape.settings.rebuild_after = Duration::from_secs(2);
     let grid = SimGrid::new(7, shape);
     let (peers, data) = (grid.peers(), grid.data(500));
-    let block = leaf(&data, Packed::raw(data.clone()));
+    let block = leaf(&data, Compressed::raw(data.clone()));
     write(&grid, &peers[11], &block).unwrap();
     grid.scrap(&peers[..1]);
     grid.strike(&peers[1..4], Blow::Kill);
@@ -144,12 +145,12 @@ fn r6_an_adopted_block_is_not_given_up_because_one_of_four_holders_that_are_away
 }
 
 #[test]
-fn a_dead_former_does_not_keep_the_repair_of_an_unconfirmed_block_waiting() {
+fn a_dead_previous_owner_does_not_keep_the_repair_of_an_unconfirmed_block_waiting() {
     let mut shape = Shape::default();
     shape.settings.rebuild_after = Duration::from_secs(1);
     let grid = SimGrid::new(7, shape);
     let data = grid.data(500);
-    let peers = interrupt_write(&grid, &leaf(&data, Packed::raw(data.clone())), 4);
+    let peers = interrupt_write(&grid, &leaf(&data, Compressed::raw(data.clone())), 4);
     grid.strike(&peers[1..2], Blow::PowerOff);
     // Less than one read of a silent holder would wait, which is how long every other repair there would wait too.
     grid.wait(Duration::from_secs(19));
@@ -161,7 +162,7 @@ fn a_dead_former_does_not_keep_the_repair_of_an_unconfirmed_block_waiting() {
 fn r10_a_block_of_a_terms_last_batch_counts_as_lost_once_four_holders_are_given_up() {
     let grid = grid();
     let (peers, data) = (grid.peers(), grid.data(500));
-    let child = leaf(&data, Packed::raw(data.clone()));
+    let child = leaf(&data, Compressed::raw(data.clone()));
     let receipts = grid.call(&peers[11], async |gateway| gateway.write(vec![child], Pace::Prompt).await).unwrap();
     grid.scrap(&peers[..4]);
     grid.wait(Duration::from_secs(5));
@@ -173,5 +174,5 @@ fn r10_a_block_of_a_terms_last_batch_counts_as_lost_once_four_holders_are_given_
     assert!(!is_offered(&grid, &peers[11], parent.address));
     assert_eq!(grid.status().lost_blocks, 1);
     // An undecided block is counted too, but R6 would keep the four in the map for as long as it stayed so.
-    assert!(grid.supernode().slots.iter().all(|slot| slot.formers.is_empty()), "the loss was never recorded");
+    assert!(grid.supernode().slots.iter().all(|slot| slot.previous_owners.is_empty()), "the loss was never recorded");
 }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridvault_api::{Error, Order};
-use gridvault_block::Packed;
+use gridvault_api::{AdminCommand, Error};
+use gridvault_block::Compressed;
 use gridvault_protocol::map::GENERATION;
-use gridvault_protocol::{frame, manifest::Manifest, steering::closing_position};
+use gridvault_protocol::{frame, manifest::Manifest, placement::closing_position};
 use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
 use gridvault_wire::peer::Append;
 
@@ -41,7 +41,7 @@ fn r5_one_fence_stops_a_leader() {
     let data = grid.data(500);
     grid.strike(&grid.coordinators(), Blow::Kill);
     grid.fence(5);
-    assert!(write(&grid, &grid.peers()[0], &leaf(&data, Packed::raw(data.clone()))).is_err());
+    assert!(write(&grid, &grid.peers()[0], &leaf(&data, Compressed::raw(data.clone()))).is_err());
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn r5_nothing_is_acknowledged_past_the_end_of_a_term() {
     let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
     let (data, term) = (grid.data(500), grid.supernode().term);
     let old_leader = depose_leader(&grid, || grid.wait_for_map(|_| grid.supernode().term > term));
-    assert!(write(&grid, &old_leader, &leaf(&data, Packed::raw(data.clone()))).is_err());
+    assert!(write(&grid, &old_leader, &leaf(&data, Compressed::raw(data.clone()))).is_err());
 }
 
 #[test]
@@ -70,9 +70,9 @@ fn r5_a_fence_outlasts_a_power_cut() {
 fn r5_a_batch_past_the_end_of_a_term_is_void() {
     let grid = grid();
     let (peers, data, term) = (grid.peers(), grid.data(500), grid.supernode().term);
-    let (block, lucky) = (leaf(&data, Packed::raw(data.clone())), peers[5].clone());
+    let (block, lucky) = (leaf(&data, Compressed::raw(data.clone())), peers[5].clone());
     grid.strike(&grid.coordinators(), Blow::Kill);
-    grid.hold(Leg::Request, move |to, append: Append| append.seat.term == term && to != lucky);
+    grid.hold(Leg::Request, move |to, append: Append| append.shard.term == term && to != lucky);
     assert!(write(&grid, &peers[0], &block).is_err());
     assert_eq!(grid.holders_of(block.address), peers[5..6]);
 
@@ -93,7 +93,7 @@ fn r5_a_handover_whose_closing_batch_reaches_no_peer_starts_at_the_batch_before(
     grid.hold(Leg::Request, move |to, append: Append| {
         to != leader && frame::decode::<Manifest>(&append.manifest).unwrap().link.position == closing
     });
-    grid.order(Order::Drain { node: peers[5].clone() });
+    grid.execute(AdminCommand::Drain { node: peers[5].clone() });
     grid.wait_for_map(|_| grid.has_reached("a held request"));
     let others: Vec<_> = grid.nodes().into_iter().filter(|node| *node != peers[0]).collect();
     grid.cut(&peers[..1], &others);
@@ -112,7 +112,7 @@ fn a_term_ends_though_its_longest_log_is_on_a_leader_that_no_peer_can_reach() {
     let others: Vec<_> = grid.nodes().into_iter().filter(|node| *node != peers[0]).collect();
     grid.cut(&peers[..1], &others);
     // The batch reaches the leader's own disk, and no other.
-    drop(write(&grid, &peers[0], &leaf(&data, Packed::raw(data.clone()))));
+    drop(write(&grid, &peers[0], &leaf(&data, Compressed::raw(data.clone()))));
     grid.wait(Duration::from_secs(3));
     assert_ne!(grid.peers()[0], peers[0]);
     grid.back_up("monday", &data);
@@ -124,8 +124,8 @@ fn leave_a_batch_on_one_peer(grid: &SimGrid, data: &Bytes) -> String {
     let (leader, lucky) = (others[0].clone(), others.remove(5));
     grid.strike(&grid.coordinators(), Blow::Kill);
     let spared = lucky.clone();
-    grid.hold(Leg::Request, move |to, append: Append| append.seat.term == term && to != spared);
-    assert!(write(grid, &leader, &leaf(data, Packed::raw(data.clone()))).is_err());
+    grid.hold(Leg::Request, move |to, append: Append| append.shard.term == term && to != spared);
+    assert!(write(grid, &leader, &leaf(data, Compressed::raw(data.clone()))).is_err());
     // Under new mounts, none of them can show that the batch was never acknowledged.
     grid.strike(&others, Blow::Kill);
     lucky
@@ -152,11 +152,11 @@ fn r5_a_term_ends_though_the_only_copy_of_its_last_batch_cannot_be_read() {
 }
 
 #[test]
-fn twelve_nodes_take_backups_after_a_loss_though_one_is_a_former() {
+fn twelve_nodes_take_backups_after_a_loss_though_one_is_a_previous_owner() {
     let grid = SimGrid::new(7, Shape { nodes: 13, ..Shape::default() });
     let (peers, ledger) = (grid.peers(), grid.data(5_000));
     grid.back_up("monday", &ledger);
-    // Its stand-in becomes a former when it returns, and stays one for as long as blocks are lost.
+    // Its stand-in becomes a previous owner when it returns, and stays one for as long as blocks are lost.
     grid.strike(&peers[11..], Blow::PowerOff);
     grid.wait(Duration::from_secs(5));
     grid.scrap(&peers[1..5]);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gridvault_api::{Health, Order, Pace};
-use gridvault_block::{Address, Domain, Packed};
+use gridvault_api::{AdminCommand, Health, Pace};
+use gridvault_block::{Address, Compressed, Domain};
 use gridvault_sim::{Ailment, Blow, Shape, SimGrid};
 
 use crate::{interrupt_write, is_offered, leaf, parent_of, read, write};
@@ -22,7 +22,7 @@ fn r20_a_last_batch_survives_three_holders_that_are_away_and_a_fourth_that_is_ro
     let (peers, prefix) = (grid.peers(), grid.supernode().prefix);
     // The parent's leader must not be the one that sees the damage.
     let fits = |child| prefix.contains(&child) && !prefix.contains(&Address::of(Domain::SHARED, &[child], &[]));
-    let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| (leaf(&data, Packed::raw(data.clone())), data));
+    let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| (leaf(&data, Compressed::raw(data.clone())), data));
     let (child, data) = leaves.find(|(child, _)| fits(child.address)).unwrap();
     let (past, gateway) = (grid.snapshot(&peers[3..4]), &peers[11]);
     let receipt = grid.call(gateway, async |it| it.write(vec![child.clone()], Pace::Prompt).await).unwrap()[0];
@@ -47,7 +47,7 @@ fn r20_a_last_batch_survives_three_holders_that_are_away_and_a_fourth_that_is_ro
 fn r20_failed_disks_that_were_given_up_make_a_lost_block_whole_when_they_work_again() {
     let grid = sixteen_nodes();
     let (peers, prefix) = (grid.peers(), grid.supernode().prefix);
-    let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| (leaf(&data, Packed::raw(data.clone())), data));
+    let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| (leaf(&data, Compressed::raw(data.clone())), data));
     let (block, data) = leaves.find(|(block, _)| prefix.contains(&block.address)).unwrap();
     write(&grid, &peers[0], &block).unwrap();
     grid.rot_containers(&peers[4..5]);
@@ -104,7 +104,7 @@ fn r20_a_disk_that_was_replaced_long_ago_mends_a_later_loss() {
     // Its successor dies with three others, so only the old disk has a ninth fragment.
     let (map, mut slots) = (grid.map(), grid.supernode().slots);
     slots.rotate_left(slot);
-    let dead: Vec<_> = slots[..4].iter().map(|slot| map.nodes[&slot.owner.node].card.name.clone()).collect();
+    let dead: Vec<_> = slots[..4].iter().map(|slot| map.nodes[&slot.owner.node].info.name.clone()).collect();
     grid.scrap(&dead);
     grid.forget_accepting_loss(&dead);
     grid.add_node();
@@ -164,8 +164,8 @@ fn r20_a_copy_of_a_failed_disk_takes_its_place_though_its_node_is_up() {
 fn r20_a_copy_of_a_disk_that_is_not_in_use_asks_for_no_release() {
     let grid = SimGrid::new(7, Shape::default());
     let data = grid.data(500);
-    let peers = interrupt_write(&grid, &leaf(&data, Packed::raw(data.clone())), 6);
-    grid.carry_out(Order::Drain { node: peers[1].clone() });
+    let peers = interrupt_write(&grid, &leaf(&data, Compressed::raw(data.clone())), 6);
+    grid.carry_out(AdminCommand::Drain { node: peers[1].clone() });
     grid.copy_into_new_node(&peers[1]);
     grid.wait(A_MINUTE);
     // Each of the two would pass for a new mount of the other, which has to be consulted about the damaged block.
@@ -176,8 +176,8 @@ fn r20_a_copy_of_a_disk_that_is_not_in_use_asks_for_no_release() {
 
 /// Asks at a node that is up, and does not accept a loss.
 fn try_to_forget(grid: &SimGrid, gateway: &str, node: &str) -> Result<(), String> {
-    let order = Order::Forget { node: node.into(), accept_data_loss: false };
-    grid.call(gateway, async |gateway| gateway.order(order).await).map(drop).map_err(|error| error.to_string())
+    let command = AdminCommand::Forget { node: node.into(), accept_data_loss: false };
+    grid.call(gateway, async |gateway| gateway.execute(command).await).map(drop).map_err(|error| error.to_string())
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Stories in which one of the rules for chains and terms is all that keeps a promise.
+//! Scenarios in which one of the rules for chains and terms is all that keeps a promise.
 
 mod acknowledging;
 mod bad_sectors;
@@ -16,12 +16,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gridvault_api::{Error, Key, NewBlock, Pace};
-use gridvault_block::{Address, Block, Domain, Origin, Packed, Receipt};
+use gridvault_block::{Address, Block, Compressed, Domain, Origin, Receipt};
 use gridvault_protocol::map::Map;
 use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
 use gridvault_wire::{
     control::{Fence, Probe, SavedMap},
-    peer::Seat,
+    peer::Shard,
 };
 
 fn grid() -> SimGrid {
@@ -32,11 +32,11 @@ fn key(name: &str) -> Key {
     name.parse().unwrap()
 }
 
-fn leaf(data: &Bytes, packed: Packed) -> NewBlock {
+fn leaf(data: &Bytes, compressed: Compressed) -> NewBlock {
     NewBlock {
         address: Block::leaf(data.clone()).address(Domain::SHARED),
         children: Vec::new(),
-        packed,
+        compressed,
         origin: Origin::default(),
     }
 }
@@ -47,7 +47,7 @@ fn write(grid: &SimGrid, gateway: &str, block: &NewBlock) -> Result<(), Error> {
 
 fn parent_of(child: Receipt) -> NewBlock {
     let address = Address::of(Domain::SHARED, &[child.address], &[]);
-    NewBlock { address, children: vec![child], packed: Packed::raw(Bytes::new()), origin: Origin::default() }
+    NewBlock { address, children: vec![child], compressed: Compressed::raw(Bytes::new()), origin: Origin::default() }
 }
 
 fn receipt(grid: &SimGrid, gateway: &str, address: Address) -> Receipt {
@@ -59,7 +59,7 @@ fn is_offered(grid: &SimGrid, gateway: &str, address: Address) -> bool {
 }
 
 fn read(grid: &SimGrid, gateway: &str, address: Address) -> Result<Bytes, Error> {
-    grid.call(gateway, async |gateway| Ok(gateway.read(vec![address]).await?[0].packed.unpack()?))
+    grid.call(gateway, async |gateway| Ok(gateway.read(vec![address]).await?[0].compressed.decompress()?))
 }
 
 /// Leaves `block` on all but the last `missing` peers, in a batch that was never acknowledged, and restarts the grid.
@@ -73,7 +73,7 @@ fn interrupt_write(grid: &SimGrid, block: &NewBlock, missing: usize) -> Vec<Stri
 }
 
 /// Takes the coordinator's part in ending the term, as far as one follower is concerned. Tells nobody of the new map.
-fn draft_next_term(grid: &SimGrid) -> (String, Seat, Arc<Map>) {
+fn draft_next_term(grid: &SimGrid) -> (String, Shard, Arc<Map>) {
     let (mut map, mut next, node) = (Map::clone(&grid.map()), grid.supernode(), grid.peers().remove(1));
     let slot = (next.leader + 1) % 12;
     let (holder, prefix, term) = (next.slots[usize::from(slot)].owner, next.prefix, next.term);
@@ -81,7 +81,7 @@ fn draft_next_term(grid: &SimGrid) -> (String, Seat, Arc<Map>) {
     (next.term, next.start) = (term.next(), grid.ask(&node, &Fence { holder, prefix, term }).unwrap());
     map.supernodes.insert(prefix, next);
     map.version += 2;
-    (node, Seat { holder, prefix, term: term.next(), slot }, Arc::new(map))
+    (node, Shard { holder, prefix, term: term.next(), slot }, Arc::new(map))
 }
 
 /// Freezes the leader until there is another, and wakes it where no news can reach it.

@@ -8,8 +8,8 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::Order;
-use gridvault_block::Packed;
+use gridvault_api::AdminCommand;
+use gridvault_block::Compressed;
 use gridvault_coordinator::RebuildError;
 use gridvault_protocol::{
     lineage::Acceptor,
@@ -70,7 +70,7 @@ fn r8_a_term_of_a_forgotten_rebuild_is_not_taken_for_one_of_the_next() {
     let found = grid.call(&leader[0], async |gateway| gateway.look_up(key("ledger"), None).await);
     assert!(found.is_err() || found == Ok(newest));
     let data = grid.data(500);
-    let block = leaf(&data, Packed::raw(data.clone()));
+    let block = leaf(&data, Compressed::raw(data.clone()));
     assert!(write(&grid, &leader[0], &block).is_err() || read(&grid, &grid.peers()[0], block.address).is_ok());
 }
 
@@ -79,7 +79,7 @@ fn r8_a_map_of_a_forgotten_rebuild_does_not_outrank_the_next() {
     let grid = grid();
     let change_it_often = || {
         for _ in 0..8 {
-            grid.order(Order::Scrub);
+            grid.execute(AdminCommand::Scrub);
             grid.wait(Duration::from_millis(300));
         }
     };
@@ -146,7 +146,7 @@ fn r8_a_rebuild_of_a_registry_that_is_in_use_loses_nothing() {
     grid.hold(Leg::Request, |_, probe: Probe| probe.coordinator.is_none());
     let rebuild = grid.begin_rebuild();
     grid.wait_for_map(|_| grid.has_reached("a held request"));
-    grid.order(Order::SetBudget { bytes_per_second: 12_345_678 });
+    grid.execute(AdminCommand::SetBudget { bytes_per_second: 12_345_678 });
     grid.wait(Duration::from_secs(1));
     grid.let_go();
     assert_eq!(grid.finish(rebuild).unwrap().settings.budget_bytes_per_second, 12_345_678);
@@ -160,7 +160,7 @@ fn r8_a_rebuild_gets_through_on_a_busy_grid_with_a_silent_node() {
     grid.wait(Duration::from_secs(10));
     let rebuild = grid.begin_rebuild();
     grid.wait(Duration::from_secs(1));
-    grid.order(Order::SetBudget { bytes_per_second: 12_345 });
+    grid.execute(AdminCommand::SetBudget { bytes_per_second: 12_345 });
     assert_eq!(grid.finish(rebuild).unwrap().settings.budget_bytes_per_second, 12_345);
 }
 
@@ -223,11 +223,11 @@ fn r8_an_order_is_not_acknowledged_while_a_rebuild_would_forget_it() {
     for node in grid.nodes() {
         grid.ask(&node, &Prepare { generation: 1 }).unwrap();
     }
-    let order = Order::SetBudget { bytes_per_second: 12_345 };
-    assert!(grid.call(&grid.nodes()[0], async |gateway| gateway.order(order.clone()).await).is_err());
+    let command = AdminCommand::SetBudget { bytes_per_second: 12_345 };
+    assert!(grid.call(&grid.nodes()[0], async |gateway| gateway.execute(command.clone()).await).is_err());
     grid.finish(grid.begin_rebuild()).unwrap();
 
-    grid.order(order);
+    grid.execute(command);
     grid.lose_and_rebuild_registry();
     assert_eq!(grid.map().settings.budget_bytes_per_second, 12_345);
 }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::{Pace, RegistryFault};
-use gridvault_block::Packed;
+use gridvault_block::Compressed;
 use gridvault_protocol::map::{GridId, Holder, Map, Supernode};
 use gridvault_sim::{Blow, Leg, Shape, SimGrid};
 use gridvault_wire::control::{Adopt, Fence};
@@ -140,7 +140,7 @@ fn r8_a_node_that_was_away_for_many_generations_needs_no_rebuild() {
 }
 
 fn owners(map: &Map, supernode: &Supernode) -> Vec<String> {
-    supernode.slots.iter().map(|slot| map.nodes[&slot.owner.node].card.name.clone()).collect()
+    supernode.slots.iter().map(|slot| map.nodes[&slot.owner.node].info.name.clone()).collect()
 }
 
 /// Starts a second coordinator on a copy of the registry. It reaches only `theirs`, and the first only the rest.
@@ -168,7 +168,7 @@ fn r8_a_rebuild_keeps_what_was_written_on_both_sides_under_two_registries() {
         let peers = owners(&map, supernode);
         grid.strike(&peers[5..6], Blow::Kill);
         grid.wait(A_WHILE);
-        let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| leaf(&data, Packed::raw(data.clone())));
+        let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| leaf(&data, Compressed::raw(data.clone())));
         let block = leaves.find(|block| supernode.prefix.contains(&block.address)).unwrap();
         grid.call(&peers[0], async |gateway| gateway.write(vec![block.clone()], Pace::Prompt).await).unwrap();
         block.address
@@ -211,7 +211,7 @@ fn r8_no_disk_is_fenced_for_a_term_that_its_map_has_left_out() {
     grid.revive(&grid.peers()[5..6]);
     grid.settle();
     let holder = Holder { node: *spare.0, disk: *spare.1.disks.keys().next().unwrap() };
-    assert!(grid.ask(&spare.1.card.name, &Fence { holder, prefix, term }).is_err());
+    assert!(grid.ask(&spare.1.info.name, &Fence { holder, prefix, term }).is_err());
 }
 
 #[test]
@@ -293,7 +293,7 @@ fn r8_a_term_that_is_recorded_late_does_not_go_on_under_both_of_two_registries()
 
     let blocks = [&peers[0], &peers[3]].map(|gateway| {
         let data = grid.data(500);
-        let block = leaf(&data, Packed::raw(data.clone()));
+        let block = leaf(&data, Compressed::raw(data.clone()));
         write(&grid, gateway, &block).ok().map(|()| block.address)
     });
     assert!(blocks[1].is_some());

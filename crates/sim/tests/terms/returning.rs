@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{Health, Order};
+use gridvault_api::{AdminCommand, Health};
 use gridvault_protocol::map::Map;
 use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
 use gridvault_wire::peer::{CheckLog, Fill, Join, Joined};
@@ -17,7 +17,7 @@ fn r8_a_node_with_an_old_or_empty_disk_counts_only_once_it_has_caught_up() {
         let past = grid.snapshot(&peers[1..4]);
         // A container each, so that catching up takes many steps.
         let roots = pages.map(|page| grid.back_up("ledger", &page));
-        grid.carry_out(Order::SetBudget { bytes_per_second: 5_000 });
+        grid.carry_out(AdminCommand::SetBudget { bytes_per_second: 5_000 });
         grid.roll_back(past);
         if empty {
             grid.wipe(&peers[1..4]);
@@ -66,14 +66,14 @@ fn r8_a_disk_that_returns_is_behind_until_its_log_is_verified() {
 fn r8_a_disk_that_was_mounted_again_does_not_join_a_term_that_names_its_old_mount() {
     for restarted in [false, true] {
         let grid = grid();
-        let (node, seat, map) = draft_next_term(&grid);
+        let (node, shard, map) = draft_next_term(&grid);
         if restarted {
             grid.strike(std::slice::from_ref(&node), Blow::Kill);
             grid.revive(std::slice::from_ref(&node));
             grid.wait(Duration::from_secs(1));
         }
         grid.offer_map(&node, map);
-        assert_eq!(grid.ask(&node, &Join(seat)) == Ok(Joined::Done), !restarted);
+        assert_eq!(grid.ask(&node, &Join(shard)) == Ok(Joined::Done), !restarted);
     }
 }
 
@@ -85,19 +85,19 @@ fn r8_no_disk_joins_a_term_before_it_has_saved_a_map_that_names_it() {
 
 fn join_while_a_map_is_being_saved(seed: u64) {
     let grid = SimGrid::new(seed, Shape::default());
-    let (node, seat, map) = draft_next_term(&grid);
+    let (node, shard, map) = draft_next_term(&grid);
     // The disk is still saving one map when the next comes, and the request to join with it.
     grid.ail(std::slice::from_ref(&node), Ailment::Stalled);
     grid.offer_map(&node, Arc::new(Map { version: map.version - 1, ..Map::clone(&grid.map()) }));
     grid.offer_map(&node, map);
-    assert!(matches!(grid.ask(&node, &Join(seat)), Ok(Joined::Copying { .. })));
+    assert!(matches!(grid.ask(&node, &Join(shard)), Ok(Joined::Copying { .. })));
     grid.ail(std::slice::from_ref(&node), Ailment::Slow);
     for _ in 0..100 {
         grid.wait(Duration::from_millis(30));
         let disk = grid.platter(&node);
-        assert!(disk.promised(seat.prefix) <= disk.saved_map().unwrap().supernodes[&seat.prefix].term);
+        assert!(disk.promised(shard.prefix) <= disk.saved_map().unwrap().supernodes[&shard.prefix].term);
     }
-    assert!((0..20).any(|_| grid.ask(&node, &Join(seat)) == Ok(Joined::Done)));
+    assert!((0..20).any(|_| grid.ask(&node, &Join(shard)) == Ok(Joined::Done)));
 }
 
 #[test]
@@ -120,22 +120,26 @@ fn a_disk_whose_journal_has_rotted_counts_nothing_that_is_only_in_its_cache() {
         grid.back_up("tuesday", &grid.data(20_000));
         grid.strike(peer, Blow::Kill);
         grid.revive(peer);
-        grid.carry_out(Order::Scrub);
+        grid.carry_out(AdminCommand::Scrub);
         grid.settle();
         grid.watch_fragments(Duration::from_millis(100));
     }
 }
 
-/// The operator in a storm repeats any order that a rebuilt map lacks, and so would not notice.
+/// The operator in a random run repeats any order that a rebuilt map lacks, and so would not notice.
 #[test]
 fn r8_a_rebuilt_map_keeps_the_orders_that_the_nodes_have_heard_of() {
     let grid = grid();
     grid.back_up("monday", &grid.data(20_000));
-    for order in [Order::Drain { node: grid.peers()[5].clone() }, Order::Scrub, Order::Collect { audit: true }] {
-        grid.order(order);
+    for command in [
+        AdminCommand::Drain { node: grid.peers()[5].clone() },
+        AdminCommand::Scrub,
+        AdminCommand::Collect { audit: true },
+    ] {
+        grid.execute(command);
     }
     let orders = |map: &Map| {
-        let standings: Vec<_> = map.nodes.values().map(|member| member.standing).collect();
+        let standings: Vec<_> = map.nodes.values().map(|member| member.membership).collect();
         (standings, map.scrub.pass, map.collection.ordered)
     };
     let given = grid.map();

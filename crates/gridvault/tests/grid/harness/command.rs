@@ -11,7 +11,7 @@ use std::{
 
 use serde_json::Value;
 
-use super::{BINARY, PATIENCE};
+use super::{BINARY, TIMEOUT};
 
 pub struct Command(process::Command);
 
@@ -93,7 +93,7 @@ fn watch(child: &mut Child) -> (Option<i32>, u64) {
         if let Some(status) = child.try_wait().unwrap() {
             return (status.code(), peak_kib << 10);
         }
-        if started.elapsed() > 2 * PATIENCE {
+        if started.elapsed() > 2 * TIMEOUT {
             child.kill().unwrap();
         }
         thread::sleep(Duration::from_millis(5));

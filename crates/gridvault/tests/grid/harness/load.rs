@@ -53,14 +53,14 @@ impl Drop for EndOnDrop<'_> {
 }
 
 impl Grid {
-    /// No backup may fail during `story`. Afterwards each must be there, exactly once, and restore.
-    pub fn under_load(&self, story: impl FnOnce(&Load)) -> Vec<Backup> {
+    /// No backup may fail during `scenario`. Afterwards each must be there, exactly once, and restore.
+    pub fn under_load(&self, scenario: impl FnOnce(&Load)) -> Vec<Backup> {
         let load = &Load::default();
         let by_client: Vec<_> = thread::scope(|scope| {
             let end = EndOnDrop(load);
             let clients: Vec<_> = (0..CLIENTS).map(|n| scope.spawn(move || load.back_up_until_over(self, n))).collect();
             load.goes_on();
-            story(load);
+            scenario(load);
             load.goes_on();
             drop(end);
             clients.into_iter().map(|client| client.join().unwrap()).collect()

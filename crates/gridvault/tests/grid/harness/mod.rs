@@ -29,7 +29,7 @@ use tempfile::TempDir;
 pub const MIB: u64 = 1 << 20;
 const BINARY: &str = env!("CARGO_BIN_EXE_gridvault");
 /// Only there to turn a hang into a failure. No test is about speed.
-pub const PATIENCE: Duration = Duration::from_secs(300);
+pub const TIMEOUT: Duration = Duration::from_secs(300);
 const CORES_FOR_A_GRID: usize = 8;
 
 /// Streams with different numbers have nothing in common.
@@ -47,7 +47,7 @@ pub fn data(recipe: Recipe) -> Vec<u8> {
 pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
     let started = Instant::now();
     while !condition() {
-        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        assert!(started.elapsed() < TIMEOUT, "gave up waiting until {what}");
         thread::sleep(Duration::from_millis(20));
     }
 }

@@ -4,13 +4,13 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, Answer, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Order, Pace, Result, Root, RootRequest,
-    Status, StoredBlock, Ticket, Version, Welcome,
+    AdminApi, AdminCommand, Answer, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Pace, Result, Root,
+    RootRequest, Status, StoredBlock, Ticket, Version, Welcome,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 use gridvault_grpc::Remote;
 
-use super::PATIENCE;
+use super::TIMEOUT;
 
 /// Repeats a call that fails as `Unavailable`, which any may on a busy machine (P4). Every other answer is passed on.
 pub struct Retrying(pub Remote);
@@ -19,7 +19,7 @@ async fn repeat<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Resul
     let started = Instant::now();
     loop {
         match call().await {
-            Err(Error::Unavailable(why)) => assert!(started.elapsed() < PATIENCE, "gave up on a call: {why}"),
+            Err(Error::Unavailable(why)) => assert!(started.elapsed() < TIMEOUT, "gave up on a call: {why}"),
             answer => return answer,
         }
         tokio::time::sleep(Duration::from_millis(20)).await;
@@ -79,7 +79,7 @@ impl AdminApi for Retrying {
         repeat(|| self.0.view()).await
     }
 
-    async fn order(&self, order: Order) -> Result<Ticket> {
-        repeat(|| self.0.order(order.clone())).await
+    async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
+        repeat(|| self.0.execute(command.clone())).await
     }
 }

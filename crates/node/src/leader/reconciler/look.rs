@@ -11,15 +11,15 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    peer::{Seat, TakeInventory},
+    peer::{Shard, TakeInventory},
 };
 
 use super::LOOK_AGAIN_AFTER;
 use crate::leader::Leader;
 
-const INVENTORY_PATIENCE: Duration = Duration::from_secs(2);
-/// Before any block is called lost, formers that are late but alive are asked again, and given this long.
-const LOSS_PATIENCE: Duration = Duration::from_secs(20);
+const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Before any block is called lost, previous owners that are late but alive are asked again, and given this long.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Leader {
     /// Asks the holders what they have. `None` if their answers say too little, or are already out of date.
@@ -30,12 +30,12 @@ impl Leader {
         open: bool,
         supernode: &Supernode,
     ) -> Option<Vec<Finding>> {
-        let mounted = |seat: &&Seat| self.peers.mounted[usize::from(seat.slot)];
-        let owners = self.peers.seats.iter().filter(mounted).copied();
-        holdings.iter_mut().for_each(|slot| (slot.silent, slot.formers) = (true, Vec::new()));
+        let mounted = |shard: &&Shard| self.peers.mounted[usize::from(shard.slot)];
+        let owners = self.peers.shards.iter().filter(mounted).copied();
+        holdings.iter_mut().for_each(|slot| (slot.silent, slot.previous_owners) = (true, Vec::new()));
         let had_joined = self.peers.who_has_joined();
-        for (seat, inventory) in self.inventories(owners, self.context.stretched(INVENTORY_PATIENCE)).await {
-            let slot = usize::from(seat.slot);
+        for (shard, inventory) in self.inventories(owners, self.context.stretched(INVENTORY_TIMEOUT)).await {
+            let slot = usize::from(shard.slot);
             if had_joined[slot] && !inventory.joined {
                 self.peers.give_up(&Fault::Misdirected);
             }
@@ -48,22 +48,25 @@ impl Leader {
         }
 
         let mut findings = compare(state, supernode, holdings);
-        // Writers need not wait for formers, which may well be dead, if the owners alone have enough.
+        // Writers need not wait for previous owners, which may well be dead, if the owners alone have enough.
         if heard == SLOTS && !findings.iter().any(Finding::is_out_of_reach) {
             self.reconciler.out_of_reach.send_replace(Some(BTreeSet::new()));
         }
-        let mut formers: Vec<_> = Seat::all_of(supernode).filter(|seat| !seat.is_owners(supernode)).collect();
-        for patience in [INVENTORY_PATIENCE, LOSS_PATIENCE] {
-            let answers = self.inventories(formers.iter().copied(), patience).await;
+        let mut previous_owners: Vec<_> =
+            Shard::all_of(supernode).filter(|shard| !shard.is_owners(supernode)).collect();
+        for timeout in [INVENTORY_TIMEOUT, LOSS_TIMEOUT] {
+            let answers = self.inventories(previous_owners.iter().copied(), timeout).await;
             if !answers.is_empty() {
-                for (seat, held) in answers {
-                    formers.retain(|former| *former != seat);
-                    holdings[usize::from(seat.slot)].formers.push((seat.holder, held));
+                for (shard, held) in answers {
+                    previous_owners.retain(|previous_owner| *previous_owner != shard);
+                    holdings[usize::from(shard.slot)].previous_owners.push((shard.holder, held));
                 }
                 findings = compare(state, supernode, holdings);
             }
-            formers.retain(|former| self.context.hearing.has_heard_within(former.holder.node, INVENTORY_PATIENCE));
-            if formers.is_empty() || summarize(state, supernode, holdings, &findings).lost_blocks == 0 {
+            previous_owners.retain(|previous_owner| {
+                self.context.hearing.has_heard_within(previous_owner.holder.node, INVENTORY_TIMEOUT)
+            });
+            if previous_owners.is_empty() || summarize(state, supernode, holdings, &findings).lost_blocks == 0 {
                 break;
             }
         }
@@ -80,23 +83,24 @@ impl Leader {
         Some(findings)
     }
 
-    async fn inventories(&self, seats: impl Iterator<Item = Seat>, patience: Duration) -> Vec<(Seat, Inventory)> {
-        let ask = async |seat: Seat| {
-            let (node, request) = (seat.holder.node, TakeInventory(seat));
+    async fn inventories(&self, shards: impl Iterator<Item = Shard>, timeout: Duration) -> Vec<(Shard, Inventory)> {
+        let ask = async |shard: Shard| {
+            let (node, request) = (shard.holder.node, TakeInventory(shard));
             let inventory = tokio::select! {
                 biased;
-                inventory = self.context.ask(node, &request, patience) => inventory,
+                inventory = self.context.ask(node, &request, timeout) => inventory,
                 fault = self.context.until_silent(node) => Err(fault),
             };
             if let Err(Fault::Unreachable(_)) = inventory {
-                self.context.shunned.add(seat.holder.node);
+                self.context.shunned.add(shard.holder.node);
             }
-            Some((seat, inventory.ok()?))
+            Some((shard, inventory.ok()?))
         };
-        join_all(seats.map(ask)).await.into_iter().flatten().collect()
+        join_all(shards.map(ask)).await.into_iter().flatten().collect()
     }
 
-    /// Chores may begin when nine peers have answered, and take minutes. Writers wait for all twelve, but not for that.
+    /// Maintenance tasks may begin when nine peers have answered, and take minutes. Writers wait for all twelve, but
+    /// not for that.
     pub(super) async fn finish_first_look(&self) -> Infallible {
         let mut holdings = Default::default();
         while self.reconciler.out_of_reach.borrow().is_none() {

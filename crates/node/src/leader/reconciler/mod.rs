@@ -1,9 +1,10 @@
-//! The one loop that makes a supernode's disks what its chain and the map say: ask, compare, do the chores, and again.
+//! The one loop that makes a supernode's disks what its chain and the map say: ask, compare, do the maintenance tasks,
+//! and again.
 //!
-//! Repair, moves, scrubbing, compaction and the rewriting after a split are all chores of this loop.
+//! Repair, moves, scrubbing, compaction and the rewriting after a split are all maintenance tasks of this loop.
 
-mod chores;
 mod look;
+mod maintenance;
 mod release;
 mod shift;
 mod strays;
@@ -19,14 +20,14 @@ use std::{
 
 use gridvault_protocol::{
     SLOTS,
-    chores::{Chore, Situation},
+    maintenance::{MaintenanceTask, Situation},
     manifest::ContainerId,
     map::{Holder, Map, Position, Supernode},
     report::{Doubt, Survey},
     state::{Damage, State},
     survey::{Finding, Holdings, Possession, summarize},
 };
-use gridvault_wire::{Fault, leader::Suspect, peer::Seat};
+use gridvault_wire::{Fault, leader::Suspect, peer::Shard};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -93,7 +94,8 @@ impl Reconciler {
         unconfirmed.filter(|(_, _, entry)| examined.contains_key(&entry.location.container)).count() as u64
     }
 
-    /// A loss is recorded even if formers were silent (R6), so it is in doubt unless a repair has heard all of them.
+    /// A loss is recorded even if previous owners were silent (R6), so it is in doubt unless a repair has heard all of
+    /// them.
     fn doubts_of_records(&self, state: &State, supernode: &Supernode) -> Vec<Doubt> {
         let mut missed = self.missed.lock();
         missed.retain(|id, _| state.index.containers().contains_key(id));
@@ -102,9 +104,9 @@ impl Reconciler {
             *blocks.entry(missed.get(&entry.location.container)).or_default() += 1;
         }
         let doubt = |(missed, blocks): (Option<&BTreeSet<Holder>>, u64)| {
-            let formers = Seat::all_of(supernode).filter(|seat| !seat.is_owners(supernode));
-            let unheard = formers.filter(|seat| missed.is_none_or(|missed| missed.contains(&seat.holder)));
-            Doubt { blocks, slots_needed: 1, unheard: unheard.map(|seat| (seat.slot, seat.holder)).collect() }
+            let previous_owners = Shard::all_of(supernode).filter(|shard| !shard.is_owners(supernode));
+            let unheard = previous_owners.filter(|shard| missed.is_none_or(|missed| missed.contains(&shard.holder)));
+            Doubt { blocks, slots_needed: 1, unheard: unheard.map(|shard| (shard.slot, shard.holder)).collect() }
         };
         blocks.into_iter().map(doubt).collect()
     }
@@ -129,23 +131,25 @@ struct Memory {
     /// When every damaged block had last been looked at.
     reexamined: Option<Instant>,
     /// Those that answered the survey before.
-    formers: BTreeSet<Holder>,
+    previous_owners: BTreeSet<Holder>,
 }
 
 impl Memory {
-    /// A former that has come back may hold what a damaged block lacks, and must not be dropped before that is known.
-    fn note_formers(&mut self) {
-        let formers = self.holdings.iter().flat_map(|slot| &slot.formers).map(|(holder, _)| *holder).collect();
-        if !self.formers.is_superset(&formers) {
+    /// A previous owner that has come back may hold what a damaged block lacks, and must not be dropped before that is
+    /// known.
+    fn note_previous_owners(&mut self) {
+        let previous_owners =
+            self.holdings.iter().flat_map(|slot| &slot.previous_owners).map(|(holder, _)| *holder).collect();
+        if !self.previous_owners.is_superset(&previous_owners) {
             self.reexamined = None;
         }
-        self.formers = formers;
+        self.previous_owners = previous_owners;
     }
 }
 
 /// What to do after a survey.
 enum Next {
-    Work(Arc<State>, Vec<Chore>),
+    Work(Arc<State>, Vec<MaintenanceTask>),
     Rest(Duration),
 }
 
@@ -158,7 +162,7 @@ impl Leader {
             let position = chain.state.position;
             let rest = match self.survey(&mut memory, chain, &map, &supernode).await {
                 Next::Rest(rest) => rest,
-                Next::Work(state, chores) => match self.work(&mut memory, state, chores).await {
+                Next::Work(state, tasks) => match self.work(&mut memory, state, tasks).await {
                     Ok(()) => continue,
                     Err(_) => SHORT_REST,
                 },
@@ -176,12 +180,12 @@ impl Leader {
         }
     }
 
-    /// Fails if any of the chores did.
-    async fn work(&self, memory: &mut Memory, state: Arc<State>, chores: Vec<Chore>) -> Result<(), Fault> {
-        let reexaminations = chores.iter().filter(|chore| matches!(chore, Chore::Reexamine(_))).count();
+    /// Fails if any of the maintenance tasks did.
+    async fn work(&self, memory: &mut Memory, state: Arc<State>, tasks: Vec<MaintenanceTask>) -> Result<(), Fault> {
+        let reexaminations = tasks.iter().filter(|task| matches!(task, MaintenanceTask::Reexamine(_))).count();
         let done = tokio::select! {
             biased;
-            done = self.work_a_shift(state, chores) => done,
+            done = self.work_a_shift(state, tasks) => done,
             never = self.finish_first_look() => match never {},
         };
         done.rotten_slots.iter().for_each(|slot| memory.holdings[usize::from(*slot)].distrusted = true);
@@ -209,7 +213,7 @@ impl Leader {
         let Some(findings) = self.look(&mut memory.holdings, &state, open, supernode).await else {
             return Next::Rest(LOOK_AGAIN_AFTER);
         };
-        memory.note_formers();
+        memory.note_previous_owners();
         let holdings = &memory.holdings;
         let has_log = |slot: &Holdings| slot.owner.as_ref().is_some_and(|it| it.joined && it.log_checked.is_some());
         self.reconciler.logs_whole.store(holdings.iter().all(has_log), Relaxed);
@@ -234,7 +238,7 @@ impl Leader {
             busy: self.context.budget.is_busy(),
             quiet_for: self.context.budget.quiet_for(),
         };
-        let chores = situation.chores();
+        let tasks = situation.tasks();
 
         let unswept = self.nudge_holders(&state, supernode, holdings).await;
         let mut survey = summarize(&state, supernode, holdings, &findings);
@@ -244,17 +248,17 @@ impl Leader {
         let damage_in_reach = state.index.damaged().any(|(_, _, entry)| !out_of_reach(entry.location.container));
         survey.mending = memory.reexamined.is_none() && damage_in_reach;
         survey.undecided |= survey.mending && state.index.damaged().any(|(_, it, _)| it == Damage::Unconfirmed);
-        survey.rewriting = chores.rewriting || unswept;
-        survey.scrubbed = if chores.scrubbed { scrub.pass } else { before.scrubbed };
-        let compacted = thorough && chores.compacted && !unswept;
+        survey.rewriting = tasks.rewriting || unswept;
+        survey.scrubbed = if tasks.scrubbed { scrub.pass } else { before.scrubbed };
+        let compacted = thorough && tasks.compacted && !unswept;
         survey.compacted = if compacted { ordered } else { before.compacted.max(map.collection.compacted) };
         let amiss = unswept || survey.mending || self.peers.any_full() || holdings.iter().any(|slot| slot.silent);
         let waiting = !survey.unreached_homes.is_empty() || !open || (thorough && !compacted) || survey.inherits;
         *self.reconciler.survey.lock() = Some(survey);
         self.reconciler.strays.lock().note_surveyed(supernode, &state);
 
-        match chores.list[..] {
-            [_, ..] => Next::Work(state, chores.list),
+        match tasks.list[..] {
+            [_, ..] => Next::Work(state, tasks.list),
             [] if amiss => Next::Rest(SHORT_REST),
             [] if waiting => Next::Rest(WAITING_REST),
             // A survey costs in proportion to the containers, and when all is well it is only a precaution.

@@ -17,13 +17,13 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     leader::{AskRelease, Release},
-    peer::{CheckDisk, Seat, Sweep},
+    peer::{CheckDisk, Shard, Sweep},
 };
 
 use super::SHORT_REST;
 use crate::{
     context::within,
-    leader::{Chain, Leader, OPENING_PATIENCE},
+    leader::{Chain, Leader, OPENING_TIMEOUT},
 };
 
 /// Well within what the holder that asks for a release waits.
@@ -32,23 +32,23 @@ const CHECK_DISK_TIMEOUT: Duration = Duration::from_secs(2);
 impl Leader {
     pub async fn release(self: Arc<Self>, request: AskRelease) -> Result<Release, Fault> {
         let AskRelease { term, map_version, holder, mount, chain, files, .. } = request;
-        within(OPENING_PATIENCE, "the map", self.context.map_where(|map| map.version >= map_version)).await?;
+        within(OPENING_TIMEOUT, "the map", self.context.map_where(|map| map.version >= map_version)).await?;
         let supernode = self.in_map().ok().filter(|supernode| supernode.term == term).ok_or(Fault::Fenced)?;
         // A rebuilt map may have taken a rescue back, and the next may keep a batch that this leader's state lacks.
         if self.supernode.predecessor.is_none() && supernode.start != self.supernode.start {
             return Err(Fault::Fenced);
         }
         // The last survey may be from before an owner failed, and then this disk may have its slot's last copies (R20).
-        let owner_works = join_all(self.peers.seats.map(async |seat| {
-            let is_stray = !supernode.slots[usize::from(seat.slot)].names(holder.disk);
+        let owner_works = join_all(self.peers.shards.map(async |shard| {
+            let is_stray = !supernode.slots[usize::from(shard.slot)].names(holder.disk);
             is_stray
-                && files.iter().any(|(_, slot)| *slot == seat.slot)
-                && self.context.ask(seat.holder.node, &CheckDisk(seat), CHECK_DISK_TIMEOUT).await.is_ok()
+                && files.iter().any(|(_, slot)| *slot == shard.slot)
+                && self.context.ask(shard.holder.node, &CheckDisk(shard), CHECK_DISK_TIMEOUT).await.is_ok()
         }))
         .await;
         // In this order: a container is unpinned only after the state that names it has been published.
         let pinned = self.pins.pinned();
-        let Chain { state, open } = within(OPENING_PATIENCE, "the leader", self.chain_where(|_| true)).await?;
+        let Chain { state, open } = within(OPENING_TIMEOUT, "the leader", self.chain_where(|_| true)).await?;
         let survey = self.reconciler.survey().unwrap_or_default();
         let releaser = Releaser {
             supernode: &supernode,
@@ -85,16 +85,17 @@ impl Leader {
         let (pinned, now) = (self.pins.pinned(), self.chain());
         let state = now.as_ref().map_or(state, |chain| &chain.state);
         let (mut nudges, mut unswept) = (Vec::new(), false);
-        for seat in Seat::all_of(supernode) {
-            let slot = &holdings[usize::from(seat.slot)];
-            let former = slot.formers.iter().find(|(holder, _)| *holder == seat.holder).map(|(_, inventory)| inventory);
-            let inventory = if seat.is_owners(supernode) { slot.answering() } else { former };
+        for shard in Shard::all_of(supernode) {
+            let slot = &holdings[usize::from(shard.slot)];
+            let previous_owner =
+                slot.previous_owners.iter().find(|(holder, _)| *holder == shard.holder).map(|(_, inventory)| inventory);
+            let inventory = if shard.is_owners(supernode) { slot.answering() } else { previous_owner };
             let Some(inventory) = inventory else { continue };
             let needed = |id: &ContainerId| pinned.contains(id) || state.index.containers().contains_key(id);
             let spare: Vec<_> = inventory.containers.iter().filter(|(id, _)| !needed(id)).collect();
-            unswept |= seat.is_owners(supernode) && spare.iter().any(|(_, held)| !held.shared);
+            unswept |= shard.is_owners(supernode) && spare.iter().any(|(_, held)| !held.shared);
             if !spare.is_empty() {
-                nudges.push(async move { self.context.ask(seat.holder.node, &Sweep(seat), SHORT_REST).await });
+                nudges.push(async move { self.context.ask(shard.holder.node, &Sweep(shard), SHORT_REST).await });
             }
         }
         join_all(nudges).await;

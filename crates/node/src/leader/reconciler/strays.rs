@@ -1,8 +1,8 @@
 //! R20: disks that the map does not name in a slot, and that have turned up with fragments of damaged blocks.
 //!
 //! A leader learns of such a disk when it asks whether it may delete those files. The leader then has the coordinator
-//! make the disk a former, so that reads and repairs use it. Nothing here decides what is deleted, so a mistake can only
-//! delay a repair.
+//! make the disk a previous owner, so that reads and repairs use it. Nothing here decides what is deleted, so a mistake
+//! can only delay a repair.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +14,7 @@ use gridvault_protocol::{
 
 #[derive(Default)]
 pub struct Strays {
-    /// The disks that are to become formers, each with its slot.
+    /// The disks that are to become previous owners, each with its slot.
     wanted: BTreeSet<(u8, Holder)>,
     /// For each disk that has turned up, its mount then, and the files of it that a repair has read since.
     consulted: BTreeMap<Holder, (Mount, BTreeSet<(ContainerId, u8)>)>,
@@ -25,7 +25,7 @@ impl Strays {
         self.wanted.iter().copied().collect()
     }
 
-    /// Notes that a disk has a file with damaged blocks, and returns whether the disk is wanted as a former.
+    /// Notes that a disk has a file with damaged blocks, and returns whether the disk is wanted as a previous owner.
     ///
     /// While blocks are lost it always is. A block that is only unconfirmed was probably never acknowledged, and must
     /// not keep the grid from settling, so for that each mount of the disk is consulted once.
@@ -39,12 +39,12 @@ impl Strays {
         is_wanted
     }
 
-    /// A slot's owner has asked `former` for all that it lacks of a file.
-    pub fn note_consulted(&mut self, former: Holder, file: (ContainerId, u8)) {
-        self.consulted.entry(former).and_modify(|(_, files)| _ = files.insert(file));
+    /// A slot's owner has asked `previous_owner` for all that it lacks of a file.
+    pub fn note_consulted(&mut self, previous_owner: Holder, file: (ContainerId, u8)) {
+        self.consulted.entry(previous_owner).and_modify(|(_, files)| _ = files.insert(file));
     }
 
-    /// Called after a survey of `supernode`, which has dealt with the formers that it names.
+    /// Called after a survey of `supernode`, which has dealt with the previous owners that it names.
     pub fn note_surveyed(&mut self, supernode: &Supernode, state: &State) {
         self.wanted.retain(|(slot, holder)| !supernode.slots[usize::from(*slot)].names(holder.disk));
         for (_, files) in self.consulted.values_mut() {

@@ -18,7 +18,7 @@ use gridvault_wire::{
 };
 use tokio::time::Instant;
 
-use super::{PATIENCE, Sent};
+use super::{Sent, TIMEOUT};
 use crate::leader::{Leader, Roster};
 
 const PULLS_AT_ONCE: usize = 16;
@@ -52,7 +52,7 @@ impl Leader {
         let pull = async |(node, leaders): Senders| {
             let pull = Pull { leaders, epoch, level, prefix };
             let _reply = workspace.meter(changes_per_pull(workspace) * CHANGE_BYTES);
-            (self.context.ask(node, &pull, PATIENCE).await, (node, pull.leaders))
+            (self.context.ask(node, &pull, TIMEOUT).await, (node, pull.leaders))
         };
         loop {
             let mut waiting = self.leaders_by_node(&std::mem::take(&mut unheard))?.into_iter();
@@ -69,7 +69,7 @@ impl Leader {
                         last_reply = Instant::now();
                         rest
                     }
-                    Err(fault) if last_reply.elapsed() > PATIENCE / 2 => return Err(fault),
+                    Err(fault) if last_reply.elapsed() > TIMEOUT / 2 => return Err(fault),
                     Err(_) => {
                         unheard.extend(senders.1.iter().map(|(leader, from)| (leader.prefix, *from)));
                         None

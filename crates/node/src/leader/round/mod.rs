@@ -13,7 +13,7 @@ use std::{
 
 use gridvault_block::{Address, Epoch};
 use gridvault_protocol::{
-    manifest::{Record, Tally},
+    manifest::{Record, RefCount},
     prefix::Prefix,
     region::Region,
     round::{Failure, Phase, Round, Sending},
@@ -31,12 +31,12 @@ use super::Leader;
 use crate::context::within;
 
 const ADVANCE_AGAIN_AFTER: Duration = Duration::from_millis(200);
-/// The fraction of a round's buffer limit that is taken by one record of its verdict.
-const VERDICT_FRACTION: usize = 32;
+/// The fraction of a round's buffer limit that is taken by one record of its round result.
+const ROUND_RESULT_FRACTION: usize = 32;
 const ROWS_PER_REGION_STEP: usize = 4096;
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// A round can take as much room as a checkpoint, and its epoch lasts for hours. So it is forgotten this long after its
-/// verdict. Should a straggler need it after all, the coordinator has everyone run it again.
+/// round result. Should a straggler need it after all, the coordinator has everyone run it again.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 
 /// What a supernode has sent in one level.
@@ -66,8 +66,8 @@ pub struct Rounds {
     /// Held while a level is worked out. The round is taken out meanwhile, so one that fails or is dropped half way
     /// through a level begins anew.
     round: tokio::sync::Mutex<Option<Round>>,
-    /// For each level so far. It is kept for a while after the verdict, so that another's new leader can replay its
-    /// part (R18).
+    /// For each level so far. It is kept for a while after the round result, so that another's new leader can replay
+    /// its part (R18).
     sent: Mutex<(Epoch, Vec<Arc<Sent>>)>,
     requests: AtomicU64,
 }
@@ -123,17 +123,18 @@ impl Leader {
     ) -> Result<Conclusion, Fault> {
         let held = self.work_through(epoch, &levels).await?;
         let round = held.clone().ok_or_else(moved_on)?;
-        // The state is not held meanwhile: a verdict may replace every page of the index, and both would be kept.
-        if self.frozen(epoch).await?.collection.has_verdict() {
+        // The state is not held meanwhile: a round result may replace every page of the index, and both would be kept.
+        if self.frozen(epoch).await?.collection.has_round_result() {
             gridvault_protocol::mark("a rerun round");
         } else {
-            let most = round.workspace().buffer_items(VERDICT_FRACTION, size_of::<(Address, Tally)>());
-            let (mut verdict, mut last) = (round.verdict(), false);
+            let most = round.workspace().buffer_items(ROUND_RESULT_FRACTION, size_of::<(Address, RefCount)>());
+            let (mut round_result, mut last) = (round.round_result(), false);
             while !last {
-                let tallies;
-                ((tallies, last), verdict) = self.run_job(move || Ok((verdict.next_part(most)?, verdict))).await?;
-                let _metered = round.workspace().meter(size_of_val(&*tallies));
-                self.record(Record::Verdict { epoch, tallies, last }).await?;
+                let ref_counts;
+                ((ref_counts, last), round_result) =
+                    self.run_job(move || Ok((round_result.next_part(most)?, round_result))).await?;
+                let _metered = round.workspace().meter(size_of_val(&*ref_counts));
+                self.record(Record::RoundResult { epoch, ref_counts, last }).await?;
             }
         }
 
@@ -154,7 +155,7 @@ impl Leader {
         epoch: Epoch,
         levels: &[Level],
     ) -> Result<tokio::sync::MutexGuard<'_, Option<Round>>, Fault> {
-        let mut held = within(PATIENCE, "the level before", self.rounds.round.lock()).await?;
+        let mut held = within(TIMEOUT, "the level before", self.rounds.round.lock()).await?;
         self.rounds.requests.fetch_add(1, Relaxed);
         let state = self.frozen(epoch).await?;
         let usable =

@@ -5,8 +5,8 @@
 //! After a crash, whatever segments there are are applied again, in order. A commit may be of any size: it is
 //! written, and replayed, in frames of a bounded size.
 //!
-//! That writes every byte twice. So on a disk that syncs quickly, a *slab* of fragments bypasses the journal, which
-//! notes only its checksum, and its file is synced as part of the commit.
+//! That writes every byte twice. So on a disk that syncs quickly, a *direct write* of fragments bypasses the journal,
+//! which notes only its checksum, and its file is synced as part of the commit.
 
 mod segment;
 mod sync_times;
@@ -31,7 +31,7 @@ use self::{
     segment::{encode_group, flush},
     sync_times::SyncTimes,
 };
-use super::{Edit, FileName, Slab, Store, Volume};
+use super::{DirectWrite, Edit, FileName, Store, Volume};
 
 /// The most that one sync waits to have written.
 const MAX_GROUP_BYTES: usize = 16 << 20;
@@ -43,7 +43,7 @@ const GATHER: Duration = Duration::from_millis(2);
 type Flush = Shared<BoxFuture<'static, Result<(), Fault>>>;
 
 pub(super) enum Request {
-    Commit(Vec<Edit>, Option<Slab>, Pace, oneshot::Sender<Result<(), Fault>>),
+    Commit(Vec<Edit>, Option<DirectWrite>, Pace, oneshot::Sender<Result<(), Fault>>),
     /// Asks for a flush after which the journal will never touch this file again, if one is needed.
     Purge(FileName, oneshot::Sender<Option<Flush>>),
 }
@@ -52,7 +52,7 @@ pub(super) enum Request {
 #[derive(Default)]
 struct Commits {
     edits: Vec<Edit>,
-    slabs: Vec<Slab>,
+    direct_writes: Vec<DirectWrite>,
     replies: Vec<oneshot::Sender<Result<(), Fault>>>,
 }
 
@@ -89,9 +89,9 @@ impl Journal {
                 continue;
             };
             let Some(first) = first else { return };
-            let Commits { edits, slabs, replies } = self.gather(first, &mut requests).await;
+            let Commits { edits, direct_writes, replies } = self.gather(first, &mut requests).await;
             if !replies.is_empty() {
-                let outcome = self.commit(edits, slabs).await;
+                let outcome = self.commit(edits, direct_writes).await;
                 replies.into_iter().for_each(|reply| drop(reply.send(outcome.clone())));
             }
             if self.length >= self.store.limits.segment_bytes.min(self.store.capacity_bytes / 64) {
@@ -109,11 +109,11 @@ impl Journal {
             gather_until = gather_until.filter(|_| matches!(request, Request::Commit(_, _, Pace::Bulk, _)));
             match request {
                 Request::Purge(name, reply) => self.purges.push((name, reply)),
-                Request::Commit(edits, slab, _, reply) => {
+                Request::Commit(edits, direct_write, _, reply) => {
                     weight += edits.iter().map(Edit::weight).sum::<usize>();
-                    weight += slab.as_ref().map_or(0, |slab| slab.bytes.len());
+                    weight += direct_write.as_ref().map_or(0, |direct_write| direct_write.bytes.len());
                     commits.edits.extend(edits);
-                    commits.slabs.extend(slab);
+                    commits.direct_writes.extend(direct_write);
                     commits.replies.push(reply);
                 }
             }
@@ -150,21 +150,23 @@ impl Journal {
         }
     }
 
-    async fn commit(&mut self, mut edits: Vec<Edit>, mut slabs: Vec<Slab>) -> Result<(), Fault> {
-        let too_short = slabs.extract_if(.., |slab| !self.sync_times.is_worth_a_sync(slab.bytes.len()));
-        edits.extend(too_short.map(|Slab { name, offset, bytes }| Edit::Write { name, offset, bytes }));
-        let syncs = 1 + slabs.len() as u32;
-        self.touched.extend(edits.iter().map(Edit::name).chain(slabs.iter().map(|slab| slab.name)));
+    async fn commit(&mut self, mut edits: Vec<Edit>, mut direct_writes: Vec<DirectWrite>) -> Result<(), Fault> {
+        let too_short =
+            direct_writes.extract_if(.., |direct_write| !self.sync_times.is_worth_a_sync(direct_write.bytes.len()));
+        edits.extend(too_short.map(|DirectWrite { name, offset, bytes }| Edit::Write { name, offset, bytes }));
+        let syncs = 1 + direct_writes.len() as u32;
+        self.touched
+            .extend(edits.iter().map(Edit::name).chain(direct_writes.iter().map(|direct_write| direct_write.name)));
         let (segment, offset, began) = (FileName::Journal(self.segment), self.length, Instant::now());
         let limits = self.store.limits;
         let write = move |volume: &Volume| {
-            let group = encode_group(&edits, &slabs, &limits);
+            let group = encode_group(&edits, &direct_writes, &limits);
             volume.write(segment, offset, &group)?;
             volume.sync(segment)?;
             edits.iter().try_for_each(|edit| edit.apply(volume))?;
-            for slab in &slabs {
-                volume.write(slab.name, slab.offset, &slab.bytes)?;
-                volume.sync(slab.name)?;
+            for direct_write in &direct_writes {
+                volume.write(direct_write.name, direct_write.offset, &direct_write.bytes)?;
+                volume.sync(direct_write.name)?;
             }
             volume.measure_space();
             Ok(group.len() as u64)

@@ -12,7 +12,7 @@ use gridvault_protocol::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::store::{Edit, FileName, Slab, Volume};
+use crate::store::{DirectWrite, Edit, FileName, Volume};
 
 /// The most that a frame takes besides the bytes of a file.
 const FRAME_OVERHEAD_BYTES: usize = frame::HEADER_BYTES + 64;
@@ -27,9 +27,9 @@ enum Entry {
 }
 
 /// The frames of one group. A long write is cut into pieces, so that a replay can read whatever was committed (R19).
-pub fn encode_group(edits: &[Edit], slabs: &[Slab], limits: &Limits) -> Vec<u8> {
+pub fn encode_group(edits: &[Edit], direct_writes: &[DirectWrite], limits: &Limits) -> Vec<u8> {
     let bytes = edits.iter().map(Edit::weight).sum::<usize>();
-    let frames = edits.len() + bytes / limits.piece_bytes + slabs.len() + 1;
+    let frames = edits.len() + bytes / limits.piece_bytes + direct_writes.len() + 1;
     let mut group = Vec::with_capacity(bytes + frames * FRAME_OVERHEAD_BYTES);
     for edit in edits {
         match edit {
@@ -43,7 +43,9 @@ pub fn encode_group(edits: &[Edit], slabs: &[Slab], limits: &Limits) -> Vec<u8> 
             edit => frame::append(&mut group, &Entry::Edit(edit.clone())),
         }
     }
-    slabs.iter().for_each(|slab| frame::append(&mut group, &Entry::Bypassed(Bypassed::of(slab))));
+    direct_writes
+        .iter()
+        .for_each(|direct_write| frame::append(&mut group, &Entry::Bypassed(Bypassed::of(direct_write))));
     frame::append(&mut group, &Entry::End);
     group
 }
@@ -67,11 +69,11 @@ struct Bypassed {
 }
 
 impl Bypassed {
-    fn of(Slab { name, offset, bytes }: &Slab) -> Self {
+    fn of(DirectWrite { name, offset, bytes }: &DirectWrite) -> Self {
         Self { name: *name, offset: *offset, length: bytes.len() as u32, checksum: xxh3_64(bytes) }
     }
 
-    /// A file's length is what says that a disk holds fragments, so a slab that was torn must not count in it.
+    /// A file's length is what says that a disk holds fragments, so a direct write that was torn must not count in it.
     fn cut_off_if_torn(&self, volume: &Volume) -> io::Result<()> {
         let Some(length) = volume.length(self.name).filter(|length| *length > self.offset) else { return Ok(()) };
         let there = volume.read(self.name, self.offset, (length - self.offset).min(self.length.into()) as usize);
@@ -79,7 +81,7 @@ impl Bypassed {
             // After a failed sync they may be only in the cache, marked as clean, where no later sync would find them.
             return volume.write(self.name, self.offset, &bytes);
         }
-        gridvault_protocol::mark("a torn slab that had bypassed the journal");
+        gridvault_protocol::mark("a torn direct write that had bypassed the journal");
         volume.set_length(self.name, self.offset)
     }
 }
@@ -91,7 +93,7 @@ struct Committed {
     ends: Vec<(FileName, u64)>,
     /// For each file that has one, the segment and the offset of its last [`Edit::Synced`].
     synced: BTreeMap<FileName, (FileName, u64)>,
-    /// The slabs of the very last group. Those of earlier groups were synced before the next was written.
+    /// The direct writes of the very last group. Those of earlier groups were synced before the next was written.
     last_bypassed: Vec<Bypassed>,
 }
 
@@ -104,7 +106,7 @@ impl Committed {
             match entry {
                 Entry::Edit(Edit::Synced { name }) => synced.push((name, (segment, frames.offset()))),
                 Entry::Edit(_) => {}
-                Entry::Bypassed(slab) => bypassed.push(slab),
+                Entry::Bypassed(direct_write) => bypassed.push(direct_write),
                 Entry::End => {
                     self.synced.extend(synced.drain(..));
                     (end, self.last_bypassed) = (frames.offset(), std::mem::take(&mut bypassed));
@@ -141,8 +143,10 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
             touched.extend(volume.names());
         }
     }
-    last_bypassed.iter().try_for_each(|slab| slab.cut_off_if_torn(volume))?;
-    touched.extend(last_bypassed.iter().map(|slab| slab.name).filter(|name| volume.length(*name).is_some()));
+    last_bypassed.iter().try_for_each(|direct_write| direct_write.cut_off_if_torn(volume))?;
+    touched.extend(
+        last_bypassed.iter().map(|direct_write| direct_write.name).filter(|name| volume.length(*name).is_some()),
+    );
     flush(volume, &touched, &segments)
 }
 

@@ -1,4 +1,5 @@
-//! What a sync costs on one disk, which decides whether a slab is worth one of its own or is better written twice.
+//! What a sync costs on one disk, which decides whether a direct write is worth one of its own or is better written
+//! twice.
 
 use std::time::Duration;
 

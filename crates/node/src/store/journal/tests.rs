@@ -11,7 +11,7 @@ use crate::{store::ChainFile, tasks::Tasks};
 const CONTAINER: FileName =
     FileName::Chain(Prefix::ALL, ChainFile::Container(ContainerId { term: Term(1), number: 0 }, 0));
 
-/// What is left of a container that a crash left as `found`, after two slabs of "abc" and "def" were noted.
+/// What is left of a container that a crash left as `found`, after two direct writes of "abc" and "def" were noted.
 fn recovered(found: &str) -> String {
     recover(found).0
 }
@@ -24,7 +24,11 @@ fn recover(found: &str) -> (String, String) {
     let volume = Volume::open(files.clone(), Arc::default()).unwrap();
     let mut frames = Vec::new();
     for (offset, bytes) in [(0, "abc"), (3, "def")] {
-        frames.extend(encode_group(&[], &[Slab { name: CONTAINER, offset, bytes: bytes.into() }], &Limits::default()));
+        frames.extend(encode_group(
+            &[],
+            &[DirectWrite { name: CONTAINER, offset, bytes: bytes.into() }],
+            &Limits::default(),
+        ));
     }
     volume.write(FileName::Journal(0), 0, &frames).unwrap();
     volume.write(CONTAINER, 0, found.as_bytes()).unwrap();
@@ -36,7 +40,7 @@ fn recover(found: &str) -> (String, String) {
 }
 
 #[test]
-fn a_slab_that_bypassed_the_journal_is_recovered_whole_or_not_at_all() {
+fn a_direct_write_that_bypassed_the_journal_is_recovered_whole_or_not_at_all() {
     assert_eq!(["abcdef", "abc", "abcde", "abcd\0f"].map(recovered), ["abcdef", "abc", "abc", "abc"]);
 }
 
@@ -84,7 +88,7 @@ impl Files for Watched {
 }
 
 #[test]
-fn a_slab_that_a_failed_sync_left_only_in_the_cache_is_written_again() {
+fn a_direct_write_that_a_failed_sync_left_only_in_the_cache_is_written_again() {
     assert_eq!(recover("abcdef").1, "def");
 }
 
@@ -144,7 +148,7 @@ fn a_run_that_is_deleted_just_before_its_sync_does_not_fail_the_disk() {
 }
 
 #[test]
-fn rot_in_an_earlier_slab_costs_no_later_one() {
+fn rot_in_an_earlier_direct_write_costs_no_later_one() {
     assert_eq!(recovered("a?cdef"), "a?cdef");
 }
 

@@ -1,0 +1,98 @@
+//! The log of deletions and administrative acts.
+
+use gridvault_block::Domain;
+use serde::{Deserialize, Serialize};
+
+use crate::{AdminCommand, Grant, Key, Serial, Version};
+
+/// The most audit events in one page of the log.
+pub const MAX_AUDIT_EVENTS: usize = 1000;
+
+/// Orders the log, and tells audit events apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AuditEventId {
+    /// By the clock of the node that took the request, in milliseconds since 1970.
+    pub time_ms: u64,
+    pub nonce: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditEvent {
+    pub id: AuditEventId,
+    /// The name and the number of the token.
+    pub by: String,
+    pub serial: Serial,
+    pub act: Act,
+}
+
+impl AuditEvent {
+    pub fn new(id: AuditEventId, by: &Grant, act: Act) -> Self {
+        Self { id, by: by.name.clone(), serial: by.serial, act }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Act {
+    /// That many versions, from the `first` to the `last`.
+    Deleted {
+        key: Key,
+        domain: Domain,
+        first: Version,
+        last: Version,
+        versions: u64,
+        bytes: u64,
+    },
+    /// A deletion was refused, because this version is locked.
+    Thwarted {
+        key: Key,
+        domain: Domain,
+        version: Version,
+    },
+    /// A version that was there already has been locked, or locked for longer.
+    Locked {
+        key: Key,
+        domain: Domain,
+        version: Version,
+        until_ms: u64,
+    },
+    /// A version's hold has been set, changed or lifted.
+    Held {
+        key: Key,
+        domain: Domain,
+        version: Version,
+        until_ms: u64,
+    },
+    Ordered(AdminCommand),
+    /// A version's annotation has been replaced.
+    Annotated {
+        key: Key,
+        domain: Domain,
+        version: Version,
+    },
+}
+
+impl Act {
+    pub fn key(&self) -> Option<&Key> {
+        match self {
+            Self::Deleted { key, .. }
+            | Self::Thwarted { key, .. }
+            | Self::Locked { key, .. }
+            | Self::Held { key, .. }
+            | Self::Annotated { key, .. } => Some(key),
+            Self::Ordered(_) => None,
+        }
+    }
+
+    /// The domain of the versions concerned.
+    pub fn domain(&self) -> Option<Domain> {
+        match self {
+            Self::Deleted { domain, .. }
+            | Self::Thwarted { domain, .. }
+            | Self::Locked { domain, .. }
+            | Self::Held { domain, .. }
+            | Self::Annotated { domain, .. } => Some(*domain),
+            Self::Ordered(_) => None,
+        }
+    }
+}

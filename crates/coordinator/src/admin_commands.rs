@@ -1,0 +1,128 @@
+//! What operators order. An order is a change of the map, and is answered once that is committed and has spread.
+
+use std::{sync::Arc, time::Duration};
+
+use gridvault_api::{AdminCommand, Error, Ticket};
+use gridvault_protocol::{
+    QUORUM, SLOTS,
+    lineage::MapId,
+    map::Map,
+    placement::{self, Refusal},
+};
+use gridvault_wire::control::Submit;
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    schedule::Schedule,
+    shared::{Shared, TICK},
+    watch::Watch,
+};
+
+const MAX_WAITING: usize = 1024;
+/// Time for some heartbeats, and well within what a gateway waits.
+const SPREAD_TIMEOUT: Duration = Duration::from_secs(2);
+/// An order to forget a node may come right after it was stopped, or others were started. It is tried for this long,
+/// which is longer than it takes to notice that.
+const FORGET_WAITS: Duration = Duration::from_millis(1500);
+
+pub type Answer = Result<Ticket, Error>;
+/// Dropping it tells the gateway to try again.
+pub type Reply = oneshot::Sender<Answer>;
+
+/// Those that wait for the next draft.
+#[derive(Default)]
+pub struct PendingCommands(Vec<(Instant, Submit, Reply)>);
+
+impl PendingCommands {
+    pub fn push(&mut self, command: Submit, reply: Reply) {
+        if self.0.len() < MAX_WAITING {
+            self.0.push((Instant::now(), command, reply));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Puts them into the draft, and returns the answers to give once it is committed.
+    pub fn draft(&mut self, map: &mut Map, watch: &Watch, now_ms: u64) -> Vec<(Reply, Answer)> {
+        let mut answers = Vec::new();
+        for (at, submitted, reply) in std::mem::take(&mut self.0) {
+            match obey(map, watch, now_ms, &submitted.command) {
+                Ok(ticket) => {
+                    if let Some(audit_event) = submitted.audit_event {
+                        Arc::make_mut(&mut map.access).note(*audit_event);
+                    }
+                    answers.push((reply, Ok(ticket)));
+                }
+                Err(Refusal::StillUp(_) | Refusal::WouldLoseData { .. }) if at.elapsed() < FORGET_WAITS => {
+                    self.0.push((at, submitted, reply))
+                }
+                Err(refusal) => answers.push((reply, Err(invalid(refusal)))),
+            }
+        }
+        answers
+    }
+}
+
+/// A rebuild goes by the nodes' maps, and misses at most three. So it is best if more than three have the order's
+/// `map`. Failing that the registry's word will do, unless some node refuses it.
+pub async fn answer_once_spread(shared: Arc<Shared>, map: Arc<Map>, answers: Vec<(Reply, Answer)>) {
+    let has_spread = || {
+        let reports = &shared.watch.lock().reports;
+        let has_it = |id: &MapId| id.is_at_or_after(map.id());
+        reports.values().map(|report| report.governance.acceptor.map).filter(has_it).count()
+            >= reports.len().min(SLOTS - QUORUM + 1)
+    };
+    let began = Instant::now();
+    while !has_spread() && began.elapsed() < SPREAD_TIMEOUT {
+        sleep(TICK).await;
+    }
+    if has_spread() || shared.governs() {
+        answers.into_iter().for_each(|(reply, answer)| _ = reply.send(answer));
+    }
+}
+
+/// Answers beside the loop. In a large grid this takes seconds, which failover cannot wait.
+pub fn preview(shared: &Shared, add: u32, drain: Vec<String>, reply: Reply) {
+    let (map, reports) = (shared.map(), shared.watch.lock().reports.clone());
+    shared.coordinator.platform.host.compute_boxed(Box::new(move || {
+        _ = reply.send(placement::preview(&map, &reports, add, &drain).map(Ticket::Previewed).map_err(invalid));
+    }));
+}
+
+fn obey(map: &mut Map, watch: &Watch, now_ms: u64, command: &AdminCommand) -> Result<Ticket, Refusal> {
+    tracing::debug!(?command, "an order has come");
+    Ok(match command {
+        AdminCommand::Collect { audit } => Schedule::request_collection(map, *audit),
+        AdminCommand::Scrub => Schedule::request_scrub(map, now_ms),
+        AdminCommand::Drain { node } => {
+            placement::drain(map, node)?;
+            Ticket::Drained { node: node.clone() }
+        }
+        AdminCommand::Forget { node, accept_data_loss } => {
+            Ticket::Forgotten(placement::forget(map, &watch.health_view(map), node, *accept_data_loss)?)
+        }
+        AdminCommand::RevokeToken { serial, .. } => {
+            Arc::make_mut(&mut map.access).revoked.extend(*serial);
+            Ticket::Done
+        }
+        // These never come this far.
+        AdminCommand::Preview { .. }
+        | AdminCommand::CreateToken(_)
+        | AdminCommand::ListTokens
+        | AdminCommand::ReadLog { .. } => Ticket::Done,
+        AdminCommand::ListDomains => Ticket::Done,
+        AdminCommand::SetBudget { bytes_per_second } => {
+            map.settings.budget_bytes_per_second = *bytes_per_second;
+            Ticket::Done
+        }
+    })
+}
+
+fn invalid(refusal: Refusal) -> Error {
+    Error::Invalid(refusal.to_string())
+}

@@ -1,0 +1,173 @@
+//! Commands that give the grid an order. It is carried out even if the command is interrupted.
+
+use anyhow::{Context, ensure};
+use gridvault_api::{AdminCommand, ForgetCost, Planned, Status, Ticket};
+use gridvault_client::Client;
+
+use super::console::{self, count, note, print, size};
+use crate::units::parse_size;
+
+#[derive(clap::Args)]
+pub struct GcArgs {
+    /// Also recount every reference from the roots, and fail if the counts disagree
+    #[arg(long)]
+    audit: bool,
+}
+
+pub async fn gc(client: &Client, args: GcArgs) -> anyhow::Result<()> {
+    let before = client.status().await?;
+    let ticket =
+        client.execute(AdminCommand::Collect { audit: args.audit }).await.context("cannot start a collection")?;
+    let spinner = console::spinner();
+    let waiting = client.wait_unless(&ticket, |status| {
+        let Status { epoch, collection, .. } = status;
+        let waiting = size(collection.condemned_bytes + collection.garbage_bytes);
+        spinner.set_message(format!("collecting: epoch {epoch}, {waiting} waiting to be freed"));
+        collection.audit_failed && matches!(ticket, Ticket::Collected { epoch: last } if *epoch > last)
+    });
+    let after = waiting.await.context("the collection has not finished")?;
+    drop(spinner);
+    ensure!(
+        !after.collection.audit_failed,
+        "an audit found reference counts that disagree with the roots, so no block is being deleted; \
+         run `gridvault verify`, and keep the nodes' logs"
+    );
+    let (freed, left) = (size(before.stored_bytes.saturating_sub(after.stored_bytes)), size(after.stored_bytes));
+    let audited = if args.audit { ", and the audit agrees" } else { "" };
+    note(format_args!("Collected{audited}: freed {freed}; {} blocks take {left}", after.blocks));
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct BudgetArgs {
+    /// Bytes a second for each node, such as 50MiB [default: show the present budget]
+    #[arg(value_parser = parse_rate)]
+    rate: Option<u64>,
+}
+
+fn parse_rate(text: &str) -> Result<u64, String> {
+    match parse_size(text.trim_end_matches("/s"))? {
+        0 => Err("with no budget at all, nothing would ever be repaired".into()),
+        rate => Ok(rate),
+    }
+}
+
+pub async fn budget(client: &Client, args: BudgetArgs) -> anyhow::Result<()> {
+    match args.rate {
+        Some(bytes_per_second) => {
+            client.execute(AdminCommand::SetBudget { bytes_per_second }).await?;
+            note(format_args!("Each node may now do {}/s of background work", size(bytes_per_second)));
+        }
+        None => drop(print(format_args!("{}/s", size(client.status().await?.budget_bytes_per_second)))?),
+    }
+    Ok(())
+}
+
+#[derive(clap::Subcommand)]
+pub enum NodeAdmin {
+    /// Move everything off a live node, and return once it can be switched off
+    Drain {
+        name: String,
+        /// Return as soon as the draining has begun
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Give up a dead node, or the failed disks of a live one, and rebuild what they held elsewhere
+    ///
+    /// Nothing on those disks is deleted. If they come back, in any node, the grid uses what they hold.
+    Forget {
+        name: String,
+        /// Go ahead even if the nodes that are up have too few fragments of some blocks to rebuild them
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
+    /// Restart nodes one at a time, each only once the grid is whole again
+    Roll(super::roll::Args),
+    /// Show what adding or draining nodes would move, and change nothing
+    Preview {
+        /// How many nodes would join, like the present ones and spread over the same racks
+        #[arg(long, default_value_t = 0, value_name = "N")]
+        add: u32,
+        /// A node that would be drained; may be repeated
+        #[arg(long, value_name = "NAME")]
+        drain: Vec<String>,
+    },
+}
+
+impl NodeAdmin {
+    pub async fn run(self, client: &Client) -> anyhow::Result<()> {
+        match self {
+            Self::Drain { name, no_wait } => {
+                let ticket = execute_by_name(client, AdminCommand::Drain { node: name.clone() }).await?;
+                if no_wait {
+                    note(format_args!("Draining {name}; `gridvault status` shows when it is drained"));
+                    return Ok(());
+                }
+                let spinner = console::spinner();
+                let show = |status: &Status| spinner.set_message(format!("{} to move", size(status.pending_bytes)));
+                client.wait_for(&ticket, show).await.with_context(|| format!("{name} is not drained yet"))?;
+                drop(spinner);
+                note(format_args!("{name} is drained. Stop it, then run `gridvault node forget {name}`."));
+            }
+            Self::Roll(args) => super::roll::run(client, args).await?,
+            Self::Preview { add, drain } => {
+                let Ticket::Previewed(preview) = execute_by_name(client, AdminCommand::Preview { add, drain }).await?
+                else {
+                    anyhow::bail!("the grid did not answer with a preview");
+                };
+                let Planned { splits, moves, bytes } = preview.planned;
+                let (splits, moves) = (count(splits as usize, "supernode"), count(moves as usize, "slot"));
+                print(format_args!("This would split {splits} and move {moves}, or {}.", size(bytes)))?;
+                print(format_args!("The fullest disk would then be {}% full.", preview.fullest_percent))?;
+                ensure!(
+                    preview.stranded_slots == 0,
+                    "{} would find no room; add nodes first",
+                    count(preview.stranded_slots as usize, "slot")
+                );
+            }
+            Self::Forget { name, accept_data_loss } => forget(client, name, accept_data_loss).await?,
+        }
+        Ok(())
+    }
+}
+
+async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow::Result<()> {
+    let Ticket::Forgotten(cost) =
+        execute_by_name(client, AdminCommand::Forget { node: name.clone(), accept_data_loss }).await?
+    else {
+        anyhow::bail!("the grid did not say what it gave up");
+    };
+    let status = client.status().await.ok();
+    let is_up = status.as_ref().is_some_and(|now| now.nodes.iter().any(|it| it.name == name && it.up));
+    let what = if is_up { format!("the failed disks of {name}") } else { name };
+    let supernodes = |number: u32| count(number as usize, "supernode");
+    match cost {
+        ForgetCost { supernodes: 0, .. } => note(format_args!("Gave up {what}. No data is lost by that.")),
+        ForgetCost { unreadable_supernodes: 0, fewest_fragments, .. } => note(format_args!(
+            "Gave up {what}. Every block still has {fewest_fragments} or more of its 12 fragments, and needs 9. \
+             `gridvault status --wait 1h` returns once the rest are rebuilt, in {}.",
+            supernodes(cost.supernodes)
+        )),
+        ForgetCost { unreadable_supernodes, .. } => note(format_args!(
+            "Gave up {what}. Some blocks of {} cannot be read; `gridvault verify` names the backups affected. \
+             Keep the disks: if they ever work again, in any node, the grid mends those blocks from them.",
+            supernodes(unreadable_supernodes)
+        )),
+    }
+    // R6: that such blocks were never acknowledged is a guess, which must not lead anybody to wipe a disk.
+    if cost.unreadable_supernodes == 0 && status.is_some_and(|status| status.unconfirmed_blocks > 0) {
+        note(format_args!(
+            "That leaves out some blocks of an interrupted write, which cannot be read. Keep the disks until \
+             `gridvault verify` has shown that no backup needs them."
+        ));
+    }
+    Ok(())
+}
+
+/// Exit code 3 is for keys and versions, not for the names of nodes or tokens.
+pub(super) async fn execute_by_name(client: &Client, command: AdminCommand) -> anyhow::Result<Ticket> {
+    client
+        .execute(command)
+        .await
+        .map_err(|error| if error.is_not_found() { anyhow::anyhow!("{error}") } else { error.into() })
+}

@@ -1,0 +1,203 @@
+//! Reed-Solomon 9 + 3, one block at a time.
+//!
+//! The format is systematic GF(2^8) with ISA-L's Cauchy matrix. Compressed bytes are padded with zeros and cut into
+//! nine equal columns; each fragment is a column followed by its checksum.
+
+use std::{
+    ops::Range,
+    sync::{LazyLock, OnceLock},
+};
+
+use bytes::Bytes;
+use gridvault_block::{Codec, Compressed, MAX_DATA_BYTES};
+use rusty_erasure::{Coder, DecodePlan, Matrix};
+use serde::{Deserialize, Deserializer, Serialize, de};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{QUORUM, SLOTS};
+
+const CHECKSUM_BYTES: usize = 4;
+
+static CODER: LazyLock<Coder> = LazyLock::new(|| {
+    Matrix::cauchy(QUORUM, SLOTS - QUORUM).and_then(rusty_erasure::coder).expect("9 + 3 is a valid code")
+});
+
+/// Making a plan costs more than decoding a block by it, and there are only 298 ways to lack up to three slots.
+fn decode_plan(present: [bool; SLOTS]) -> Option<&'static DecodePlan> {
+    static PLANS: [OnceLock<Option<Box<DecodePlan>>>; 1 << SLOTS] = [const { OnceLock::new() }; 1 << SLOTS];
+    let pattern = present.iter().fold(0, |bits, present| bits << 1 | usize::from(*present));
+    let missing = || (0..QUORUM).filter(|&slot| !present[slot]).collect::<Vec<_>>();
+    PLANS[pattern].get_or_init(|| CODER.decode_plan(&present, &missing()).ok().map(Box::new)).as_deref()
+}
+
+/// Names one way of packing a block. Fragments verify only against the payload that they were cut from (R9).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payload {
+    pub codec: Codec,
+    pub data_bytes: u32,
+    #[serde(deserialize_with = "read_compressed_bytes")]
+    pub compressed_bytes: u32,
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: u64,
+}
+
+/// Buffers are sized by it before any checksum can be checked.
+fn read_compressed_bytes<'de, D: Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
+    let bytes = u32::deserialize(from)?;
+    if bytes as usize <= MAX_DATA_BYTES { Ok(bytes) } else { Err(de::Error::custom("no block is that large")) }
+}
+
+impl Payload {
+    /// The length of each of its fragments.
+    pub fn fragment_bytes(&self) -> u32 {
+        (self.column_bytes() + CHECKSUM_BYTES) as u32
+    }
+
+    /// Whether `fragment` is this payload's, for this slot, and has not rotted.
+    pub fn verifies(&self, slot: usize, fragment: &[u8]) -> bool {
+        let column = fragment.split_at_checked(self.column_bytes());
+        column.is_some_and(|(column, checksum)| checksum == self.checksum(slot, column))
+    }
+
+    /// Puts the payload together from any nine verified fragments.
+    pub fn decode(&self, fragments: &[Option<Bytes>; SLOTS]) -> Option<Compressed> {
+        let width = self.column_bytes();
+        let columns = fragments.each_ref().map(|fragment| fragment.as_ref()?.get(..width));
+        let mut bytes = Vec::with_capacity(width * QUORUM);
+        for column in &columns[..QUORUM] {
+            match column {
+                Some(column) => bytes.extend_from_slice(column),
+                None => bytes.resize(bytes.len() + width, 0),
+            }
+        }
+        if columns[..QUORUM].contains(&None) {
+            let plan = decode_plan(columns.map(|column| column.is_some()))?;
+            for part in vector_parts(width) {
+                let sources = columns.map(|column| Some(&column?[part.clone()]));
+                let gaps = bytes.chunks_mut(width).zip(columns).filter(|(_, column)| column.is_none());
+                let mut gaps: Vec<_> = gaps.map(|(gap, _)| &mut gap[part.clone()]).collect();
+                CODER.recover_with(plan, &sources, &mut gaps).ok()?;
+            }
+        }
+        bytes.truncate(self.compressed_bytes as usize);
+        let whole = xxh3_64(&bytes) == self.digest;
+        whole.then(|| Compressed { codec: self.codec, data_bytes: self.data_bytes, bytes: bytes.into() })
+    }
+
+    fn column_bytes(&self) -> usize {
+        (self.compressed_bytes as usize).div_ceil(QUORUM)
+    }
+
+    fn checksum(&self, slot: usize, column: &[u8]) -> [u8; CHECKSUM_BYTES] {
+        (xxh3_64_with_seed(column, self.digest.wrapping_add(slot as u64)) as u32).to_le_bytes()
+    }
+}
+
+/// The twelve fragments of a payload.
+pub struct Encoded {
+    pub payload: Payload,
+    fragments: Vec<u8>,
+}
+
+impl Encoded {
+    pub fn new(compressed: &Compressed) -> Self {
+        let payload = Payload {
+            codec: compressed.codec,
+            data_bytes: compressed.data_bytes,
+            compressed_bytes: compressed.bytes.len() as u32,
+            digest: xxh3_64(&compressed.bytes),
+        };
+        let (width, stride) = (payload.column_bytes(), payload.fragment_bytes() as usize);
+        let mut fragments = Vec::with_capacity(stride * SLOTS);
+        for (slot, column) in compressed.bytes.chunks(width.max(1)).enumerate() {
+            fragments.resize(stride * slot, 0);
+            fragments.extend_from_slice(column);
+        }
+        fragments.resize(stride * SLOTS, 0);
+
+        let (data, parity) = fragments.split_at_mut(stride * QUORUM);
+        for part in vector_parts(width) {
+            let data: Vec<_> = data.chunks(stride).map(|column| &column[part.clone()]).collect();
+            let mut parity: Vec<_> = parity.chunks_mut(stride).map(|column| &mut column[part.clone()]).collect();
+            CODER.encode(&data, &mut parity).expect("there are 9 + 3 columns of one length");
+        }
+        for (slot, fragment) in fragments.chunks_mut(stride).enumerate() {
+            let (column, checksum) = fragment.split_at_mut(width);
+            checksum.copy_from_slice(&payload.checksum(slot, column));
+        }
+        Self { payload, fragments }
+    }
+
+    pub fn fragment(&self, slot: usize) -> &[u8] {
+        let stride = self.payload.fragment_bytes() as usize;
+        &self.fragments[stride * slot..][..stride]
+    }
+}
+
+/// Covers `0..width` with ranges of whole vectors, since the coder is many times slower on a ragged end.
+/// Each byte's parity stands alone, so it does no harm that the two overlap.
+fn vector_parts(width: usize) -> impl Iterator<Item = Range<usize>> {
+    const VECTOR_BYTES: usize = 64;
+    let ragged = width % VECTOR_BYTES;
+    let last = if ragged == 0 { 0..0 } else { width.saturating_sub(VECTOR_BYTES)..width };
+    [0..width - ragged, last].into_iter().filter(|part| !part.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn noise(length: usize) -> Compressed {
+        Compressed::raw((0..length).map(|at| xxh3_64(&at.to_le_bytes()) as u8).collect())
+    }
+
+    fn without(encoded: &Encoded, lost: &[usize]) -> [Option<Bytes>; SLOTS] {
+        std::array::from_fn(|slot| (!lost.contains(&slot)).then(|| Bytes::copy_from_slice(encoded.fragment(slot))))
+    }
+
+    #[test]
+    fn all_220_ways_to_lose_three_fragments_decode() {
+        let losses = (0..SLOTS).flat_map(|a| (0..a).flat_map(move |b| (0..b).map(move |c| [a, b, c])));
+        assert_eq!(losses.clone().count(), 220);
+        for length in [0, 1, 8, 9, 10, 575, 576, 577, 32_771] {
+            let compressed = noise(length);
+            let encoded = Encoded::new(&compressed);
+            for lost in losses.clone() {
+                assert_eq!(encoded.payload.decode(&without(&encoded, &lost)).as_ref(), Some(&compressed), "{lost:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn eight_fragments_give_nothing() {
+        let encoded = Encoded::new(&noise(1000));
+        assert_eq!(encoded.payload.decode(&without(&encoded, &[0, 1, 2, 3])), None);
+    }
+
+    #[test]
+    fn parity_is_that_of_isa_l() {
+        let encoded = Encoded::new(&Compressed::raw("gridvault".into()));
+        assert_eq!([9, 10, 11].map(|slot| encoded.fragment(slot)[0]), [47, 27, 177]);
+    }
+
+    #[test]
+    fn no_flipped_bit_verifies() {
+        let encoded = Encoded::new(&noise(200));
+        for bit in 0..encoded.fragment(4).len() * 8 {
+            let mut fragment = encoded.fragment(4).to_vec();
+            fragment[bit / 8] ^= 1 << (bit % 8);
+            assert!(!encoded.payload.verifies(4, &fragment));
+        }
+    }
+
+    #[test]
+    fn a_fragment_verifies_only_for_its_own_slot_and_packing() {
+        let encoded = Encoded::new(&Compressed::raw(vec![0; 90].into()));
+        let mut repacked = vec![0; 90];
+        repacked[89] = 1;
+        let other = Encoded::new(&Compressed::raw(repacked.into()));
+        assert!(encoded.payload.verifies(0, encoded.fragment(0)));
+        assert!(!encoded.payload.verifies(1, encoded.fragment(0)));
+        assert!(!encoded.payload.verifies(0, other.fragment(0)));
+    }
+}

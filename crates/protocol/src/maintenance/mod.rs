@@ -1,0 +1,208 @@
+//! What a leader should do next about its survey's findings, most pressing first (R13).
+
+mod rewrites;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    QUORUM, SLOTS,
+    manifest::ContainerId,
+    map::{Scrub, Settings, Supernode},
+    state::State,
+    survey::{Finding, Holdings, Inventory, Possession},
+};
+
+/// How much of a node's budget some background work may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    /// A scheduled scrub.
+    Low,
+    Normal,
+    /// One fragment to spare.
+    High,
+    /// None to spare.
+    Critical,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum MaintenanceTask {
+    /// Have these slots' owners verify their files of a container, and fetch what they lack.
+    Fill {
+        container: ContainerId,
+        slots: Vec<u8>,
+        urgency: Urgency,
+    },
+    /// The same on all 12, and then record which of its damaged blocks are whole.
+    Reexamine(ContainerId),
+    /// Copy the sound blocks of these containers into a new one.
+    Rewrite(Vec<ContainerId>),
+    /// The same into several, each with its own range of origins.
+    Regroup(Vec<ContainerId>),
+    /// Close the open container, since only closed ones are checked or rewritten.
+    Close,
+    CheckLog(u8),
+    Checkpoint {
+        thorough: bool,
+    },
+}
+
+pub struct Situation<'a> {
+    pub state: &'a State,
+    pub supernode: &'a Supernode,
+    pub holdings: &'a [Holdings; SLOTS],
+    pub findings: &'a [Finding],
+    pub settings: &'a Settings,
+    pub scrub: &'a Scrub,
+    /// Files in which a reader has found a bad fragment.
+    pub suspects: &'a BTreeSet<(ContainerId, u8)>,
+    /// All 12 have taken the term's first batch, so records can be written.
+    pub open: bool,
+    /// It is time for another look at the damaged blocks.
+    pub reexamine: bool,
+    /// An operator is waiting for space.
+    pub thorough: bool,
+    /// The log is so long that clients will soon be held back, unless a checkpoint trims it (R19).
+    pub checkpoint_overdue: bool,
+    /// Backups are coming in.
+    pub busy: bool,
+    /// Since this node last served a backup or a restore.
+    pub quiet_for: Duration,
+}
+
+#[derive(Debug, Default)]
+pub struct MaintenanceTasks {
+    pub list: Vec<MaintenanceTask>,
+    /// Every file in reach has been checked in the present scrub pass.
+    pub scrubbed: bool,
+    /// There is too little left to gain from compaction.
+    pub compacted: bool,
+    /// Some container is due to be compacted or regrouped, though that may have to wait for other work.
+    pub rewriting: bool,
+}
+
+impl Situation<'_> {
+    pub fn tasks(&self) -> MaintenanceTasks {
+        let writable = self.open && self.owners().count() == SLOTS;
+        let rewrites = if writable { self.rewrites() } else { Vec::new() };
+        let scrubbing = self.scrubbing();
+        let checkpoint =
+            (writable && self.wants_checkpoint()).then_some(MaintenanceTask::Checkpoint { thorough: self.thorough });
+        let (scrubbed, compacted) = (scrubbing.is_empty(), writable && rewrites.is_empty() && checkpoint.is_none());
+
+        // Repairs can take hours. Only those with no fragment to spare are worth holding the backups back for.
+        let least_urgent = if self.checkpoint_overdue { Urgency::Critical } else { Urgency::High };
+        let (urgent, repairs): (Vec<_>, Vec<_>) = self
+            .repairs(&rewrites)
+            .partition(|task| matches!(task, MaintenanceTask::Fill { urgency, .. } if *urgency >= least_urgent));
+        let reexaminations = self.reexaminations().filter(|_| writable && self.reexamine).collect();
+        let logs = self.owners_where(|_, owner| owner.joined && owner.log_checked.is_none());
+        // An owner that is still fetching the last checkpoint could not seal the next.
+        let checkpoint = checkpoint.filter(|_| logs.is_empty());
+        let logs = logs.into_iter().map(MaintenanceTask::CheckLog).collect();
+        let regrouping = rewrites.is_empty().then(|| self.regrouping()).flatten();
+        let rewriting = !writable || !rewrites.is_empty() || regrouping.is_some();
+        // It makes nothing safer and frees nothing, so it waits for all that does.
+        let regrouping = regrouping.filter(|_| compacted && !self.thorough).into_iter().collect();
+        let lists =
+            [urgent, reexaminations, logs, checkpoint.into_iter().collect(), repairs, rewrites, scrubbing, regrouping];
+        MaintenanceTasks {
+            list: lists.into_iter().flatten().filter(|task| writable || *task != MaintenanceTask::Close).collect(),
+            scrubbed,
+            compacted,
+            rewriting,
+        }
+    }
+
+    fn in_reach(&self) -> impl DoubleEndedIterator<Item = &Finding> {
+        self.findings.iter().filter(|finding| !finding.is_out_of_reach())
+    }
+
+    /// Those that can be given work.
+    fn owners(&self) -> impl Iterator<Item = &Inventory> {
+        self.holdings.iter().filter_map(Holdings::answering)
+    }
+
+    /// The slots of those of them that pass `test`.
+    fn owners_where(&self, test: impl Fn(usize, &Inventory) -> bool) -> Vec<u8> {
+        let passes = |slot: &usize| self.holdings[*slot].answering().is_some_and(|owner| test(*slot, owner));
+        (0..SLOTS).filter(passes).map(|slot| slot as u8).collect()
+    }
+
+    fn is_open(&self, id: ContainerId) -> bool {
+        self.state.index.open_container().is_some_and(|(open, _)| open == id)
+    }
+
+    fn fill(&self, container: ContainerId, slots: Vec<u8>, urgency: Urgency) -> Option<MaintenanceTask> {
+        match slots[..] {
+            [] => None,
+            _ if self.is_open(container) => Some(MaintenanceTask::Close),
+            _ => Some(MaintenanceTask::Fill { container, slots, urgency }),
+        }
+    }
+
+    /// Containers with the fewest fragments first.
+    fn repairs(&self, rewrites: &[MaintenanceTask]) -> impl Iterator<Item = MaintenanceTask> {
+        let mut rewritten = BTreeSet::<ContainerId>::new();
+        for task in rewrites {
+            if let MaintenanceTask::Rewrite(sources) = task {
+                rewritten.extend(sources);
+            }
+        }
+        let mut findings: Vec<_> = self.in_reach().collect();
+        findings.sort_by_key(|finding| finding.fragments());
+        findings.into_iter().filter_map(move |finding| {
+            let urgency = match finding.fragments() - QUORUM {
+                0 => Urgency::Critical,
+                1 => Urgency::High,
+                _ => Urgency::Normal,
+            };
+            let slots = self.owners_where(|slot, owner| match finding.owners[slot] {
+                Possession::Lacks if urgency == Urgency::Critical => true,
+                Possession::Lacks if self.supernode.slots[slot].home.is_some() => false,
+                // A rewrite brings the owner its share too, and spares it a file that is about to be dropped.
+                Possession::Lacks if urgency == Urgency::Normal && rewritten.contains(&finding.id) => false,
+                Possession::Lacks => urgency == Urgency::High || !owner.full,
+                Possession::Unproven => true,
+                Possession::Holds(_) => self.suspects.contains(&(finding.id, slot as u8)),
+            });
+            self.fill(finding.id, slots, urgency)
+        })
+    }
+
+    fn reexaminations(&self) -> impl Iterator<Item = MaintenanceTask> {
+        let mut containers: BTreeSet<_> =
+            self.state.index.damaged().map(|(_, _, entry)| entry.location.container).collect();
+        for finding in self.findings.iter().filter(|finding| finding.is_out_of_reach()) {
+            containers.remove(&finding.id);
+        }
+        containers
+            .into_iter()
+            .map(|id| if self.is_open(id) { MaintenanceTask::Close } else { MaintenanceTask::Reexamine(id) })
+    }
+
+    fn scrubbing(&self) -> Vec<MaintenanceTask> {
+        let due = |checked: Option<u64>| checked < Some(self.scrub.pass);
+        let urgency = if self.scrub.ordered { Urgency::Normal } else { Urgency::Low };
+        let logs = self.owners_where(|_, owner| owner.joined && owner.log_checked.is_some() && due(owner.log_checked));
+        let containers = self.in_reach().rev().filter_map(|finding| {
+            let slots = self.owners_where(|slot, _| match finding.owners[slot] {
+                Possession::Lacks => false,
+                Possession::Unproven => true,
+                Possession::Holds(checked) => due(checked),
+            });
+            self.fill(finding.id, slots, urgency)
+        });
+        logs.into_iter().map(MaintenanceTask::CheckLog).chain(containers).collect()
+    }
+
+    fn wants_checkpoint(&self) -> bool {
+        self.owners().any(|owner| {
+            let least_bytes = if self.thorough { 1024 } else { self.settings.checkpoint_after_bytes };
+            owner.checkpoint.is_due(owner.log_bytes, self.state, least_bytes, self.thorough)
+        })
+    }
+}

@@ -1,0 +1,136 @@
+//! Which containers are worth rewriting: after a split, to free their garbage, or to bring streams together.
+
+use std::collections::BTreeSet;
+
+use super::{MaintenanceTask, Situation};
+use crate::{
+    manifest::{ContainerId, MAX_CONTAINER_BLOCKS},
+    regroup,
+    state::Container,
+    survey::{Finding, Possession},
+};
+
+/// An inherited container is deleted only when all its heirs have rewritten it. So that a nearly full grid can split,
+/// no heir gets more than this many containers ahead of the others.
+const MAX_CONTAINERS_AHEAD: usize = 16;
+/// A grid that is never quiet regroups all the same, once this many groups are waiting: nearly two of the design's
+/// nights.
+const MAX_GROUPS_WAITING: usize = 16;
+
+/// From where on compaction is worth its work.
+struct Worth {
+    garbage_percent: u64,
+    small_containers: usize,
+}
+
+impl Worth {
+    const NOTHING: Self = Self { garbage_percent: u64::MAX, small_containers: usize::MAX };
+}
+
+impl Situation<'_> {
+    /// Inherited containers, oldest first; then those with much garbage; then small ones, merged.
+    pub(super) fn rewrites(&self) -> Vec<MaintenanceTask> {
+        let full = self.any_full();
+        let worth = self.worth();
+        let garbage_percent =
+            |container: &Container| u64::from(container.garbage_bytes()) * 100 / u64::from(container.length.max(1));
+
+        let own = self.in_reach().rev().filter(|finding| !self.state.inherits(finding.id));
+        let (mut wasteful, tidy): (Vec<_>, Vec<_>) =
+            own.partition(|finding| garbage_percent(&finding.container) >= worth.garbage_percent);
+        // A full disk needs the most room for the least copying.
+        wasteful.sort_by_key(|finding| std::cmp::Reverse(garbage_percent(&finding.container)));
+        if !full {
+            // Otherwise that only breaks ties: neighbours are compressed together, which keeps what regrouping has
+            // gained.
+            wasteful.sort_by_key(|finding| regroup::by_span(&finding.container));
+        }
+        let is_small = |finding: &&Finding| {
+            let Container { length, blocks, .. } = finding.container;
+            length < self.settings.container_length() / 4
+                && blocks < MAX_CONTAINER_BLOCKS / 4
+                && !self.is_open(finding.id)
+        };
+        let mut small: Vec<_> = tidy.into_iter().filter(is_small).collect();
+        small.sort_by_key(|finding| regroup::by_span(&finding.container));
+
+        let open = self.state.index.open_container().filter(|(_, open)| garbage_percent(open) >= worth.garbage_percent);
+        let mut tasks: Vec<_> = open.map(|_| MaintenanceTask::Close).into_iter().collect();
+        tasks.extend(self.pack(self.inherited()));
+        tasks.extend(self.pack(wasteful.into_iter().filter(|finding| !self.is_open(finding.id))));
+        if small.len() >= worth.small_containers {
+            tasks.extend(
+                self.pack(small).filter(|task| matches!(task, MaintenanceTask::Rewrite(sources) if sources.len() > 1)),
+            );
+        }
+        tasks
+    }
+
+    fn worth(&self) -> Worth {
+        let is_behind = || self.findings.iter().any(|finding| finding.owners.contains(&Possession::Lacks));
+        if self.thorough {
+            Worth { garbage_percent: 1, small_containers: 2 }
+        } else if self.any_full() {
+            Worth { garbage_percent: 5, ..Worth::NOTHING }
+        } else if is_behind() {
+            Worth::NOTHING
+        } else {
+            // At a half, each byte freed costs one copied; at a quarter, three, which can wait for the day.
+            Worth { garbage_percent: if self.busy { 50 } else { 25 }, small_containers: 8 }
+        }
+    }
+
+    /// It is due when every owner has room and all that it should, and the clients have left.
+    pub(super) fn regrouping(&self) -> Option<MaintenanceTask> {
+        let settled =
+            |finding: &Finding| !finding.owners.contains(&Possession::Lacks) && !self.state.inherits(finding.id);
+        if self.any_full() || !self.findings.iter().all(settled) {
+            return None;
+        }
+        // A damaged block would stay behind, and its container would be chosen again and again.
+        let damaged: BTreeSet<_> = self.state.index.damaged().map(|(_, _, entry)| entry.location.container).collect();
+        let movable = self.in_reach().filter(|finding| !self.is_open(finding.id) && !damaged.contains(&finding.id));
+        let groups = regroup::groups(movable.map(|finding| (finding.id, finding.container)).collect());
+        let due = self.quiet_for >= self.settings.regroup_after || groups.len() >= MAX_GROUPS_WAITING;
+        groups.into_iter().next().filter(|_| due).map(MaintenanceTask::Regroup)
+    }
+
+    /// Those that this heir may rewrite now.
+    fn inherited(&self) -> impl Iterator<Item = &Finding> {
+        let held = self.owners().flat_map(|owner| &owner.containers);
+        let done = held.filter(|(id, held)| held.shared && !self.state.index.containers().contains_key(*id));
+        let awaiting_others: BTreeSet<_> = done.map(|(id, _)| *id).collect();
+        // Only going past the newest of those counts as getting ahead. An older one may be just what another heir has
+        // done and is waiting for, and if this one held back there too, each would wait for the other.
+        let mut allowance = MAX_CONTAINERS_AHEAD.saturating_sub(awaiting_others.len());
+        self.in_reach().rev().take_while(move |finding| {
+            let ahead = awaiting_others.last().is_none_or(|newest| finding.id > *newest);
+            let allowed = !ahead || allowance > 0;
+            allowance -= usize::from(ahead && allowed);
+            self.state.inherits(finding.id) && allowed
+        })
+    }
+
+    /// Groups sources, in order, into rewrites of about one container each.
+    fn pack<'f>(&self, sources: impl IntoIterator<Item = &'f Finding>) -> impl Iterator<Item = MaintenanceTask> {
+        let mut groups: Vec<Vec<ContainerId>> = Vec::new();
+        let (mut bytes, mut blocks) = (0, 0);
+        for Finding { id, container, .. } in sources {
+            (bytes, blocks) = (bytes + container.live_bytes, blocks + container.blocks);
+            match groups.last_mut() {
+                Some(group) if bytes <= self.settings.container_length() && blocks <= MAX_CONTAINER_BLOCKS => {
+                    group.push(*id)
+                }
+                _ => {
+                    groups.push(vec![*id]);
+                    (bytes, blocks) = (container.live_bytes, container.blocks);
+                }
+            }
+        }
+        groups.into_iter().map(MaintenanceTask::Rewrite)
+    }
+
+    fn any_full(&self) -> bool {
+        self.owners().any(|owner| owner.full)
+    }
+}

@@ -1,0 +1,86 @@
+use gridvault_block::Origin;
+
+use super::*;
+use crate::{
+    manifest::{Location, Record},
+    map::{DiskId, Holder, Mount, NodeId, Slot},
+    state::tests::{Chain, FRAGMENT, at, container, leaf},
+    survey::{Held, compare},
+};
+
+/// For one full container for each of `fragments`, which so many owners hold. All span the same origins.
+fn tasks(fragments: &[usize], change: impl FnOnce(&mut Situation)) -> MaintenanceTasks {
+    tasks_with_log(fragments, 0, change)
+}
+
+fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut Situation)) -> MaintenanceTasks {
+    let mut chain = Chain::new();
+    for number in 0..2 * fragments.len() as u32 {
+        let location = Location { origin: Origin(number % 2), ..at(container(1, number / 2), number % 2) };
+        chain.append([leaf(number, location)]);
+    }
+    chain.append([Record::CloseContainer]);
+    let state = chain.state;
+    let holdings = std::array::from_fn(|slot| {
+        let held = state.index.containers().iter().filter(|(id, _)| slot < fragments[id.number as usize]);
+        let containers = held.map(|(id, it)| (*id, Held { length: it.length, checked: Some(0), shared: false }));
+        let empty = Inventory { joined: true, log_checked: Some(0), log_bytes, ..Inventory::empty(Mount(0)) };
+        Holdings { owner: Some(Inventory { containers: containers.collect(), ..empty }), ..Holdings::default() }
+    });
+    let owner = Holder { node: NodeId(0), disk: DiskId(0) };
+    let slots = std::array::from_fn(|_| Slot { owner, mount: None, previous_owners: Vec::new(), home: None });
+    let (prefix, start) = (state.prefix, state.position);
+    let supernode = Supernode { predecessor: None, prefix, term: start.term.next(), start, leader: 0, slots };
+    let mut situation = Situation {
+        state: &state,
+        supernode: &supernode,
+        holdings: &holdings,
+        findings: &compare(&state, &supernode, &holdings),
+        settings: &Settings { container_bytes: 2 * u64::from(FRAGMENT) * QUORUM as u64, ..Settings::default() },
+        scrub: &Scrub::default(),
+        suspects: &BTreeSet::new(),
+        open: true,
+        reexamine: false,
+        thorough: false,
+        checkpoint_overdue: false,
+        busy: false,
+        quiet_for: Duration::ZERO,
+    };
+    change(&mut situation);
+    situation.tasks()
+}
+
+#[test]
+fn r13_containers_with_the_fewest_fragments_are_filled_first() {
+    let fill = |number, lacking_from: u8, urgency| MaintenanceTask::Fill {
+        container: container(1, number),
+        slots: (lacking_from..12).collect(),
+        urgency,
+    };
+    assert_eq!(
+        tasks(&[10, 9, 12, 10, 11], |_| {}).list,
+        [
+            fill(1, 9, Urgency::Critical),
+            fill(3, 10, Urgency::High),
+            fill(0, 10, Urgency::High),
+            fill(4, 11, Urgency::Normal)
+        ]
+    );
+}
+
+#[test]
+fn a_regrouping_that_waits_only_for_a_collection_to_end_is_due() {
+    assert!(!tasks(&[12; 4], |_| {}).rewriting);
+    let waiting = tasks(&[12; 4], |situation| (situation.quiet_for, situation.thorough) = (Duration::MAX, true));
+    assert!(waiting.list.is_empty() && waiting.compacted && waiting.rewriting, "{waiting:?}");
+}
+
+#[test]
+fn r19_an_overdue_checkpoint_waits_only_for_containers_with_no_fragment_to_spare() {
+    let place = |overdue| {
+        let change = |situation: &mut Situation| situation.checkpoint_overdue = overdue;
+        let list = tasks_with_log(&[10, 9, 10, 11], 1 << 30, change).list;
+        list.iter().position(|task| matches!(task, MaintenanceTask::Checkpoint { .. }))
+    };
+    assert_eq!([false, true].map(place), [Some(3), Some(1)]);
+}

@@ -1,0 +1,321 @@
+//! The balancer: the splits, moves and changes of leader that stand between a map and an even grid.
+//!
+//! A slot moves only off a draining node, to a less crowded host or rack, or to a disk that stays lighter than the one
+//! it leaves was. Each of these is a step downhill, so plans come to an end and never undo one another.
+
+use std::{
+    cell::OnceCell,
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use super::{
+    HealthView, Layout, PlannedChange,
+    layout::{Disk, order, shuffle},
+    succession::pass,
+};
+use crate::{
+    SLOTS,
+    map::{Holder, Map, Slot, Supernode},
+    prefix::Prefix,
+};
+
+/// Between these multiples of the mean load, a disk is left alone.
+const LIGHT: f64 = 0.90;
+const HEAVY: f64 = 1.05;
+/// If moves cannot bring a disk below this, its slots are made finer.
+const TOO_HEAVY: f64 = 1.095;
+/// A node may lead this multiple of the mean.
+const LEADS_TOO_MUCH: f64 = 1.2;
+/// No move fills a disk beyond this.
+const FULL_ENOUGH: f64 = 0.92;
+/// A supernode also splits at about this much metadata, since one node loads its index and roots, and each move copies
+/// all of it. A terabyte of ordinary blocks, of 32 KiB when compressed, has 3 GB.
+const SPLIT_AT_METADATA_BYTES: u64 = 4 << 30;
+/// Moves leave a supernode room to replace a slow peer.
+const MOVING_PER_SUPERNODE: usize = 2;
+/// Few enough that a plan can still change when more nodes arrive.
+const MOVING_PER_DISK: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Plan {
+    pub splits: BTreeSet<Prefix>,
+    /// The most needed first.
+    pub moves: Vec<Move>,
+    pub leaders: BTreeMap<Prefix, u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Move {
+    pub prefix: Prefix,
+    pub slot: u8,
+    pub from: Holder,
+    pub to: Holder,
+}
+
+/// All that is left to do. A node that is briefly down changes nothing: its slots count as still its own.
+pub fn plan(map: &Map, health_view: &HealthView) -> Plan {
+    let mut planner = Planner {
+        health_view,
+        layout: Layout::new(map, health_view),
+        supernodes: map.supernodes.clone(),
+        movable: BTreeMap::new(),
+        plan: Plan::default(),
+    };
+    // One that has lost blocks may not move for long. A plan that counted on it would shuffle the others for ever.
+    let intact = |supernode: &&Supernode| health_view.survey(supernode).is_none_or(|survey| survey.lost_blocks == 0);
+    for supernode in map.supernodes.values().filter(intact) {
+        for (index, slot) in supernode.slots.iter().enumerate() {
+            if is_movable(slot, health_view) {
+                planner.movable.entry(slot.owner).or_default().push((supernode.prefix, index));
+            }
+        }
+    }
+    map.supernodes.values().filter(intact).for_each(|supernode| planner.drain_and_spread(supernode));
+    planner.level();
+    planner.split_the_large(map);
+    planner.split_for_more_slots(map);
+    planner.split_the_coarse(map);
+    planner.plan.splits.retain(|prefix| prefix.children().is_some());
+    if planner.plan.moves.is_empty() {
+        planner.spread_leaders();
+    }
+    planner.plan
+}
+
+impl Plan {
+    pub fn is_empty(&self) -> bool {
+        self.splits.is_empty() && self.moves.is_empty() && self.leaders.is_empty()
+    }
+
+    /// The part of the plan that can begin now.
+    pub fn planned_changes(&self, map: &Map, health_view: &HealthView) -> BTreeMap<Prefix, PlannedChange> {
+        let whole = |prefix: &Prefix| map.supernodes.get(prefix).filter(|supernode| is_whole(supernode, health_view));
+        let trusted = |holder: Holder| !health_view.on_probation.contains(&holder);
+        let may_lead =
+            |holder: Holder| trusted(holder) && !health_view.beside_partial_partitions.contains(&holder.node);
+        let mut planned_changes = BTreeMap::new();
+        planned_changes
+            .extend(self.splits.iter().filter_map(whole).map(|supernode| (supernode.prefix, PlannedChange::Split)));
+        for (prefix, &slot) in &self.leaders {
+            if whole(prefix).is_some_and(|supernode| may_lead(supernode.slots[usize::from(slot)].owner)) {
+                planned_changes.entry(*prefix).or_insert(PlannedChange::Lead(slot));
+            }
+        }
+        let mut arriving = BTreeMap::<Holder, usize>::new();
+        for slot in map.slots() {
+            *arriving.entry(slot.owner).or_default() += usize::from(!slot.previous_owners.is_empty());
+        }
+        let mut moves = BTreeMap::<Prefix, Vec<(u8, Holder)>>::new();
+        for step in self.moves.iter().filter(|step| !planned_changes.contains_key(&step.prefix) && trusted(step.to)) {
+            let Some(supernode) = whole(&step.prefix) else { continue };
+            // A slot that moved with inherited containers would take its sibling's fragments along.
+            let is_rewritten = health_view.contents(supernode).is_some_and(|contents| contents.inherited_bytes == 0);
+            let moving = behind(supernode) + moves.get(&step.prefix).map_or(0, Vec::len);
+            let slot = &supernode.slots[usize::from(step.slot)];
+            let arriving = arriving.entry(step.to).or_default();
+            if is_rewritten
+                && slot.previous_owners.is_empty()
+                && moving < MOVING_PER_SUPERNODE
+                && *arriving < MOVING_PER_DISK
+            {
+                *arriving += 1;
+                moves.entry(step.prefix).or_default().push((step.slot, step.to));
+            }
+        }
+        planned_changes.extend(moves.into_iter().map(|(prefix, moves)| (prefix, PlannedChange::Move(moves))));
+        planned_changes
+    }
+}
+
+/// Whether every block has its 12 fragments and nothing is amiss, so that a voluntary change risks nothing.
+fn is_whole(supernode: &Supernode, health_view: &HealthView) -> bool {
+    let survey = health_view.survey(supernode);
+    health_view.is_open(supernode)
+        && supernode.slots.iter().all(|slot| health_view.serves(slot) && slot.home.is_none())
+        && survey.is_some_and(|survey| {
+            survey.lost_blocks == 0 && !survey.mending && health_view.fragments(supernode, survey) == SLOTS
+        })
+}
+
+fn is_movable(slot: &Slot, health_view: &HealthView) -> bool {
+    slot.home.is_none() && health_view.disk(slot.owner).is_some()
+}
+
+fn behind(supernode: &Supernode) -> usize {
+    supernode.slots.iter().filter(|slot| !slot.previous_owners.is_empty()).count()
+}
+
+/// Between three and five quarters of `split_at_bytes`, or equal prefixes would all split in the same night.
+fn threshold(prefix: Prefix, split_at_bytes: u64) -> f64 {
+    let spin = xxhash_rust::xxh3::xxh3_64(&u32::from(prefix).to_le_bytes()) as f64 / u64::MAX as f64;
+    split_at_bytes as f64 * (0.75 + spin / 2.0)
+}
+
+struct Planner<'a> {
+    health_view: &'a HealthView,
+    /// These two are as the plan so far would leave them.
+    layout: Layout,
+    supernodes: imbl::OrdMap<Prefix, Supernode>,
+    /// The slots that each disk could give away. None is moved twice.
+    movable: BTreeMap<Holder, Vec<(Prefix, usize)>>,
+    plan: Plan,
+}
+
+impl Planner<'_> {
+    fn can_take(&self, holder: Holder, disk: &Disk, prefix: Prefix) -> bool {
+        disk.counts
+            && self.health_view.disk(holder).is_some_and(|report| !report.full)
+            && disk.fullness_with(self.health_view.slot_bytes(prefix)) <= FULL_ENOUGH
+    }
+
+    fn shift(&mut self, prefix: Prefix, index: usize, to: Holder) {
+        let Some(supernode) = self.supernodes.get_mut(&prefix) else { return };
+        let from = supernode.slots[index].owner;
+        self.layout.remove(supernode, self.health_view);
+        pass(&mut supernode.slots[index], to);
+        self.layout.add(supernode, self.health_view);
+        self.movable.entry(from).or_default().retain(|assignment| *assignment != (prefix, index));
+        self.plan.moves.push(Move { prefix, slot: index as u8, from, to });
+    }
+
+    /// Moves the slots that are on draining nodes, or in a host or rack that has too many of their supernode's.
+    fn drain_and_spread(&mut self, supernode: &Supernode) {
+        // A stand-in's place is not meant to last, so it is no reason to move its neighbours.
+        let crowded = supernode.slots.iter().all(|slot| slot.home.is_none()) && self.layout.is_crowded(supernode);
+        let slots = supernode.slots.iter().enumerate();
+        let mut suspects: Vec<_> = slots
+            .filter(|(_, slot)| (crowded || self.layout.is_draining(slot.owner)) && is_movable(slot, self.health_view))
+            .map(|(index, slot)| (self.layout.disks[&slot.owner], index, slot.owner.node))
+            .collect();
+        suspects.sort_by_key(|(disk, ..)| Reverse((disk.draining, order(disk.load_with(0.0)))));
+
+        let prefix = supernode.prefix;
+        for (disk, index, node) in suspects {
+            let vacancy = self.layout.vacancy(&self.supernodes[&prefix], index);
+            let crowding = self.layout.crowding(&vacancy, node);
+            if !disk.draining && crowding == [0, 0] {
+                continue;
+            }
+            let to = self.layout.choose(&vacancy, prefix, |to, disk| self.can_take(to, disk, prefix).then_some(()));
+            if let Some(to) = to.filter(|to| disk.draining || self.layout.crowding(&vacancy, to.node) < crowding) {
+                self.shift(prefix, index, to);
+            }
+        }
+    }
+
+    /// Moves slots from the heaviest disk to the lightest that can have one, until that helps no more.
+    fn level(&mut self) {
+        let place = |layout: &Layout, holder: Holder| (order(layout.disks[&holder].load_with(0.0)), holder);
+        let live = self.layout.counted().filter(|(holder, _)| self.health_view.disk(**holder).is_some());
+        let mut by_load: BTreeSet<_> = live.map(|(holder, _)| place(&self.layout, *holder)).collect();
+        let mean = self.layout.mean_load();
+        // A disk that can give nothing away is heavier than all that are left, so it would get nothing either.
+        while let Some((_, from)) = by_load.pop_last() {
+            let Some((prefix, index, to)) = self.relief(from, mean, &by_load) else { continue };
+            by_load.remove(&place(&self.layout, to));
+            self.shift(prefix, index, to);
+            by_load.extend([from, to].map(|holder| place(&self.layout, holder)));
+        }
+    }
+
+    /// A slot of `from`, and the lightest of `lighter` that is a better place for it.
+    fn relief(&self, from: Holder, mean: f64, lighter: &BTreeSet<(u64, Holder)>) -> Option<(Prefix, usize, Holder)> {
+        let load = self.layout.disks[&from].load_with(0.0);
+        let movable = self.movable.get(&from)?;
+        let finest = movable.iter().map(|(prefix, _)| prefix.share()).reduce(f64::min)?;
+        let mut targets = lighter
+            .iter()
+            .map(|(_, to)| (*to, &self.layout.disks[to]))
+            .take_while(|(_, disk)| load > HEAVY * mean || disk.load_with(0.0) < LIGHT * mean)
+            .filter(|(_, disk)| disk.load_with(finest) < load)
+            .peekable();
+        targets.peek()?;
+        let assignment = |&(prefix, index): &(Prefix, usize)| (&self.supernodes[&prefix], index, OnceCell::new());
+        let movable: Vec<_> = movable.iter().map(assignment).collect();
+        targets.find_map(|(to, disk)| {
+            // This runs for each of thousands of moves, so only an assignment that would be the best so far is looked
+            // at closely.
+            let mut best = None;
+            for (supernode, index, vacancy) in &movable {
+                let (prefix, load_after) = (supernode.prefix, disk.load_with(supernode.prefix.share()));
+                let (arriving, leads) =
+                    (!supernode.slots[*index].previous_owners.is_empty(), usize::from(supernode.leader) == *index);
+                let rank = (arriving, load_after > HEAVY * mean, behind(supernode), leads, shuffle(prefix, to));
+                if load_after >= load || best.is_some_and(|(best, _)| best <= rank) {
+                    continue;
+                }
+                let vacancy = vacancy.get_or_init(|| self.layout.vacancy(supernode, *index));
+                if vacancy.admits(to.node)
+                    && self.layout.crowding(vacancy, to.node) <= self.layout.crowding(vacancy, from.node)
+                    && self.can_take(to, disk, prefix)
+                {
+                    best = Some((rank, (prefix, *index, to)));
+                }
+            }
+            best.map(|(_, relief)| relief)
+        })
+    }
+
+    /// R19: metadata counts too, or tiny blocks, pointer blocks or roots could make a supernode that never splits.
+    fn split_the_large(&mut self, map: &Map) {
+        for supernode in map.supernodes.values() {
+            let contents = self.health_view.contents(supernode).unwrap_or_default();
+            // Neither one block nor one key can be divided, however low the threshold is set.
+            let (data_bytes, index_bytes) =
+                if contents.blocks > 1 { (contents.compressed_bytes, contents.index_bytes) } else { (0, 0) };
+            let root_bytes = contents.root_bytes.saturating_sub(contents.largest_key_bytes);
+            let metadata_bytes = index_bytes as f64 + root_bytes as f64;
+            if data_bytes as f64 + metadata_bytes > threshold(supernode.prefix, map.settings.split_at_bytes)
+                || metadata_bytes > threshold(supernode.prefix, SPLIT_AT_METADATA_BYTES)
+            {
+                self.plan.splits.insert(supernode.prefix);
+            }
+        }
+    }
+
+    /// Until every node can have its slots, the widest first.
+    fn split_for_more_slots(&mut self, map: &Map) {
+        let mut widest: Vec<_> = map.supernodes.keys().copied().collect();
+        widest.sort_by_key(|prefix| prefix.length());
+        let shortest = widest.first().map(|prefix| prefix.length());
+        let lacking = map.settings.supernodes_for(self.layout.counted_nodes().len()).saturating_sub(widest.len());
+        self.plan.splits.extend(widest.into_iter().take(lacking).filter(|prefix| Some(prefix.length()) == shortest));
+    }
+
+    /// As a last resort, for disks that no move can relieve because their slots are too wide.
+    fn split_the_coarse(&mut self, map: &Map) {
+        let all_up = self.layout.counted().all(|(holder, _)| self.health_view.disk(*holder).is_some());
+        let too_many = 2 * map.settings.supernodes_for(self.layout.counted().count());
+        if self.plan.splits.is_empty() && all_up && map.supernodes.len() < too_many {
+            let mean = self.layout.mean_load();
+            for (holder, disk) in self.layout.counted().filter(|(_, disk)| disk.load_with(0.0) > TOO_HEAVY * mean) {
+                let movable = self.movable.get(holder).into_iter().flatten();
+                let widest = movable.map(|(prefix, _)| *prefix).min_by_key(|prefix| prefix.length());
+                // If it is over by more than a whole slot, something other than coarseness keeps it so.
+                self.plan.splits.extend(widest.filter(|prefix| disk.load_with(-prefix.share()) < HEAVY * mean));
+            }
+        }
+    }
+
+    fn spread_leaders(&mut self) {
+        let nodes = self.layout.counted_nodes();
+        let too_much = LEADS_TOO_MUCH / nodes.len() as f64;
+        for supernode in self.supernodes.values() {
+            let (from, share) = (supernode.leading_slot().owner.node, supernode.prefix.share());
+            if self.layout.leads(from) <= too_much {
+                continue;
+            }
+            let fit = supernode.slots.iter().enumerate();
+            let fit = fit.filter(|(_, slot)| nodes.contains(&slot.owner.node) && !self.health_view.is_behind(slot));
+            let Some((index, slot)) = fit.min_by_key(|(_, slot)| order(self.layout.leads(slot.owner.node))) else {
+                continue;
+            };
+            if self.layout.leads(slot.owner.node) + share < self.layout.leads(from) {
+                *self.layout.leading.entry(from).or_default() -= share;
+                *self.layout.leading.entry(slot.owner.node).or_default() += share;
+                self.plan.leaders.insert(supernode.prefix, index as u8);
+            }
+        }
+    }
+}

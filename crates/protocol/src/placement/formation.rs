@@ -1,0 +1,74 @@
+//! How a grid is formed.
+
+use std::collections::BTreeMap;
+
+use gridvault_block::{Epoch, ReceiptKey};
+
+use super::{HealthView, Layout, admit, layout::order, preview::settle_at_once};
+use crate::{
+    QUORUM, SLOTS,
+    lineage::Lineage,
+    map::{Collection, GridId, Holder, Map, Position, Scrub, Settings, Slot, Supernode, Term},
+    prefix::Prefix,
+    report::NodeReport,
+};
+
+/// The first map of a grid, or `None` if fewer than 12 of `nodes` have a disk. Its author is the grid's own number.
+pub fn form(
+    grid: GridId,
+    receipt_key: ReceiptKey,
+    settings: Settings,
+    now_ms: u64,
+    nodes: &[NodeReport],
+) -> Option<Map> {
+    let mut map = Map {
+        grid,
+        version: 1,
+        lineage: Lineage::first(grid.0),
+        receipt_key,
+        settings,
+        nodes: Default::default(),
+        supernodes: Default::default(),
+        collection: Collection { epoch: Epoch::FIRST, opened_ms: now_ms, ..Collection::default() },
+        scrub: Scrub { started_ms: now_ms, ..Scrub::default() },
+        loss_suspected: false,
+        access: Default::default(),
+    };
+    let admitted = nodes.iter().filter_map(|report| Some((admit(&mut map, report, |_| true).ok()?, report)));
+    let reports: Vec<_> = admitted.collect();
+    let health_view = HealthView::new(&map, reports.iter().map(|(node, report)| (node, *report)));
+    place_supernodes(&mut map, &health_view)?;
+    // While there is no data, the balancer's plan costs nothing.
+    settle_at_once(&mut map, &health_view);
+    Some(map)
+}
+
+fn place_supernodes(map: &mut Map, health_view: &HealthView) -> Option<()> {
+    let mut layout = Layout::new(map, health_view);
+    // How many more of the first nine slots each disk has than is its due, in twelfths.
+    let mut surplus = BTreeMap::<Holder, i32>::new();
+    let mut prefixes = vec![Prefix::ALL];
+    while prefixes.len() < map.settings.supernodes_for(map.nodes.len()) {
+        prefixes = prefixes.into_iter().filter_map(Prefix::children).flatten().collect();
+    }
+    for prefix in prefixes {
+        let mut owners: Vec<Holder> = Vec::new();
+        while owners.len() < SLOTS {
+            let vacancy = layout.vacancy_beside(owners.iter().map(|owner| owner.node));
+            owners.push(layout.choose(&vacancy, prefix, |_, disk| disk.counts.then_some(()))?);
+        }
+        // Restores read the first nine slots, so every disk should have its share of those.
+        owners.sort_by_key(|owner| surplus.get(owner).copied().unwrap_or(0));
+        for (index, owner) in owners.iter().enumerate() {
+            *surplus.entry(*owner).or_default() += if index < QUORUM { SLOTS as i32 } else { 0 } - QUORUM as i32;
+        }
+        let leader = (0..SLOTS).min_by_key(|index| order(layout.leads(owners[*index].node)))? as u8;
+        let slot = |owner| Slot { owner, mount: health_view.mount(owner), previous_owners: Vec::new(), home: None };
+        let slots = std::array::from_fn(|index| slot(owners[index]));
+        let supernode =
+            Supernode { predecessor: None, prefix, term: Term(1), start: Position::default(), leader, slots };
+        layout.add(&supernode, health_view);
+        map.supernodes.insert(prefix, supernode);
+    }
+    Some(())
+}

@@ -1,0 +1,135 @@
+//! What the nodes say just now, held against the map so that stale reports drop out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{
+    map::{DiskId, Holder, Map, Mount, NodeId, Slot, Supernode},
+    prefix::Prefix,
+    report::{ChainReport, Condition, Contents, DiskReport, NodeReport, Spread, Survey},
+};
+
+#[derive(Clone, Debug, Default)]
+pub struct HealthView {
+    up: BTreeSet<NodeId>,
+    /// Those that answered, have not failed and are not forgotten.
+    disks: BTreeMap<Holder, DiskReport>,
+    /// Working disks that the map does not list under the node that has them.
+    spares: BTreeSet<DiskId>,
+    chains: BTreeMap<Prefix, ChainReport>,
+    /// Disks that have lately let the grid down. They keep their slots, and get others only as a last resort.
+    pub on_probation: BTreeSet<Holder>,
+    /// Nodes that answer the coordinator, and not the other nodes.
+    pub cut_off: BTreeSet<NodeId>,
+    /// Those that some node has lately pinged in vain. That may be either's fault.
+    pub accused: BTreeSet<NodeId>,
+    /// Nodes that some others cannot reach, though most can. They make good peers, and bad leaders.
+    pub beside_partial_partitions: BTreeSet<NodeId>,
+}
+
+impl HealthView {
+    /// `reports` are those of the nodes that are up.
+    pub fn new<'a>(map: &Map, reports: impl IntoIterator<Item = (&'a NodeId, &'a NodeReport)>) -> Self {
+        let mut health_view = Self::default();
+        for (&node, report) in reports {
+            health_view.up.insert(node);
+            for disk in &report.disks {
+                let holder = Holder { node, disk: disk.id };
+                if !disk.failed && !map.is_forgotten(holder) {
+                    health_view.disks.insert(holder, *disk);
+                } else if !disk.failed {
+                    health_view.spares.insert(disk.id);
+                }
+            }
+            for chain in &report.leading {
+                let Some(supernode) = map.supernodes.get(&chain.prefix) else { continue };
+                let slot = supernode.leading_slot();
+                if chain.term == supernode.term && slot.owner.node == node && health_view.serves(slot) {
+                    health_view.chains.insert(chain.prefix, chain.clone());
+                }
+            }
+        }
+        health_view
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.up.contains(&node)
+    }
+
+    /// `None` unless it is up and working.
+    pub fn disk(&self, holder: Holder) -> Option<&DiskReport> {
+        self.disks.get(&holder)
+    }
+
+    pub fn working_disks(&self) -> impl Iterator<Item = (Holder, &DiskReport)> {
+        self.disks.iter().map(|(holder, disk)| (*holder, disk))
+    }
+
+    /// The nodes that are up and have a working disk.
+    pub fn working_nodes(&self) -> BTreeSet<NodeId> {
+        self.disks.keys().map(|holder| holder.node).collect()
+    }
+
+    /// Whether some node that is up has this disk, or a copy of it, and does not use it.
+    pub fn has_spare(&self, disk: DiskId) -> bool {
+        self.spares.contains(&disk)
+    }
+
+    pub fn mount(&self, holder: Holder) -> Option<Mount> {
+        self.disk(holder).map(|disk| disk.mount)
+    }
+
+    /// Whether the slot's owner is up under the mount that the term names.
+    pub fn serves(&self, slot: &Slot) -> bool {
+        slot.mount.is_some() && self.mount(slot.owner) == slot.mount
+    }
+
+    pub fn all_serve(&self, slots: &[Slot]) -> bool {
+        slots.iter().all(|slot| self.serves(slot))
+    }
+
+    /// Whether there is no point in waiting for this disk: it is forgotten, or its node is up without it.
+    pub fn is_gone(&self, map: &Map, holder: Holder) -> bool {
+        map.is_forgotten(holder) || (self.is_up(holder.node) && self.disk(holder).is_none())
+    }
+
+    /// What the leader says of the present term.
+    pub fn chain(&self, supernode: &Supernode) -> Option<&ChainReport> {
+        self.chains.get(&supernode.prefix).filter(|chain| chain.term == supernode.term)
+    }
+
+    pub fn is_open(&self, supernode: &Supernode) -> bool {
+        self.chain(supernode).is_some_and(|chain| chain.condition == Condition::Open)
+    }
+
+    pub fn contents(&self, supernode: &Supernode) -> Option<Contents> {
+        self.chain(supernode)?.contents
+    }
+
+    pub fn survey(&self, supernode: &Supernode) -> Option<&Survey> {
+        self.chain(supernode)?.survey.as_ref()
+    }
+
+    /// What each of its slots takes on a disk, or zero if that is not known.
+    pub fn slot_bytes(&self, prefix: Prefix) -> u64 {
+        let contents = self.chains.get(&prefix).and_then(|chain| chain.contents);
+        contents.map_or(0, |contents| contents.slot_bytes())
+    }
+
+    /// The nodes whose fragments of a spread can still be counted on: after a new mount, they cannot (R8).
+    pub fn holding(&self, spread: &Spread) -> impl Iterator<Item = NodeId> {
+        let live = spread.iter().flatten().filter(|(holder, mount)| self.mount(*holder) == Some(*mount));
+        live.map(|(holder, _)| holder.node)
+    }
+
+    /// The fewest fragments that any surveyed container has left, or the copies of the log if those are fewer.
+    pub fn fragments(&self, supernode: &Supernode, survey: &Survey) -> usize {
+        let slots = (0..).zip(&supernode.slots);
+        let logs = slots.filter(|(index, slot)| self.serves(slot) && !survey.unjoined.contains(index)).count();
+        survey.spreads.iter().map(|spread| self.holding(spread).count()).fold(logs, usize::min)
+    }
+
+    /// Whether the slot's owner is down, or may lack some of its fragments.
+    pub fn is_behind(&self, slot: &Slot) -> bool {
+        self.disk(slot.owner).is_none() || !slot.previous_owners.is_empty()
+    }
+}

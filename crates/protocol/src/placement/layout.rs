@@ -1,0 +1,221 @@
+//! How loaded each disk is, and where a slot may go (R12).
+//!
+//! Load is counted in shares of the address space, not in bytes: hashing makes the two alike, and shares do not change
+//! when a slot is half copied or a node is silent.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::HealthView;
+use crate::{
+    QUORUM, SLOTS,
+    map::{Holder, Map, Membership, NodeId, Supernode},
+    prefix::Prefix,
+};
+
+/// A host or rack may be left this much emptier than the rest, to give it one slot fewer of each supernode.
+const SPREAD_SLACK: f64 = 1.08;
+/// Small hosts or racks are given up to this many times their share, if the grid then survives losing any one.
+const SURVIVAL_SLACK: f64 = 2.0;
+
+pub struct Layout {
+    pub(super) disks: BTreeMap<Holder, Disk>,
+    /// The share that each node leads.
+    pub(super) leading: BTreeMap<NodeId, f64>,
+    /// Each node's host and rack, as indexes into `quotas`.
+    places: BTreeMap<NodeId, [usize; 2]>,
+    /// How many slots of one supernode each host and each rack should have at most.
+    quotas: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Disk {
+    pub capacity: f64,
+    /// The shares of the slots that belong here, even if they are away at a stand-in.
+    pub share: f64,
+    /// The shares of the slots for which it stands in.
+    pub borrowed: f64,
+    /// What it uses, and what is on its way to it.
+    pub bytes: f64,
+    pub draining: bool,
+    /// It takes part in the balance: it is there, or is expected back.
+    pub counts: bool,
+}
+
+impl Disk {
+    pub fn load_with(&self, share: f64) -> f64 {
+        (self.share + share) / self.capacity
+    }
+
+    pub fn fullness_with(&self, bytes: u64) -> f64 {
+        (self.bytes + bytes as f64) / self.capacity
+    }
+}
+
+impl Layout {
+    pub fn new(map: &Map, health_view: &HealthView) -> Self {
+        let mut layout =
+            Self { disks: BTreeMap::new(), leading: BTreeMap::new(), places: BTreeMap::new(), quotas: Vec::new() };
+        for (&node, member) in &map.nodes {
+            for (&disk, &capacity) in &member.disks {
+                let holder = Holder { node, disk };
+                let bytes = health_view.disk(holder).map_or(0.0, |disk| disk.used_bytes as f64);
+                let draining = member.membership != Membership::Active;
+                layout
+                    .disks
+                    .insert(holder, Disk { capacity: capacity.max(1) as f64, bytes, draining, ..Disk::default() });
+            }
+        }
+        for supernode in map.supernodes.values() {
+            layout.add(supernode, health_view);
+        }
+        for (&holder, disk) in &mut layout.disks {
+            let expected = disk.share > 0.0 && !health_view.is_gone(map, holder);
+            disk.counts = !disk.draining && (health_view.disk(holder).is_some() || expected);
+        }
+        layout.set_quotas(map);
+        layout
+    }
+
+    pub(super) fn add(&mut self, supernode: &Supernode, health_view: &HealthView) {
+        self.count(supernode, health_view, 1.0);
+    }
+
+    pub(super) fn remove(&mut self, supernode: &Supernode, health_view: &HealthView) {
+        self.count(supernode, health_view, -1.0);
+    }
+
+    fn count(&mut self, supernode: &Supernode, health_view: &HealthView, sign: f64) {
+        let share = sign * supernode.prefix.share();
+        *self.leading.entry(supernode.leading_slot().owner.node).or_default() += share;
+        for slot in &supernode.slots {
+            if let Some(disk) = self.disks.get_mut(&slot.home.unwrap_or(slot.owner)) {
+                disk.share += share;
+            }
+            if !slot.previous_owners.is_empty()
+                && let Some(disk) = self.disks.get_mut(&slot.owner)
+            {
+                disk.borrowed += if slot.home.is_some() { share } else { 0.0 };
+                disk.bytes += sign * health_view.slot_bytes(supernode.prefix) as f64;
+            }
+        }
+    }
+
+    /// A strictly even spread would put a new rack's first node into every supernode, so quotas follow capacity.
+    fn set_quotas(&mut self, map: &Map) {
+        let mut capacities = BTreeMap::<NodeId, f64>::new();
+        for (holder, disk) in self.counted() {
+            *capacities.entry(holder.node).or_default() += disk.capacity;
+        }
+        let total = capacities.values().sum::<f64>().max(1.0);
+        for level in 0..2 {
+            let mut groups = BTreeMap::<&str, Vec<NodeId>>::new();
+            for (&node, member) in &map.nodes {
+                groups.entry([&member.info.host, &member.info.rack][level]).or_default().push(node);
+            }
+            let counted = |nodes: &[NodeId]| nodes.iter().filter_map(|node| capacities.get(node)).collect::<Vec<_>>();
+            let fair = |nodes: &[NodeId]| counted(nodes).into_iter().sum::<f64>() / total * SLOTS as f64;
+            let spare = SLOTS - QUORUM;
+            let bearable =
+                |nodes: &[NodeId]| (SURVIVAL_SLACK * fair(nodes)).min(counted(nodes).len().min(spare) as f64);
+            let survivable = groups.values().map(|nodes| bearable(nodes)).sum::<f64>() >= SLOTS as f64;
+            for nodes in groups.values() {
+                for &node in nodes {
+                    self.places.entry(node).or_default()[level] = self.quotas.len();
+                }
+                let quota = (fair(nodes) / SPREAD_SLACK).ceil() as usize;
+                self.quotas.push(quota.clamp(1, if survivable { spare } else { SLOTS }));
+            }
+        }
+    }
+
+    /// The disks that take part in the balance.
+    pub(super) fn counted(&self) -> impl Iterator<Item = (&Holder, &Disk)> {
+        self.disks.iter().filter(|(_, disk)| disk.counts)
+    }
+
+    pub(super) fn counted_nodes(&self) -> BTreeSet<NodeId> {
+        self.counted().map(|(holder, _)| holder.node).collect()
+    }
+
+    /// The load that every disk would have in a perfect balance.
+    pub(super) fn mean_load(&self) -> f64 {
+        SLOTS as f64 / self.counted().map(|(_, disk)| disk.capacity).sum::<f64>().max(1.0)
+    }
+
+    pub(super) fn leads(&self, node: NodeId) -> f64 {
+        self.leading.get(&node).copied().unwrap_or_default()
+    }
+
+    /// The place of slot `index`, as the other slots leave it.
+    pub(super) fn vacancy(&self, supernode: &Supernode, index: usize) -> Vacancy {
+        let others = || supernode.slots.iter().enumerate().filter(|(other, _)| *other != index).map(|(_, slot)| slot);
+        // A forgotten disk holds nothing any more.
+        let holders = others().flat_map(|slot| slot.holders()).filter(|holder| self.disks.contains_key(holder));
+        let barred = holders.chain(others().map(|slot| slot.owner)).map(|holder| holder.node).collect();
+        Vacancy { barred, ..self.vacancy_beside(others().map(|slot| slot.owner.node)) }
+    }
+
+    pub(super) fn vacancy_beside(&self, nodes: impl Iterator<Item = NodeId>) -> Vacancy {
+        let barred: BTreeSet<_> = nodes.collect();
+        Vacancy { neighbours: barred.iter().filter_map(|node| self.places.get(node).copied()).collect(), barred }
+    }
+
+    /// By how many slots the node's host, and its rack, would be over quota if it filled the vacancy.
+    pub(super) fn crowding(&self, vacancy: &Vacancy, node: NodeId) -> [usize; 2] {
+        let Some(own) = self.places.get(&node) else { return [0; 2] };
+        [0, 1].map(|level| {
+            let others = vacancy.neighbours.iter().filter(|other| other[level] == own[level]).count();
+            (others + 1).saturating_sub(self.quotas[own[level]])
+        })
+    }
+
+    /// Whether any host or rack has more of the supernode's slots than its quota.
+    pub(super) fn is_crowded(&self, supernode: &Supernode) -> bool {
+        let places = supernode.slots.iter().filter_map(|slot| self.places.get(&slot.owner.node));
+        let mut places: Vec<usize> = places.flatten().copied().collect();
+        places.sort_unstable();
+        places.chunk_by(usize::eq).any(|same| same.len() > self.quotas[same[0]])
+    }
+
+    pub(super) fn is_draining(&self, holder: Holder) -> bool {
+        self.disks.get(&holder).is_some_and(|disk| disk.draining)
+    }
+
+    /// The best disk for a slot of `prefix`: by `rank`, which may rule a disk out, then by spread, then by load.
+    pub(super) fn choose<R: Ord>(
+        &self,
+        vacancy: &Vacancy,
+        prefix: Prefix,
+        rank: impl Fn(Holder, &Disk) -> Option<R>,
+    ) -> Option<Holder> {
+        let candidates = self.disks.iter().filter(|(holder, _)| vacancy.admits(holder.node));
+        let ranked = candidates.filter_map(|(&holder, disk)| {
+            let rank = rank(holder, disk)?;
+            let load = order(disk.load_with(disk.borrowed + prefix.share()));
+            Some((rank, self.crowding(vacancy, holder.node), load, shuffle(prefix, holder), holder))
+        });
+        ranked.min().map(|(.., holder)| holder)
+    }
+}
+
+pub(super) struct Vacancy {
+    barred: BTreeSet<NodeId>,
+    neighbours: Vec<[usize; 2]>,
+}
+
+impl Vacancy {
+    /// R12: a node that holds another slot, or may still have its fragments, cannot have this one.
+    pub fn admits(&self, node: NodeId) -> bool {
+        !self.barred.contains(&node)
+    }
+}
+
+/// Loads are never negative, so their bits sort as they do.
+pub(super) fn order(load: f64) -> u64 {
+    load.abs().to_bits()
+}
+
+/// Breaks ties differently for each supernode, so that a node has many partners to share its repair.
+pub(super) fn shuffle(prefix: Prefix, holder: Holder) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(&holder.disk.0.to_le_bytes(), u32::from(prefix).into())
+}

@@ -1,0 +1,36 @@
+//! R10: whether some block may be lost.
+//!
+//! Suspicion is raised by the map alone, before any leader has looked, and is lifted only by a survey.
+
+use std::collections::BTreeSet;
+
+use super::HealthView;
+use crate::{QUORUM, SLOTS, map::Map, prefix::Prefix};
+
+pub struct Losses {
+    /// These supernodes, or what they have split into.
+    suspected: BTreeSet<Prefix>,
+}
+
+impl Losses {
+    /// The map does not say which supernode an earlier coordinator suspected, so each has to clear itself.
+    pub fn new(map: &Map) -> Self {
+        Self { suspected: map.loss_suspected.then_some(Prefix::ALL).into_iter().collect() }
+    }
+
+    /// Takes in the latest surveys, and says whether a loss is suspected.
+    pub fn review(&mut self, map: &Map, health_view: &HealthView) -> bool {
+        let suspected = map.supernodes.values().filter(|supernode| {
+            let exposed = supernode.slots.iter().filter(|slot| health_view.is_behind(slot)).count() > SLOTS - QUORUM;
+            let was_suspected = || supernode.prefix.lineage().any(|prefix| self.suspected.contains(&prefix));
+            match health_view.survey(supernode) {
+                Some(survey) if survey.suspects_a_loss() || (survey.undecided && was_suspected()) => true,
+                // A survey may be older than the latest failure, but it says who holds what.
+                Some(survey) => exposed && health_view.fragments(supernode, survey) < QUORUM,
+                None => exposed || was_suspected(),
+            }
+        });
+        self.suspected = suspected.map(|supernode| supernode.prefix).collect();
+        !self.suspected.is_empty()
+    }
+}

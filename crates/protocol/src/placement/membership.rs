@@ -1,0 +1,217 @@
+//! How nodes and disks join and leave a grid. A node is known by its name, and a disk by its id, whichever node has it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridvault_api::ForgetCost;
+
+use super::HealthView;
+use crate::{
+    QUORUM, SLOTS,
+    map::{DiskId, Holder, Map, Member, Membership, NodeId, Slot, Supernode},
+    report::NodeReport,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0} has the disks of another grid; check which coordinators it is given, and which registry they use")]
+    OtherGrid(String),
+    #[error("a node named {0} is already running; give the second one another name")]
+    NameInUse(String),
+    #[error("{name} has a copy of a disk that {owner} is using, so the copy is not used")]
+    DiskInUse { name: String, owner: String },
+    #[error(
+        "{name} has a disk of {owner}, which is down. It may be an old copy, so it is not used yet; if the disk was \
+         moved, run `gridvault node forget {owner}`"
+    )]
+    DiskOfAbsentNode { name: String, owner: String },
+    #[error(
+        "that could lose data: in {} of the {} supernodes that may need {name}, the disks that are up have under 9 \
+         fragments of some blocks (at worst only {} of 12). Start the nodes that are down, or put their disks into \
+         other nodes. If those disks are destroyed, pass --accept-data-loss",
+        cost.unreadable_supernodes, cost.supernodes, cost.fewest_fragments
+    )]
+    WouldLoseData { name: String, cost: ForgetCost },
+    #[error("there is no node named {0}")]
+    NoSuchNode(String),
+    #[error("{0} is up with all its disks; drain it and stop it before forgetting it")]
+    StillUp(String),
+    #[error("without {0} there would be fewer than 12 nodes; add one first")]
+    TooFewLeft(String),
+    #[error("at most {0} nodes can be previewed")]
+    TooManyAdded(u32),
+}
+
+/// Takes in a node that has registered: a new one, a known one at a new address, or one that had been given up.
+///
+/// A disk that another member has is left to [`refresh`], which knows whether that member still uses it.
+pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool) -> Result<NodeId, Refusal> {
+    let name = &report.info.name;
+    if report.map.is_some_and(|(grid, _)| grid != map.grid) {
+        return Err(Refusal::OtherGrid(name.clone()));
+    }
+    let node = named(map, name).unwrap_or(NodeId(map.nodes.get_max().map_or(0, |(last, _)| last.0.saturating_add(1))));
+    let info = report.info.clone();
+    let member =
+        map.nodes.entry(node).or_insert(Member { info, disks: BTreeMap::new(), membership: Membership::Active });
+    if member.membership == Membership::Forgotten {
+        member.membership = Membership::Active;
+    } else if member.info.peer_endpoint != report.info.peer_endpoint && is_up(node) {
+        return Err(Refusal::NameInUse(name.clone()));
+    }
+    describe(map, node, report, &BTreeMap::new());
+    Ok(node)
+}
+
+/// Brings the members up to date with what those that are up say of themselves. Returns the disks that were refused.
+pub fn refresh(map: &mut Map, reports: &BTreeMap<NodeId, NodeReport>) -> Vec<Refusal> {
+    let (mut missing, mut refusals) = (BTreeSet::new(), Vec::new());
+    for (&node, report) in reports {
+        if map.nodes.get(&node).is_some_and(|member| member.membership != Membership::Forgotten) {
+            refusals.extend(describe(map, node, report, reports));
+            missing.extend(disks_of(map, node).filter(|holder| !has(report, *holder)));
+        }
+    }
+    if !missing.is_empty() {
+        for holder in map.slots().flat_map(Slot::holders) {
+            missing.remove(&holder);
+        }
+    }
+    missing.into_iter().for_each(|holder| remove_disk(map, holder));
+    refusals
+}
+
+/// Makes a member's entry match its report.
+///
+/// The member takes over another's disk only if that one is up without it, or has seen it fail, or has been given up.
+/// A node that is merely down keeps its disks, or stale copies of them could take their place after a power cut.
+fn describe(map: &mut Map, node: NodeId, report: &NodeReport, up: &BTreeMap<NodeId, NodeReport>) -> Vec<Refusal> {
+    let (mut member, mut refusals) = (map.nodes[&node].clone(), Vec::new());
+    member.info.clone_from(&report.info);
+    for disk in report.disks.iter().filter(|disk| !disk.failed) {
+        if !member.disks.contains_key(&disk.id) {
+            if let Some(before) = map.holder_of(disk.id) {
+                let (name, owner) = (report.info.name.clone(), map.nodes[&before.node].info.name.clone());
+                let refusal = match up.get(&before.node) {
+                    None => Some(Refusal::DiskOfAbsentNode { name, owner }),
+                    Some(theirs) if has_working(theirs, disk.id) => Some(Refusal::DiskInUse { name, owner }),
+                    Some(_) => None,
+                };
+                if let Some(refusal) = refusal {
+                    refusals.push(refusal);
+                    continue;
+                }
+                remove_disk(map, before);
+            }
+            follow_disk(map, Holder { node, disk: disk.id });
+        }
+        let capacity = member.disks.entry(disk.id).or_insert(disk.capacity_bytes);
+        // Some file systems' size wavers, and every change of the map is sent to every node.
+        if capacity.abs_diff(disk.capacity_bytes) > *capacity / 50 {
+            *capacity = disk.capacity_bytes;
+        }
+    }
+    if map.nodes.get(&node) != Some(&member) {
+        map.nodes.insert(node, member);
+    }
+    refusals
+}
+
+/// A disk that has moved to another node keeps its place in every slot. It has a new mount there, so it serves only
+/// from the next term on, and that term is where R12 is enforced.
+fn follow_disk(map: &mut Map, now: Holder) {
+    let is_outdated = |holder: &Holder| holder.disk == now.disk && *holder != now;
+    let names_it = |supernode: &&Supernode| {
+        let before = supernode.predecessor.iter().flat_map(|before| &before.slots);
+        supernode.slots.iter().chain(before).flat_map(Slot::holders).any(|holder| is_outdated(&holder))
+    };
+    let affected: Vec<_> = map.supernodes.values().filter(names_it).cloned().collect();
+    for mut supernode in affected {
+        let before = supernode.predecessor.iter_mut().flat_map(|before| &mut before.slots);
+        for Slot { owner, previous_owners, home, .. } in supernode.slots.iter_mut().chain(before) {
+            let holders = [owner].into_iter().chain(previous_owners).chain(home);
+            holders.filter(|holder| is_outdated(holder)).for_each(|holder| *holder = now);
+        }
+        map.supernodes.insert(supernode.prefix, supernode);
+    }
+}
+
+fn disks_of(map: &Map, node: NodeId) -> impl Iterator<Item = Holder> {
+    map.nodes.get(&node).into_iter().flat_map(move |member| member.disks.keys().map(move |&disk| Holder { node, disk }))
+}
+
+fn remove_disk(map: &mut Map, Holder { node, disk }: Holder) {
+    _ = map.nodes.entry(node).and_modify(|member| _ = member.disks.remove(&disk));
+}
+
+fn has(report: &NodeReport, holder: Holder) -> bool {
+    report.disks.iter().any(|disk| disk.id == holder.disk)
+}
+
+fn has_working(report: &NodeReport, disk: DiskId) -> bool {
+    report.disks.iter().any(|it| it.id == disk && !it.failed)
+}
+
+fn named(map: &Map, name: &str) -> Result<NodeId, Refusal> {
+    let found = map.nodes.iter().find(|(_, member)| member.info.name == name);
+    found.map(|(node, _)| *node).ok_or_else(|| Refusal::NoSuchNode(name.into()))
+}
+
+pub fn drain(map: &mut Map, name: &str) -> Result<(), Refusal> {
+    let node = named(map, name)?;
+    let others = map.nodes.iter().filter(|(other, member)| **other != node && member.membership == Membership::Active);
+    if others.count() < SLOTS {
+        return Err(Refusal::TooFewLeft(name.into()));
+    }
+    if let Some(member) = map.nodes.get_mut(&node).filter(|member| member.membership == Membership::Active) {
+        member.membership = Membership::Draining;
+    }
+    Ok(())
+}
+
+/// Gives up a node that is down, or the missing and failed disks of one that is up.
+pub fn forget(
+    map: &mut Map,
+    health_view: &HealthView,
+    name: &str,
+    accept_data_loss: bool,
+) -> Result<ForgetCost, Refusal> {
+    let node = named(map, name)?;
+    let disks: Vec<_> = disks_of(map, node).filter(|holder| health_view.disk(*holder).is_none()).collect();
+    if health_view.is_up(node) && disks.is_empty() {
+        return Err(Refusal::StillUp(name.into()));
+    }
+    // A disk that is waiting in another node is not lost by this. It is put to use there.
+    let lost: Vec<_> = disks.iter().copied().filter(|holder| !health_view.has_spare(holder.disk)).collect();
+    let cost = cost_of_forgetting(map, health_view, &lost);
+    if cost.unreadable_supernodes > 0 && !accept_data_loss {
+        return Err(Refusal::WouldLoseData { name: name.into(), cost });
+    }
+    disks.into_iter().for_each(|holder| remove_disk(map, holder));
+    if !health_view.is_up(node) {
+        _ = map.nodes.entry(node).and_modify(|member| member.membership = Membership::Forgotten);
+    }
+    Ok(cost)
+}
+
+/// Other disks that are down are not counted on, since nobody knows that they will return.
+fn cost_of_forgetting(map: &Map, health_view: &HealthView, disks: &[Holder]) -> ForgetCost {
+    let fragments_left = |supernode: &Supernode| {
+        let survey = health_view.survey(supernode);
+        // Until a leader has looked, any holder of a slot may be the one that has a fragment.
+        let all_up = || supernode.slots.iter().filter(|slot| slot.holders().all(|it| health_view.disk(it).is_some()));
+        let left = survey.map_or_else(|| all_up().count(), |survey| health_view.fragments(supernode, survey));
+        let may_have_lost_blocks = survey.map_or(map.loss_suspected, |survey| survey.lost_blocks > 0);
+        if may_have_lost_blocks { left.min(QUORUM - 1) } else { left }
+    };
+    // R20: a disk that was replaced long ago is in no slot, and may still have the fragments that a lost block lacks.
+    let may_need_them = |supernode: &&Supernode| {
+        supernode.slots.iter().flat_map(Slot::holders).any(|it| disks.contains(&it))
+            || (!disks.is_empty() && fragments_left(supernode) < QUORUM)
+    };
+    let left: Vec<_> = map.supernodes.values().filter(may_need_them).map(fragments_left).collect();
+    ForgetCost {
+        supernodes: left.len() as u32,
+        unreadable_supernodes: left.iter().filter(|fragments| **fragments < QUORUM).count() as u32,
+        fewest_fragments: left.into_iter().min().unwrap_or(SLOTS) as u32,
+    }
+}

@@ -1,0 +1,76 @@
+//! R8: one map from those that the nodes hold, for a rebuild of the registry.
+//!
+//! Mostly one of them descends from all the others. But two coordinators on two registries can each have ended the
+//! terms of different supernodes. No term has gone on in both branches: a coordinator names its successor only once 9
+//! of its peers are bound to that coordinator's generation, and numbers it from there. So the highest term is the one
+//! that counts, for each supernode by itself.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use crate::{
+    lineage::MapId,
+    map::{Holder, Map, Member, Membership, NodeId, Slot, Supernode},
+};
+
+/// Merges `tips`, the maps of one grid that no other covers. `held` is the map of each node that was heard.
+///
+/// The result keeps the version and lineage of one of them, and is still to be given a generation of its own.
+pub fn merge(tips: &[Arc<Map>], held: &[MapId]) -> Option<Map> {
+    let confirmed = tips.iter().map(|tip| tip.lineage.confirmed).max()?;
+    let mut live: Vec<&Map> = tips.iter().map(Arc::as_ref).filter(|tip| !tip.is_dead_branch(confirmed)).collect();
+    // Members, settings and orders come from the branch that most nodes have followed.
+    live.sort_by_key(|tip| Reverse((held.iter().filter(|id| tip.covers(**id)).count(), tip.version)));
+
+    let mut map = Map::clone(live.first()?);
+    map.lineage.confirmed = confirmed;
+    map.supernodes.clear();
+    let mut candidates: Vec<_> =
+        live.iter().flat_map(|tip| tip.supernodes.values().map(move |it| (*tip, it))).collect();
+    // The sort is stable. Of one term, the record without a predecessor is the later, and has the final start.
+    candidates.sort_by_key(|(_, supernode)| (Reverse(supernode.term), supernode.predecessor.is_some()));
+    for (source, supernode) in candidates {
+        if map.overlapping(supernode.prefix).next().is_none() {
+            let supernode = import(&mut map, source, supernode.clone());
+            map.supernodes.insert(supernode.prefix, supernode);
+        }
+    }
+
+    for other in &live[1..] {
+        map.collection.epoch = map.collection.epoch.max(other.collection.epoch);
+        map.collection.audit_failed |= other.collection.audit_failed;
+        Arc::make_mut(&mut map.access).revoked.extend(&other.access.revoked);
+    }
+    Some(map)
+}
+
+/// Makes members of a supernode's holders, and gives them their numbers in `map`. Two branches can each have given one
+/// number to a different new node.
+fn import(map: &mut Map, source: &Map, mut supernode: Supernode) -> Supernode {
+    let before = supernode.predecessor.iter_mut().flat_map(|before| &mut before.slots);
+    for Slot { owner, previous_owners, home, mount: _ } in supernode.slots.iter_mut().chain(before) {
+        for holder in previous_owners.iter_mut().chain(home).chain([owner]) {
+            holder.node = import_holder(map, source, *holder).unwrap_or(holder.node);
+        }
+    }
+    supernode
+}
+
+fn import_holder(map: &mut Map, source: &Map, holder: Holder) -> Option<NodeId> {
+    let theirs = source.nodes.get(&holder.node)?;
+    if map.nodes.get(&holder.node) == Some(theirs) {
+        return Some(holder.node);
+    }
+    if let Some(listed) = map.holder_of(holder.disk) {
+        return Some(listed.node);
+    }
+    let known = map.nodes.iter().find(|(_, member)| member.info.name == theirs.info.name).map(|(node, _)| *node);
+    let node = known.unwrap_or(NodeId(map.nodes.get_max().map_or(0, |(last, _)| last.0.saturating_add(1))));
+    let ours = map.nodes.entry(node).or_insert_with(|| Member { disks: Default::default(), ..theirs.clone() });
+    if let Some(capacity) = theirs.disks.get(&holder.disk) {
+        ours.disks.insert(holder.disk, *capacity);
+        if ours.membership == Membership::Forgotten {
+            ours.membership = theirs.membership;
+        }
+    }
+    Some(node)
+}

@@ -1,0 +1,250 @@
+use gridvault_api::Health;
+
+use super::*;
+use crate::map::{GENERATION, Term};
+
+fn owners(map: &Map) -> Vec<Holder> {
+    map.slots().map(|slot| slot.owner).collect()
+}
+
+/// The owners of the first supernode's slots, but for its leader.
+fn followers(grid: &Grid) -> Vec<(u8, NodeId)> {
+    let first = grid.first();
+    (0..).zip(first.slots.iter().map(|slot| slot.owner.node)).filter(|(index, _)| *index != first.leader).collect()
+}
+
+#[test]
+fn a_node_that_comes_back_gets_its_slots_back_and_nothing_else_moves() {
+    let mut grid = Grid::new(alike(0..24));
+    let before = owners(&grid.map);
+    let report = grid.kill(NodeId(5));
+    assert_eq!((grid.status().health, grid.status().writable), (Health::Degraded, false));
+    grid.fail_over();
+    grid.work();
+    grid.release(false);
+    assert_eq!((grid.status().margin.nodes, grid.status().writable), (2, true));
+    assert!(plan(&grid.map, &grid.health_view()).moves.is_empty());
+
+    grid.restart(NodeId(5), report);
+    grid.on_probation.insert(Holder { node: NodeId(5), disk: DiskId(5) });
+    grid.fail_over();
+    assert_eq!(grid.status().nodes[5].slots, 0);
+    grid.on_probation.clear();
+    grid.settle();
+    assert_eq!(owners(&grid.map), before);
+}
+
+#[test]
+fn a_dead_node_is_rebuilt_on_many_and_then_no_longer_missed() {
+    let mut grid = Grid::new(alike(0..64));
+    let before = owners(&grid.map);
+    grid.kill(NodeId(0));
+    grid.settle();
+    let heirs = owners(&grid.map).into_iter().zip(before).filter(|(now, before)| now != before);
+    assert_eq!(heirs.map(|(now, _)| now.node).collect::<BTreeSet<_>>().len(), 12);
+    assert_eq!(grid.status().health, Health::Healthy);
+}
+
+#[test]
+fn a_leader_stays_unless_it_must_go_and_with_no_spare_node_the_term_is_read_only() {
+    let mut grid = Grid::new(alike(0..12));
+    let (before, follower) = (grid.first(), followers(&grid)[0].1);
+    grid.kill(follower);
+    grid.fail_over();
+    assert_eq!(grid.first().leader, before.leader);
+    grid.kill(before.leading_slot().owner.node);
+    grid.fail_over();
+    let after = grid.first();
+    assert!(after.leader().is_some_and(|(node, _)| grid.up.contains_key(&node)));
+    assert_eq!(after.slots.iter().filter(|slot| slot.mount.is_none()).count(), 2);
+}
+
+#[test]
+fn a_wiped_node_is_rebuilt_in_place() {
+    for has_stand_ins in [false, true] {
+        let mut grid = Grid::new(alike(0..16));
+        let mut report = grid.kill(NodeId(2));
+        if has_stand_ins {
+            grid.fail_over();
+        }
+        report.disks[0].id = DiskId(1000);
+        grid.restart(NodeId(2), report);
+        assert_ne!(grid.status().health, Health::Healthy);
+        grid.release(false);
+        grid.fail_over();
+        assert_eq!(grid.status().nodes[2].slots, 12);
+        grid.settle();
+        refresh(&mut grid.map, &grid.up);
+        assert_eq!(grid.map.nodes[&NodeId(2)].disks.keys().collect::<Vec<_>>(), [&DiskId(1000)]);
+    }
+}
+
+#[test]
+fn a_slow_peer_is_not_replaced_while_three_slots_are_behind() {
+    let mut grid = Grid::new(alike(0..20));
+    let slow = followers(&grid).iter().take(4).map(|(index, _)| *index).collect();
+    grid.end_terms([(grid.first().prefix, Cause { slow, ..Cause::default() })]);
+    assert_eq!(grid.first().slots.iter().filter(|slot| slot.home.is_some()).count(), 3);
+}
+
+#[test]
+fn a_full_disk_is_relieved_only_by_one_with_real_room() {
+    let mut grid = Grid::new(alike(0..16));
+    grid.compressed_bytes = 16 * TB * 9 / 10 * 9 / 12;
+    grid.work();
+    grid.disk(NodeId(0)).full = true;
+    grid.fail_over();
+    assert_eq!(grid.moved, 0.0);
+    grid.add(alike(16..18));
+    grid.fail_over();
+    assert!(grid.status().nodes[0].slots == 0 && grid.status().nodes[16].slots > 0);
+}
+
+#[test]
+fn a_previous_owner_is_kept_until_a_survey_of_this_term_finds_its_slot_whole() {
+    let mut grid = Grid::new(alike(0..16));
+    let (index, node) = followers(&grid)[0];
+    let kept = |grid: &mut Grid| {
+        grid.release(true);
+        !grid.first().slots[usize::from(index)].previous_owners.is_empty()
+    };
+    grid.kill(node);
+    grid.fail_over();
+    assert!(kept(&mut grid), "the survey is of the term before");
+    let spoilers: [&dyn Fn(&mut Survey); 4] = [
+        &|survey| survey.mending = true,
+        &|survey| survey.lost_blocks = 1,
+        &|survey| survey.caught_up.fill(false),
+        &|survey| survey.caught_up[usize::from(index)] = false,
+    ];
+    for spoil in spoilers {
+        grid.work();
+        grid.up.values_mut().flat_map(|node| &mut node.leading).flat_map(|chain| &mut chain.survey).for_each(spoil);
+        assert!(kept(&mut grid));
+    }
+    grid.work();
+    assert!(!kept(&mut grid));
+}
+
+#[test]
+fn a_loss_is_suspected_before_any_leader_has_looked_and_by_the_next_coordinator_too() {
+    let mut grid = Grid::new(alike(0..20));
+    let mut losses = Losses::new(&grid.map);
+    for (lost, (_, node)) in (1..=4).zip(followers(&grid)) {
+        let name = grid.kill(node).info.name;
+        assert_eq!(losses.review(&grid.map, &grid.health_view()), lost == 4);
+        let health_view = grid.health_view();
+        forget(&mut grid.map, &health_view, &name, true).unwrap();
+    }
+    grid.fail_over();
+    grid.release(false);
+    grid.map.loss_suspected = Losses::new(&grid.map).review(&grid.map, &grid.health_view());
+    assert!(grid.map.loss_suspected);
+
+    let mut losses = Losses::new(&grid.map);
+    assert!(losses.review(&grid.map, &grid.health_view()));
+    grid.work();
+    assert!(!losses.review(&grid.map, &grid.health_view()));
+}
+
+#[test]
+fn fragments_under_a_new_mount_do_not_count_until_they_are_checked() {
+    let mut grid = Grid::new(alike(0..12));
+    for (restarted, (_, node)) in (1..=4).zip(followers(&grid)) {
+        grid.disk(node).mount.0 += 1;
+        assert_eq!(grid.status().supernodes[0].fragments, 12 - restarted);
+    }
+    assert_eq!(grid.status().health, Health::Unavailable);
+}
+
+#[test]
+fn only_the_first_end_recorded_stands() {
+    let mut grid = Grid::new(alike(0..12));
+    let (first, health_view) = (grid.first(), grid.health_view());
+    let mut layout = Layout::new(&grid.map, &health_view);
+    for number in [7, 8] {
+        let end = Position { term: first.term, number };
+        end_term(&mut grid.map, &health_view, &mut layout, (first.prefix, first.term), end, &Cause::default());
+    }
+    assert_eq!((grid.first().term, grid.first().start.number), (Term(2), 7));
+}
+
+#[test]
+fn a_rebuilt_map_reuses_no_term_that_the_lost_one_may_have_given_out() {
+    let mut grid = Grid::new(alike(0..12));
+    grid.map.version = GENERATION + 5;
+    grid.end_terms([(grid.first().prefix, Cause::default())]);
+    assert_eq!(grid.first().term, Term(GENERATION));
+}
+
+#[test]
+fn forgotten_disks_count_as_fenced_only_if_an_intact_peer_answers() {
+    let start = Position { term: Term(3), number: 40 };
+    let ending = Ending { term: Term(4), start, quorum: 9, forgotten: 4 };
+    let mut answers = vec![Fenced { last: Position { number: 30, ..start }, same_mount: false }; 8];
+    assert_eq!(ending.end(&answers), None);
+    answers[0].last = Position { term: Term(4), number: 41 };
+    assert_eq!(ending.end(&answers), Some(answers[0].last));
+    assert_eq!(ending.end(&answers[..4]), None);
+    assert!(!ending.is_durable(5, 3) && ending.is_durable(8, 0));
+}
+
+#[test]
+fn a_batch_is_left_out_only_if_a_quorum_lacks_it_and_it_was_never_acknowledged() {
+    let ending = Ending { term: Term(4), start: Position { term: Term(3), number: 40 }, quorum: 9, forgotten: 0 };
+    let end = |having: usize, lacking: usize, same_mount: bool| {
+        let answer = |number| Fenced { last: Position { term: Term(4), number }, same_mount };
+        ending.end(&[vec![answer(43); having], vec![answer(42); lacking]].concat()).map(|end| end.number)
+    };
+    assert_eq!([end(1, 11, true), end(3, 9, true)], [Some(42); 2]);
+    assert_eq!([end(1, 8, true), end(4, 8, true), end(1, 11, false)], [Some(43); 3]);
+}
+
+#[test]
+fn a_closing_batch_is_left_out_only_if_a_quorum_lacks_it() {
+    let ending = Ending { term: Term(4), start: Position { term: Term(3), number: 40 }, quorum: 9, forgotten: 0 };
+    let (before, closing) = (Position { term: Term(4), number: 50 }, closing_position(ending.term, ending.start));
+    let end = |lacking: usize| {
+        let answer = |slot| Fenced { last: if slot < lacking { before } else { closing }, same_mount: true };
+        ending.end(&(0..12).map(answer).collect::<Vec<_>>())
+    };
+    assert_eq!([8, 9].map(end), [Some(closing), Some(before)]);
+}
+
+#[test]
+fn strangers_and_doubles_are_refused_and_a_live_node_is_not_forgotten() {
+    let mut grid = Grid::new(alike(0..12));
+    let mut double = node(3, 0, TB);
+    double.info.peer_endpoint = "elsewhere:1".into();
+    assert!(matches!(admit(&mut grid.map, &double, |_| true), Err(Refusal::NameInUse(_))));
+    assert_eq!(admit(&mut grid.map, &double, |_| false), Ok(NodeId(3)));
+    double.info.name = "renamed".into();
+    let copy = admit(&mut grid.map, &double, |_| false).unwrap();
+    grid.up.insert(copy, double);
+    assert!(matches!(refresh(&mut grid.map, &grid.up)[..], [Refusal::DiskInUse { .. }]));
+    assert!(grid.map.nodes[&copy].disks.is_empty());
+    assert!(grid.map.slots().flat_map(|slot| slot.holders()).all(|it| it.node != copy && !grid.map.is_forgotten(it)));
+    let stranger = NodeReport { map: Some((GridId(2), 1)), ..node(99, 0, TB) };
+    assert!(matches!(admit(&mut grid.map, &stranger, |_| false), Err(Refusal::OtherGrid(_))));
+    let health_view = grid.health_view();
+    assert!(matches!(forget(&mut grid.map, &health_view, "n1", true), Err(Refusal::StillUp(_))));
+}
+
+#[test]
+fn a_grid_is_not_healthy_until_adopted_blocks_have_been_looked_at() {
+    let mut grid = Grid::new(alike(0..12));
+    assert_eq!(grid.status().health, Health::Healthy);
+    let chain = grid.up.values_mut().flat_map(|report| &mut report.leading).next().unwrap();
+    chain.survey.as_mut().unwrap().mending = true;
+    assert_eq!((grid.status().health, grid.status().settled), (Health::Degraded, false));
+}
+
+#[test]
+fn a_term_that_few_peers_have_joined_yet_is_not_reported_as_a_loss() {
+    let mut grid = Grid::new(alike(0..12));
+    for survey in grid.up.values_mut().flat_map(|node| &mut node.leading).flat_map(|chain| &mut chain.survey) {
+        survey.unjoined = (2..12).collect();
+        survey.caught_up[2..].fill(false);
+    }
+    assert_eq!(grid.status().health, Health::Degraded);
+}

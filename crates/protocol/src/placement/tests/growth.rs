@@ -1,0 +1,147 @@
+use super::*;
+
+/// Adds `added` to a grid, and holds the result against the least that any even balance would have to move.
+fn check_growth(start: impl IntoIterator<Item = NodeReport>, added: impl IntoIterator<Item = NodeReport>) -> Grid {
+    let capacity = |grid: &Grid| grid.status().nodes.iter().map(|node| node.capacity_bytes as f64).sum::<f64>();
+    let mut grid = Grid::new(start);
+    assert!(grid.status().settled && grid.fullest() <= 1.1, "formed with {}", grid.fullest());
+    let (nodes, before) = (grid.up.len(), capacity(&grid));
+    grid.add(added);
+    let least = SLOTS as f64 * (1.0 - before / capacity(&grid));
+    grid.settle();
+    let (fullest, moved, supernodes) = (grid.fullest(), grid.moved / least, grid.map.supernodes.len());
+    println!("{nodes} to {} nodes: {supernodes} supernodes, fullest {fullest:.3}, moved {moved:.3}", grid.up.len());
+    assert!(fullest <= 1.1 && (0.7..=1.25).contains(&moved));
+    grid
+}
+
+#[test]
+fn a_grid_of_any_size_grows_evenly_and_moves_little() {
+    for (from, to) in
+        [(12, 13), (12, 24), (13, 14), (16, 17), (16, 19), (24, 28), (24, 64), (31, 33), (240, 241), (240, 280)]
+    {
+        check_growth(alike(0..from), alike(from..to));
+    }
+}
+
+#[test]
+fn a_thousand_nodes_of_three_sizes_in_racks_grow_evenly() {
+    let nodes = |numbers: std::ops::Range<u64>| numbers.map(|n| node(n, n / 20, [8, 12, 20][n as usize % 3] * TB));
+    let grid = check_growth(nodes(0..860), nodes(860..1000));
+    assert_eq!(grid.status().margin.racks, 3);
+}
+
+#[test]
+fn the_disks_of_one_node_are_filled_evenly_too() {
+    let with_disks = |numbers: std::ops::Range<u64>| {
+        alike(numbers).map(|mut report| {
+            let disk = report.disks[0];
+            report.disks = (0..5).map(|index| DiskReport { id: DiskId(disk.id.0 * 5 + index), ..disk }).collect();
+            report
+        })
+    };
+    check_growth(with_disks(0..18), with_disks(18..21));
+}
+
+#[test]
+fn a_grid_that_is_83_percent_full_can_split_and_grow() {
+    let mut grid = Grid::new(alike(0..16));
+    grid.compressed_bytes = 16 * TB * 83 / 100 * 9 / 12;
+    grid.add(alike(16..19));
+    grid.settle();
+    assert!(grid.map.supernodes.len() > 16 && grid.fullest() <= 1.1);
+}
+
+#[test]
+fn equal_supernodes_do_not_all_split_at_once() {
+    let mut grid = Grid::new(alike(0..64));
+    grid.map.settings.split_at_bytes = 1 << 30;
+    grid.compressed_bytes = 64 << 30;
+    grid.settle();
+    assert!((80..112).contains(&grid.map.supernodes.len()));
+    assert_eq!(grid.map.supernodes.keys().map(|prefix| prefix.share()).sum::<f64>(), 1.0);
+    assert_eq!(grid.moved, 0.0);
+}
+
+#[test]
+fn leaders_are_spread_over_new_nodes() {
+    let grid = check_growth(alike(0..16), alike(16..32));
+    let leaders: BTreeSet<_> = grid.status().supernodes.into_iter().map(|supernode| supernode.leader).collect();
+    assert!(leaders.len() >= 26, "only {} nodes lead", leaders.len());
+}
+
+#[test]
+fn a_fourth_rack_lets_the_grid_survive_any_one() {
+    let mut grid = Grid::new((0..18).map(|n| node(n, n % 3, TB)));
+    assert_eq!(grid.status().margin.racks, 0);
+    grid.add((18..23).map(|n| node(n, 3, TB)));
+    grid.settle();
+    let margin = grid.status().margin;
+    assert_eq!((margin.nodes, margin.hosts, margin.racks), (3, 3, 1));
+}
+
+#[test]
+fn the_first_node_of_a_new_rack_gets_only_its_share() {
+    check_growth((0..60).map(|n| node(n, n % 3, TB)), [node(60, 3, TB)]);
+}
+
+#[test]
+fn a_drained_node_is_left_with_nothing() {
+    let mut grid = Grid::new(alike(0..16));
+    drain(&mut grid.map, "n3").unwrap();
+    assert!(!grid.status().nodes[3].drained && !grid.status().settled);
+    grid.settle();
+    assert!(grid.status().nodes[3].drained && grid.fullest() <= 1.1);
+    assert!(grid.moved <= 1.25 * SLOTS as f64 / 16.0);
+
+    let mut smallest = Grid::new(alike(0..12));
+    assert_eq!(drain(&mut smallest.map, "n3"), Err(Refusal::TooFewLeft("n3".into())));
+}
+
+#[test]
+fn a_degraded_supernode_is_neither_split_nor_moved() {
+    let mut grid = Grid::new(alike(0..12));
+    grid.add(alike(12..20));
+    grid.kill(NodeId(0));
+    grid.fail_over();
+    grid.work();
+    let health_view = grid.health_view();
+    let plan = plan(&grid.map, &health_view);
+    assert!(!plan.is_empty() && plan.planned_changes(&grid.map, &health_view).is_empty());
+}
+
+#[test]
+fn a_preview_says_what_will_move() {
+    let mut grid = Grid::new(alike(0..24));
+    grid.compressed_bytes = 9 * TB;
+    grid.work();
+    let preview = preview(&grid.map, &grid.up, 17, &["n1".into()]).unwrap();
+    grid.add(alike(24..41));
+    drain(&mut grid.map, "n1").unwrap();
+    assert!(grid.status().planned.moves > 0 && grid.status().seconds_left > Some(0));
+    grid.settle();
+    assert_eq!((preview.planned.splits as usize, preview.stranded_slots), (grid.map.supernodes.len() - 32, 0));
+    assert!((0.9..1.1).contains(&(preview.planned.bytes as f64 / (grid.moved * TB as f64))));
+    assert!((30..=33).contains(&preview.fullest_percent));
+}
+
+#[test]
+fn a_node_that_has_been_drained_is_not_even_the_last_resort() {
+    let mut grid = Grid::new(alike(0..13));
+    drain(&mut grid.map, "n3").unwrap();
+    grid.settle();
+    assert!(grid.status().nodes[3].drained);
+    grid.kill(NodeId(0));
+    grid.fail_over();
+    assert_eq!(grid.status().nodes[3].slots, 0);
+}
+
+#[test]
+fn a_new_grid_shares_out_the_slots_that_restores_read() {
+    let grid = Grid::new(alike(0..16));
+    let read = |node| {
+        let slots = grid.map.supernodes.values().flat_map(|supernode| &supernode.slots[..crate::QUORUM]);
+        slots.filter(|slot| slot.owner.node == node).count()
+    };
+    assert!(grid.map.nodes.keys().all(|node| (8..=10).contains(&read(*node))));
+}

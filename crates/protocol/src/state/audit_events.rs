@@ -1,0 +1,91 @@
+//! A supernode's part of the log of deletions and administrative acts.
+//!
+//! A deletion and its entry are one record, so there is never one without the other. The log is bounded without a
+//! clock: when it is full, the token that takes up most of it loses its oldest entry. Nobody can flush out what
+//! somebody else has done by doing more.
+
+use gridvault_api::{Act, AdminCommand, AuditEvent, AuditEventId, MAX_AUDIT_EVENTS, Serial};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::{OFFICE, filtered};
+use crate::prefix::Prefix;
+
+const MAX_BYTES: u64 = 8 << 20;
+
+/// A token's orders are kept apart from its deletions, which are far more.
+type Account = (Serial, bool);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AuditEvents {
+    #[serde(deserialize_with = "super::read_map")]
+    audit_events: OrdMap<(Account, AuditEventId), AuditEvent>,
+    #[serde(deserialize_with = "super::read_map")]
+    account_bytes: OrdMap<Account, u64>,
+    bytes: u64,
+}
+
+impl AuditEvents {
+    /// The first page of those that follow `after`.
+    pub fn page(&self, after: AuditEventId) -> Vec<AuditEvent> {
+        let mut later: Vec<_> = self.audit_events.values().filter(|audit_event| audit_event.id > after).collect();
+        later.sort_unstable_by_key(|audit_event| audit_event.id);
+        later.into_iter().take(MAX_AUDIT_EVENTS).cloned().collect()
+    }
+
+    /// Does nothing if it is there already.
+    pub(super) fn add(&mut self, audit_event: AuditEvent) {
+        let (account, bytes) = ((audit_event.serial, audit_event.act.key().is_some()), weight(&audit_event));
+        if self.audit_events.insert((account, audit_event.id), audit_event).is_none() {
+            let charged = self.account_bytes.entry(account).or_default();
+            (*charged, self.bytes) = (charged.saturating_add(bytes), self.bytes.saturating_add(bytes));
+        }
+        while self.bytes > MAX_BYTES && self.evict().is_some() {}
+    }
+
+    fn evict(&mut self) -> Option<()> {
+        let (&fullest, &charged) = self.account_bytes.iter().max_by_key(|(_, bytes)| **bytes)?;
+        let (&oldest, _) = self.audit_events.get_next(&(fullest, AuditEventId::default()))?;
+        let bytes = weight(&self.audit_events.remove(&oldest)?);
+        self.account_bytes.insert(fullest, charged.saturating_sub(bytes));
+        self.bytes = self.bytes.saturating_sub(bytes);
+        Some(())
+    }
+
+    pub(super) fn narrow(&mut self, prefix: Prefix) {
+        let ours =
+            |audit_event: &AuditEvent| prefix.contains(&audit_event.act.key().map_or(OFFICE, |key| key.address()));
+        let kept = filtered(&std::mem::take(self).audit_events, |_, audit_event| ours(audit_event));
+        kept.into_iter().for_each(|(_, audit_event)| self.add(audit_event));
+    }
+}
+
+fn weight(audit_event: &AuditEvent) -> u64 {
+    let text = match &audit_event.act {
+        Act::Ordered(AdminCommand::CreateToken(token)) => token.name.len() + token.prefix.len(),
+        act => act.key().map_or(0, |key| key.as_str().len()),
+    };
+    (128 + audit_event.by.len() + text) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use gridvault_api::Version;
+    use gridvault_block::Domain;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_of_deletions_flushes_out_only_its_own() {
+        let audit_event = |serial, time_ms| {
+            let act =
+                Act::Thwarted { key: "k".repeat(2000).parse().unwrap(), domain: Domain::SHARED, version: Version(1) };
+            AuditEvent { id: AuditEventId { time_ms, nonce: 0 }, by: "someone".into(), serial: Serial(serial), act }
+        };
+        let mut audit_events = AuditEvents::default();
+        audit_events.add(audit_event(1, 1));
+        (2..10_000).for_each(|time_ms| audit_events.add(audit_event(2, time_ms)));
+        let page = audit_events.page(AuditEventId::default());
+        assert!(audit_events.bytes <= MAX_BYTES && page[0] == audit_event(1, 1) && page[1].id.time_ms > 5000);
+    }
+}

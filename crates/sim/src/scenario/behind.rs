@@ -1,0 +1,111 @@
+//! What a scenario can reach behind the client: one gateway, a node's peer port, messages on their way, and the
+//! platters.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use gridvault_api::{self as api, Gateway, Root};
+use gridvault_block::{Address, Receipt};
+use gridvault_node::inspect::Inspector;
+use gridvault_protocol::map::{Map, Supernode};
+use gridvault_wire::{
+    Fault, Request, ask,
+    control::{Deltas, Fence, Probe},
+};
+use tokio::{task::JoinHandle, time::sleep};
+
+use super::{SimGrid, TIMEOUT};
+use crate::{inspector, world::Leg};
+
+impl SimGrid {
+    /// One call at one node's gateway, with no retry, and past the transcript.
+    pub fn call<T>(&self, node: &str, call: impl AsyncFnOnce(&dyn Gateway) -> api::Result<T>) -> api::Result<T> {
+        let (process, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
+        self.run(async { process.run(call(&*gateway)).await.ok_or_else(|| format!("{node} died")) })
+    }
+
+    /// The same for a lookup, which is left running.
+    pub fn begin_look_up_at(&self, node: &str, key: &api::Key) -> JoinHandle<api::Result<Root>> {
+        let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
+        let key = key.clone();
+        self.act(|_| tokio::spawn(async move { gateway.look_up(key, None).await }))
+    }
+
+    pub fn begin_write_at(&self, node: &str, blocks: Vec<api::NewBlock>) -> JoinHandle<api::Result<Vec<Receipt>>> {
+        let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
+        self.act(|_| tokio::spawn(async move { gateway.write(blocks, api::Pace::Bulk).await }))
+    }
+
+    pub fn begin_read_at(&self, node: &str, addresses: Vec<Address>) -> JoinHandle<api::Result<Vec<api::StoredBlock>>> {
+        let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
+        self.act(|_| tokio::spawn(async move { gateway.read(addresses).await }))
+    }
+
+    /// One request to a node's peer port.
+    pub fn ask<R: Request>(&self, node: &str, request: &R) -> Result<R::Reply, Fault> {
+        self.with(async |user| Ok(ask(&*user.process.platform().network, node, request, TIMEOUT).await))
+    }
+
+    /// Keeps back the requests that `picks` picks, given their receiver, or their replies, until [`Self::let_go`].
+    pub fn hold<R: Request>(&self, leg: Leg, picks: impl Fn(&str, R) -> bool + Send + 'static) {
+        self.grid().world.wires.hold(leg, move |to, bytes| match bytes {
+            [_version, kind, body @ ..] if *kind == R::KIND => postcard::from_bytes(body).is_ok_and(|it| picks(to, it)),
+            _ => false,
+        });
+    }
+
+    /// Keeps back the coordinator's maps, whole or as deltas. Of a delta, `picks` sees only what changes.
+    pub fn hold_maps(&self, picks: impl Fn(&str, &Map) -> bool + Clone + Send + 'static) {
+        let picks_whole = picks.clone();
+        self.hold(Leg::Request, move |to, probe: Probe| probe.map.is_some_and(|map| picks_whole(to, &map)));
+        self.hold(Leg::Request, move |to, Deltas(deltas)| deltas.iter().any(|it| picks(to, it.changed())));
+    }
+
+    pub fn let_go(&self) {
+        self.grid().world.wires.let_go();
+    }
+
+    /// What a power cut would leave for certain on a node's first disk.
+    pub fn platter(&self, node: &str) -> Inspector {
+        self.act(|grid| Inspector::recover_with(grid.disks(node)[0].platter(), &grid.shape.limits))
+            .expect("a copy can be recovered")
+    }
+
+    /// The nodes on whose platters a block has a good fragment.
+    pub fn holders_of(&self, address: Address) -> Vec<String> {
+        self.act(|grid| inspector::holders_of(grid, &address)).unwrap_or_default().into_keys().collect()
+    }
+
+    /// How many different fragments of a block those nodes have.
+    pub fn slots_with_a_fragment_of(&self, address: Address) -> usize {
+        let holders = self.act(|grid| inspector::holders_of(grid, &address)).unwrap_or_default();
+        holders.into_values().flatten().collect::<BTreeSet<_>>().len()
+    }
+
+    /// Hands a map to a node as a coordinator would, and returns the version that it then has.
+    pub fn offer_map(&self, node: &str, map: Arc<Map>) -> Option<u64> {
+        let probe = Probe { map: Some(map), ..Probe::default() };
+        self.ask(node, &probe).expect("the node answers").map.map(|(_, version)| version)
+    }
+
+    /// Has one slot's owner fence the present term, as a coordinator would that then got no further.
+    #[track_caller]
+    pub fn fence(&self, slot: usize) {
+        let (map, Supernode { prefix, term, slots, .. }) = (self.map(), self.supernode());
+        let (holder, node) = (slots[slot].owner, &map.nodes[&slots[slot].owner.node].info.name);
+        self.ask(node, &Fence { holder, prefix, term }).expect("the owner can be fenced");
+    }
+
+    /// Lets `time` pass, and checks all along that the disks hold 12 fragments of each block of each live backup.
+    #[track_caller]
+    pub fn watch_fragments(&self, time: Duration) {
+        const EVERY: Duration = Duration::from_millis(100);
+        let (grid, transcript) = (self.grid(), &self.grid().transcript);
+        self.run(async {
+            for _ in 0..time.div_duration_f64(EVERY) as u32 {
+                inspector::check_fragments(grid, &transcript.reachable_from(&transcript.certainly_live()), 0)?;
+                sleep(EVERY).await;
+            }
+            Ok(())
+        });
+    }
+}

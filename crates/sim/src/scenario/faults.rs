@@ -1,0 +1,214 @@
+//! What a scenario can do to the machines, the disks, the network and the registry.
+
+use std::{sync::Arc, time::Duration};
+
+use gridvault_api::AdminCommand;
+use gridvault_coordinator::{MAP_KEY, RebuildError, encode_map, rebuild};
+use gridvault_protocol::map::Map;
+use tokio::{task::JoinHandle, time::sleep};
+
+use super::SimGrid;
+use crate::{
+    grid::Grid,
+    user::User,
+    world::{Ailment, Blow, Process, Registers, SimRegistry, Snapshot},
+};
+
+/// The disks of some nodes, as they once were.
+pub struct Past(Vec<(String, Vec<Snapshot>)>);
+
+impl SimGrid {
+    pub fn add_node(&self) {
+        self.act(Grid::add_node);
+    }
+
+    pub fn strike(&self, machines: &[String], blow: Blow) {
+        self.act(|grid| machines.iter().for_each(|name| grid.strike(name, blow)));
+    }
+
+    /// Every machine loses power at once, and starts again.
+    pub fn blackout(&self) {
+        self.strike(&self.grid().machines(), Blow::PowerOff);
+        self.calm();
+    }
+
+    /// The nodes must be running, or about to be.
+    #[track_caller]
+    pub fn lose_and_rebuild_registry(&self) {
+        self.with(async |User { grid, process, .. }| {
+            grid.lose_registry();
+            while rebuild(process.platform(), grid.registry.connect(process), grid.nodes(), false).await.is_err() {
+                sleep(Duration::from_millis(100)).await;
+            }
+            Ok(())
+        });
+    }
+
+    pub fn lose_registry(&self) {
+        self.act(|grid| grid.lose_registry());
+    }
+
+    pub fn freeze_registry(&self) {
+        self.act(|grid| grid.registry.process.strike(Blow::Freeze));
+    }
+
+    pub fn resume_registry(&self) {
+        self.act(|grid| grid.registry.process.resume());
+    }
+
+    /// One attempt, into the registry as it is.
+    pub fn begin_rebuild(&self) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
+        self.begin_rebuild_into(self.grid().registry.clone(), false)
+    }
+
+    pub fn begin_forced_rebuild(&self) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
+        self.begin_rebuild_into(self.grid().registry.clone(), true)
+    }
+
+    /// The same, into an empty registry that no coordinator uses.
+    pub fn begin_rebuild_elsewhere(&self) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
+        self.begin_rebuild_into(self.act(|grid| grid.stray_registry(Registers::new())), false)
+    }
+
+    fn begin_rebuild_into(
+        &self,
+        registry: Arc<SimRegistry>,
+        force: bool,
+    ) -> JoinHandle<Result<Arc<Map>, RebuildError>> {
+        self.begin("operator", |User { grid, process, .. }| async move {
+            rebuild(process.platform(), registry.connect(&process), grid.nodes(), force).await
+        })
+    }
+
+    /// Replaces the registry by one that has this map.
+    pub fn restore_registry(&self, map: &Map) {
+        let bytes = encode_map(map).expect("a map can be encoded").into();
+        self.with(async |User { grid, process, .. }| {
+            grid.lose_registry();
+            grid.registry.connect(process).swap(MAP_KEY, None, bytes).await.map_err(|error| error.to_string())
+        });
+    }
+
+    /// Starts a second coordinator, on a copy of the registry as it is now.
+    pub fn start_stray_coordinator(&self, name: &str) -> Arc<Process> {
+        self.act(|grid| grid.start_stray_coordinator(name, grid.stray_registry(grid.registry.snapshot())))
+    }
+
+    pub fn scrap(&self, nodes: &[String]) {
+        self.act(|grid| nodes.iter().for_each(|node| grid.scrap(node)));
+    }
+
+    /// Scraps one node, and restarts another with that one's disks beside its own.
+    pub fn salvage(&self, from: &str, into: &str) {
+        self.act(|grid| grid.salvage(from, into));
+    }
+
+    /// Starts a new node on a copy of another's first disk, and returns its name.
+    pub fn copy_into_new_node(&self, from: &str) -> String {
+        self.act(|grid| {
+            let node = grid.add_node();
+            grid.strike(&node, Blow::PowerOff);
+            grid.disks(&node)[0].roll_back(grid.disks(from)[0].snapshot());
+            grid.revive(&node);
+            node
+        })
+    }
+
+    /// Two nodes restart, each with the other's disks.
+    pub fn swap_disks(&self, one: &str, other: &str) {
+        self.act(|grid| grid.swap_disks(one, other));
+    }
+
+    /// Gives these nodes up, or their failed disks. The grid must agree that this loses nothing.
+    #[track_caller]
+    pub fn forget(&self, nodes: &[String]) {
+        nodes
+            .iter()
+            .for_each(|node| self.execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: false }));
+    }
+
+    /// The same, whatever it costs.
+    #[track_caller]
+    pub fn forget_accepting_loss(&self, nodes: &[String]) {
+        nodes.iter().for_each(|node| self.execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: true }));
+    }
+
+    pub fn revive(&self, machines: &[String]) {
+        self.act(|grid| machines.iter().for_each(|name| grid.revive(name)));
+    }
+
+    /// In both directions.
+    pub fn cut(&self, these: &[String], from: &[String]) {
+        self.act(|grid| [grid.world.wires.cut(these, from), grid.world.wires.cut(from, these)]);
+    }
+
+    /// They still hear the others.
+    pub fn mute(&self, these: &[String], towards: &[String]) {
+        self.act(|grid| grid.world.wires.cut(these, towards));
+    }
+
+    /// Every message within the grid takes between half of this many milliseconds and all of them, until
+    /// [`Self::calm`].
+    pub fn congest(&self, milliseconds: u64) {
+        self.act(|grid| grid.world.wires.congest(milliseconds));
+    }
+
+    pub fn set_clock_error(&self, machines: &[String], milliseconds: i64) {
+        self.act(|grid| machines.iter().for_each(|name| grid.process(name).set_clock_error(milliseconds)));
+    }
+
+    pub fn ail(&self, nodes: &[String], ailment: Ailment) {
+        self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|it| it.set_ailment(Some(ailment))));
+    }
+
+    /// Flips `bits` bits on each disk of these nodes.
+    pub fn rot(&self, nodes: &[String], bits: usize) {
+        self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.rot(bits)));
+    }
+
+    /// Flips a bit in each container of these nodes, once their journals are empty and cannot undo that.
+    pub fn rot_containers(&self, nodes: &[String]) {
+        self.wait(Duration::from_secs(3));
+        self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.rot_each("container")));
+    }
+
+    /// Flips one bit in each temporary file.
+    pub fn rot_drafts(&self, nodes: &[String]) {
+        self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.rot_each("drafts")));
+    }
+
+    /// Makes the sector at `offset` bad in each file of these nodes that has `part` in its name.
+    pub fn spoil(&self, nodes: &[String], part: &str, offset: u64) {
+        self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|disk| disk.spoil_each(part, offset)));
+    }
+
+    pub fn rot_last_batch(&self, node: &str) {
+        self.act(|grid| grid.disks(node).iter().for_each(|disk| disk.rot_end_of_each("/log")));
+    }
+
+    pub fn snapshot(&self, nodes: &[String]) -> Past {
+        let of = |node: &String| (node.clone(), self.grid().disks(node).iter().map(|disk| disk.snapshot()).collect());
+        Past(nodes.iter().map(of).collect())
+    }
+
+    /// Leaves those nodes without power.
+    pub fn roll_back(&self, past: Past) {
+        self.act(|grid| {
+            for (node, snapshots) in past.0 {
+                grid.strike(&node, Blow::PowerOff);
+                grid.disks(&node).iter().zip(snapshots).for_each(|(disk, snapshot)| disk.roll_back(snapshot));
+            }
+        });
+    }
+
+    /// Leaves those nodes without power.
+    pub fn wipe(&self, nodes: &[String]) {
+        let empty = |node: &String| (node.clone(), vec![Snapshot::default(); self.grid().disks(node).len()]);
+        self.roll_back(Past(nodes.iter().map(empty).collect()));
+    }
+
+    /// Ends every fault that is not damage.
+    pub fn calm(&self) {
+        self.act(Grid::calm);
+    }
+}

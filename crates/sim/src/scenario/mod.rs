@@ -1,0 +1,233 @@
+//! The rig for short scripted scenarios. Time stands still between two calls, and every check of a random run applies.
+//!
+//! A step that cannot be taken panics, as a test should. Set `GRIDVAULT_SIM_LOG=debug` to see what happens.
+
+mod behind;
+mod faults;
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use gridvault_api::{AdminCommand, Health, Root, Status};
+use gridvault_block::Epoch;
+use gridvault_protocol::map::{Map, Supernode};
+use tokio::{task::JoinHandle, time::sleep};
+use tracing::level_filters::LevelFilter;
+
+pub use self::faults::Past;
+use crate::{
+    Check,
+    grid::{Grid, Shape, within},
+    rig::Rig,
+    run::collect_exactly,
+    user::{HEALING_TIME, User, key},
+    wide::WideTree,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct SimGrid {
+    rig: Rig,
+}
+
+impl SimGrid {
+    /// Returns once the grid has formed.
+    pub fn new(seed: u64, shape: Shape) -> Self {
+        let log = std::env::var("GRIDVAULT_SIM_LOG").ok().and_then(|level| level.parse().ok());
+        let grid = Self { rig: Rig::new(seed, shape, log.unwrap_or(LevelFilter::OFF)) };
+        grid.settle();
+        grid
+    }
+
+    /// Bytes that no other call returns.
+    pub fn data(&self, length: usize) -> Bytes {
+        self.grid().world.dice.bytes(length).into()
+    }
+
+    #[track_caller]
+    pub fn back_up(&self, name: &str, content: &Bytes) -> Root {
+        self.try_back_up(name, content).unwrap_or_else(|error| panic!("{name} was not backed up: {error}"))
+    }
+
+    pub fn try_back_up(&self, name: &str, content: &Bytes) -> Result<Root, gridvault_client::Error> {
+        self.finish(self.begin_back_up(name, content, Duration::ZERO))
+    }
+
+    /// The backup's input goes quiet for `lull` halfway through.
+    pub fn begin_back_up(
+        &self,
+        name: &str,
+        content: &Bytes,
+        lull: Duration,
+    ) -> JoinHandle<Result<Root, gridvault_client::Error>> {
+        let (key, content) = (key(name), content.clone());
+        let (first, second) = (content.slice(..content.len() / 2), content.slice(content.len() / 2..));
+        let source = crate::workload::paced([(Duration::ZERO, first), (lull, second)]);
+        self.begin(name, |user| async move { user.back_up_from(&key, &content, source, false).await })
+    }
+
+    pub fn write_tree(&self, tree: WideTree) -> gridvault_api::Result<()> {
+        self.with(async |user| Ok(tree.write(user).await))
+    }
+
+    /// Begins a small backup, which must succeed, and yields how long it took.
+    pub fn begin_timed_back_up(&self, name: &str) -> JoinHandle<Duration> {
+        let (key, content) = (key(name), self.data(4 << 10));
+        self.begin(name, |user| async move {
+            let began = tokio::time::Instant::now();
+            user.back_up(&key, &content).await.unwrap_or_else(|error| panic!("{key} was not backed up: {error}"));
+            began.elapsed()
+        })
+    }
+
+    /// The newest version, or why there is none to be had.
+    pub fn restore(&self, name: &str) -> Result<Bytes, String> {
+        self.with(async |user| {
+            let restored = async { user.client.get_bytes(&user.client.look_up(&key(name), None).await?).await };
+            Ok(restored.await.map(Bytes::from).map_err(|error| error.to_string()))
+        })
+    }
+
+    pub fn read(&self, root: &Root) -> Result<(), String> {
+        self.with(async |user| Ok(user.restore(root).await.map_err(|error| error.to_string())))
+    }
+
+    #[track_caller]
+    pub fn delete(&self, name: &str) {
+        self.with(async |user| user.client.remove(&key(name), None).await.map_err(|error| error.to_string()));
+    }
+
+    /// Does not wait for it to be carried out.
+    #[track_caller]
+    pub fn execute(&self, command: AdminCommand) {
+        self.with(async |user| user.client.execute(command).await.map_err(|error| error.to_string()));
+    }
+
+    #[track_caller]
+    pub fn finish<T>(&self, task: JoinHandle<T>) -> T {
+        self.run(async { task.await.map_err(|error| error.to_string()) })
+    }
+
+    #[track_caller]
+    pub fn carry_out(&self, command: AdminCommand) -> Status {
+        self.with(async |user| user.carry_out(command).await)
+    }
+
+    /// Checks that the grid then holds exactly the blocks that its roots reach.
+    #[track_caller]
+    pub fn collect(&self) {
+        self.with(collect_exactly);
+    }
+
+    /// As a new client gets it, from any gateway.
+    #[track_caller]
+    pub fn status(&self) -> Status {
+        self.with(async |user| user.client.status().await.map_err(|error| error.to_string()))
+    }
+
+    #[track_caller]
+    pub fn settle(&self) -> Status {
+        self.with(User::wait_until_settled)
+    }
+
+    /// Returns in the very instant in which the grid first says so.
+    #[track_caller]
+    pub fn wait_until_healthy(&self) {
+        self.with(async |user| {
+            while !user.client.status().await.is_ok_and(|status| status.health == Health::Healthy) {}
+            Ok(())
+        });
+    }
+
+    #[track_caller]
+    pub fn wait_for_map(&self, holds: impl Fn(&Map) -> bool) {
+        self.run(async {
+            while !self.grid().map().is_some_and(|map| holds(&map)) {
+                sleep(Duration::from_millis(5)).await;
+            }
+            Ok(())
+        });
+    }
+
+    pub fn wait(&self, time: Duration) {
+        self.run(async {
+            sleep(time).await;
+            Ok(())
+        });
+    }
+
+    pub fn map(&self) -> Arc<Map> {
+        self.grid().map().expect("the grid has formed")
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.grid().epoch()
+    }
+
+    /// The first, which in most scenarios is the only one.
+    pub fn supernode(&self) -> Supernode {
+        self.map().supernodes.values().next().cloned().expect("a grid has a supernode")
+    }
+
+    /// That supernode's, with the leader first.
+    pub fn peers(&self) -> Vec<String> {
+        let (map, Supernode { mut slots, leader, .. }) = (self.map(), self.supernode());
+        slots.rotate_left(leader.into());
+        slots.iter().map(|slot| map.nodes[&slot.owner.node].info.name.clone()).collect()
+    }
+
+    pub fn nodes(&self) -> Vec<String> {
+        self.grid().nodes()
+    }
+
+    pub fn coordinators(&self) -> Vec<String> {
+        self.grid().coordinators()
+    }
+
+    pub fn has_reached(&self, mark: &str) -> bool {
+        self.grid().world.marks().contains_key(mark)
+    }
+
+    #[track_caller]
+    pub fn assert_reached(&self, mark: &str) {
+        let marks = self.grid().world.marks();
+        assert!(marks.contains_key(mark), "the scenario did not reach {mark:?}, only {marks:?}");
+    }
+
+    fn grid(&self) -> &Arc<Grid> {
+        &self.rig.grid
+    }
+
+    #[track_caller]
+    fn run<T>(&self, script: impl Future<Output = Check<T>>) -> T {
+        match self.rig.run(within(2 * HEALING_TIME, "one step of a scenario", script)) {
+            Ok(value) => value,
+            Err(reason) => panic!("{reason}"),
+        }
+    }
+
+    fn act<T>(&self, act: impl FnOnce(&Arc<Grid>) -> T) -> T {
+        self.run(async { Ok(act(self.grid())) })
+    }
+
+    #[track_caller]
+    fn with<T>(&self, script: impl AsyncFnOnce(&User) -> Check<T>) -> T {
+        self.run(async { script(&User::new(self.grid(), "user", TIMEOUT)).await })
+    }
+
+    fn begin<T, F>(&self, name: &str, script: impl FnOnce(User) -> F) -> JoinHandle<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        self.act(|grid| tokio::spawn(script(User::new(grid, name, TIMEOUT))))
+    }
+}
+
+impl Drop for SimGrid {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.run(async { self.grid().transcript.check_histories() });
+        }
+    }
+}
