@@ -2,7 +2,7 @@
 //!
 //! Supernodes enter an epoch when they please, and clients keep every receipt that they were ever given. Every round
 //! result is held against a plain mark-and-sweep, and after every step no root or honoured receipt may name an
-//! incomplete tree (P3). `scripts/mutate` shows that these tests notice when a rule is broken.
+//! incomplete tree (P3). `scripts/check/mutate` shows that these tests notice when a rule is broken.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},

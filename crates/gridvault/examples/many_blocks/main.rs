@@ -1,4 +1,4 @@
-//! Gives a grid tens or hundreds of millions of tiny blocks, and checks it. `scripts/many-blocks` drives this.
+//! Gives a grid tens or hundreds of millions of tiny blocks, and checks it. `scripts/bench/many-blocks` drives this.
 //!
 //! A real client's leaves are 64 KiB, and no disk here holds that many of those. These are 9 bytes, and take as much of
 //! the index, of the log and of a round as any other.

@@ -1,4 +1,4 @@
-//! Maps and reports that no sound grid makes. Most of these began as findings of `scripts/fuzz`.
+//! Maps and reports that no sound grid makes. Most of these began as findings of `scripts/check/fuzz`.
 
 use super::*;
 use crate::{frame, map::Term};

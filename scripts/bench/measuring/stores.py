@@ -136,7 +136,7 @@ class Ceph(Store):
         self.servers = (self.folder / "data/pids").read_text().split()
 
     def command(self, verb, *more):
-        return [REPOSITORY / "scripts/ceph-pool", verb, self.folder / "data", *more]
+        return [REPOSITORY / "scripts/bench/ceph-pool", verb, self.folder / "data", *more]
 
     def close(self):
         with contextlib.suppress(Broken):

@@ -65,9 +65,9 @@ fn string<'a>(code: &'a str, file: &'a str) -> Option<&'a str> {
 /// Every mark in the code that ships, but for those that a scenario asserts that it has reached.
 fn marks_without_a_scenario() -> BTreeSet<String> {
     let own = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let others = fs::read_dir(own.join("..")).unwrap().map(|entry| entry.unwrap().path());
+    let others = fs::read_dir(own.join("../../crates")).unwrap().map(|entry| entry.unwrap().path());
     let mut marks = BTreeSet::new();
-    for file in others.filter(|other| !other.ends_with("sim")).flat_map(|other| sources(&other.join("src"))) {
+    for file in others.flat_map(|other| sources(&other.join("src"))) {
         // A method of that name is something else.
         let file = file.replace(".mark(", ".other(");
         let name = |code| string(code, &file).unwrap_or_else(|| panic!("a mark must be a constant: {code:.60}"));

@@ -1,4 +1,4 @@
-//! All the fuzz targets, in one program. `scripts/fuzz` builds and runs it.
+//! All the fuzz targets, in one program. `scripts/check/fuzz` builds and runs it.
 //!
 //! A finding is a panic, an arithmetic overflow, a task that spins, an input that takes too long, an allocation out of
 //! all proportion, or a failed assertion of the target's own.
@@ -13,16 +13,16 @@ mod targets;
 
 // Private to the crates that they belong to, so they are compiled here a second time.
 #[allow(dead_code)]
-#[path = "../../crates/gridvault/src/daemon/options.rs"]
+#[path = "../../../crates/gridvault/src/daemon/options.rs"]
 mod options;
 #[allow(dead_code)]
-#[path = "../../crates/os/src/tcp"]
+#[path = "../../../crates/os/src/tcp"]
 mod tcp {
     pub mod frame;
     pub mod lanes;
 }
 #[allow(dead_code)]
-#[path = "../../crates/gridvault/src/units.rs"]
+#[path = "../../../crates/gridvault/src/units.rs"]
 mod units;
 /// Where `units` prints its warnings, which a fuzzer has no use for.
 mod commands {

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from .machine import Broken
 
-REPOSITORY = Path(__file__).resolve().parent.parent.parent
+REPOSITORY = Path(__file__).resolve().parent.parent.parent.parent
 # Filled by `parse`.
 OPTIONS = argparse.Namespace()
 

@@ -1,4 +1,4 @@
-//! Messages and files that no sound process makes. Most of these began as findings of `scripts/fuzz`.
+//! Messages and files that no sound process makes. Most of these began as findings of `scripts/check/fuzz`.
 
 use std::{sync::Arc, time::Duration};
 
