@@ -20,7 +20,7 @@ pub trait AdminApi: Send + Sync + 'static {
     }
 
     /// Returns once the order is in the map. The grid then carries it out, whatever fails in the meantime.
-    async fn execute(&self, command: AdminCommand) -> Result<Ticket>;
+    async fn execute(&self, command: AdminCommand) -> Result<AdminReply>;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,7 +70,7 @@ pub enum AdminCommand {
 /// Says, from a later status, whether an order has been carried out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Ticket {
+pub enum AdminReply {
     Done,
     Collected { epoch: Epoch },
     Scrubbed { pass: u64 },
@@ -103,7 +103,7 @@ pub struct ForgetCost {
     pub fewest_fragments: u32,
 }
 
-impl Ticket {
+impl AdminReply {
     pub fn is_done(&self, status: &Status) -> bool {
         match self {
             Self::Done

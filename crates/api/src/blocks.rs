@@ -25,7 +25,7 @@ pub type Reserve<'a> = &'a (dyn Fn(usize) -> Result<()> + Sync);
 /// A gateway rides out a change of leader by itself, and gives up with a retryable error after a few seconds.
 #[async_trait]
 pub trait BlockApi: Send + Sync + 'static {
-    async fn hello(&self) -> Result<Welcome>;
+    async fn hello(&self) -> Result<GridInfo>;
 
     /// A receipt for each block that is stored, with all that lies under it. The others must be written.
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>>;
@@ -95,7 +95,7 @@ pub enum Pace {
 
 /// What a client must know before it starts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Welcome {
+pub struct GridInfo {
     /// Goes into every address that the caller computes.
     pub domain: Domain,
     pub epoch: Epoch,

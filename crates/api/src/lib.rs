@@ -13,11 +13,11 @@ mod status;
 mod token;
 
 pub use access::{DEFAULT_DOMAIN, Gate, Grant, OpenGate, Role, Serial};
-pub use admin::{AdminApi, AdminCommand, ForgetCost, Preview, Ticket};
+pub use admin::{AdminApi, AdminCommand, AdminReply, ForgetCost, Preview};
 pub use audit_event::{Act, AuditEvent, AuditEventId, MAX_AUDIT_EVENTS};
 pub use blocks::{
-    Answer, BlockApi, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_READ_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, Reserve,
-    StoredBlock, TRANSFER_TIMEOUT, Welcome,
+    Answer, BlockApi, GridInfo, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_READ_BYTES, MAX_WRITE_BYTES, NewBlock, Pace,
+    Reserve, StoredBlock, TRANSFER_TIMEOUT,
 };
 pub use error::{Error, Result};
 pub use root::{

@@ -26,7 +26,7 @@ pub struct Compressed {
     pub codec: Codec,
     /// The length of the data once decompressed.
     pub data_bytes: u32,
-    #[serde(deserialize_with = "crate::lent::bytes")]
+    #[serde(deserialize_with = "crate::zero_copy::bytes")]
     pub bytes: Bytes,
 }
 

@@ -6,9 +6,9 @@ mod address;
 mod block;
 mod compressed;
 mod hash;
-pub mod lent;
 mod origin;
 mod receipt;
+pub mod zero_copy;
 
 pub use address::{Address, Domain};
 pub use block::{BadBlock, Block, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Verified};

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use gridvault_api::{self as api, AdminCommand, Gateway, Status, Ticket};
+use gridvault_api::{self as api, AdminCommand, AdminReply, Gateway, Status};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -38,14 +38,14 @@ impl Client {
         Ok(best)
     }
 
-    pub async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
+    pub async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
         let command = &command;
         Session::new(self).call(|gateway| async move { gateway.execute(command.clone()).await }).await
     }
 
     /// Returns the first status in which the ticket is done, and shows `watch` each one up to it.
-    pub async fn wait_for(&self, ticket: &Ticket, mut watch: impl FnMut(&Status)) -> Result<Status> {
-        self.wait_unless(ticket, |status| {
+    pub async fn wait_for(&self, admin_reply: &AdminReply, mut watch: impl FnMut(&Status)) -> Result<Status> {
+        self.wait_unless(admin_reply, |status| {
             watch(status);
             false
         })
@@ -53,15 +53,19 @@ impl Client {
     }
 
     /// The same, but also returns a status of which `is_hopeless` is true.
-    pub async fn wait_unless(&self, ticket: &Ticket, mut is_hopeless: impl FnMut(&Status) -> bool) -> Result<Status> {
+    pub async fn wait_unless(
+        &self,
+        admin_reply: &AdminReply,
+        mut is_hopeless: impl FnMut(&Status) -> bool,
+    ) -> Result<Status> {
         let mut deadline = ProgressDeadline::new(self.options.timeout, None);
         let mut pause = FIRST_PAUSE;
         loop {
             let status = self.status().await?;
-            if is_hopeless(&status) || ticket.is_done(&status) {
+            if is_hopeless(&status) || admin_reply.is_done(&status) {
                 return Ok(status);
             }
-            if deadline.has_run_out(Some(marks(ticket, &status))) {
+            if deadline.has_run_out(Some(marks(admin_reply, &status))) {
                 let why = status.obstacle.map_or("see `gridvault status`".into(), |obstacle| obstacle.to_string());
                 let why = format!("the order stands, but is making no progress; {why}");
                 return Err(Error::TimedOut(api::Error::Unavailable(why)));
@@ -78,23 +82,25 @@ impl Client {
 }
 
 /// The figures that move while the grid works on a ticket.
-fn marks(ticket: &Ticket, status: &Status) -> Vec<u64> {
+fn marks(admin_reply: &AdminReply, status: &Status) -> Vec<u64> {
     let collection = &status.collection;
-    match ticket {
-        Ticket::Done
-        | Ticket::Forgotten(_)
-        | Ticket::Previewed(_)
-        | Ticket::Token(_)
-        | Ticket::Tokens(_)
-        | Ticket::AuditEvents(_) => Vec::new(),
-        Ticket::Domains(_) => Vec::new(),
-        Ticket::Collected { epoch } if status.epoch <= *epoch => {
+    match admin_reply {
+        AdminReply::Done
+        | AdminReply::Forgotten(_)
+        | AdminReply::Previewed(_)
+        | AdminReply::Token(_)
+        | AdminReply::Tokens(_)
+        | AdminReply::AuditEvents(_) => Vec::new(),
+        AdminReply::Domains(_) => Vec::new(),
+        AdminReply::Collected { epoch } if status.epoch <= *epoch => {
             vec![status.epoch.0, collection.round_results.into(), collection.garbage_bytes, status.pending_bytes]
         }
         // Later rounds come and go whether or not this one's compaction is stuck.
-        Ticket::Collected { .. } => vec![collection.compacted.0, collection.garbage_bytes, status.pending_bytes],
-        Ticket::Scrubbed { .. } => vec![status.scrubbed, status.nodes.iter().map(|node| node.usage.disk_reads).sum()],
-        Ticket::Drained { node } => {
+        AdminReply::Collected { .. } => vec![collection.compacted.0, collection.garbage_bytes, status.pending_bytes],
+        AdminReply::Scrubbed { .. } => {
+            vec![status.scrubbed, status.nodes.iter().map(|node| node.usage.disk_reads).sum()]
+        }
+        AdminReply::Drained { node } => {
             let draining = status.nodes.iter().filter(|other| other.name == *node);
             draining.flat_map(|node| [node.slots.into(), node.used_bytes]).chain([status.pending_bytes]).collect()
         }

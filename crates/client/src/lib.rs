@@ -9,7 +9,6 @@
 
 mod admin;
 mod chunking;
-mod cover;
 mod error;
 mod expiry;
 mod gateways;
@@ -19,6 +18,7 @@ mod put;
 mod roots;
 mod session;
 mod splice;
+mod subtrees;
 mod tree;
 
 use std::{fmt::Display, sync::Arc, time::Duration};

@@ -66,7 +66,7 @@ impl Client {
     }
 
     /// Every live version, but for those kept by supernodes that cannot answer.
-    pub async fn list_what_is_in_reach(&self) -> Result<Vec<Root>> {
+    pub async fn list_reachable(&self) -> Result<Vec<Root>> {
         self.pages(ListRequest { all_versions: true, partial: true, ..ListRequest::default() }).try_collect().await
     }
 

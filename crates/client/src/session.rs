@@ -165,14 +165,14 @@ impl Session {
 
     /// Also brings the client's idea of the epoch up to date.
     pub async fn hello(&self) -> Result<Domain> {
-        let welcome = self.call(|gateway| async move { gateway.hello().await }).await?;
+        let grid_info = self.call(|gateway| async move { gateway.hello().await }).await?;
         let gateways = &self.client.gateways;
-        gateways.saw_epoch(welcome.epoch);
-        gateways.set_domain(welcome.domain);
+        gateways.saw_epoch(grid_info.epoch);
+        gateways.set_domain(grid_info.domain);
         if self.client.options.discover {
-            gateways.learn(welcome.gateways);
+            gateways.learn(grid_info.gateways);
         }
-        Ok(welcome.domain)
+        Ok(grid_info.domain)
     }
 
     /// Asks the grid to wait with the round that would expire `oldest`. That is a courtesy of the grid's, so its

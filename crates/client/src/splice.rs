@@ -98,7 +98,8 @@ impl Stretch {
     async fn lay_out(session: &Session, root: &Root, range: Range<u64>, ends_all: bool) -> Result<Self> {
         let chunking = session.client.options.chunking;
         let most_leaves = 4 * LONGEST_STRETCH as usize;
-        let (mut unread, mut leaves) = (session.client.cover(root, std::slice::from_ref(&range)).await?, Vec::new());
+        let (mut unread, mut leaves) =
+            (session.client.subtrees_for_ranges(root, std::slice::from_ref(&range)).await?, Vec::new());
         loop {
             leaves.extend(unread.extract_if(.., |part| part.is_leaf()));
             if leaves.len() + unread.len() > most_leaves {

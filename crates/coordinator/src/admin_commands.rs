@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{AdminCommand, Error, Ticket};
+use gridvault_api::{AdminCommand, AdminReply, Error};
 use gridvault_protocol::{
     QUORUM, SLOTS,
     lineage::MapId,
@@ -28,7 +28,7 @@ const SPREAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// which is longer than it takes to notice that.
 const FORGET_WAITS: Duration = Duration::from_millis(1500);
 
-pub type Answer = Result<Ticket, Error>;
+pub type Answer = Result<AdminReply, Error>;
 /// Dropping it tells the gateway to try again.
 pub type Reply = oneshot::Sender<Answer>;
 
@@ -52,11 +52,11 @@ impl PendingCommands {
         let mut answers = Vec::new();
         for (at, submitted, reply) in std::mem::take(&mut self.0) {
             match obey(map, watch, now_ms, &submitted.command) {
-                Ok(ticket) => {
+                Ok(admin_reply) => {
                     if let Some(audit_event) = submitted.audit_event {
                         Arc::make_mut(&mut map.access).note(*audit_event);
                     }
-                    answers.push((reply, Ok(ticket)));
+                    answers.push((reply, Ok(admin_reply)));
                 }
                 Err(Refusal::StillUp(_) | Refusal::WouldLoseData { .. }) if at.elapsed() < FORGET_WAITS => {
                     self.0.push((at, submitted, reply))
@@ -90,35 +90,35 @@ pub async fn answer_once_spread(shared: Arc<Shared>, map: Arc<Map>, answers: Vec
 pub fn preview(shared: &Shared, add: u32, drain: Vec<String>, reply: Reply) {
     let (map, reports) = (shared.map(), shared.watch.lock().reports.clone());
     shared.coordinator.platform.host.compute_boxed(Box::new(move || {
-        _ = reply.send(placement::preview(&map, &reports, add, &drain).map(Ticket::Previewed).map_err(invalid));
+        _ = reply.send(placement::preview(&map, &reports, add, &drain).map(AdminReply::Previewed).map_err(invalid));
     }));
 }
 
-fn obey(map: &mut Map, watch: &Watch, now_ms: u64, command: &AdminCommand) -> Result<Ticket, Refusal> {
+fn obey(map: &mut Map, watch: &Watch, now_ms: u64, command: &AdminCommand) -> Result<AdminReply, Refusal> {
     tracing::debug!(?command, "an order has come");
     Ok(match command {
         AdminCommand::Collect { audit } => Schedule::request_collection(map, *audit),
         AdminCommand::Scrub => Schedule::request_scrub(map, now_ms),
         AdminCommand::Drain { node } => {
             placement::drain(map, node)?;
-            Ticket::Drained { node: node.clone() }
+            AdminReply::Drained { node: node.clone() }
         }
         AdminCommand::Forget { node, accept_data_loss } => {
-            Ticket::Forgotten(placement::forget(map, &watch.health_view(map), node, *accept_data_loss)?)
+            AdminReply::Forgotten(placement::forget(map, &watch.health_view(map), node, *accept_data_loss)?)
         }
         AdminCommand::RevokeToken { serial, .. } => {
             Arc::make_mut(&mut map.access).revoked.extend(*serial);
-            Ticket::Done
+            AdminReply::Done
         }
         // These never come this far.
         AdminCommand::Preview { .. }
         | AdminCommand::CreateToken(_)
         | AdminCommand::ListTokens
-        | AdminCommand::ReadLog { .. } => Ticket::Done,
-        AdminCommand::ListDomains => Ticket::Done,
+        | AdminCommand::ReadLog { .. } => AdminReply::Done,
+        AdminCommand::ListDomains => AdminReply::Done,
         AdminCommand::SetBudget { bytes_per_second } => {
             map.settings.budget_bytes_per_second = *bytes_per_second;
-            Ticket::Done
+            AdminReply::Done
         }
     })
 }

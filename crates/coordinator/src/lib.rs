@@ -32,7 +32,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
-use gridvault_api::{RegistryFault, Status, Ticket, Ungoverned};
+use gridvault_api::{AdminReply, RegistryFault, Status, Ungoverned};
 use gridvault_block::ReceiptKey;
 use gridvault_platform::{Platform, Registry, Service};
 use gridvault_protocol::{
@@ -44,7 +44,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault, Incoming, Request, ask,
-    control::{AskAfter, Probe, Recall, Register, Submit},
+    control::{Probe, ProbeNodes, ReadTrend, Register, Submit},
 };
 use parking_lot::Mutex;
 pub use rebuild::{RebuildError, rebuild};
@@ -219,13 +219,13 @@ impl Coordinator {
         fault.map(|fault| Ungoverned::new(&self.config.name, fault))
     }
 
-    async fn submit(&self, order: Submit) -> Result<Ticket, Fault> {
+    async fn submit(&self, order: Submit) -> Result<AdminReply, Fault> {
         let not_now = |why: &str| Fault::NotNow(format!("coordinator {} {why}", self.config.name));
         let events = self.events.lock().upgrade().ok_or_else(|| not_now("stands by"))?;
-        let (reply, ticket) = oneshot::channel();
+        let (reply, admin_reply) = oneshot::channel();
         events.try_send(Event::Ordered(order, reply)).map_err(|_| not_now("is busy"))?;
         drop(events);
-        Ok(ticket.await.map_err(|_| not_now("cannot change the map just now"))??)
+        Ok(admin_reply.await.map_err(|_| not_now("cannot change the map just now"))??)
     }
 
     fn note_fault(&self, fault: Option<RegistryFault>) {
@@ -260,10 +260,10 @@ impl Service for Coordinator {
         match request.kind {
             Register::KIND => request.serve(async |Register(report)| Ok(self.register(report))).await,
             Submit::KIND => request.serve(|order| self.submit(order)).await,
-            Recall::KIND => request.serve(async |Recall(span)| self.recall(span).ok_or_else(stands_by)).await,
-            AskAfter::KIND => {
+            ReadTrend::KIND => request.serve(async |ReadTrend(span)| self.recall(span).ok_or_else(stands_by)).await,
+            ProbeNodes::KIND => {
                 let active = self.active.lock().upgrade().ok_or_else(stands_by);
-                request.serve(async |AskAfter(nodes)| Ok(probe::ask_after(&*active?, nodes).await)).await
+                request.serve(async |ProbeNodes(nodes)| Ok(probe::ask_after(&*active?, nodes).await)).await
             }
             _ => request.unknown(),
         }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use gridvault_api::Ticket;
+use gridvault_api::AdminReply;
 use gridvault_block::Epoch;
 use gridvault_protocol::{
     map::{Map, Scrub},
@@ -60,19 +60,19 @@ impl Schedule {
         Self { round: Round::new(map.collection.epoch), scrub: (map.scrub.pass, Instant::now()) }
     }
 
-    pub fn request_collection(map: &mut Map, audit: bool) -> Ticket {
+    pub fn request_collection(map: &mut Map, audit: bool) -> AdminReply {
         let collection = &mut map.collection;
         collection.ordered = Epoch(collection.epoch.0.saturating_add(EPOCHS_TO_KILL));
         if audit {
             // The first round that sees all that has been deleted.
             collection.audit_due = collection.epoch.next();
         }
-        Ticket::Collected { epoch: collection.ordered }
+        AdminReply::Collected { epoch: collection.ordered }
     }
 
-    pub fn request_scrub(map: &mut Map, now_ms: u64) -> Ticket {
+    pub fn request_scrub(map: &mut Map, now_ms: u64) -> AdminReply {
         map.scrub = Scrub { pass: map.scrub.pass.saturating_add(1), started_ms: now_ms, ordered: true };
-        Ticket::Scrubbed { pass: map.scrub.pass }
+        AdminReply::Scrubbed { pass: map.scrub.pass }
     }
 
     /// Once in each epoch, when every supernode has entered it, and again after an abort: whether its round is to be

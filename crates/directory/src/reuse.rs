@@ -26,7 +26,7 @@ pub(crate) struct Reused {
 pub(crate) async fn reuse(client: &Client, previous: &Root, old: &Encoded, entries: &mut [Entry]) -> Result<Reused> {
     let mut indexes = unchanged(old, entries)?;
     let mut live = merged(entries, &indexes);
-    let mut parts = client.cover(previous, &live).await?;
+    let mut parts = client.subtrees_for_ranges(previous, &live).await?;
 
     let live_bytes: u64 = live.iter().map(length).sum();
     let dead_bytes = parts.iter().map(|part| length(&part.range())).sum::<u64>() - live_bytes;
@@ -40,7 +40,7 @@ pub(crate) async fn reuse(client: &Client, previous: &Root, old: &Encoded, entri
             |data: Range<u64>| length(&data) >= COMPRESSED_BELOW_BYTES || overlaps(&wasteful, &data).sum::<u64>() == 0;
         indexes.retain(|&index| entries[index].file().map(File::range).is_some_and(stays));
         live = merged(entries, &indexes);
-        parts = client.cover(previous, &live).await?;
+        parts = client.subtrees_for_ranges(previous, &live).await?;
     }
 
     let ends = parts.iter().scan(0, |end, part| {

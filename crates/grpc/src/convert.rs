@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::{
-    Amendment, Condition, Deletion, Error, ListRequest, Listing, Lock, NewBlock, RequestId, Result, Retention, Root,
-    RootRequest, Serial, StoredBlock, Until, Version, Welcome,
+    Amendment, Condition, Deletion, Error, GridInfo, ListRequest, Listing, Lock, NewBlock, RequestId, Result,
+    Retention, Root, RootRequest, Serial, StoredBlock, Until, Version,
 };
 use gridvault_block::{Address, Codec, Compressed, Domain, Epoch, Origin, Receipt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
@@ -138,7 +138,7 @@ impl Wire for StoredBlock {
     }
 }
 
-impl Wire for Welcome {
+impl Wire for GridInfo {
     type Message = proto::HelloReply;
 
     fn encode(self) -> proto::HelloReply {

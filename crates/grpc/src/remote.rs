@@ -2,8 +2,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, Answer, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Pace, Result, Root,
-    RootRequest, Status, StoredBlock, Ticket, Version, Welcome,
+    AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, GridInfo, Key, ListRequest, Listing, NewBlock, Pace,
+    Result, Root, RootRequest, Status, StoredBlock, Version,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 use hyper::{Uri, http::uri::Authority};
@@ -68,7 +68,7 @@ impl Remote {
 
 #[async_trait]
 impl BlockApi for Remote {
-    async fn hello(&self) -> Result<Welcome> {
+    async fn hello(&self) -> Result<GridInfo> {
         Wire::decode(self.reply(self.blocks().await?.hello(proto::HelloRequest {}).await)?)
     }
 
@@ -130,7 +130,7 @@ impl AdminApi for Remote {
         from_document(&self.reply(self.operator().await?.view(proto::StatusRequest {}).await)?)
     }
 
-    async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
+    async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
         from_document(&self.reply(self.operator().await?.execute(to_document(&command)?).await)?)
     }
 }

@@ -73,10 +73,10 @@ fn heaviest_write() -> Vec<NewBlock> {
 
 #[async_trait]
 impl BlockApi for Mirror {
-    async fn hello(&self) -> Result<Welcome> {
+    async fn hello(&self) -> Result<GridInfo> {
         self.failure
             .clone()
-            .map_or(Ok(Welcome { domain: Domain(1), epoch: Epoch(2), gateways: vec!["a:1".into()] }), Err)
+            .map_or(Ok(GridInfo { domain: Domain(1), epoch: Epoch(2), gateways: vec!["a:1".into()] }), Err)
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
@@ -133,8 +133,8 @@ impl AdminApi for Mirror {
         Ok(Status { blocks: u64::MAX, nodes: vec![NodeStatus::default()], ..Status::default() })
     }
 
-    async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
-        Ok(Ticket::Drained { node: format!("{command:?}") })
+    async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
+        Ok(AdminReply::Drained { node: format!("{command:?}") })
     }
 }
 

@@ -39,7 +39,7 @@ use gridvault_protocol::{
     spill::Memory,
     trend::{Sample, Span},
 };
-use gridvault_wire::{Fault, control::Recall};
+use gridvault_wire::{Fault, control::ReadTrend};
 use parking_lot::RwLock;
 
 pub use crate::fragment_count::FragmentCount;
@@ -119,7 +119,7 @@ impl Node {
 
     /// The grid's recent past, if a coordinator is active.
     pub async fn recall(&self, span: Span) -> Option<Vec<Sample>> {
-        self.context.ask_the_active_coordinator(&Recall(span), RECALL_TIMEOUT).await.ok()
+        self.context.ask_the_active_coordinator(&ReadTrend(span), RECALL_TIMEOUT).await.ok()
     }
 
     fn peers(&self) -> Vec<Arc<Peer>> {

@@ -9,8 +9,8 @@ use gridvault_platform::{Lane, Service};
 use gridvault_protocol::{lineage::Acceptor, report::NodeReport};
 use gridvault_wire::{
     Fault, Incoming, Request,
-    access::{FileAuditEvents, Issue, KnowsRevoked, ReadAuditEvents, ReadClock, ReadDomains, ReadTokens},
-    control::{Adopt, AskAfter, Deltas, Fence, Prepare, Probe, SavedMap},
+    access::{AwaitRevocation, Issue, ReadAuditEvents, ReadClock, ReadDomains, ReadTokens, StoreAuditEvents},
+    control::{Adopt, Deltas, Fence, Prepare, Probe, ProbeNodes, SavedMap},
     leader::{Announce, AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
         Append, AskBases, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping,
@@ -47,10 +47,10 @@ impl Service for Node {
         }
         route! {
             Probe => |probe| Ok(self.probed(probe)),
-            AskAfter => |request| bear_witness(&self.context, request).await,
+            ProbeNodes => |request| bear_witness(&self.context, request).await,
             Ping => |_ping| Ok(()),
             ReadClock => |_request| Ok(self.context.host.wall_clock_ms()),
-            KnowsRevoked => |request| self.until_revoked(request).await,
+            AwaitRevocation => |request| self.until_revoked(request).await,
             Deltas => |request| Ok(self.context.apply_deltas(&request.0)),
             Prepare => |request| self.promise(request.generation).await,
             SavedMap => |request| Ok(self.context.map().ok().filter(|map| request.asker.takes(map))),
@@ -85,7 +85,7 @@ impl Service for Node {
             Issue => |request| self.roster.get(request.leader)?.issue(request).await,
             ReadTokens => |request| self.roster.get(request.leader)?.read_tokens(request).await,
             ReadDomains => |request| self.roster.get(request.leader)?.read_domains(request).await,
-            FileAuditEvents => |request| self.roster.get(request.leader)?.file_audit_events(request).await,
+            StoreAuditEvents => |request| self.roster.get(request.leader)?.file_audit_events(request).await,
             ReadAuditEvents => |request| self.roster.get(request.leader)?.read_audit_events(request).await,
             Suspect => |request| self.roster.get(request.leader)?.suspect(request).await,
             AskRelease => |request| self.roster.get(request.leader)?.release(request).await,
@@ -113,7 +113,7 @@ impl Node {
         NodeReport { testimony, ..self.report() }
     }
 
-    async fn until_revoked(&self, KnowsRevoked { grid, serial }: KnowsRevoked) -> Result<(), Fault> {
+    async fn until_revoked(&self, AwaitRevocation { grid, serial }: AwaitRevocation) -> Result<(), Fault> {
         // A stranger may answer at a dead node's address.
         if !self.context.map().is_ok_and(|map| map.grid == grid) {
             return Err(Fault::Misdirected);

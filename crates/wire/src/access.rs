@@ -12,9 +12,9 @@ use crate::rpc::requests;
 requests! {
     100: Issue => Grant, on Ask;
     101: ReadTokens => Vec<Issued>, on Ask;
-    102: FileAuditEvents => (), on Ask;
+    102: StoreAuditEvents => (), on Ask;
     103: ReadAuditEvents => Vec<AuditEvent>, on Ask;
-    104: KnowsRevoked => (), on Background;
+    104: AwaitRevocation => (), on Background;
     105: ReadClock => u64, on Append;
     106: ReadDomains => BTreeMap<String, Domain>, on Ask;
 }
@@ -42,7 +42,7 @@ pub struct ReadDomains {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FileAuditEvents {
+pub struct StoreAuditEvents {
     pub leader: Leader,
     pub audit_events: Vec<AuditEvent>,
 }
@@ -56,7 +56,7 @@ pub struct ReadAuditEvents {
 
 /// To any node, which answers once it has a map in which the token is revoked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct KnowsRevoked {
+pub struct AwaitRevocation {
     pub grid: GridId,
     pub serial: Serial,
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use gridvault_api::{AdminCommand, AuditEvent, Ticket, Ungoverned};
+use gridvault_api::{AdminCommand, AdminReply, AuditEvent, Ungoverned};
 use gridvault_protocol::{
     delta::MapDelta,
     lineage::Acceptor,
@@ -18,15 +18,15 @@ use crate::rpc::requests;
 
 requests! {
     1: Register => Option<Ungoverned>, on Control;
-    2: Submit => Ticket, on Background;
+    2: Submit => AdminReply, on Background;
     3: Probe => NodeReport, on Control;
     4: SavedMap => Option<Arc<Map>>, on Control;
     5: Fence => Position, on Control;
     6: Adopt => (), on Append;
     7: Deltas => u64, on Control;
-    8: Recall => Vec<Sample>, on Background;
+    8: ReadTrend => Vec<Sample>, on Background;
     9: Prepare => Acceptor, on Control;
-    13: AskAfter => BTreeMap<NodeId, NodeReport>, on Background;
+    13: ProbeNodes => BTreeMap<NodeId, NodeReport>, on Background;
 }
 
 /// To every coordinator, from a node that has not been probed lately. Those that stand by may ignore it.
@@ -45,7 +45,7 @@ pub struct Submit {
 
 /// To every coordinator, from a node that shows the web page. Those that stand by answer `NotNow`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Recall(pub Span);
+pub struct ReadTrend(pub Span);
 
 /// To every coordinator, from a gateway that these nodes have not answered. Those that stand by answer `NotNow`.
 ///
@@ -53,7 +53,7 @@ pub struct Recall(pub Span);
 ///
 /// Before data is called unavailable it also goes to a few nodes, each of which probes these itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AskAfter(pub Vec<NodeId>);
+pub struct ProbeNodes(pub Vec<NodeId>);
 
 /// The heartbeat, which can also carry a whole map. It never waits for a disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

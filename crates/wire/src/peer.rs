@@ -95,7 +95,7 @@ pub struct Append {
 pub struct Fragments {
     pub container: ContainerId,
     pub offset: u32,
-    #[serde(deserialize_with = "gridvault_block::lent::bytes")]
+    #[serde(deserialize_with = "gridvault_block::zero_copy::bytes")]
     pub bytes: Bytes,
 }
 
@@ -211,7 +211,7 @@ impl FragmentSpan {
 pub struct FragmentsRead {
     /// Of each span in `bytes`, or `None` where the disk has none.
     pub places: Vec<Option<Range<u32>>>,
-    #[serde(deserialize_with = "gridvault_block::lent::bytes")]
+    #[serde(deserialize_with = "gridvault_block::zero_copy::bytes")]
     pub bytes: Bytes,
 }
 

@@ -17,7 +17,7 @@ requests! {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Parcel {
     pub to: NodeId,
-    #[serde(deserialize_with = "gridvault_block::lent::bytes")]
+    #[serde(deserialize_with = "gridvault_block::zero_copy::bytes")]
     pub request: Bytes,
 }
 

@@ -134,7 +134,7 @@ fn encode(message: &impl Serialize) -> Result<Bytes, Fault> {
 }
 
 fn decode<T: DeserializeOwned>(message: &Bytes) -> Result<T, Fault> {
-    gridvault_block::lent::from(message, |bytes| postcard::from_bytes(bytes)).map_err(malformed)
+    gridvault_block::zero_copy::from(message, |bytes| postcard::from_bytes(bytes)).map_err(malformed)
 }
 
 fn malformed(error: postcard::Error) -> Fault {

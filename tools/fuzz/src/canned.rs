@@ -15,8 +15,8 @@ fn refuse<T>() -> Result<T> {
 
 #[async_trait]
 impl BlockApi for Canned {
-    async fn hello(&self) -> Result<Welcome> {
-        Ok(Welcome { domain: Domain::SHARED, epoch: Epoch::FIRST, gateways: Vec::new() })
+    async fn hello(&self) -> Result<GridInfo> {
+        Ok(GridInfo { domain: Domain::SHARED, epoch: Epoch::FIRST, gateways: Vec::new() })
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
@@ -58,7 +58,7 @@ impl AdminApi for Canned {
         refuse()
     }
 
-    async fn execute(&self, _: AdminCommand) -> Result<Ticket> {
+    async fn execute(&self, _: AdminCommand) -> Result<AdminReply> {
         refuse()
     }
 }

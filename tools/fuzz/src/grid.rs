@@ -23,7 +23,7 @@ use gridvault_protocol::{
 use gridvault_sim::world::{Blow, Process, SimDisk, SimRegistry, World};
 use gridvault_wire::{
     ask,
-    control::{AskAfter, Recall},
+    control::{ProbeNodes, ReadTrend},
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -266,9 +266,9 @@ impl Grid {
         }
         let operator = Process::new(&world, "operator");
         let network = tapped(&operator, self.tap.clone()).network;
-        _ = ask(&*network, COORDINATOR, &Recall(Span::Minutes), Duration::from_secs(1)).await;
+        _ = ask(&*network, COORDINATOR, &ReadTrend(Span::Minutes), Duration::from_secs(1)).await;
         let first = gridvault_protocol::map::NodeId(0);
-        _ = ask(&*network, COORDINATOR, &AskAfter(vec![first]), Duration::from_secs(1)).await;
+        _ = ask(&*network, COORDINATOR, &ProbeNodes(vec![first]), Duration::from_secs(1)).await;
         let registry = SimRegistry::new(&world, |_, _| {}).connect(&operator);
         _ = rebuild(tapped(&operator, self.tap.clone()), registry, vec![node_name(0)], false).await;
         pause(self);

@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{future::join, stream};
 use gridvault_api::{
-    self as api, Act, AdminCommand, Amendment, AuditEventId, BlockApi, Condition, Deletion, Key, NewToken, Retention,
-    Role, Root, Ticket, Token, Until,
+    self as api, Act, AdminCommand, AdminReply, Amendment, AuditEventId, BlockApi, Condition, Deletion, Key, NewToken,
+    Retention, Role, Root, Token, Until,
 };
 use gridvault_client::{Change, Error, PutOptions};
 use tokio::time::sleep;
@@ -103,7 +103,7 @@ pub fn any_token(dice: &Dice, name: String) -> NewToken {
 
 pub async fn issue(administrator: &User, token: NewToken) -> Result<Token, Error> {
     match administrator.client.execute(AdminCommand::CreateToken(token)).await? {
-        Ticket::Token(token) => Ok(token),
+        AdminReply::Token(token) => Ok(token),
         other => panic!("{other:?} is not a token"),
     }
 }
@@ -152,7 +152,7 @@ pub async fn check_log(administrator: &User) -> Check {
     let (mut unlogged, mut after) = (administrator.grid.transcript.roots_seen(), AuditEventId::default());
     while let Some(first) = unlogged.first() {
         let page = administrator.client.execute(AdminCommand::ReadLog { after }).await;
-        let Ok(Ticket::AuditEvents(audit_events)) = page else {
+        let Ok(AdminReply::AuditEvents(audit_events)) = page else {
             return Err(format!("the log cannot be read: {page:?}"));
         };
         after =

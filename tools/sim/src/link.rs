@@ -10,8 +10,8 @@ use std::{
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, Answer, BlockApi, Error, Gateway, Grant, Key, ListRequest, Listing, NewBlock, Pace, Result,
-    Role, Root, RootRequest, Status, StoredBlock, Ticket, Token, Version, Welcome,
+    AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, Gateway, Grant, GridInfo, Key, ListRequest, Listing,
+    NewBlock, Pace, Result, Role, Root, RootRequest, Status, StoredBlock, Token, Version,
 };
 use gridvault_block::{Address, Domain, Epoch, Receipt};
 use tokio::time::sleep;
@@ -167,7 +167,7 @@ impl Link {
 
 #[async_trait]
 impl BlockApi for Link {
-    async fn hello(&self) -> Result<Welcome> {
+    async fn hello(&self) -> Result<GridInfo> {
         self.call(Right::Yes, |link, gateway| async move { link.judge("hello", None, gateway.hello().await) }).await
     }
 
@@ -299,7 +299,7 @@ impl AdminApi for Link {
         .await
     }
 
-    async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
+    async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
         self.call(rights::to_order(&self.grant), |_, gateway| async move { gateway.execute(command).await }).await
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::Stream;
 use gridvault_api::{
-    self as api, AdminCommand, BlockApi, Gateway, Grant, Health, Key, Role, Root, Status, Ticket, Token,
+    self as api, AdminCommand, AdminReply, BlockApi, Gateway, Grant, Health, Key, Role, Root, Status, Token,
 };
 use gridvault_block::{Address, Domain};
 use gridvault_client::{Chunking, Client, Error, Options, PutOptions};
@@ -184,8 +184,8 @@ impl User {
         let deadline = Instant::now() + HEALING_TIME;
         loop {
             let before = losses();
-            let ticket = match self.client.execute(command.clone()).await {
-                Ok(ticket) => ticket,
+            let admin_reply = match self.client.execute(command.clone()).await {
+                Ok(admin_reply) => admin_reply,
                 Err(Error::Refused(why)) if lacks_a_twelfth_node(&command, &why) && Instant::now() < deadline => {
                     sleep(Duration::from_secs(1)).await;
                     continue;
@@ -193,8 +193,8 @@ impl User {
                 Err(error) => return Err(format!("{command:?} failed: {error}")),
             };
             // Only an order that no node had heard of is lost. One that the rebuilt map has must go on by itself.
-            let is_lost = || losses() != before && self.grid.map().is_some_and(|map| !knows_of(&map, &ticket));
-            let is_over = |status: &Status| is_lost() || ticket.is_done(status);
+            let is_lost = || losses() != before && self.grid.map().is_some_and(|map| !knows_of(&map, &admin_reply));
+            let is_over = |status: &Status| is_lost() || admin_reply.is_done(status);
             let status = self.wait_at_most(deadline, &format!("done with {command:?}"), is_over).await?;
             if !is_lost() {
                 return Ok(status);
@@ -248,15 +248,19 @@ fn lacks_a_twelfth_node(command: &AdminCommand, why: &api::Error) -> bool {
     matches!(command, AdminCommand::Drain { node } if *why == api::Error::Invalid(Refusal::TooFewLeft(node.clone()).to_string()))
 }
 
-fn knows_of(map: &Map, ticket: &Ticket) -> bool {
-    match ticket {
-        Ticket::Collected { epoch } => map.collection.ordered >= *epoch,
-        Ticket::Scrubbed { pass } => map.scrub.pass >= *pass,
-        Ticket::Drained { node } => {
+fn knows_of(map: &Map, admin_reply: &AdminReply) -> bool {
+    match admin_reply {
+        AdminReply::Collected { epoch } => map.collection.ordered >= *epoch,
+        AdminReply::Scrubbed { pass } => map.scrub.pass >= *pass,
+        AdminReply::Drained { node } => {
             map.nodes.values().any(|member| member.info.name == *node && member.membership != Membership::Active)
         }
-        Ticket::Done | Ticket::Previewed(_) | Ticket::Token(_) | Ticket::Tokens(_) | Ticket::AuditEvents(_) => false,
-        Ticket::Domains(_) | Ticket::Forgotten(_) => false,
+        AdminReply::Done
+        | AdminReply::Previewed(_)
+        | AdminReply::Token(_)
+        | AdminReply::Tokens(_)
+        | AdminReply::AuditEvents(_) => false,
+        AdminReply::Domains(_) | AdminReply::Forgotten(_) => false,
     }
 }
 

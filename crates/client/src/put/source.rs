@@ -22,7 +22,7 @@ pub enum Piece {
     Data(Bytes),
     /// Ends a leaf here, so that what follows is cut as if it began the stream.
     Cut,
-    /// Part of a stream that the grid has, as [`Client::cover`] finds it. If it has gone, the put fails as expired.
+    /// Part of a stream that the grid has, as [`Client::subtrees_for_ranges`] finds it. If it has gone, the put fails as expired.
     Stored(Child),
     /// Says that the source had to leave something out. The version is then marked as [incomplete], and may replace
     /// no other.

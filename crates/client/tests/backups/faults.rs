@@ -15,7 +15,7 @@ use futures::{
     channel::mpsc::{UnboundedSender, unbounded},
     future::join_all,
 };
-use gridvault_api::{self as api, Ticket};
+use gridvault_api::{self as api, AdminReply};
 use gridvault_block::Epoch;
 use gridvault_client::{Error, Options, PutOptions, Result, Stored};
 use parking_lot::Mutex;
@@ -252,7 +252,7 @@ async fn waiting_for_an_order_lasts_as_long_as_the_grid_makes_progress() {
         state.epoch = Epoch(state.calls.len() as u64 / 100);
         Fault::None
     });
-    let outcome = grid.client().wait_for(&Ticket::Collected { epoch: Epoch(10) }, |_| {}).await;
+    let outcome = grid.client().wait_for(&AdminReply::Collected { epoch: Epoch(10) }, |_| {}).await;
     assert!(matches!(outcome, Err(Error::TimedOut(_))));
     assert!((11..20).contains(&grid.state().epoch.0));
 }

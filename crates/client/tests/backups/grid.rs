@@ -165,9 +165,9 @@ impl Door {
 
 #[async_trait]
 impl BlockApi for Door {
-    async fn hello(&self) -> Result<Welcome> {
+    async fn hello(&self) -> Result<GridInfo> {
         let gateways = ["a", "b", "c"].map(String::from).into();
-        self.serve("hello", |state| Ok(Welcome { domain: Domain::SHARED, epoch: state.epoch, gateways })).await
+        self.serve("hello", |state| Ok(GridInfo { domain: Domain::SHARED, epoch: state.epoch, gateways })).await
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
@@ -250,8 +250,8 @@ impl AdminApi for Door {
         self.serve("status", |state| Ok(Status { epoch: state.epoch, ..Status::default() })).await
     }
 
-    async fn execute(&self, _: AdminCommand) -> Result<Ticket> {
-        Ok(Ticket::Done)
+    async fn execute(&self, _: AdminCommand) -> Result<AdminReply> {
+        Ok(AdminReply::Done)
     }
 }
 

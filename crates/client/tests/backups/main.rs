@@ -186,7 +186,7 @@ async fn a_stream_takes_over_parts_of_another_without_sending_them() {
     let (grid, old) = (Grid::default(), noise("old", 200_000));
     let client = grid.client();
     let root = put(&client, &old).await.unwrap().root;
-    let parts = client.cover(&root, &[1000..90_000, 150_000..150_001, 170_000..200_000]).await.unwrap();
+    let parts = client.subtrees_for_ranges(&root, &[1000..90_000, 150_000..150_001, 170_000..200_000]).await.unwrap();
     assert!(parts.len() < 60 && parts.iter().map(|part| part.child.subtree.bytes).sum::<u64>() < 121_000);
 
     let (mut pieces, mut expected) = (Vec::new(), Vec::new());

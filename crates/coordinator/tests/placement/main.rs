@@ -5,7 +5,7 @@ mod stage;
 
 use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{AdminCommand, Ticket};
+use gridvault_api::{AdminCommand, AdminReply};
 use gridvault_block::Epoch;
 use gridvault_coordinator::{RebuildError, rebuild};
 use gridvault_protocol::map::{GENERATION, Map};
@@ -150,7 +150,10 @@ async fn a_coordinator_is_not_ready_while_nodes_wait_for_a_rebuild_that_went_int
 async fn an_audit_that_disagrees_stops_killing_before_the_next_epoch_and_until_one_agrees() {
     let stage = Stage::formed(12, &["a"]).await;
     stage.0.lock().audit_disagrees = true;
-    assert_eq!(stage.execute(AdminCommand::Collect { audit: true }).await, Ok(Ticket::Collected { epoch: Epoch(6) }));
+    assert_eq!(
+        stage.execute(AdminCommand::Collect { audit: true }).await,
+        Ok(AdminReply::Collected { epoch: Epoch(6) })
+    );
     stage.until(|map| map.collection.epoch >= Epoch(3)).await;
     assert!(stage.map().unwrap().collection.audit_failed);
     stage.until(|map| map.collection.audited == Epoch(6) && map.collection.audit_failed).await;

@@ -12,7 +12,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use gridvault_api::{AdminCommand, Ticket};
+use gridvault_api::{AdminCommand, AdminReply};
 use gridvault_block::Epoch;
 use gridvault_coordinator::{Coordinator, CoordinatorConfig};
 use gridvault_platform::*;
@@ -129,7 +129,7 @@ impl Stage {
         self.0.lock().cuts.insert((from.into(), to.into()));
     }
 
-    pub async fn execute(&self, command: AdminCommand) -> Result<Ticket, Fault> {
+    pub async fn execute(&self, command: AdminCommand) -> Result<AdminReply, Fault> {
         ask(&*self.platform("operator").network, "a", &Submit { command, audit_event: None }, Duration::from_secs(5))
             .await
     }

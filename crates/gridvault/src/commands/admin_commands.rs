@@ -1,7 +1,7 @@
 //! Commands that give the grid an order. It is carried out even if the command is interrupted.
 
 use anyhow::{Context, ensure};
-use gridvault_api::{AdminCommand, ForgetCost, Planned, Status, Ticket};
+use gridvault_api::{AdminCommand, AdminReply, ForgetCost, Planned, Status};
 use gridvault_client::Client;
 
 use super::console::{self, count, note, print, size};
@@ -16,14 +16,14 @@ pub struct GcArgs {
 
 pub async fn gc(client: &Client, args: GcArgs) -> anyhow::Result<()> {
     let before = client.status().await?;
-    let ticket =
+    let admin_reply =
         client.execute(AdminCommand::Collect { audit: args.audit }).await.context("cannot start a collection")?;
     let spinner = console::spinner();
-    let waiting = client.wait_unless(&ticket, |status| {
+    let waiting = client.wait_unless(&admin_reply, |status| {
         let Status { epoch, collection, .. } = status;
         let waiting = size(collection.condemned_bytes + collection.garbage_bytes);
         spinner.set_message(format!("collecting: epoch {epoch}, {waiting} waiting to be freed"));
-        collection.audit_failed && matches!(ticket, Ticket::Collected { epoch: last } if *epoch > last)
+        collection.audit_failed && matches!(admin_reply, AdminReply::Collected { epoch: last } if *epoch > last)
     });
     let after = waiting.await.context("the collection has not finished")?;
     drop(spinner);
@@ -98,20 +98,21 @@ impl NodeAdmin {
     pub async fn run(self, client: &Client) -> anyhow::Result<()> {
         match self {
             Self::Drain { name, no_wait } => {
-                let ticket = execute_by_name(client, AdminCommand::Drain { node: name.clone() }).await?;
+                let admin_reply = execute_by_name(client, AdminCommand::Drain { node: name.clone() }).await?;
                 if no_wait {
                     note(format_args!("Draining {name}; `gridvault status` shows when it is drained"));
                     return Ok(());
                 }
                 let spinner = console::spinner();
                 let show = |status: &Status| spinner.set_message(format!("{} to move", size(status.pending_bytes)));
-                client.wait_for(&ticket, show).await.with_context(|| format!("{name} is not drained yet"))?;
+                client.wait_for(&admin_reply, show).await.with_context(|| format!("{name} is not drained yet"))?;
                 drop(spinner);
                 note(format_args!("{name} is drained. Stop it, then run `gridvault node forget {name}`."));
             }
             Self::Roll(args) => super::roll::run(client, args).await?,
             Self::Preview { add, drain } => {
-                let Ticket::Previewed(preview) = execute_by_name(client, AdminCommand::Preview { add, drain }).await?
+                let AdminReply::Previewed(preview) =
+                    execute_by_name(client, AdminCommand::Preview { add, drain }).await?
                 else {
                     anyhow::bail!("the grid did not answer with a preview");
                 };
@@ -132,7 +133,7 @@ impl NodeAdmin {
 }
 
 async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow::Result<()> {
-    let Ticket::Forgotten(cost) =
+    let AdminReply::Forgotten(cost) =
         execute_by_name(client, AdminCommand::Forget { node: name.clone(), accept_data_loss }).await?
     else {
         anyhow::bail!("the grid did not say what it gave up");
@@ -165,7 +166,7 @@ async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow
 }
 
 /// Exit code 3 is for keys and versions, not for the names of nodes or tokens.
-pub(super) async fn execute_by_name(client: &Client, command: AdminCommand) -> anyhow::Result<Ticket> {
+pub(super) async fn execute_by_name(client: &Client, command: AdminCommand) -> anyhow::Result<AdminReply> {
     client
         .execute(command)
         .await

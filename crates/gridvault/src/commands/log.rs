@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::bail;
-use gridvault_api::{Act, AdminCommand, AuditEvent, AuditEventId, Ticket, rfc3339};
+use gridvault_api::{Act, AdminCommand, AdminReply, AuditEvent, AuditEventId, rfc3339};
 use serde_json::json;
 
 use super::{
@@ -34,7 +34,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let mut after =
         AuditEventId { time_ms: now.saturating_sub(args.since.unwrap_or(now)).as_millis() as u64, nonce: 0 };
     loop {
-        let Ticket::AuditEvents(audit_events) = client.execute(AdminCommand::ReadLog { after }).await? else {
+        let AdminReply::AuditEvents(audit_events) = client.execute(AdminCommand::ReadLog { after }).await? else {
             bail!("the grid did not answer with its log");
         };
         let Some(last) = audit_events.last() else { return Ok(()) };

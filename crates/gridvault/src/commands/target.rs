@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, bail};
-use gridvault_api::{AdminCommand, DEFAULT_DOMAIN, Key, Role, Root, Ticket, Version};
+use gridvault_api::{AdminCommand, AdminReply, DEFAULT_DOMAIN, Key, Role, Root, Version};
 use gridvault_block::Domain;
 use gridvault_client::Client;
 use gridvault_grpc::{ClientConfig, Traffic};
@@ -60,7 +60,7 @@ impl Scope {
 
     async fn domains(&self) -> anyhow::Result<BTreeMap<String, Domain>> {
         match self.unconfined.execute(AdminCommand::ListDomains).await.context("cannot list the domains")? {
-            Ticket::Domains(domains) => Ok(domains),
+            AdminReply::Domains(domains) => Ok(domains),
             _ => bail!("the grid did not answer with its domains"),
         }
     }

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use clap::{Subcommand, builder::TypedValueParser};
-use gridvault_api::{AdminCommand, Grant, Issued, NewToken, Role, Ticket, rfc3339};
+use gridvault_api::{AdminCommand, AdminReply, Grant, Issued, NewToken, Role, rfc3339};
 use gridvault_grpc::ClientConfig;
 use gridvault_tls::{Authority, write_new_secret};
 use serde_json::json;
@@ -78,7 +78,7 @@ pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
             note(format_args!("Revoked {name}"));
         }
         Command::List { json } => {
-            let Ticket::Tokens(tokens) = grid.client()?.execute(AdminCommand::ListTokens).await? else {
+            let AdminReply::Tokens(tokens) = grid.client()?.execute(AdminCommand::ListTokens).await? else {
                 bail!("the grid did not answer with its tokens");
             };
             if !json {
@@ -111,7 +111,7 @@ async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
     // A restore may have nothing but this configuration, and must work whichever three nodes are down.
     config.gateways = client.discover_gateways().await.with_context(|| format!("cannot create {name}"))?;
     let made = client.execute(AdminCommand::CreateToken(new)).await;
-    let Ticket::Token(token) = made.with_context(|| format!("cannot create {name}"))? else {
+    let AdminReply::Token(token) = made.with_context(|| format!("cannot create {name}"))? else {
         bail!("the grid did not answer with a token");
     };
     let config = ClientConfig { token: Some(token), ..config }.text()?;

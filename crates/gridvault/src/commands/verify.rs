@@ -86,11 +86,11 @@ async fn all(scope: &Scope) -> anyhow::Result<()> {
     if walked {
         walk(scope).await?;
     }
-    let ticket = client.execute(AdminCommand::Scrub).await.context("cannot start a scrub")?;
+    let admin_reply = client.execute(AdminCommand::Scrub).await.context("cannot start a scrub")?;
     loop {
         let spinner = console::spinner();
         let mut troubled_since = None;
-        let waiting = client.wait_unless(&ticket, |status| {
+        let waiting = client.wait_unless(&admin_reply, |status| {
             spinner.set_message(format!("scrubbing {}", console::size(status.stored_bytes)));
             troubled_since = is_in_trouble(status).then(|| troubled_since.unwrap_or_else(Instant::now));
             !walked && troubled_since.is_some_and(|since| since.elapsed() >= TROUBLE_LASTS)
@@ -101,7 +101,7 @@ async fn all(scope: &Scope) -> anyhow::Result<()> {
             walk(scope).await?;
             walked = true;
         }
-        if ticket.is_done(&status) {
+        if admin_reply.is_done(&status) {
             let (scrubbed, incomplete) = (console::size(status.stored_bytes), name_incomplete(scope).await?);
             ensure!(
                 incomplete == 0,
@@ -135,7 +135,7 @@ async fn walk(scope: &Scope) -> anyhow::Result<()> {
         &client.with_options(Options { timeout: options.timeout.min(WALK_TIMEOUT), window_bytes: 8 << 20, ..options });
     let (roots, unlisted) = match client.list_all("", true).await {
         Ok(roots) => (roots, None),
-        Err(error) => (client.list_what_is_in_reach().await.unwrap_or_default(), Some(error)),
+        Err(error) => (client.list_reachable().await.unwrap_or_default(), Some(error)),
     };
     let (bar, progress) = (console::bar(Some(roots.iter().map(|root| root.bytes).sum())), &Progress::default());
     let check = async |root| match client.verify(root, progress).await {

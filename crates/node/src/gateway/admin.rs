@@ -1,7 +1,7 @@
 //! The operator's calls.
 
 use async_trait::async_trait;
-use gridvault_api::{AdminApi, AdminCommand, Error, Result, Status, Ticket};
+use gridvault_api::{AdminApi, AdminCommand, AdminReply, Error, Result, Status};
 
 use super::{Gateway, retries::Retries};
 
@@ -22,7 +22,7 @@ impl AdminApi for Gateway {
         Retries::new(&self.context).run(|| self.call_the_roll()).await
     }
 
-    async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
+    async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
         self.obey(command).await
     }
 }

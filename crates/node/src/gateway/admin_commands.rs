@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, future::join_all, stream};
 use gridvault_api::{
-    Act, AdminCommand, AuditEvent, AuditEventId, Error, Grant, Issued, MAX_AUDIT_EVENTS, NewToken, Result, Serial,
-    Ticket,
+    Act, AdminCommand, AdminReply, AuditEvent, AuditEventId, Error, Grant, Issued, MAX_AUDIT_EVENTS, NewToken, Result,
+    Serial,
 };
 use gridvault_protocol::{
     map::{Membership, NodeId},
@@ -13,7 +13,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    access::{FileAuditEvents, Issue, KnowsRevoked, ReadAuditEvents, ReadDomains, ReadTokens},
+    access::{AwaitRevocation, Issue, ReadAuditEvents, ReadDomains, ReadTokens, StoreAuditEvents},
     control::Submit,
 };
 use tokio::time::timeout;
@@ -27,18 +27,18 @@ const REVOCATION_TIMEOUT: Duration = Duration::from_secs(3);
 const LOGS_AT_ONCE: usize = 32;
 
 impl Gateway {
-    pub(super) async fn obey(&self, command: AdminCommand) -> Result<Ticket> {
+    pub(super) async fn obey(&self, command: AdminCommand) -> Result<AdminReply> {
         match command {
             AdminCommand::CreateToken(token) => self.create_token(token).await,
             AdminCommand::RevokeToken { name, serial } => self.revoke_token(name, serial).await,
-            AdminCommand::ListTokens => self.tokens(None).await.map(Ticket::Tokens),
+            AdminCommand::ListTokens => self.tokens(None).await.map(AdminReply::Tokens),
             AdminCommand::ListDomains => {
                 let read =
                     || self.ask_leader_of(OFFICE, |leader| ReadDomains { leader, readable: self.grant.readable() });
-                Retries::new(&self.context).run(read).await.map(Ticket::Domains)
+                Retries::new(&self.context).run(read).await.map(AdminReply::Domains)
             }
             AdminCommand::ReadLog { after } => {
-                Retries::new(&self.context).run(|| self.audit_events(after)).await.map(Ticket::AuditEvents)
+                Retries::new(&self.context).run(|| self.audit_events(after)).await.map(AdminReply::AuditEvents)
             }
             command @ AdminCommand::Preview { .. } => self.submit(Submit { command, audit_event: None }).await,
             command => self.decree(command).await,
@@ -52,21 +52,21 @@ impl Gateway {
 
     /// The order and its audit event enter the map together. The map keeps only the last few audit events, so they are
     /// then filed in a chain, with any that could not be filed in their time.
-    async fn decree(&self, command: AdminCommand) -> Result<Ticket> {
+    async fn decree(&self, command: AdminCommand) -> Result<AdminReply> {
         let audit_event = self.audit_event(command.clone());
         let earlier = self.context.map()?.access.audit_events.clone();
-        let ticket = self.submit(Submit { command, audit_event: Some(audit_event.clone().into()) }).await?;
+        let admin_reply = self.submit(Submit { command, audit_event: Some(audit_event.clone().into()) }).await?;
         let audit_events = earlier.into_iter().chain([audit_event]).collect();
-        let _ = timeout(FILING_TIMEOUT, self.ask_leader_of(OFFICE, |leader| FileAuditEvents { leader, audit_events }))
+        let _ = timeout(FILING_TIMEOUT, self.ask_leader_of(OFFICE, |leader| StoreAuditEvents { leader, audit_events }))
             .await;
-        Ok(ticket)
+        Ok(admin_reply)
     }
 
-    async fn submit(&self, request: Submit) -> Result<Ticket> {
+    async fn submit(&self, request: Submit) -> Result<AdminReply> {
         self.context.ask_the_active_coordinator(&request, COMMAND_TIMEOUT).await
     }
 
-    async fn create_token(&self, token: NewToken) -> Result<Ticket> {
+    async fn create_token(&self, token: NewToken) -> Result<AdminReply> {
         let insecure = || Error::Invalid("this grid runs with --insecure, and has no tokens".into());
         let key = self.token_key.as_ref().ok_or_else(insecure)?;
         token.check()?;
@@ -78,11 +78,11 @@ impl Gateway {
                 audit_event: audit_event.clone(),
             })
         };
-        Ok(Ticket::Token(key.sign(&Retries::new(&self.context).run(issue).await?)))
+        Ok(AdminReply::Token(key.sign(&Retries::new(&self.context).run(issue).await?)))
     }
 
     /// Returns once every node that can be reached refuses the token. The others will before they serve anything new.
-    async fn revoke_token(&self, name: String, serial: Option<Serial>) -> Result<Ticket> {
+    async fn revoke_token(&self, name: String, serial: Option<Serial>) -> Result<AdminReply> {
         // The name goes into the map, with the order's audit event.
         NewToken::check_name(&name)?;
         let serial = match serial {
@@ -92,15 +92,15 @@ impl Gateway {
         if serial == self.grant.serial || serial == Grant::authority().serial {
             return Err(Error::Invalid("a token cannot revoke itself; make another administrator first".into()));
         }
-        let ticket = self.decree(AdminCommand::RevokeToken { name, serial: Some(serial) }).await?;
+        let admin_reply = self.decree(AdminCommand::RevokeToken { name, serial: Some(serial) }).await?;
         let map = self.context.map()?;
-        let request = KnowsRevoked { grid: map.grid, serial };
+        let request = AwaitRevocation { grid: map.grid, serial };
         let ask = async |node: NodeId| self.context.ask(node, &request, REVOCATION_TIMEOUT).await;
         let members = map.nodes.iter().filter(|(_, member)| member.membership != Membership::Forgotten);
         if join_all(members.map(|(node, _)| ask(*node))).await.iter().any(|it| matches!(it, Err(Fault::NotNow(_)))) {
             return Err(Error::Unavailable("a node that is up has not yet learnt of the revocation".into()));
         }
-        Ok(ticket)
+        Ok(admin_reply)
     }
 
     async fn token(&self, name: &str) -> Result<Issued> {

@@ -6,8 +6,9 @@ use std::{pin::Pin, sync::Arc};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, Answer, BlockApi, DELETE_MARKER, Error, Gate, Grant, Key, ListRequest, Listing, NewBlock,
-    Pace, Reserve, Result, Role, Root, RootRequest, Serial, Status, StoredBlock, Ticket, TokenKey, Version, Welcome,
+    AdminApi, AdminCommand, AdminReply, Answer, BlockApi, DELETE_MARKER, Error, Gate, Grant, GridInfo, Key,
+    ListRequest, Listing, NewBlock, Pace, Reserve, Result, Role, Root, RootRequest, Serial, Status, StoredBlock,
+    TokenKey, Version,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 
@@ -61,7 +62,7 @@ impl Guard {
 
 #[async_trait]
 impl BlockApi for Guard {
-    async fn hello(&self) -> Result<Welcome> {
+    async fn hello(&self) -> Result<GridInfo> {
         self.grant()?;
         self.0.hello().await
     }
@@ -142,7 +143,7 @@ impl AdminApi for Guard {
         self.0.view().await
     }
 
-    async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
+    async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
         if command == AdminCommand::ListDomains {
             self.reader()?;
         } else {

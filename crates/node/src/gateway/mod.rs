@@ -19,8 +19,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use gridvault_api::{
-    Answer, BlockApi, Error, Grant, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_WRITE_BYTES,
-    NewBlock, Pace, Reserve, Result, Root, RootRequest, StoredBlock, TokenKey, Version, Welcome,
+    Answer, BlockApi, Error, Grant, GridInfo, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES,
+    MAX_WRITE_BYTES, NewBlock, Pace, Reserve, Result, Root, RootRequest, StoredBlock, TokenKey, Version,
 };
 use gridvault_block::{Address, BadBlock, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_protocol::{
@@ -95,7 +95,7 @@ fn check_count(items: usize) -> Result<()> {
 
 #[async_trait]
 impl BlockApi for Gateway {
-    async fn hello(&self) -> Result<Welcome> {
+    async fn hello(&self) -> Result<GridInfo> {
         let map = self.begin(0)?;
         let active: Vec<_> = map.nodes.values().filter(|member| member.membership == Membership::Active).collect();
         let from = self.context.host.random() as usize % active.len().max(1);
@@ -103,7 +103,7 @@ impl BlockApi for Gateway {
         let count = active.len().min(GATEWAYS_NAMED);
         let named = (0..count).map(|step| active[(from + step * active.len() / count) % active.len()]);
         let gateways = named.map(|member| member.info.gateway_endpoint.clone()).collect();
-        Ok(Welcome { domain: self.grant.domain, epoch: map.collection.epoch, gateways })
+        Ok(GridInfo { domain: self.grant.domain, epoch: map.collection.epoch, gateways })
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {

@@ -18,7 +18,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    control::{AskAfter, Probe},
+    control::{Probe, ProbeNodes},
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -86,7 +86,7 @@ impl Gateway {
 
     /// What a few of the nodes that have answered can hear of the rest. No coordinator may be left to ask.
     async fn ask_witnesses(&self, mut heard: Vec<NodeId>, unheard: Vec<NodeId>) -> Reports {
-        let (request, timeout) = (AskAfter(unheard), self.context.stretched(GRAVE_TIMEOUT).min(LONGEST_TIMEOUT));
+        let (request, timeout) = (ProbeNodes(unheard), self.context.stretched(GRAVE_TIMEOUT).min(LONGEST_TIMEOUT));
         let count = WITNESSES.min(heard.len());
         let pick = |_| heard.swap_remove(self.context.host.random() as usize % heard.len());
         let witnesses: Vec<_> = (0..count).map(pick).collect();
@@ -96,7 +96,7 @@ impl Gateway {
 
     /// The coordinator knows which of them are only late, or cut off from this node alone. `None` without one.
     async fn ask_after(&self, nodes: Vec<NodeId>) -> Option<Reports> {
-        let request = AskAfter(nodes);
+        let request = ProbeNodes(nodes);
         tokio::select! {
             biased;
             () = self.context.until_forsaken() => None,
@@ -124,7 +124,7 @@ impl Gateway {
 }
 
 /// For another node's status poll.
-pub async fn bear_witness(context: &Context, AskAfter(nodes): AskAfter) -> Result<Reports, Fault> {
+pub async fn bear_witness(context: &Context, ProbeNodes(nodes): ProbeNodes) -> Result<Reports, Fault> {
     let (map, timeout) = (context.map()?, context.stretched(TIMEOUT));
     let nodes: BTreeSet<_> = nodes.into_iter().filter(|node| map.nodes.contains_key(node)).collect();
     let reports = join_all(nodes.into_iter().map(|node| probe(context, &map, node, timeout))).await;

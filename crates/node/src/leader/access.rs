@@ -13,7 +13,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault,
-    access::{FileAuditEvents, Issue, ReadAuditEvents, ReadClock, ReadDomains, ReadTokens},
+    access::{Issue, ReadAuditEvents, ReadClock, ReadDomains, ReadTokens, StoreAuditEvents},
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -61,7 +61,7 @@ impl Leader {
 
     pub async fn file_audit_events(
         self: Arc<Self>,
-        FileAuditEvents { audit_events, .. }: FileAuditEvents,
+        StoreAuditEvents { audit_events, .. }: StoreAuditEvents,
     ) -> Result<(), Fault> {
         self.is_office()?;
         self.ready_for_writers().await?;

@@ -131,8 +131,8 @@ impl Run {
     async fn collect(&mut self) -> Result<()> {
         let client = self.observer.clone();
         let collect = async move {
-            let ticket = client.execute(AdminCommand::Collect { audit: false }).await?;
-            client.wait_for(&ticket, |_| ()).await
+            let admin_reply = client.execute(AdminCommand::Collect { audit: false }).await?;
+            client.wait_for(&admin_reply, |_| ()).await
         };
         let job = self.settings.shard.leads().then_some(async { (collect.await.map(drop), Totals::default()) });
         let (outcomes, _) = self.phase("collect", Vec::from_iter(job)).await?;

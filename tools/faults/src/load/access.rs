@@ -4,8 +4,8 @@
 //! answered, leaves a history that nothing explains.
 
 use gridvault_api::{
-    AdminApi, AdminCommand, Amendment, Answer, BlockApi, Deletion, Error, Grant, ListRequest, NewToken, Pace, Result,
-    Role, Root, RootRequest, Ticket, Token, TokenKey,
+    AdminApi, AdminCommand, AdminReply, Amendment, Answer, BlockApi, Deletion, Error, Grant, ListRequest, NewToken,
+    Pace, Result, Role, Root, RootRequest, Token, TokenKey,
 };
 use gridvault_block::{Domain, Receipt};
 use gridvault_grpc::ClientConfig;
@@ -38,10 +38,10 @@ pub fn new_token(name: String, role: Role, prefix: String, domain: Option<String
     AdminCommand::CreateToken(NewToken { request, name, role, prefix, domain, longest_lock: None, room_bytes: None })
 }
 
-pub fn token_in(ticket: Ticket) -> Result<Token> {
-    match ticket {
-        Ticket::Token(token) => Ok(token),
-        ticket => Err(Error::Invalid(format!("asked for a token, and got {ticket:?}"))),
+pub fn token_in(admin_reply: AdminReply) -> Result<Token> {
+    match admin_reply {
+        AdminReply::Token(token) => Ok(token),
+        admin_reply => Err(Error::Invalid(format!("asked for a token, and got {admin_reply:?}"))),
     }
 }
 

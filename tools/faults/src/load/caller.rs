@@ -9,8 +9,8 @@ use std::{
 
 use futures::future::BoxFuture;
 use gridvault_api::{
-    AdminApi, AdminCommand, BlockApi, Deletion, Error, Key, ListRequest, NewBlock, Pace, RequestId, Result, Retention,
-    Root, RootRequest, Ticket, Version,
+    AdminApi, AdminCommand, AdminReply, BlockApi, Deletion, Error, Key, ListRequest, NewBlock, Pace, RequestId, Result,
+    Retention, Root, RootRequest, Version,
 };
 use gridvault_block::{Address, Compressed, Epoch, Origin, Receipt};
 use rand::prelude::*;
@@ -114,7 +114,7 @@ impl Caller {
     }
 
     /// Orders need a coordinator, and no document says how soon there is one. So waiting for it is no offence.
-    pub async fn execute(&mut self, command: &AdminCommand) -> Result<Ticket> {
+    pub async fn execute(&mut self, command: &AdminCommand) -> Result<AdminReply> {
         let start = now();
         loop {
             match self.any_gateway().execute(command.clone()).await {

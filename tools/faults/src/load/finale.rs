@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use gridvault_api::{Act, AdminApi, AdminCommand, AuditEventId, Health, RESERVED_KEYS, Result, Status, Ticket};
+use gridvault_api::{Act, AdminApi, AdminCommand, AdminReply, AuditEventId, Health, RESERVED_KEYS, Result, Status};
 
 use super::caller::{Caller, all_pages};
 use crate::record::{Event, Id, Need, SECOND, Time, now};
@@ -50,7 +50,7 @@ impl Caller {
 
     async fn read_log(&mut self) -> Result<BTreeSet<String>> {
         let (mut names, mut after) = (BTreeSet::new(), AuditEventId::default());
-        while let Ticket::AuditEvents(audit_events) = self.execute(&AdminCommand::ReadLog { after }).await?
+        while let AdminReply::AuditEvents(audit_events) = self.execute(&AdminCommand::ReadLog { after }).await?
             && let Some(last) = audit_events.last().filter(|last| last.id > after)
         {
             after = last.id;
@@ -76,8 +76,8 @@ impl Caller {
     async fn carry_out(&mut self, command: AdminCommand) -> bool {
         let (start, goal) = (now(), format!("{command:?}"));
         while self.has_time(start) {
-            if let Ok(ticket) = self.any_gateway().execute(command.clone()).await {
-                return self.reach(&goal, start, |status| ticket.is_done(status)).await;
+            if let Ok(admin_reply) = self.any_gateway().execute(command.clone()).await {
+                return self.reach(&goal, start, |status| admin_reply.is_done(status)).await;
             }
             self.pause(200..300).await;
         }

@@ -194,12 +194,12 @@ async fn greet(admin: Account, endpoints: Vec<String>, recorder: Arc<Recorder>, 
     let mut index = 0;
     while now() - start < options.settle_seconds * SECOND {
         let gateway = load.admin.tap(&load.recorder, FIRST_CLIENT, index);
-        if let (Ok(welcome), Ok(status)) = (gateway.hello().await, gateway.status().await)
+        if let (Ok(grid_info), Ok(status)) = (gateway.hello().await, gateway.status().await)
             && status.writable
         {
             return Ok(Load {
-                admin: Account { domain: welcome.domain, ..load.admin },
-                epoch: welcome.epoch.0.into(),
+                admin: Account { domain: grid_info.domain, ..load.admin },
+                epoch: grid_info.epoch.0.into(),
                 ..load
             });
         }
@@ -248,8 +248,8 @@ async fn repeat(mut caller: Caller, scenario: Scenario, lesser: Option<Arc<Lesse
             Scenario::VersionUser => caller.version_user().await,
             Scenario::ObjectHolder => caller.object_holder().await,
             Scenario::Operator => caller.operator().await,
-            Scenario::Watcher => caller.any_gateway().hello().await.map(|welcome| {
-                caller.load.epoch.fetch_max(welcome.epoch.0, Ordering::Relaxed);
+            Scenario::Watcher => caller.any_gateway().hello().await.map(|grid_info| {
+                caller.load.epoch.fetch_max(grid_info.epoch.0, Ordering::Relaxed);
             }),
         };
         caller.pause(10..100).await;

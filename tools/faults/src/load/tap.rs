@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, Answer, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Pace, Result, Root,
-    RootRequest, Status, StoredBlock, Ticket, Version, Welcome,
+    AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, GridInfo, Key, ListRequest, Listing, NewBlock, Pace,
+    Result, Root, RootRequest, Status, StoredBlock, Version,
 };
 use gridvault_block::{Address, Domain, Epoch, Receipt};
 use gridvault_grpc::Remote;
@@ -77,8 +77,9 @@ fn held(receipts: &[Receipt]) -> Vec<Held> {
 
 #[async_trait]
 impl BlockApi for Tap {
-    async fn hello(&self) -> Result<Welcome> {
-        self.record(self.remote.hello(), |answer| Event::Epoch { answer: answer.map(|welcome| welcome.epoch.0) }).await
+    async fn hello(&self) -> Result<GridInfo> {
+        self.record(self.remote.hello(), |answer| Event::Epoch { answer: answer.map(|grid_info| grid_info.epoch.0) })
+            .await
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
@@ -170,7 +171,7 @@ impl AdminApi for Tap {
         self.record(self.remote.status(), |answer| Event::Status { answer: answer.map(Into::into) }).await
     }
 
-    async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
+    async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
         self.record(self.remote.execute(command.clone()), |answer| Event::AdminCommand {
             command,
             answer: answer.map(drop),

@@ -78,8 +78,8 @@ impl Nemesis<'_> {
         let are_down = |status: &Status| status.nodes.iter().all(|node| !(node.up && lost.contains(&node.name)));
         let mut is_well = self.wait_until("without them", are_down)?;
         let careful = AdminCommand::Forget { node: lost[0].clone(), accept_data_loss: false };
-        if is_well && let Some(ticket) = self.ask(|gateway| async move { gateway.execute(careful).await }) {
-            self.note(start, format!("{VIOLATION} a loss that nobody had accepted was not refused: {ticket:?}"))?;
+        if is_well && let Some(admin_reply) = self.ask(|gateway| async move { gateway.execute(careful).await }) {
+            self.note(start, format!("{VIOLATION} a loss that nobody had accepted was not refused: {admin_reply:?}"))?;
         }
         for node in lost {
             is_well = is_well && self.execute(AdminCommand::Forget { node, accept_data_loss: true })?.is_some();

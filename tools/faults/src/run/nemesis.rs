@@ -6,7 +6,7 @@
 use std::{fs::File, io::Write, sync::Arc, thread::sleep, time::Duration};
 
 use anyhow::{Context, Result};
-use gridvault_api::{AdminApi, AdminCommand, Health, Status, Ticket};
+use gridvault_api::{AdminApi, AdminCommand, AdminReply, Health, Status};
 use gridvault_grpc::Remote;
 use rand::prelude::*;
 use tokio::runtime::Handle;
@@ -194,15 +194,15 @@ impl Nemesis<'_> {
         }
         // Rot is not known, and so counts as a node down, until a scrub has looked.
         if kinds.iter().any(|kind| matches!(kind, Kind::Rot | Kind::Decay)) {
-            let Some(ticket) = self.execute(AdminCommand::Scrub)? else { return Ok(false) };
-            if !(self.wait_until("scrubbed", |status| ticket.is_done(status))? && self.wait_until_healthy()?) {
+            let Some(admin_reply) = self.execute(AdminCommand::Scrub)? else { return Ok(false) };
+            if !(self.wait_until("scrubbed", |status| admin_reply.is_done(status))? && self.wait_until_healthy()?) {
                 return Ok(false);
             }
         }
         for index in 0..self.grid.processes.len() {
             if self.grid.processes[index].is_leaving && self.is_present(index) {
-                let ticket = Ticket::Drained { node: self.grid.processes[index].name.clone() };
-                if !self.wait_until("drained", |status| ticket.is_done(status))? {
+                let admin_reply = AdminReply::Drained { node: self.grid.processes[index].name.clone() };
+                if !self.wait_until("drained", |status| admin_reply.is_done(status))? {
                     return Ok(false);
                 }
                 // "Nothing depends on it any more", so this is not one of the three.
@@ -257,11 +257,11 @@ impl Nemesis<'_> {
         self.ask(|gateway| async move { gateway.status().await })
     }
 
-    pub fn execute(&mut self, command: AdminCommand) -> Result<Option<Ticket>> {
+    pub fn execute(&mut self, command: AdminCommand) -> Result<Option<AdminReply>> {
         let (start, command) = (now(), &command);
         while now() - start < self.options.settle_seconds * SECOND {
-            if let Some(ticket) = self.ask(|gateway| async move { gateway.execute(command.clone()).await }) {
-                return Ok(Some(ticket));
+            if let Some(admin_reply) = self.ask(|gateway| async move { gateway.execute(command.clone()).await }) {
+                return Ok(Some(admin_reply));
             }
             sleep(Duration::from_millis(300));
         }

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use arbitrary::{Arbitrary, Unstructured};
 use bytes::Bytes;
 use gridvault_api::{
-    AdminCommand, Amendment, AuditEventId, Condition, Deletion, Gateway, Grant, Health, Key, ListRequest, NewBlock,
-    NewToken, Pace, RequestId, Result, Retention, Role, RootRequest, Serial, Ticket, Until, Version,
+    AdminCommand, AdminReply, Amendment, AuditEventId, Condition, Deletion, Gateway, Grant, Health, Key, ListRequest,
+    NewBlock, NewToken, Pace, RequestId, Result, Retention, Role, RootRequest, Serial, Until, Version,
 };
 use gridvault_block::{Address, Codec, Compressed, Domain, Epoch, Origin, Receipt};
 use gridvault_protocol::map::Settings;
@@ -273,7 +273,7 @@ impl Enemy<'_> {
                     longest_lock: longest_lock.map(|seconds| Duration::from_secs(seconds.get())),
                     room_bytes: room.map(Number::get),
                 };
-                if let Ticket::Token(token) = gateway.execute(AdminCommand::CreateToken(token)).await?
+                if let AdminReply::Token(token) = gateway.execute(AdminCommand::CreateToken(token)).await?
                     && bear
                 {
                     self.gateway = self.machine.gateway(TOKEN_KEY.verify(&token).expect("it is the grid's own"));
@@ -319,8 +319,8 @@ pub fn run(input: &[u8]) {
             .with_options(gridvault_client::Options { timeout: Duration::from_secs(60), ..grid.client.options() });
         let bytes_per_second = settings().budget_bytes_per_second;
         client.execute(AdminCommand::SetBudget { bytes_per_second }).await.unwrap();
-        let ticket = client.execute(AdminCommand::Collect { audit: true }).await.unwrap();
-        let is_done = |status: &gridvault_api::Status| ticket.is_done(status) && status.health == Health::Healthy;
+        let admin_reply = client.execute(AdminCommand::Collect { audit: true }).await.unwrap();
+        let is_done = |status: &gridvault_api::Status| admin_reply.is_done(status) && status.health == Health::Healthy;
         let mut status = client.status().await.unwrap();
         for _ in 0..600 {
             if is_done(&status) {

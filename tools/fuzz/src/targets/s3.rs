@@ -116,8 +116,8 @@ fn root(key: Key) -> Root {
 
 #[async_trait]
 impl BlockApi for Agreeable {
-    async fn hello(&self) -> Result<Welcome> {
-        Ok(Welcome { domain: Domain::SHARED, epoch: Epoch::FIRST, gateways: Vec::new() })
+    async fn hello(&self) -> Result<GridInfo> {
+        Ok(GridInfo { domain: Domain::SHARED, epoch: Epoch::FIRST, gateways: Vec::new() })
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
@@ -163,7 +163,7 @@ impl AdminApi for Agreeable {
         unreachable!("the endpoint does not ask")
     }
 
-    async fn execute(&self, _: AdminCommand) -> Result<Ticket> {
+    async fn execute(&self, _: AdminCommand) -> Result<AdminReply> {
         unreachable!("the endpoint gives none")
     }
 }

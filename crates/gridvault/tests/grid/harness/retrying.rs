@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use gridvault_api::{
-    AdminApi, AdminCommand, Answer, BlockApi, Error, Key, ListRequest, Listing, NewBlock, Pace, Result, Root,
-    RootRequest, Status, StoredBlock, Ticket, Version, Welcome,
+    AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, GridInfo, Key, ListRequest, Listing, NewBlock, Pace,
+    Result, Root, RootRequest, Status, StoredBlock, Version,
 };
 use gridvault_block::{Address, Epoch, Receipt};
 use gridvault_grpc::Remote;
@@ -28,7 +28,7 @@ async fn repeat<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Resul
 
 #[async_trait]
 impl BlockApi for Retrying {
-    async fn hello(&self) -> Result<Welcome> {
+    async fn hello(&self) -> Result<GridInfo> {
         repeat(|| self.0.hello()).await
     }
 
@@ -79,7 +79,7 @@ impl AdminApi for Retrying {
         repeat(|| self.0.view()).await
     }
 
-    async fn execute(&self, command: AdminCommand) -> Result<Ticket> {
+    async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
         repeat(|| self.0.execute(command.clone())).await
     }
 }

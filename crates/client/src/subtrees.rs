@@ -18,7 +18,7 @@ impl Client {
     /// The fewest parts that hold `ranges`, in order. Only a leaf may hold other bytes as well, and none is read.
     ///
     /// The ranges must be in order, with gaps between them.
-    pub async fn cover(&self, root: &Root, ranges: &[Range<u64>]) -> Result<Vec<Part>> {
+    pub async fn subtrees_for_ranges(&self, root: &Root, ranges: &[Range<u64>]) -> Result<Vec<Part>> {
         let session = Session::new(self);
         let first_after = |offset| ranges.get(ranges.partition_point(|range| range.end <= offset));
         let top = Part::top(root);
