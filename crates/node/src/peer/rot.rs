@@ -21,7 +21,7 @@ use super::{
     replica::Replica,
     supernode_of,
 };
-use crate::store::{Edit, Volume, is_for_want_of_resources};
+use crate::store::{Edit, Volume, is_resource_exhaustion};
 
 /// Three of them may be dropping theirs at the same time, and three more may then fail.
 const MIN_OTHER_CHECKPOINTS: usize = 7;
@@ -76,7 +76,7 @@ impl Peer {
     ) -> Result<T, Fault> {
         match outcome {
             Ok(value) => return Ok(value),
-            Err(error) if is_for_want_of_resources(&error) => return Err(Fault::NotNow(error.to_string())),
+            Err(error) if is_resource_exhaustion(&error) => return Err(Fault::NotNow(error.to_string())),
             Err(error) if !self.can_spare_checkpoint(replica, shard).await => {
                 gridvault_protocol::mark("a checkpoint that is too scarce to drop");
                 return Err(Fault::NotNow(format!("{error}, and too few other disks have the checkpoint")));

@@ -1,8 +1,8 @@
-//! Reading a file that may have bad sectors, which fail every read until they are written again.
+//! Reading a file that may have bad sectors (latent sector errors), which fail every read until they are rewritten.
 //!
-//! A bad sector reads as zeros here, so that the checksums treat it as they treat rot, and the same repairs mend it.
-//! Those repairs give up what lay in the sector. So it must not be confused with a read that fails for a while, or with
-//! a disk that fails as a whole: after either of those, the bytes may still be there.
+//! A bad sector is returned as zeros, so that checksums catch it as they catch bit rot, and the same repairs mend it.
+//! Those repairs give up what the sector held. So a bad sector must not be confused with a transient read error, or
+//! with the failure of the whole disk: in both of those cases the bytes may still be there.
 
 use std::io;
 
@@ -11,21 +11,23 @@ use super::{FileName, MAX_WHOLE_BYTES, Volume};
 const SECTOR_BYTES: usize = 512;
 /// A read that has failed is repeated in pieces of this size, and only a piece that fails is read sector by sector.
 const PIECE_BYTES: usize = 64 << 10;
-/// A sector is bad once it has failed this often, while another file could be read each time. On a disk whose reads
-/// fail at random, at whatever rate, that happens by chance less than once in 65,000 times.
+/// A sector counts as bad once this many reads of it have failed, while another file could be read each time. On a disk
+/// whose reads fail at random, at whatever rate, that happens by chance less than once in 65,000 times.
 const TRIES: usize = 8;
 /// If none of this many other files can be read, the whole disk is failing.
 const MAX_CONTROL_FILES: usize = 16;
 
+/// What could be read of a file.
 #[derive(Default)]
 pub struct Salvaged {
-    /// With zeros in place of bad sectors.
+    /// The bytes that were asked for, with zeros in place of bad sectors.
     pub bytes: Vec<u8>,
     pub has_bad_sectors: bool,
 }
 
 impl Volume {
-    /// Like [`Self::read`], but fails only if the failure is not that of a few sectors, or may pass.
+    /// Like [`Self::read`], but returns zeros for bad sectors. It still fails on an error that may be transient, or
+    /// that affects the whole disk.
     pub fn salvage(&self, name: FileName, offset: u64, length: usize) -> io::Result<Salvaged> {
         let mut salvaged = Salvaged::default();
         match self.read(name, offset, length) {
@@ -44,12 +46,13 @@ impl Volume {
         Ok(salvaged)
     }
 
-    /// The same for [`Self::read_all`].
+    /// Like [`Self::read_all`], but returns zeros for bad sectors.
     pub fn salvage_all(&self, name: FileName) -> io::Result<Salvaged> {
         self.whole_length(name)?.map_or(Ok(Salvaged::default()), |length| self.salvage(name, 0, length))
     }
 
-    /// The same for a file that the disk can do without. One that is too long to read is damaged, and reads as empty.
+    /// Salvages a whole file that the disk can do without. A file that is too long to read must be damaged, and is
+    /// returned as empty.
     pub fn salvage_or_empty(&self, name: FileName) -> io::Result<Vec<u8>> {
         if self.length(name) > Some(MAX_WHOLE_BYTES) { Ok(Vec::new()) } else { Ok(self.salvage_all(name)?.bytes) }
     }
@@ -59,7 +62,7 @@ impl Volume {
             match self.read(name, offset, length) {
                 Ok(bytes) => salvaged.bytes.extend(bytes),
                 Err(error) => {
-                    // A failed read can take a disk seconds, so only the first bad sector is tried in full.
+                    // A failed read can take seconds, so only the first bad sector gets the full number of tries.
                     let tries = if salvaged.has_bad_sectors { 1 } else { TRIES };
                     if !may_be_a_bad_sector(&error) || !self.fails_alone(name, offset, length, tries) {
                         return Err(error);
@@ -83,12 +86,12 @@ impl Volume {
         (0..tries).all(|_| self.read(name, offset, length).is_err() && self.is_readable(control))
     }
 
-    /// Whether the device answers reads just now. One that has died may not have been asked for anything since.
+    /// Whether the device answers reads right now. An idle disk may have died without any operation having failed yet.
     pub fn answers_reads(&self) -> bool {
         self.control_files(None).into_iter().any(|file| self.is_readable(file))
     }
 
-    /// The files by which to tell whether the disk as a whole works.
+    /// Returns some other files to read as a control, to tell whether the disk as a whole works.
     fn control_files(&self, except: Option<FileName>) -> Vec<FileName> {
         let files = self.names().into_iter().filter(|file| Some(*file) != except && self.length(*file) > Some(0));
         files.take(MAX_CONTROL_FILES).collect()
@@ -102,12 +105,12 @@ fn aligned(start: u64, end: u64, unit: usize) -> impl Iterator<Item = (u64, usiz
 }
 
 fn may_be_a_bad_sector(error: &io::Error) -> bool {
-    !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied)
-        && !is_for_want_of_resources(error)
+    !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied) && !is_resource_exhaustion(error)
 }
 
-/// Such an error says nothing about the file, and may strike all twelve peers at once.
-pub fn is_for_want_of_resources(error: &io::Error) -> bool {
+/// Whether the process ran out of memory or file descriptors. Such an error says nothing about the file, and may strike
+/// all twelve peers at once.
+pub fn is_resource_exhaustion(error: &io::Error) -> bool {
     const TOO_MANY_OPEN_FILES: [i32; 2] = [23, 24];
     error.kind() == io::ErrorKind::OutOfMemory
         || error.raw_os_error().is_some_and(|code| TOO_MANY_OPEN_FILES.contains(&code))

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{FileName, Volume};
 
-/// Applying the same edits again, in the same order, leaves the same files.
+/// One change to a file. Edits are idempotent: replaying them in the same order leaves the same files.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Edit {
     Write {
@@ -19,19 +19,19 @@ pub enum Edit {
         name: FileName,
         length: u64,
     },
-    /// Changes nothing, and says that the file is durable as it stands. A replay skips the file's earlier edits.
+    /// A marker that the file is durable as it stands. A replay skips the earlier edits of that file.
     Synced {
         name: FileName,
     },
 }
 
 impl Edit {
-    /// Gives a file these bytes and no others.
+    /// The edits that replace the whole contents of a file by `bytes`.
     pub fn replace(name: FileName, bytes: impl Into<Bytes>) -> Vec<Self> {
         Self::replace_from(name, 0, bytes)
     }
 
-    /// The same for the part of a file from `offset` on.
+    /// The edits that replace everything in a file from `offset` on by `bytes`.
     pub fn replace_from(name: FileName, offset: u64, bytes: impl Into<Bytes>) -> Vec<Self> {
         let bytes = bytes.into();
         let length = offset + bytes.len() as u64;
@@ -43,6 +43,7 @@ impl Edit {
         *name
     }
 
+    /// Roughly how many bytes the edit takes in the journal.
     pub(super) fn weight(&self) -> usize {
         64 + if let Self::Write { bytes, .. } = self { bytes.len() } else { 0 }
     }
@@ -56,7 +57,7 @@ impl Edit {
     }
 }
 
-/// Fragments for the end of a container, enough of them to be worth a sync of their own.
+/// An append of fragments to a container that is large enough to bypass the journal, at the cost of its own sync.
 pub struct DirectWrite {
     pub name: FileName,
     pub offset: u64,

@@ -1,4 +1,4 @@
-//! The file that says which disk this is, and in what format.
+//! The disk's identity file, its superblock: the disk's id, and the version of the on-disk format.
 
 use std::io;
 
@@ -19,7 +19,7 @@ struct Identity {
 }
 
 impl Store {
-    /// Writes the identity again, and empties the journal of all that has had time to rot in it.
+    /// Rewrites the identity file and flushes the journal, so that bit rot cannot build up unseen in either.
     pub async fn refresh(&self) -> Result<(), Fault> {
         let identity = frame::encode_twice(&Identity { format: FORMAT, disk: self.id });
         self.commit(Edit::replace(FileName::Identity, identity)).await?;
@@ -27,36 +27,38 @@ impl Store {
     }
 }
 
+/// Returns `None` if the file is missing or corrupt, and fails if the disk is in another version's format.
 pub fn read_identity(volume: &Volume) -> io::Result<Option<DiskId>> {
     let bytes = volume.salvage_all(FileName::Identity)?.bytes;
-    // The number alone comes first, since in another format anything may follow it.
+    // The format number is decoded on its own first, since in another format anything may follow it.
     let Ok(format) = frame::decode_either::<u32>(&bytes) else { return Ok(None) };
     OtherVersion::check("the disk's format", format, FORMAT)?;
     Ok(frame::decode_either(&bytes).ok().map(|Identity { disk, .. }| disk))
 }
 
-/// A disk that cannot tell what it has promised must not answer under the name that it promised it in.
+/// Returns the disk's `known` id, or gives it the `fresh` id if it has none or a promise file is corrupt. A disk that
+/// cannot tell which terms it was fenced for must not answer under its old id.
 pub(super) fn keep_or_renew(volume: &Volume, known: Option<DiskId>, fresh: DiskId) -> io::Result<DiskId> {
     match known {
-        Some(id) if volume.failure().is_some() || illegible_promises(volume)?.is_empty() => Ok(id),
+        Some(id) if volume.failure().is_some() || corrupt_promises(volume)?.is_empty() => Ok(id),
         _ => write_identity(volume, fresh),
     }
 }
 
-/// Fails on a read error that may pass, which is no reason for a disk to give up its name.
-fn illegible_promises(volume: &Volume) -> io::Result<Vec<FileName>> {
-    let mut illegible = Vec::new();
+/// Lists the corrupt promise files. Fails on a read error that may be transient, which is no reason to change the id.
+fn corrupt_promises(volume: &Volume) -> io::Result<Vec<FileName>> {
+    let mut corrupt = Vec::new();
     for name in volume.names().into_iter().filter(|name| matches!(name, FileName::Chain(_, ChainFile::Promise))) {
-        illegible.extend(frame::decode_either::<()>(&volume.salvage_all(name)?.bytes).is_err().then_some(name));
+        corrupt.extend(frame::decode_either::<()>(&volume.salvage_all(name)?.bytes).is_err().then_some(name));
     }
-    Ok(illegible)
+    Ok(corrupt)
 }
 
-/// R8: the disk starts anew. Fragments that it may have are kept until they are released, like any others.
+/// Makes this a new disk in the eyes of the grid (R8). Any fragments on it are kept until leaders release them.
 fn write_identity(volume: &Volume, disk: DiskId) -> io::Result<DiskId> {
     let draft = FileName::Draft(disk.0);
     volume.write(draft, 0, &frame::encode_twice(&Identity { format: FORMAT, disk }))?;
     volume.install(draft, FileName::Identity)?;
-    illegible_promises(volume)?.into_iter().try_for_each(|name| volume.remove(name))?;
+    corrupt_promises(volume)?.into_iter().try_for_each(|name| volume.remove(name))?;
     Ok(disk)
 }

@@ -1,7 +1,8 @@
-//! One mounted disk: its identity, its room, and the two ways of changing it durably.
+//! The local storage engine of one mounted disk: its identity, its free space, and durable changes to its files.
 //!
-//! Small changes are committed through the journal. Large files are written as drafts and then installed.
-//! A store knows nothing of terms or blocks.
+//! There are two ways to change a file durably. A small change is committed through the `journal`, a write-ahead log
+//! with group commit. A large file is written under a temporary name, as a *draft*, and then *installed*: synced and
+//! atomically renamed. A store knows nothing of terms or blocks.
 
 mod bad_sectors;
 mod edit;
@@ -9,7 +10,7 @@ mod generation;
 mod identity;
 mod journal;
 mod name;
-mod room;
+mod space;
 mod spill;
 mod volume;
 
@@ -27,7 +28,7 @@ use tokio::sync::{Mutex, RwLock, Semaphore, mpsc, oneshot};
 
 use self::journal::{Journal, Request};
 pub use self::{
-    bad_sectors::{Salvaged, is_for_want_of_resources},
+    bad_sectors::{Salvaged, is_resource_exhaustion},
     edit::{DirectWrite, Edit},
     identity::read_identity,
     journal::replay,
@@ -37,7 +38,7 @@ pub use self::{
 use crate::tasks::Tasks;
 
 const MAX_WAITING_COMMITS: usize = 1024;
-/// A quarter of a disk's threads.
+/// The most long-running jobs at once: a quarter of the threads that a disk has.
 const MAX_LONG_JOBS: usize = 4;
 
 pub struct Store {
@@ -49,16 +50,17 @@ pub struct Store {
     host: Arc<dyn Host>,
     capacity_bytes: u64,
     journal: mpsc::Sender<Request>,
-    /// Each job holds this for reading, so that the disk can be mounted again when none is left.
+    /// Every running job holds a read lock, so that [`Self::quiesce`] can wait for them all before a remount.
     jobs: Arc<RwLock<()>>,
     /// See [`Self::run_long`].
     long_jobs: Arc<Semaphore>,
-    /// Follows the file of that name.
+    /// The value in the `generation` file. It is raised only after the file has been.
     generation: Mutex<u64>,
 }
 
 impl Store {
-    /// Recovers the disk. If that fails for want of space, the store opens as failed, and can still be read.
+    /// Deletes leftover drafts and replays the journal. If a write fails meanwhile, as on a full disk, the store opens
+    /// as failed, and can still be read.
     pub async fn open(
         tasks: &Tasks,
         disk: Arc<dyn Disk>,
@@ -102,6 +104,7 @@ impl Store {
         Ok(store)
     }
 
+    /// Runs blocking file operations on one of the disk's own threads.
     pub async fn run<T: Send + 'static>(
         &self,
         job: impl FnOnce(&Volume) -> io::Result<T> + Send + 'static,
@@ -114,7 +117,7 @@ impl Store {
         self.disk.run(job).await.map_err(|error| Fault::Disk(error.to_string()))
     }
 
-    /// For a job that may compute for minutes. Few of those run at once, so that batches always find a thread.
+    /// Runs a job that may compute for minutes. Only a few run at once, so that batches always find a free thread.
     pub async fn run_long<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -123,13 +126,13 @@ impl Store {
         self.run(move |_| (job(), turn).0).await
     }
 
-    /// Makes all of `edits` durable, or after a crash perhaps none of them.
+    /// Makes `edits` durable, atomically: a crash leaves all of them or none.
     pub async fn commit(&self, edits: Vec<Edit>) -> Result<(), Fault> {
         self.commit_batch(edits, None, Pace::Prompt).await
     }
 
-    /// The same with a direct write of fragments. A crash may leave the edits without the direct write, but never a
-    /// part of it.
+    /// Like [`Self::commit`], with a direct write of fragments. A crash may keep the edits and lose the direct write,
+    /// but never leaves a part of the direct write.
     pub async fn commit_batch(
         &self,
         edits: Vec<Edit>,
@@ -139,18 +142,19 @@ impl Store {
         self.ask_journal(|reply| Request::Commit(edits, direct_write, pace, reply)).await?
     }
 
-    /// A name to write a large file under, until it is complete.
+    /// Returns a fresh temporary name, under which a large file is written until it is complete.
     pub fn draft(&self) -> FileName {
         FileName::Draft(self.host.random())
     }
 
+    /// Durably and atomically replaces the file `name` by `draft`.
     pub async fn install(&self, draft: FileName, name: FileName) -> Result<(), Fault> {
         self.flush_journal_of(name).await?;
         self.run(move |volume| volume.install(draft, name)).await
     }
 
-    /// The same for a file that exists and that writers are waiting for: it syncs that one file, where a flush of the
-    /// journal would sync all. No commit to the file may be under way.
+    /// Like [`Self::install`], for an existing file that writers are waiting for. It syncs only that file, whereas a
+    /// flush of the journal would sync every recently written file. No commit to the file may be under way.
     pub async fn install_promptly(&self, draft: FileName, name: FileName) -> Result<(), Fault> {
         self.run(move |volume| volume.sync(name)).await?;
         self.commit(vec![Edit::Synced { name }]).await?;
@@ -162,8 +166,8 @@ impl Store {
         self.run(move |volume| volume.remove(name)).await
     }
 
-    /// Returns once the journal holds nothing of this file. Otherwise a replay could bring back pieces of one that has
-    /// been replaced.
+    /// Returns once the journal holds no edit of this file. Without this step, a replay after a crash could bring back
+    /// pieces of a file that has been replaced or deleted.
     pub async fn flush_journal_of(&self, name: FileName) -> Result<(), Fault> {
         match self.ask_journal(|reply| Request::Purge(name, reply)).await? {
             Some(flush) => flush.await,
@@ -177,7 +181,8 @@ impl Store {
         answer.await.map_err(|_| Fault::Disk("it has been unmounted".into()))
     }
 
-    /// Waits for the jobs of a failed store. Those that come later change nothing.
+    /// Waits for the running jobs of a failed store. Later jobs are harmless, since a failed volume refuses all
+    /// changes.
     pub async fn quiesce(&self) {
         drop(self.jobs.write().await);
     }

@@ -1,4 +1,4 @@
-//! The files on a disk.
+//! The layout of a disk: the typed name of each kind of file, and its path. docs/format.md describes the contents.
 
 use std::fmt;
 
@@ -7,27 +7,33 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum FileName {
+    /// The disk's id and format version.
     Identity,
+    /// The saved copy of the map.
     Map,
+    /// One segment of the write-ahead log.
     Journal(u64),
-    /// Still being written. Whatever drafts a crash leaves are deleted.
+    /// A temporary file that is still being written. Drafts that a crash leaves behind are deleted at the next mount.
     Draft(u64),
     Chain(Prefix, ChainFile),
+    /// The promise to a rebuild of the registry.
     Generation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ChainFile {
+    /// The latest term that the disk has joined or been fenced for.
     Promise,
+    /// The chain's manifests since its checkpoint.
     Log,
-    /// Part of a checkpoint.
+    /// One sorted run of a checkpoint.
     Run(u64),
     /// One slot's fragments. The file serves the chain that it is kept under, and all that chain's descendants.
     Container(ContainerId, u8),
 }
 
 impl FileName {
-    /// `None` for what is not ours, such as `lost+found`.
+    /// Returns `None` for a path that is not one of Gridvault's files, such as `lost+found`.
     pub fn parse(path: &str) -> Option<Self> {
         let name = match path.split('/').collect::<Vec<_>>()[..] {
             ["identity"] => Self::Identity,

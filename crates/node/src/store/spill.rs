@@ -1,13 +1,15 @@
-//! The temporary files of jobs that do not fit in memory. Each is a draft, so one that a crash leaves is deleted.
+//! Spill files: temporary files for garbage collection rounds and checkpoints whose lists do not fit in memory (R19).
+//!
+//! A spill file is a draft, so the next mount deletes any that a crash leaves behind.
 
 use std::{io, sync::Arc};
 
 use gridvault_protocol::spill::SpillFile;
 use tokio::sync::oneshot;
 
-use super::{FileName, Store, Volume, room::LEFT_BY_CONTAINERS};
+use super::{FileName, Store, Volume, space::LEFT_BY_CONTAINERS};
 
-/// It is made by the first write, and deleted once this is dropped.
+/// A spill file. The first write creates it, and it is deleted in the background once this value is dropped.
 struct Draft {
     volume: Arc<Volume>,
     name: FileName,
@@ -29,17 +31,17 @@ impl Store {
 }
 
 impl SpillFile for Draft {
-    /// R13: like compaction, collection may take part of the reserve, and leaves the rest for checkpoints and logs.
-    /// It also leaves room for a round result on every block, since a round keeps its file until its round result is
-    /// written.
+    /// Like compaction, garbage collection may take part of the reserve, and leaves the rest for checkpoints and logs
+    /// (R13). It also leaves space for a round result that names every block, since a round keeps its spill file until
+    /// its result is written.
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<bool> {
         let growth = (offset + bytes.len() as u64).saturating_sub(self.volume.length(self.name).unwrap_or(0));
         if growth == 0 {
             return self.volume.write(self.name, offset, bytes).map(|()| true);
         }
         self.volume.measure_space();
-        let leaves_room = self.volume.room(LEFT_BY_CONTAINERS) >= growth + self.volume.state_bytes();
-        let Some(_reservation) = self.volume.reserve(growth, LEFT_BY_CONTAINERS).ok().filter(|_| leaves_room) else {
+        let leaves_space = self.volume.free_bytes_beyond(LEFT_BY_CONTAINERS) >= growth + self.volume.state_bytes();
+        let Some(_reservation) = self.volume.reserve(growth, LEFT_BY_CONTAINERS).ok().filter(|_| leaves_space) else {
             gridvault_protocol::mark("a page that has no room to spill");
             return Ok(false);
         };

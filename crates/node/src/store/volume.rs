@@ -1,4 +1,7 @@
-//! A disk's files by their typed names, with their lengths kept in memory and the first failure remembered.
+//! File I/O on one disk, by typed file names. A volume caches the files' lengths and accounts for free space.
+//!
+//! A volume is fail-stop: after the first write or sync that fails, it refuses all further changes, and only serves
+//! reads.
 
 use std::{
     collections::BTreeMap,
@@ -15,13 +18,13 @@ use parking_lot::Mutex;
 
 use super::{ChainFile, FileName};
 
-/// Only logs, checkpoints and the journal can be longer, and they are read in pieces. A damaged file can have any
-/// length.
+/// The longest file that is read into memory whole. Only logs, checkpoints and the journal can be longer, and they are
+/// read in pieces. The limit is needed because a damaged file can have any length.
 pub const MAX_WHOLE_BYTES: u64 = 384 << 20;
-/// Nor is any of those this long, since a leader holds the state in memory.
+/// The longest file of any kind. No real log or checkpoint comes near it, since a leader holds the state in memory.
 const MAX_FILE_BYTES: u64 = 1 << 40;
 
-/// Since the process started, over all its disks.
+/// I/O totals since the process started, over all its disks.
 #[derive(Default)]
 pub struct Counters {
     pub reads: AtomicU64,
@@ -29,21 +32,21 @@ pub struct Counters {
     pub written_bytes: AtomicU64,
 }
 
-/// Methods that touch the disk block, and belong inside [`super::Store::run`].
+/// The methods that touch the disk are blocking, and must be called inside [`super::Store::run`].
 pub struct Volume {
     files: Arc<dyn Files>,
     counters: Arc<Counters>,
     sizes: Mutex<Sizes>,
-    /// By the batches, containers and checkpoints that are being written just now.
+    /// The space reserved by the writes that are under way.
     reserved_bytes: AtomicU64,
     failure: OnceLock<io::Error>,
 }
 
-/// To be kept until the write is done, and the space has been measured again.
+/// Space set aside for a write. Keep it until the write is done and the free space has been measured again.
 pub struct Reservation {
     volume: Arc<Volume>,
     bytes: u64,
-    /// No other was held when it was made.
+    /// Whether no other reservation was held when this reservation was made.
     pub is_alone: bool,
 }
 
@@ -56,7 +59,7 @@ impl Drop for Reservation {
 struct Sizes {
     lengths: BTreeMap<FileName, u64>,
     used_bytes: u64,
-    /// The part of that in logs and checkpoints.
+    /// The part of `used_bytes` that is in logs and checkpoints.
     state_bytes: u64,
     space: Space,
 }
@@ -93,7 +96,7 @@ impl Volume {
         files.map_while(of_chain).collect()
     }
 
-    /// The containers among those, each with its slot.
+    /// The container files that are kept under a chain, each with its slot.
     pub fn containers_of(&self, chain: Prefix) -> Vec<(ContainerId, u8)> {
         let container = |(file, _)| if let ChainFile::Container(id, slot) = file { Some((id, slot)) } else { None };
         self.files_of(chain).into_iter().filter_map(container).collect()
@@ -121,7 +124,7 @@ impl Volume {
         self.sizes.lock().state_bytes
     }
 
-    /// As it was when last measured.
+    /// The file system's size and free space when they were last measured.
     pub fn space(&self) -> Space {
         self.sizes.lock().space
     }
@@ -132,7 +135,7 @@ impl Volume {
         }
     }
 
-    /// The first change that failed. No other has been tried since.
+    /// The error of the first change that failed. No change has been tried since.
     pub fn failure(&self) -> Option<&io::Error> {
         self.failure.get()
     }
@@ -153,7 +156,7 @@ impl Volume {
         self.counters.reads.fetch_add(self.files.read_scattered(files, reach) as u64, Relaxed);
     }
 
-    /// Nothing, if there is no such file.
+    /// Reads a whole file. A file that does not exist reads as empty.
     pub fn read_all(&self, name: FileName) -> io::Result<Vec<u8>> {
         self.whole_length(name)?.map_or(Ok(Vec::new()), |length| self.read(name, 0, length))
     }
@@ -172,17 +175,17 @@ impl Volume {
         Ok(())
     }
 
-    /// What is free besides `1 / share` of the file system, or enough of a large one.
-    pub fn room(&self, share: u64) -> u64 {
+    /// The free space beyond a margin of `1 / share` of the file system, or of 8 GiB if the file system is larger.
+    pub fn free_bytes_beyond(&self, share: u64) -> u64 {
         let space = self.space();
         space.free_bytes.saturating_sub(space.total_bytes.min(8 << 30) / share)
     }
 
-    /// Succeeds if a write and all others under way fit in that room.
+    /// Succeeds if this write and all others under way fit in [`Self::free_bytes_beyond`] that `share`.
     pub fn reserve(self: &Arc<Self>, bytes: u64, share: u64) -> Result<Reservation, Reservation> {
         let reserved = self.reserved_bytes.fetch_add(bytes, Relaxed) + bytes;
         let reservation = Reservation { volume: self.clone(), bytes, is_alone: reserved == bytes };
-        if reserved <= self.room(share) { Ok(reservation) } else { Err(reservation) }
+        if reserved <= self.free_bytes_beyond(share) { Ok(reservation) } else { Err(reservation) }
     }
 
     pub fn set_length(&self, name: FileName, length: u64) -> io::Result<()> {
@@ -197,7 +200,7 @@ impl Volume {
         self.change(|files| files.sync(&name.to_string()))
     }
 
-    /// For a file that somebody else may delete at any time, which is no reason to give the disk up.
+    /// Syncs a file that another task may delete at any time. A missing file does not mark the disk as failed.
     pub fn sync_if_there(&self, name: FileName) -> io::Result<()> {
         self.counters.syncs.fetch_add(1, Relaxed);
         self.change(|files| match files.sync(&name.to_string()) {
@@ -216,9 +219,10 @@ impl Volume {
         Ok(())
     }
 
-    /// Gives a file that never changes a second name, as a draft. It is counted twice, though it may take no room.
+    /// Hard-links an immutable file under the name `draft`. The file is then counted twice, though it may take no more
+    /// space.
     pub fn link(&self, name: FileName, draft: FileName) -> io::Result<()> {
-        // A file that cannot be read, or has just been deleted, is no reason to give the disk up.
+        // A file that cannot be read, or has just been deleted, must not mark the disk as failed.
         let length = self.length(name).filter(|_| self.failure().is_none()).ok_or(io::ErrorKind::NotFound)?;
         let linked = self.files.link(&name.to_string(), &draft.to_string());
         self.sizes.lock().resize(draft, |_| Some(length));
@@ -231,7 +235,8 @@ impl Volume {
         Ok(())
     }
 
-    /// After a failed sync the kernel may drop the pages and report the next sync as a success, so there is no next.
+    /// Runs a change, unless an earlier change has failed. After a failed fsync the kernel may drop the dirty pages and
+    /// report the next fsync as a success, so nothing is ever retried.
     fn change(&self, change: impl FnOnce(&dyn Files) -> io::Result<()>) -> io::Result<()> {
         if self.failure().is_none()
             && let Err(error) = change(&*self.files)

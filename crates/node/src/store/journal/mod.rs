@@ -1,12 +1,12 @@
-//! One journal in front of all the files of a disk, so that one sync serves every supernode that is waiting.
+//! The disk's write-ahead log, with group commit: one sync serves every supernode that is waiting to write.
 //!
-//! A commit is written to the journal and synced, and only then applied to its files, unsynced. Now and then a new
-//! segment is begun, and the files that the last one touched are synced in the background before it is deleted.
-//! After a crash, whatever segments there are are applied again, in order. A commit may be of any size: it is
-//! written, and replayed, in frames of a bounded size.
+//! A commit is appended to the journal and synced, and only then applied to its files, without a sync. From time to
+//! time the journal begins a new segment and *flushes* the old one in the background: it syncs the files that the
+//! segment touched, and deletes the segment. After a crash, the remaining segments are replayed in order. A commit may
+//! be of any size, because it is written and replayed in frames of a bounded size.
 //!
-//! That writes every byte twice. So on a disk that syncs quickly, a *direct write* of fragments bypasses the journal,
-//! which notes only its checksum, and its file is synced as part of the commit.
+//! Journaling writes every byte twice. So on a disk that syncs quickly, a large append of fragments bypasses the
+//! journal as a *direct write*: the journal records only its checksum, and its file is synced as part of the commit.
 
 mod segment;
 mod sync_times;
@@ -33,18 +33,18 @@ use self::{
 };
 use super::{DirectWrite, Edit, FileName, Store, Volume};
 
-/// The most that one sync waits to have written.
+/// A group takes no more commits once it has this many bytes.
 const MAX_GROUP_BYTES: usize = 16 << 20;
-/// An idle disk empties its journal, and looks at its free space, this often.
-const IDLE: Duration = Duration::from_secs(1);
-/// Batches that were sent on the same beat arrive within about this long.
-const GATHER: Duration = Duration::from_millis(2);
+/// An idle disk flushes its journal, and measures its free space, this often.
+const IDLE_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a group waits for more bulk commits. Batches that were sent on the same beat arrive within about this time.
+const GROUP_COMMIT_DELAY: Duration = Duration::from_millis(2);
 
 type Flush = Shared<BoxFuture<'static, Result<(), Fault>>>;
 
 pub(super) enum Request {
     Commit(Vec<Edit>, Option<DirectWrite>, Pace, oneshot::Sender<Result<(), Fault>>),
-    /// Asks for a flush after which the journal will never touch this file again, if one is needed.
+    /// Asks that the journal drop its edits of a file. The reply is the flush to wait for, if one is needed.
     Purge(FileName, oneshot::Sender<Option<Flush>>),
 }
 
@@ -60,8 +60,9 @@ pub(super) struct Journal {
     store: Arc<Store>,
     segment: u64,
     length: u64,
+    /// The files that the current segment has edits of.
     touched: BTreeSet<FileName>,
-    /// Of the segment before, with the files that it touched.
+    /// The flush of the previous segment, and the files that this previous segment touched.
     last_flush: Option<(Flush, BTreeSet<FileName>)>,
     purges: Vec<(FileName, oneshot::Sender<Option<Flush>>)>,
     sync_times: SyncTimes,
@@ -81,7 +82,7 @@ impl Journal {
                     self.answer_purges().await;
                     continue;
                 }
-                first = tokio::time::timeout(IDLE, requests.recv()) => first,
+                first = tokio::time::timeout(IDLE_FLUSH_INTERVAL, requests.recv()) => first,
             };
             let Ok(first) = first else {
                 self.rotate_unless_flushing().await;
@@ -101,10 +102,10 @@ impl Journal {
         }
     }
 
-    /// Takes all that is waiting. While it has only bulk commits, it waits a moment for the others of their beat.
+    /// Forms a group from the waiting requests. While the group has only bulk commits, it waits a moment for more.
     async fn gather(&mut self, first: Request, requests: &mut mpsc::Receiver<Request>) -> Commits {
         let (mut commits, mut weight) = (Commits::default(), 0);
-        let (mut next, mut gather_until) = (Some(first), Some(Instant::now() + GATHER));
+        let (mut next, mut gather_until) = (Some(first), Some(Instant::now() + GROUP_COMMIT_DELAY));
         while let Some(request) = next {
             gather_until = gather_until.filter(|_| matches!(request, Request::Commit(_, _, Pace::Bulk, _)));
             match request {
@@ -126,7 +127,8 @@ impl Journal {
         commits
     }
 
-    /// Answers those that it can, and keeps the rest until the flush before theirs is over.
+    /// Answers the purges of files that the current segment has not touched. The others wait until the flush in
+    /// progress is over, and the segment can be rotated.
     async fn answer_purges(&mut self) {
         if self.purges.iter().any(|(name, _)| self.touched.contains(name)) {
             self.rotate_unless_flushing().await;
@@ -143,7 +145,8 @@ impl Journal {
         }
     }
 
-    /// A flush syncs a file or two of every slot. Commits wait for that only when the journal is full.
+    /// Rotates only if that needs no waiting. A flush syncs a file or two of every slot, which is slow, so commits wait
+    /// for a flush only when the segment is full.
     async fn rotate_unless_flushing(&mut self) {
         if self.flushed().now_or_never().is_some() {
             self.rotate().await;
@@ -176,6 +179,7 @@ impl Journal {
         Ok(())
     }
 
+    /// Begins a new segment, and starts to flush the current segment in the background.
     async fn rotate(&mut self) {
         if self.touched.is_empty() {
             return;

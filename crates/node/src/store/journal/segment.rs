@@ -1,4 +1,4 @@
-//! The journal's files: what is written to one, and how it is played back after a crash.
+//! The segment files of the write-ahead log: their format, and crash recovery by replaying them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::store::{DirectWrite, Edit, FileName, Volume};
 
-/// The most that a frame takes besides the bytes of a file.
+/// The most bytes that a frame takes besides the file data in it.
 const FRAME_OVERHEAD_BYTES: usize = frame::HEADER_BYTES + 64;
 
 /// One frame of the journal.
@@ -26,7 +26,8 @@ enum Entry {
     End,
 }
 
-/// The frames of one group. A long write is cut into pieces, so that a replay can read whatever was committed (R19).
+/// Encodes one group of commits. A long write is cut into several frames, so that a replay can read back whatever was
+/// committed (R19).
 pub fn encode_group(edits: &[Edit], direct_writes: &[DirectWrite], limits: &Limits) -> Vec<u8> {
     let bytes = edits.iter().map(Edit::weight).sum::<usize>();
     let frames = edits.len() + bytes / limits.piece_bytes + direct_writes.len() + 1;
@@ -60,6 +61,7 @@ fn read_frames(
     frame::Reader::new(read, 0..length, limits.piece_bytes, limits.piece_bytes + FRAME_OVERHEAD_BYTES)
 }
 
+/// The journal's record of a direct write: where the bytes went, and their checksum.
 #[derive(Serialize, Deserialize)]
 struct Bypassed {
     name: FileName,
@@ -73,12 +75,14 @@ impl Bypassed {
         Self { name: *name, offset: *offset, length: bytes.len() as u32, checksum: xxh3_64(bytes) }
     }
 
-    /// A file's length is what says that a disk holds fragments, so a direct write that was torn must not count in it.
+    /// Truncates the file if a crash tore this write. Leaders take a file's length as proof that the disk holds the
+    /// fragments, so a torn write must not count towards it.
     fn cut_off_if_torn(&self, volume: &Volume) -> io::Result<()> {
         let Some(length) = volume.length(self.name).filter(|length| *length > self.offset) else { return Ok(()) };
         let there = volume.read(self.name, self.offset, (length - self.offset).min(self.length.into()) as usize);
         if let Some(bytes) = there.ok().filter(|bytes| xxh3_64(bytes) == self.checksum) {
-            // After a failed sync they may be only in the cache, marked as clean, where no later sync would find them.
+            // Write the bytes again. After a failed sync they may be only in the page cache, marked as clean, where no
+            // later sync would find them.
             return volume.write(self.name, self.offset, &bytes);
         }
         gridvault_protocol::mark("a torn direct write that had bypassed the journal");
@@ -101,7 +105,8 @@ impl Committed {
     fn scan(&mut self, volume: &Volume, segment: FileName, limits: &Limits) -> io::Result<()> {
         let mut frames = read_frames(volume, segment, volume.length(segment).unwrap_or(0), limits);
         let (mut end, mut synced, mut bypassed) = (0, Vec::new(), Vec::new());
-        // A bad frame is the torn end of the segment. If it is rot or a bad sector, the disk has been rolled back.
+        // A bad frame is taken for the torn end of the segment. If it is really bit rot or a bad sector, the effect is
+        // that of a disk that was rolled back, which R8 allows for.
         while let Some(entry) = frames.take()? {
             match entry {
                 Entry::Edit(Edit::Synced { name }) => synced.push((name, (segment, frames.offset()))),
@@ -118,13 +123,14 @@ impl Committed {
     }
 }
 
-/// Applies what a crash left in the journal, and empties it. It holds one frame in memory at a time, and so reads the
-/// journal twice: first to see which groups are complete.
+/// Applies what a crash left in the journal, and empties the journal. Only one frame is held in memory at a time, so
+/// the journal is read twice: the first pass finds out which groups are complete.
 pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
     let segments: Vec<_> = volume.names().into_iter().filter(|name| matches!(name, FileName::Journal(_))).collect();
     let mut committed = Committed::default();
     for &segment in &segments {
-        // A process that was killed may have left frames unsynced. Were the power to fail now, half of one could stay.
+        // A killed process may have left frames unsynced. Without this sync, a power cut during the replay could leave
+        // a group half applied.
         volume.sync(segment)?;
         committed.scan(volume, segment, limits)?;
     }
@@ -138,7 +144,8 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
                 edit.apply(volume)?;
             }
         }
-        // Edits past the rot may still be in the machine's cache, where they would pass for durable.
+        // Edits that lay past a corrupt frame may have been applied, and be only in the page cache, where they would
+        // pass for durable. So every file is synced.
         if volume.length(segment) != Some(end) {
             touched.extend(volume.names());
         }
@@ -150,7 +157,7 @@ pub fn replay(volume: &Volume, limits: &Limits) -> io::Result<()> {
     flush(volume, &touched, &segments)
 }
 
-/// Makes durable what some segments have touched, and then deletes them.
+/// Syncs the files that some segments have touched, and then deletes those segments.
 pub fn flush(volume: &Volume, touched: &BTreeSet<FileName>, segments: &[FileName]) -> io::Result<()> {
     touched.iter().try_for_each(|name| volume.sync(*name))?;
     segments.iter().try_for_each(|segment| volume.remove(*segment))

@@ -1,32 +1,34 @@
-//! What a sync costs on one disk, which decides whether a direct write is worth one of its own or is better written
-//! twice.
+//! Measures a disk's fsync latency, to decide whether a direct write is worth its own sync or should go through the
+//! journal and be written twice.
 
 use std::time::Duration;
 
-/// A hard disk writes more in the time of one sync than any batch brings it, and so is never bypassed.
+/// A disk that never syncs this quickly is a hard disk. There a sync costs more than writing any batch twice, so the
+/// journal is never bypassed.
 const QUICK_SYNC: Duration = Duration::from_millis(3);
-/// Far less than any disk writes, since an SSD that is merely busy should still be bypassed.
-const BYTES_IN_A_MS: u128 = 32 << 10;
+/// The write speed assumed when a sync is weighed against a second write. It is far below that of any disk, so that an
+/// SSD that is merely busy still bypasses the journal.
+const BYTES_PER_MS: u128 = 32 << 10;
 
 pub struct SyncTimes {
-    /// A busy disk is slow too, so only the best tells what kind it is.
+    /// The quickest sync so far. A busy SSD is slow too, so only the best time tells what kind of disk this is.
     quickest: Duration,
-    /// A volume whose operations are rationed, as in a cloud, is quick only until its ration is spent.
-    lately: Duration,
+    /// A moving average of recent syncs. A cloud volume with an IOPS limit is quick only until its credit is spent.
+    recent_average: Duration,
 }
 
 impl SyncTimes {
     pub fn new() -> Self {
-        Self { quickest: Duration::MAX, lately: Duration::ZERO }
+        Self { quickest: Duration::MAX, recent_average: Duration::ZERO }
     }
 
     pub fn note(&mut self, sync: Duration) {
         self.quickest = self.quickest.min(sync);
-        self.lately = (self.lately * 7 + sync) / 8;
+        self.recent_average = (self.recent_average * 7 + sync) / 8;
     }
 
     pub fn is_worth_a_sync(&self, bytes: usize) -> bool {
-        self.quickest <= QUICK_SYNC && bytes as u128 >= self.lately.as_millis() * BYTES_IN_A_MS
+        self.quickest <= QUICK_SYNC && bytes as u128 >= self.recent_average.as_millis() * BYTES_PER_MS
     }
 }
 

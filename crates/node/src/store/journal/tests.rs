@@ -1,3 +1,5 @@
+//! Tests of the write-ahead log: crash recovery, torn writes, and flushes that must not block commits.
+
 use std::{collections::BTreeMap, io, pin::pin};
 
 use gridvault_os::{OsDisk, OsHost};
@@ -11,12 +13,13 @@ use crate::{store::ChainFile, tasks::Tasks};
 const CONTAINER: FileName =
     FileName::Chain(Prefix::ALL, ChainFile::Container(ContainerId { term: Term(1), number: 0 }, 0));
 
-/// What is left of a container that a crash left as `found`, after two direct writes of "abc" and "def" were noted.
+/// The contents, after recovery, of a container that a crash left as `found`. The journal has records of two direct
+/// writes, "abc" and "def".
 fn recovered(found: &str) -> String {
     recover(found).0
 }
 
-/// The same, and the bytes that the recovery has taken to the platter.
+/// Like [`recovered`], and also returns the bytes that the recovery made durable.
 fn recover(found: &str) -> (String, String) {
     let folder = tempfile::tempdir().unwrap();
     let cache = OsDisk::open(folder.path()).unwrap().files();
@@ -32,7 +35,7 @@ fn recover(found: &str) -> (String, String) {
     }
     volume.write(FileName::Journal(0), 0, &frames).unwrap();
     volume.write(CONTAINER, 0, found.as_bytes()).unwrap();
-    // As a failed sync leaves them.
+    // A failed sync leaves the pages in the cache, marked as clean.
     files.dirty.lock().clear();
     replay(&volume, &Limits::default()).unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
@@ -44,7 +47,7 @@ fn a_direct_write_that_bypassed_the_journal_is_recovered_whole_or_not_at_all() {
     assert_eq!(["abcdef", "abc", "abcde", "abcd\0f"].map(recovered), ["abcdef", "abc", "abc", "abc"]);
 }
 
-/// Notes what each sync takes to the platter: only what has been written through this since the last.
+/// Records what each sync makes durable: only the bytes written through this wrapper since the last sync.
 struct Watched {
     cache: Arc<dyn Files>,
     dirty: Mutex<BTreeMap<String, Vec<u8>>>,

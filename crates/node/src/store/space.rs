@@ -1,7 +1,8 @@
-//! How much room a disk has, and for what (R13).
+//! Free space: when a disk counts as full, and which writes may still use its reserve (R13).
 //!
-//! A write must be refused before it fails, since a failed disk deletes nothing and so never has room again. Each is
-//! therefore *reserved* first, against a floor that is lower the more that kind of write helps to free space.
+//! A write must be refused before it can fail with ENOSPC, since a failed disk deletes nothing and so never regains
+//! space. Every large write therefore makes a *reservation* first, which must leave some space free. The more a kind of
+//! write helps to free space, the less it has to leave.
 
 use std::io;
 
@@ -9,7 +10,7 @@ use gridvault_wire::Fault;
 
 use super::{Store, Volume, volume::Reservation};
 
-/// Each kind of write leaves one part in so many of the file system free.
+/// Each kind of write must leave `1 / N` of the file system free. See [`Volume::free_bytes_beyond`].
 const LEFT_BY_BATCHES: u64 = 16;
 pub(super) const LEFT_BY_CONTAINERS: u64 = 32;
 const LEFT_BY_CHECKPOINTS: u64 = 64;
@@ -24,35 +25,37 @@ impl Store {
         drop(self.run(measure).await);
     }
 
-    /// R13: the reserve is for records, checkpoints and rewrites, so that a full grid can still free space.
+    /// Whether only the reserve is left. The reserve is for records, checkpoints and compaction, so that a full grid
+    /// can still free space (R13).
     pub fn is_full(&self) -> bool {
         const GIB: u64 = 1 << 30;
         let reserve = (self.capacity_bytes / 8).min((self.capacity_bytes / 32).max(8 * GIB));
-        // With small blocks, this is most of the disk: a new checkpoint beside the old, and a round result on every
-        // block.
+        // The headroom is for a new checkpoint beside the old one, and a round result that names every block. With
+        // small blocks, it can be most of the disk.
         let (headroom, space) = (2 * self.volume.state_bytes(), self.volume.space());
         self.volume.used_bytes() + reserve.max(reserve / 2 + headroom) > self.capacity_bytes
             || space.free_bytes < GIB.min(space.total_bytes / 8) + headroom
     }
 
-    /// What a batch may take and still leave the headroom for a checkpoint. It is 0 just when the disk is full.
+    /// How many bytes batches may take and still leave the headroom for a checkpoint. It is 0 only if the disk is full.
     pub fn spare_bytes(&self) -> u64 {
-        let spare = self.volume.room(LEFT_BY_BATCHES).saturating_sub(2 * self.volume.state_bytes());
+        let spare = self.volume.free_bytes_beyond(LEFT_BY_BATCHES).saturating_sub(2 * self.volume.state_bytes());
         if self.is_full() { 0 } else { spare.max(1) }
     }
 
-    /// Leaders hear that a disk is full only after their next batch, and all of them may send one at once.
+    /// Reserves space for a batch of fragments. This is needed because leaders learn that a disk is full only from the
+    /// reply to their next batch, and all of them may send a batch at once.
     pub fn reserve_for_batch(&self, bytes: usize) -> Result<Reservation, Fault> {
-        let no_room = || Fault::Disk("it has no room for the batch".into());
-        // It may pass through the journal.
+        let no_space = || Fault::Disk("it has no room for the batch".into());
+        // Twice the size, since the batch may be written to the journal as well as to its files.
         match self.volume.reserve(2 * bytes as u64, LEFT_BY_BATCHES) {
             Ok(reservation) => Ok(reservation),
-            // That ends the term, and the next begins by hearing how much room there is.
-            Err(_) if self.is_full() => Err(no_room()),
-            // No wait would help. It may take more of the reserve, but never more than there is.
+            // This fault ends the term. The next term begins by asking how much space is free.
+            Err(_) if self.is_full() => Err(no_space()),
+            // No other write holds a reservation, so waiting would not help. The batch may dig deeper into the reserve.
             Err(reservation) if reservation.is_alone => {
                 drop(reservation);
-                self.volume.reserve(2 * bytes as u64, LEFT_BY_CONTAINERS).map_err(|_| no_room())
+                self.volume.reserve(2 * bytes as u64, LEFT_BY_CONTAINERS).map_err(|_| no_space())
             }
             Err(_) => Err(Fault::NotNow("other batches may take the disk's last room".into())),
         }
@@ -74,7 +77,7 @@ impl Store {
         })
     }
 
-    /// Without its log a grid deletes nothing, so this leaves only enough for promises and maps.
+    /// Nothing can be deleted without writing to the log, so a log may take all but what promises and maps need.
     pub fn reserve_for_log(&self, bytes: usize) -> Result<Reservation, Fault> {
         self.volume.reserve(2 * bytes as u64, LEFT_BY_LOGS).map_err(|_| {
             gridvault_protocol::mark("a log that has no room");
@@ -82,11 +85,12 @@ impl Store {
         })
     }
 
-    /// Whether it failed only for want of space, and has some again. Any other failure lasts until a restart.
+    /// Whether the disk failed because it was full, and has free space again, so that it can be remounted. Any other
+    /// failure lasts until the node restarts.
     pub fn may_recover(&self) -> bool {
         let for_space = self.volume.failure().is_some_and(|error| error.kind() == io::ErrorKind::StorageFull);
         let space = self.volume.space();
-        // A new mount begins by deleting these.
+        // Drafts count as free space, since a new mount begins by deleting them.
         let drafted = || self.volume.drafts().filter_map(|draft| self.volume.length(draft)).sum::<u64>();
         for_space && space.free_bytes + drafted() > (256 << 20).min(space.total_bytes / 64)
     }
