@@ -7,7 +7,7 @@ use gridvault_protocol::map::NodeId;
 use gridvault_wire::control::{Register, SavedMap};
 use tokio::time::Instant;
 
-use crate::{Node, context::FORSAKEN_AFTER};
+use crate::{Node, coordinator_link::HEARTBEAT_TIMEOUT};
 
 const REGISTER_EVERY: Duration = Duration::from_millis(250);
 const WARN_EVERY: Duration = Duration::from_secs(30);
@@ -17,12 +17,10 @@ impl Node {
     pub(crate) async fn stay_registered(self: Arc<Self>) {
         let mut warned_at: Option<Instant> = None;
         loop {
-            self.context.until_forsaken().await;
-            let (network, register) = (&*self.context.network, Register(self.report()));
-            let tell = |coordinator| gridvault_wire::ask(network, coordinator, &register, FORSAKEN_AFTER);
-            let answers = join_all(self.config.coordinators.iter().map(String::as_str).map(tell)).await;
-            let ungoverned = answers.iter().flatten().flatten().next().filter(|_| self.context.coordinator().is_none());
-            let before = std::mem::replace(&mut *self.context.ungoverned.lock(), ungoverned.cloned());
+            self.coordinators.until_lost().await;
+            let answers = self.coordinators.ask_all(&Register(self.report()), HEARTBEAT_TIMEOUT).await;
+            let ungoverned = answers.iter().flatten().flatten().next().filter(|_| self.coordinators.active().is_none());
+            let before = std::mem::replace(&mut *self.coordinators.ungoverned.lock(), ungoverned.cloned());
             if let Some(ungoverned) = ungoverned.filter(|now| before.as_ref() != Some(now)) {
                 tracing::warn!("{}", ungoverned.advice);
             }
@@ -43,15 +41,15 @@ impl Node {
     /// some of them of a new term, and the supernode would wait for the rest.
     pub(crate) async fn gossip(self: Arc<Self>) {
         loop {
-            self.context.map_after(0).await;
-            self.context.until_forsaken().await;
-            let map = self.context.map_after(0).await;
-            let pick = |_| map.nodes.keys().nth(self.context.host.random() as usize % map.nodes.len().max(1));
-            let request = SavedMap { asker: self.context.acceptor() };
+            self.map.newer_than(0).await;
+            self.coordinators.until_lost().await;
+            let map = self.map.newer_than(0).await;
+            let pick = |_| map.nodes.keys().nth(self.host.random() as usize % map.nodes.len().max(1));
+            let request = SavedMap { asker: self.map.acceptor() };
             let ask = async |node: &NodeId| {
-                if let Ok(Some(newer)) = self.context.ask(*node, &request, FORSAKEN_AFTER).await {
+                if let Ok(Some(newer)) = self.rpc.ask(*node, &request, HEARTBEAT_TIMEOUT).await {
                     gridvault_protocol::mark("a map that came from another node");
-                    self.context.offer_map(newer);
+                    self.map.offer(newer);
                 }
             };
             let asked: Vec<_> = (0..GOSSIP_WITH).filter_map(pick).map(ask).collect();

@@ -6,7 +6,7 @@
 mod beat;
 mod budget;
 mod contact;
-mod context;
+mod coordinator_link;
 mod expected;
 mod fragment_count;
 mod gateway;
@@ -14,14 +14,17 @@ mod gather;
 mod hearing;
 pub mod inspect;
 mod leader;
+mod local_map;
 mod meter;
 mod mounts;
 mod peer;
 mod relay;
+mod rpc;
 mod serve;
 mod shunned;
 mod store;
 mod tasks;
+mod wait;
 mod write_throttle;
 
 use std::{
@@ -31,7 +34,7 @@ use std::{
 };
 
 use gridvault_api::{Gate, Grant, TokenKey, Usage};
-use gridvault_platform::{Disk, Endpoint, Platform};
+use gridvault_platform::{Disk, Endpoint, Host, Platform};
 use gridvault_protocol::{
     limits::Limits,
     map::{Holder, Map, NodeInfo},
@@ -44,12 +47,20 @@ use parking_lot::RwLock;
 
 pub use crate::fragment_count::FragmentCount;
 use crate::{
-    context::Context,
+    beat::Beat,
+    budget::Budget,
+    coordinator_link::CoordinatorLink,
+    expected::Expected,
     gateway::{Gateway, NodeGate, Postponements},
+    gather::BlockReader,
     leader::Roster,
+    local_map::LocalMap,
+    meter::Meter,
     peer::Peer,
     relay::Relay,
+    rpc::Rpc,
     store::Counters,
+    write_throttle::WriteThrottle,
 };
 
 const RECALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -65,31 +76,67 @@ pub struct NodeConfig {
     pub limits: Limits,
 }
 
+/// Owns the parts that its peers, leaders and gateway share. Each of those takes a handle to the parts that it uses.
 pub struct Node {
     config: NodeConfig,
-    context: Arc<Context>,
-    counters: Arc<Counters>,
+    host: Arc<dyn Host>,
+    map: Arc<LocalMap>,
+    coordinators: Arc<CoordinatorLink>,
+    rpc: Arc<Rpc>,
+    block_reader: Arc<BlockReader>,
+    budget: Arc<Budget>,
+
+    /// One for each mounted disk.
     peers: RwLock<Vec<Arc<Peer>>>,
+    counters: Arc<Counters>,
+    spill_memory: Arc<Memory>,
+
+    /// The leaders that run on this node.
     roster: Roster,
+    beat: Arc<Beat>,
+    expected: Arc<Expected>,
+
     relay: Arc<Relay>,
     postponements: Arc<Postponements>,
+    meter: Arc<Meter>,
+    write_throttle: Arc<WriteThrottle>,
 }
 
 impl Node {
     /// Recovers the disks and joins the grid. A disk that cannot be opened is left out, unless it is the only one.
     pub async fn start(config: NodeConfig, platform: Platform, disks: Vec<Arc<dyn Disk>>) -> io::Result<Arc<Self>> {
-        let context =
-            Arc::new(Context::new(config.info.name.clone(), platform, config.coordinators.clone(), config.limits));
-        let (counters, peers, roster, postponements) = Default::default();
-        let relay = Relay::new(context.clone(), config.info.name.clone(), config.relay_from_nodes);
-        let node = Arc::new(Self { config, context, relay, counters, peers, roster, postponements });
-
+        let node = Arc::new(Self::new(config, platform));
         let too_full = node.mount_all(&disks).await?;
-        node.context.host.spawn(node.clone().follow_map());
-        node.context.host.spawn(node.clone().stay_registered());
-        node.context.host.spawn(node.clone().gossip());
-        node.context.host.spawn(node.clone().remount_when_there_is_room(too_full));
+        node.host.spawn(node.clone().follow_map());
+        node.host.spawn(node.clone().stay_registered());
+        node.host.spawn(node.clone().gossip());
+        node.host.spawn(node.clone().remount_when_there_is_room(too_full));
         Ok(node)
+    }
+
+    fn new(config: NodeConfig, Platform { host, network }: Platform) -> Self {
+        let (map, beat) = (Arc::<LocalMap>::default(), Arc::<Beat>::default());
+        let coordinators = Arc::new(CoordinatorLink::new(network.clone(), config.coordinators.clone()));
+        let rpc = Arc::new(Rpc::new(network, map.clone(), coordinators.clone()));
+        Self {
+            block_reader: Arc::new(BlockReader::new(host.clone(), rpc.clone())),
+            budget: Arc::new(Budget::new(map.subscribe())),
+            relay: Relay::new(&config, host.clone(), map.clone(), rpc.clone(), beat.clone()),
+            peers: RwLock::default(),
+            counters: Arc::default(),
+            spill_memory: Arc::default(),
+            roster: Roster::default(),
+            expected: Arc::default(),
+            postponements: Arc::default(),
+            meter: Arc::default(),
+            write_throttle: Arc::default(),
+            config,
+            host,
+            map,
+            coordinators,
+            rpc,
+            beat,
+        }
     }
 
     /// The way in for clients. With no key, it asks for no tokens.
@@ -103,23 +150,34 @@ impl Node {
     }
 
     fn gateway_for(&self, grant: Grant, token_key: Option<TokenKey>) -> Gateway {
-        let (context, relay, postponements) = (self.context.clone(), self.relay.clone(), self.postponements.clone());
-        Gateway { context, relay, postponements, grant: grant.into(), token_key }
+        Gateway {
+            host: self.host.clone(),
+            map: self.map.clone(),
+            coordinators: self.coordinators.clone(),
+            rpc: self.rpc.clone(),
+            block_reader: self.block_reader.clone(),
+            relay: self.relay.clone(),
+            postponements: self.postponements.clone(),
+            meter: self.meter.clone(),
+            write_throttle: self.write_throttle.clone(),
+            grant: grant.into(),
+            token_key,
+        }
     }
 
     /// `None` until it has joined a grid.
     pub fn map(&self) -> Option<Arc<Map>> {
-        self.context.map().ok()
+        self.map.current().ok()
     }
 
     /// What its rounds and checkpoints hold in memory.
     pub fn spill_memory(&self) -> Arc<Memory> {
-        self.context.spill_memory.clone()
+        self.spill_memory.clone()
     }
 
     /// The grid's recent past, if a coordinator is active.
     pub async fn recall(&self, span: Span) -> Option<Vec<Sample>> {
-        self.context.ask_the_active_coordinator(&ReadTrend(span), RECALL_TIMEOUT).await.ok()
+        self.coordinators.ask_active(&ReadTrend(span), RECALL_TIMEOUT).await.ok()
     }
 
     fn peers(&self) -> Vec<Arc<Peer>> {
@@ -133,27 +191,27 @@ impl Node {
     async fn follow_map(self: Arc<Self>) {
         let mut version = 0;
         loop {
-            let map = self.context.map_after(version).await;
-            self.roster.follow(&self.context, &map, &self.peers());
+            let map = self.map.newer_than(version).await;
+            self.roster.follow(&self, &map, &self.peers());
             version = map.version;
         }
     }
 
     pub fn report(&self) -> NodeReport {
-        let (peers, process) = (self.peers(), self.context.host.usage());
-        let acceptor = self.context.acceptor();
+        let (peers, process) = (self.peers(), self.host.usage());
+        let acceptor = self.map.acceptor();
         let is_bound = peers.iter().any(|peer| peer.has_saved_a_map_by(acceptor.map.author));
         NodeReport {
             info: self.config.info.clone(),
-            map: self.context.map().ok().map(|map| (map.grid, map.version)),
-            governance: Governance { acceptor, is_bound, ungoverned: self.context.ungoverned.lock().clone() },
+            map: self.map.current().ok().map(|map| (map.grid, map.version)),
+            governance: Governance { acceptor, is_bound, ungoverned: self.coordinators.ungoverned.lock().clone() },
             disks: peers.iter().map(|peer| peer.store.report()).collect(),
             leading: self.roster.reports(),
             oldest_receipt: self.postponements.oldest(),
-            coordinator: self.context.coordinator().map(|(name, _)| name),
+            coordinator: self.coordinators.active().map(|(name, _)| name),
             sweep_due: peers.iter().any(|peer| peer.sweep_due()),
-            served: self.context.meter.served(),
-            unreached: self.context.unreached(),
+            served: self.meter.served(),
+            unreached: self.rpc.unreached(),
             testimony: Vec::new(),
             usage: Usage {
                 cpu_ms: process.cpu_ms,

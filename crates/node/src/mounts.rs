@@ -57,8 +57,7 @@ impl Node {
 
     async fn mount(&self, disk: Arc<dyn Disk>) -> io::Result<Arc<Peer>> {
         let label = disk.label();
-        let mounted =
-            Peer::mount(self.context.clone(), disk, self.config.disk_capacity_bytes, self.counters.clone()).await;
+        let mounted = Peer::mount(self, disk).await;
         let named =
             mounted.map_err(|error| io::Error::new(error.kind(), format!("cannot use the disk at {label}: {error}")));
         named.inspect_err(|error| tracing::error!("{error}"))

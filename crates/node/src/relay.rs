@@ -15,7 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
-use gridvault_platform::Lane;
+use gridvault_platform::{Host, Lane};
 use gridvault_protocol::map::{Map, NodeId};
 use gridvault_wire::{
     Fault, Request,
@@ -27,7 +27,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::context::Context;
+use crate::{NodeConfig, beat::Beat, local_map::LocalMap, rpc::Rpc};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_BUNDLE_BYTES: usize = 1 << 20;
@@ -49,7 +49,10 @@ struct Way(NodeId, Leg, Lane);
 type Waiting = VecDeque<(Parcel, oneshot::Sender<Option<Bytes>>)>;
 
 pub struct Relay {
-    context: Arc<Context>,
+    host: Arc<dyn Host>,
+    map: Arc<LocalMap>,
+    rpc: Arc<Rpc>,
+    beat: Arc<Beat>,
     /// This node's.
     name: String,
     fewest_nodes: usize,
@@ -87,9 +90,16 @@ impl Square {
 }
 
 impl Relay {
-    pub fn new(context: Arc<Context>, name: String, fewest_nodes: usize) -> Arc<Self> {
+    pub fn new(
+        config: &NodeConfig,
+        host: Arc<dyn Host>,
+        map: Arc<LocalMap>,
+        rpc: Arc<Rpc>,
+        beat: Arc<Beat>,
+    ) -> Arc<Self> {
+        let (name, fewest_nodes) = (config.info.name.clone(), config.relay_from_nodes);
         let (square, ways, round_trip) = Default::default();
-        Arc::new(Self { context, name, fewest_nodes, square, ways, round_trip })
+        Arc::new(Self { host, map, rpc, beat, name, fewest_nodes, square, ways, round_trip })
     }
 
     /// `None` if the request had better be sent directly. It may have been handled even so.
@@ -118,8 +128,8 @@ impl Relay {
     }
 
     fn first_step(&self, to: NodeId) -> Option<(NodeId, Leg)> {
-        let map = self.context.map().ok().filter(|map| map.nodes.len() >= self.fewest_nodes)?;
-        let is_shunned = |node| self.context.shunned.contains(node);
+        let map = self.map.current().ok().filter(|map| map.nodes.len() >= self.fewest_nodes)?;
+        let is_shunned = |node| self.rpc.shunned.contains(node);
         let mut square = self.square.lock();
         square.take_if(|square| square.map_version != map.version);
         square.get_or_insert_with(|| Square::of(&map, &self.name)).first_step(to, is_shunned)
@@ -128,7 +138,7 @@ impl Relay {
     async fn post(self: &Arc<Self>, way: Way, parcel: Parcel) -> Option<Bytes> {
         let (answer, reply) = oneshot::channel();
         let open = || {
-            self.context.host.spawn(self.clone().keep_sending(way));
+            self.host.spawn(self.clone().keep_sending(way));
             Waiting::new()
         };
         self.ways.lock().entry(way).or_insert_with(open).push_back((parcel, answer));
@@ -137,7 +147,7 @@ impl Relay {
 
     async fn keep_sending(self: Arc<Self>, way: Way) {
         while let Some((bundle, is_all)) = self.take_bundle(way) {
-            self.context.host.spawn(self.clone().send(way, bundle));
+            self.host.spawn(self.clone().send(way, bundle));
             if is_all {
                 sleep(self.gap()).await;
             }
@@ -162,27 +172,27 @@ impl Relay {
 
     async fn send(self: Arc<Self>, Way(node, leg, lane): Way, bundle: Waiting) {
         let (parcels, answers): (Vec<_>, Vec<_>) = bundle.into_iter().unzip();
-        let (context, began) = (&self.context, Instant::now());
+        let began = Instant::now();
         let ask = async {
             match (leg, lane) {
-                (Leg::First, Lane::Ask) => context.ask(node, &PassAsks(parcels), TIMEOUT).await,
-                (Leg::First, _) => context.ask(node, &PassWrites(parcels), TIMEOUT).await,
-                (Leg::Last, Lane::Ask) => context.ask(node, &Asks(parcels), TIMEOUT).await,
-                (Leg::Last, _) => context.ask(node, &Writes(parcels), TIMEOUT).await,
+                (Leg::First, Lane::Ask) => self.rpc.ask(node, &PassAsks(parcels), TIMEOUT).await,
+                (Leg::First, _) => self.rpc.ask(node, &PassWrites(parcels), TIMEOUT).await,
+                (Leg::Last, Lane::Ask) => self.rpc.ask(node, &Asks(parcels), TIMEOUT).await,
+                (Leg::Last, _) => self.rpc.ask(node, &Writes(parcels), TIMEOUT).await,
             }
         };
         let replies = tokio::select! {
             biased;
             replies = ask => replies,
-            fault = context.until_silent(node) => Err(fault),
+            fault = self.rpc.until_silent(node) => Err(fault),
         };
         let Ok(replies) = replies else {
             gridvault_protocol::mark("a bundle that did not get through");
-            return context.shunned.add(node);
+            return self.rpc.shunned.add(node);
         };
         if (leg, lane) == (Leg::Last, Lane::Ask) {
             self.note_round_trip(began.elapsed());
-            context.beat.note_strain(self.is_strained());
+            self.beat.note_strain(self.is_strained());
         }
         answers.into_iter().zip(replies).for_each(|(answer, reply)| drop(answer.send(reply)));
     }

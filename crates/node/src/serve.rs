@@ -22,7 +22,7 @@ use gridvault_wire::{
 };
 use tokio::time::timeout;
 
-use crate::{Node, context::within, gateway::bear_witness, peer::Peer};
+use crate::{Node, gateway::bear_witness, peer::Peer, wait::within};
 
 /// Less than a rebuild waits, so that one stalled disk does not silence its node.
 const PROMISE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -47,13 +47,13 @@ impl Service for Node {
         }
         route! {
             Probe => |probe| Ok(self.probed(probe)),
-            ProbeNodes => |request| bear_witness(&self.context, request).await,
+            ProbeNodes => |request| bear_witness(&self, request).await,
             Ping => |_ping| Ok(()),
-            ReadClock => |_request| Ok(self.context.host.wall_clock_ms()),
+            ReadClock => |_request| Ok(self.host.wall_clock_ms()),
             AwaitRevocation => |request| self.until_revoked(request).await,
-            Deltas => |request| Ok(self.context.apply_deltas(&request.0)),
+            Deltas => |request| Ok(self.map.apply_deltas(&request.0)),
             Prepare => |request| self.promise(request.generation).await,
-            SavedMap => |request| Ok(self.context.map().ok().filter(|map| request.asker.takes(map))),
+            SavedMap => |request| Ok(self.map.current().ok().filter(|map| request.asker.takes(map))),
 
             Fence => |request| self.peer(request.holder)?.fence(request).await,
             Adopt => |request| self.peer(request.holder)?.adopt(request).await,
@@ -104,27 +104,27 @@ impl Service for Node {
 impl Node {
     fn probed(&self, Probe { coordinator, map, slack, doubted, bulletin }: Probe) -> NodeReport {
         if let Some(map) = map {
-            self.context.offer_map(map);
+            self.map.offer(map);
         }
         if let Some(name) = coordinator {
-            self.context.note_probe(name, slack, bulletin);
+            self.coordinators.note_heartbeat(name, slack, bulletin);
         }
-        let testimony = doubted.into_iter().map(|node| self.context.hearing.testimony(node)).collect();
+        let testimony = doubted.into_iter().map(|node| self.rpc.hearing.testimony(node)).collect();
         NodeReport { testimony, ..self.report() }
     }
 
     async fn until_revoked(&self, AwaitRevocation { grid, serial }: AwaitRevocation) -> Result<(), Fault> {
         // A stranger may answer at a dead node's address.
-        if !self.context.map().is_ok_and(|map| map.grid == grid) {
+        if !self.map.current().is_ok_and(|map| map.grid == grid) {
             return Err(Fault::Misdirected);
         }
-        let map = self.context.map_where(|map| map.access.revoked.contains(&serial));
+        let map = self.map.wait_until(|map| map.access.revoked.contains(&serial));
         within(REVOCATION_TIMEOUT, "the map", map).await.map(drop)
     }
 
     /// Saves the promise on every disk that can, and at least on one.
     async fn promise(&self, generation: u64) -> Result<Acceptor, Fault> {
-        let before = self.context.promise(generation)?;
+        let before = self.map.promise(generation)?;
         if generation <= before.highest_generation() {
             return Ok(before);
         }

@@ -19,7 +19,7 @@ impl AdminApi for Gateway {
     }
 
     async fn view(&self) -> Result<Status> {
-        Retries::new(&self.context).run(|| self.call_the_roll()).await
+        Retries::new(self).run(|| self.call_the_roll()).await
     }
 
     async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {

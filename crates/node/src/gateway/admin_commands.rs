@@ -35,10 +35,10 @@ impl Gateway {
             AdminCommand::ListDomains => {
                 let read =
                     || self.ask_leader_of(OFFICE, |leader| ReadDomains { leader, readable: self.grant.readable() });
-                Retries::new(&self.context).run(read).await.map(AdminReply::Domains)
+                Retries::new(self).run(read).await.map(AdminReply::Domains)
             }
             AdminCommand::ReadLog { after } => {
-                Retries::new(&self.context).run(|| self.audit_events(after)).await.map(AdminReply::AuditEvents)
+                Retries::new(self).run(|| self.audit_events(after)).await.map(AdminReply::AuditEvents)
             }
             command @ AdminCommand::Preview { .. } => self.submit(Submit { command, audit_event: None }).await,
             command => self.decree(command).await,
@@ -46,7 +46,7 @@ impl Gateway {
     }
 
     fn audit_event(&self, command: AdminCommand) -> AuditEvent {
-        let id = AuditEventId { time_ms: self.context.host.wall_clock_ms(), nonce: self.context.host.random() };
+        let id = AuditEventId { time_ms: self.host.wall_clock_ms(), nonce: self.host.random() };
         AuditEvent::new(id, &self.grant, Act::Ordered(command))
     }
 
@@ -54,7 +54,7 @@ impl Gateway {
     /// then filed in a chain, with any that could not be filed in their time.
     async fn decree(&self, command: AdminCommand) -> Result<AdminReply> {
         let audit_event = self.audit_event(command.clone());
-        let earlier = self.context.map()?.access.audit_events.clone();
+        let earlier = self.map.current()?.access.audit_events.clone();
         let admin_reply = self.submit(Submit { command, audit_event: Some(audit_event.clone().into()) }).await?;
         let audit_events = earlier.into_iter().chain([audit_event]).collect();
         let _ = timeout(FILING_TIMEOUT, self.ask_leader_of(OFFICE, |leader| StoreAuditEvents { leader, audit_events }))
@@ -63,7 +63,7 @@ impl Gateway {
     }
 
     async fn submit(&self, request: Submit) -> Result<AdminReply> {
-        self.context.ask_the_active_coordinator(&request, COMMAND_TIMEOUT).await
+        self.coordinators.ask_active(&request, COMMAND_TIMEOUT).await
     }
 
     async fn create_token(&self, token: NewToken) -> Result<AdminReply> {
@@ -78,7 +78,7 @@ impl Gateway {
                 audit_event: audit_event.clone(),
             })
         };
-        Ok(AdminReply::Token(key.sign(&Retries::new(&self.context).run(issue).await?)))
+        Ok(AdminReply::Token(key.sign(&Retries::new(self).run(issue).await?)))
     }
 
     /// Returns once every node that can be reached refuses the token. The others will before they serve anything new.
@@ -93,9 +93,9 @@ impl Gateway {
             return Err(Error::Invalid("a token cannot revoke itself; make another administrator first".into()));
         }
         let admin_reply = self.decree(AdminCommand::RevokeToken { name, serial: Some(serial) }).await?;
-        let map = self.context.map()?;
+        let map = self.map.current()?;
         let request = AwaitRevocation { grid: map.grid, serial };
-        let ask = async |node: NodeId| self.context.ask(node, &request, REVOCATION_TIMEOUT).await;
+        let ask = async |node: NodeId| self.rpc.ask(node, &request, REVOCATION_TIMEOUT).await;
         let members = map.nodes.iter().filter(|(_, member)| member.membership != Membership::Forgotten);
         if join_all(members.map(|(node, _)| ask(*node))).await.iter().any(|it| matches!(it, Err(Fault::NotNow(_)))) {
             return Err(Error::Unavailable("a node that is up has not yet learnt of the revocation".into()));
@@ -109,11 +109,11 @@ impl Gateway {
 
     async fn tokens(&self, name: Option<&str>) -> Result<Vec<Issued>> {
         let read = || self.ask_leader_of(OFFICE, |leader| ReadTokens { leader, name: name.map(Into::into) });
-        Retries::new(&self.context).run(read).await
+        Retries::new(self).run(read).await
     }
 
     async fn audit_events(&self, after: AuditEventId) -> Result<Vec<AuditEvent>> {
-        let map = self.context.map()?;
+        let map = self.map.current()?;
         let read = |supernode| self.ask_leader(supernode, move |leader| ReadAuditEvents { leader, after });
         let pages: Vec<_> = map.supernodes.values().map(read).collect();
         let mut pages = stream::iter(pages).buffer_unordered(LOGS_AT_ONCE);

@@ -27,15 +27,15 @@ impl Gate for NodeGate {
             (None, _) => Ok(Grant::founder()),
             (Some(key), Some(token)) => {
                 let grant = key.verify(&token.parse()?)?;
-                self.node.context.map()?.access.admits(&grant).map(|()| grant)
+                self.node.map.current()?.access.admits(&grant).map(|()| grant)
             }
             (Some(_), None) => Err(Error::Denied("this grid needs a token; see `gridvault token create`".into())),
         }
     }
 
     fn revocation(&self, serial: Serial) -> Pin<Box<dyn Future<Output = ()> + Send>> {
-        let context = self.node.context.clone();
-        Box::pin(async move { drop(context.map_where(|map| map.access.revoked.contains(&serial)).await) })
+        let map = self.node.map.clone();
+        Box::pin(async move { drop(map.wait_until(|map| map.access.revoked.contains(&serial)).await) })
     }
 
     fn gateway(&self, grant: Grant) -> Arc<dyn gridvault_api::Gateway> {
@@ -47,7 +47,7 @@ struct Guard(Gateway);
 
 impl Guard {
     fn grant(&self) -> Result<&Grant> {
-        self.0.context.map()?.access.admits(&self.0.grant).map(|()| &*self.0.grant)
+        self.0.map.current()?.access.admits(&self.0.grant).map(|()| &*self.0.grant)
     }
 
     fn reader(&self) -> Result<&Grant> {

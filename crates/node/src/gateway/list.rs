@@ -56,7 +56,7 @@ impl Gateway {
     ) -> Result<()> {
         let mut retries = None;
         loop {
-            let map = self.context.map()?;
+            let map = self.map.current()?;
             let unheard = map.supernodes.values().filter(|it| !parts.covers(it.prefix));
             let ask = async |supernode: &Supernode, (limit, max_bytes): (usize, usize)| {
                 let request = ListRequest { limit: limit as u32, ..request.clone() };
@@ -72,7 +72,7 @@ impl Gateway {
                 }
             }
             let Some(error) = failure else { return Ok(()) };
-            retries.get_or_insert_with(|| Retries::new(&self.context)).pause(error).await?;
+            retries.get_or_insert_with(|| Retries::new(self)).pause(error).await?;
         }
     }
 }

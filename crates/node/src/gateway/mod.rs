@@ -23,6 +23,7 @@ use gridvault_api::{
     MAX_WRITE_BYTES, NewBlock, Pace, Reserve, Result, Root, RootRequest, StoredBlock, TokenKey, Version,
 };
 use gridvault_block::{Address, BadBlock, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
+use gridvault_platform::Host;
 use gridvault_protocol::{
     manifest::Shape,
     map::{Map, Membership},
@@ -30,13 +31,22 @@ use gridvault_protocol::{
 use gridvault_wire::leader::{Announce, Query, Renew, Upload, Write};
 
 pub use self::{guard::NodeGate, postponements::Postponements, status_poll::bear_witness};
-use crate::{context::Context, relay::Relay};
+use crate::{
+    coordinator_link::CoordinatorLink, gather::BlockReader, local_map::LocalMap, meter::Meter, relay::Relay, rpc::Rpc,
+    write_throttle::WriteThrottle,
+};
 
 /// A client is told of at most this many other gateways.
 const GATEWAYS_NAMED: usize = 32;
 
 pub struct Gateway {
-    pub context: Arc<Context>,
+    pub host: Arc<dyn Host>,
+    pub map: Arc<LocalMap>,
+    pub coordinators: Arc<CoordinatorLink>,
+    pub rpc: Arc<Rpc>,
+    pub block_reader: Arc<BlockReader>,
+    pub meter: Arc<Meter>,
+    pub write_throttle: Arc<WriteThrottle>,
     pub relay: Arc<Relay>,
     pub postponements: Arc<Postponements>,
     /// Of the caller that this gateway serves. `guard.rs` has checked each call against it.
@@ -48,7 +58,7 @@ impl Gateway {
     /// Begins a call that may hand out receipts, which the grid should give the caller time to renew.
     fn begin(&self, items: usize) -> Result<Arc<Map>> {
         check_count(items)?;
-        let map = self.context.map()?;
+        let map = self.map.current()?;
         self.postponements.note(map.collection.epoch);
         Ok(map)
     }
@@ -98,7 +108,7 @@ impl BlockApi for Gateway {
     async fn hello(&self) -> Result<GridInfo> {
         let map = self.begin(0)?;
         let active: Vec<_> = map.nodes.values().filter(|member| member.membership == Membership::Active).collect();
-        let from = self.context.host.random() as usize % active.len().max(1);
+        let from = self.host.random() as usize % active.len().max(1);
         // From all over the grid: nodes that joined together are often in one rack.
         let count = active.len().min(GATEWAYS_NAMED);
         let named = (0..count).map(|step| active[(from + step * active.len() / count) % active.len()]);
@@ -108,7 +118,7 @@ impl BlockApi for Gateway {
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
         self.begin(addresses.len())?;
-        let timing = self.context.meter.begin(|served| &mut served.queries);
+        let timing = self.meter.begin(|served| &mut served.queries);
         let query = |leader, addresses| Query { leader, domain: self.grant.domain, addresses };
         let receipts = self.scatter(&addresses, |address| *address, query).await?;
         self.postpone_for(receipts.iter().flatten());
@@ -118,7 +128,7 @@ impl BlockApi for Gateway {
 
     async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
         self.begin(addresses.len())?;
-        let timing = self.context.meter.begin(|served| &mut served.queries);
+        let timing = self.meter.begin(|served| &mut served.queries);
         let announce = |leader, addresses| Announce(Query { leader, domain: self.grant.domain, addresses });
         let answers = self.scatter(&addresses, |address| *address, announce).await?;
         self.postpone_for(answers.iter().filter_map(Answer::receipt));
@@ -140,8 +150,8 @@ impl BlockApi for Gateway {
             );
             return Err(Error::Invalid(why));
         }
-        let timing = self.context.meter.begin(|served| &mut served.writes);
-        let _turn = self.context.write_throttle.pass(weight, pace).await;
+        let timing = self.meter.begin(|served| &mut served.writes);
+        let _turn = self.write_throttle.pass(weight, pace).await;
         let receipts =
             self.scatter(&uploads, |upload| upload.address, |leader, uploads| Write { leader, uploads, pace }).await?;
         self.postpone_for(&receipts);
@@ -159,7 +169,7 @@ impl BlockApi for Gateway {
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
-        let epoch = self.context.map()?.collection.epoch;
+        let epoch = self.map.current()?.collection.epoch;
         if epoch.honours(oldest) {
             self.postponements.note(oldest.min(epoch));
         }
@@ -172,17 +182,17 @@ impl BlockApi for Gateway {
 
     async fn read_within(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
         check_count(addresses.len())?;
-        let timing = self.context.meter.begin(|served| &mut served.reads);
-        let blocks = self.read_blocks(&addresses, reserve).await.map_err(|error| self.context.explain(error))?;
+        let timing = self.meter.begin(|served| &mut served.reads);
+        let blocks = self.read_blocks(&addresses, reserve).await.map_err(|error| self.coordinators.explain(error))?;
         timing.succeeded(blocks.iter().map(|block| block.compressed.data_bytes.into()));
         Ok(blocks)
     }
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
-        let map = self.context.map()?;
+        let map = self.map.current()?;
         roots::check_form(&request)?;
         request.retain.iter().try_for_each(|retention| self.check_receipt(&map, &retention.receipt))?;
-        let timing = self.context.meter.begin(|served| &mut served.roots);
+        let timing = self.meter.begin(|served| &mut served.roots);
         self.deliver_root(&request).await.inspect(|_| timing.succeeded([]))
     }
 

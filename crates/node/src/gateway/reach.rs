@@ -18,7 +18,7 @@ use super::{
     Gateway,
     route::{WATCH_AFTER, by_supernode},
 };
-use crate::context::PING_EVERY;
+use crate::rpc::PING_EVERY;
 
 /// A node that was given up long ago has this long to show that it is back.
 const MIN_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -28,7 +28,7 @@ impl Gateway {
     /// Returns once fewer than nine slots of some supernode of these blocks have a holder that answers this node.
     pub(super) async fn until_out_of_reach(&self, addresses: &[Address]) -> Error {
         sleep(WATCH_AFTER).await;
-        let map = self.context.map_after(0).await;
+        let map = self.map.newer_than(0).await;
         let groups = by_supernode(&map, addresses.iter().copied().enumerate()).unwrap_or_default();
         let supernodes: Vec<_> = groups.into_iter().map(|(supernode, _)| supernode).collect();
         let nodes: BTreeSet<_> =
@@ -36,14 +36,14 @@ impl Gateway {
 
         let keep_pinging = async |node: &NodeId| {
             loop {
-                self.context.until_silent_to_readers(*node).await;
+                self.rpc.until_silent_to_readers(*node).await;
                 sleep(PING_EVERY).await;
             }
         };
         let too_few_answer = async {
-            sleep(self.context.stretched(MIN_TIMEOUT)).await;
+            sleep(self.coordinators.stretched(MIN_TIMEOUT)).await;
             loop {
-                let silent = nodes.iter().copied().filter(|node| self.context.hearing.is_given_up(*node)).collect();
+                let silent = nodes.iter().copied().filter(|node| self.rpc.hearing.is_given_up(*node)).collect();
                 if supernodes.iter().any(|supernode| slots_in_reach(supernode, &silent) < QUORUM) {
                     return;
                 }

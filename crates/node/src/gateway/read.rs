@@ -21,7 +21,7 @@ use super::{
     retries::Retries,
     route::{by_supernode, supernode_of},
 };
-use crate::gather::{Purpose, Shortfall, gather, gather_many};
+use crate::gather::{Purpose, Shortfall};
 
 /// Blocks are located this many at a time, which bounds a reply whatever their children.
 const WINDOW: usize = 512;
@@ -38,7 +38,7 @@ impl Gateway {
             let window = &addresses[blocks.len()..addresses.len().min(blocks.len() + WINDOW)];
             let read = tokio::select! {
                 biased;
-                read = Retries::new(&self.context).run(|| self.read_window(window, bytes, reserve)) => read?,
+                read = Retries::new(self).run(|| self.read_window(window, bytes, reserve)) => read?,
                 error = self.until_out_of_reach(window) => return Err(error),
             };
             bytes += read.iter().map(|block| weight(block.compressed.bytes.len(), &block.children)).sum::<usize>();
@@ -54,7 +54,7 @@ impl Gateway {
         mut bytes: usize,
         reserve: Reserve<'_>,
     ) -> Result<Vec<StoredBlock>> {
-        let map = self.context.map()?;
+        let map = self.map.current()?;
         let mut places = self.locate_all(&map, addresses).await?;
         let mut wanted = 0;
         while let Some(place) = places.get(wanted).filter(|_| bytes <= MAX_READ_BYTES) {
@@ -89,7 +89,7 @@ impl Gateway {
     }
 
     async fn locate(&self, supernode: &Supernode, addresses: Vec<Address>) -> Result<Vec<Whereabouts>> {
-        let shunned = supernode.leader().is_none_or(|(node, _)| self.context.shunned.contains(node));
+        let shunned = supernode.leader().is_none_or(|(node, _)| self.rpc.shunned.contains(node));
         if shunned && let Some(found) = self.find(supernode, &addresses).await {
             return Ok(found);
         }
@@ -122,31 +122,29 @@ impl Gateway {
     /// Long before a leader is given up, its peers can be asked as well. That costs them reads, so one that is only
     /// busy is waited for.
     async fn find_if_frozen(&self, supernode: &Supernode, addresses: &[Address]) -> Option<Vec<Whereabouts>> {
-        let ((node, _), timeout) = (supernode.leader()?, self.context.stretched(FROZEN_AFTER));
+        let ((node, _), timeout) = (supernode.leader()?, self.coordinators.stretched(FROZEN_AFTER));
         tokio::time::sleep(timeout).await;
-        self.context.ask(node, &Ping, timeout).await.err()?;
+        self.rpc.ask(node, &Ping, timeout).await.err()?;
         gridvault_protocol::mark("a hedged search");
-        self.context.shunned.add(node);
+        self.rpc.shunned.add(node);
         self.find(supernode, addresses).await
     }
 
     /// R7: with no leader, from the disks of its peers. One that is behind may not know a block, so others are tried.
     async fn find(&self, supernode: &Supernode, addresses: &[Address]) -> Option<Vec<Whereabouts>> {
         let mut shards: Vec<_> = Shard::all_of(supernode).collect();
-        let first = self.context.host.random() as usize % shards.len();
+        let first = self.host.random() as usize % shards.len();
         shards.rotate_left(first);
-        shards.sort_by_cached_key(|shard| {
-            (self.context.shunned.contains(shard.holder.node), !shard.is_owners(supernode))
-        });
+        shards.sort_by_cached_key(|shard| (self.rpc.shunned.contains(shard.holder.node), !shard.is_owners(supernode)));
         let mut denials = 0;
         for shard @ Shard { holder, prefix, .. } in shards {
             let find = Find { holder, prefix, domain: self.grant.readable(), addresses: addresses.to_vec() };
-            match self.context.ask(holder.node, &find, FIND_TIMEOUT).await {
+            match self.rpc.ask(holder.node, &find, FIND_TIMEOUT).await {
                 Ok(found) if found.iter().all(Option::is_some) => return found.into_iter().collect(),
                 Ok(_) => denials += usize::from(shard.is_owners(supernode)),
                 // Its node is well, and only lacks that disk.
                 Err(Fault::Misdirected) => {}
-                Err(_) => self.context.shunned.add(holder.node),
+                Err(_) => self.rpc.shunned.add(holder.node),
             }
             // At most three owners are behind, so the block is most likely not there at all.
             if denials > SLOTS - QUORUM {
@@ -169,7 +167,7 @@ impl Gateway {
             }
             let copies = |indexes: &[usize]| indexes.iter().copied().filter_map(copy).collect();
             let shares: Vec<_> = groups.iter().map(|(supernode, indexes)| (*supernode, copies(indexes))).collect();
-            let gathered = gather_many(&self.context, &shares, Purpose::Client(reach)).await;
+            let gathered = self.block_reader.gather_many(&shares, Purpose::Client(reach)).await;
             let indexes: Vec<_> = groups.into_iter().flat_map(|(_, indexes)| indexes).collect();
             for (index, gathered) in indexes.into_iter().zip(gathered) {
                 match gathered {
@@ -198,7 +196,7 @@ impl Gateway {
         let in_doubt = |shortfall: &Shortfall| shortfall.might_be_met(|shard| !map.is_forgotten(shard.holder));
         if !in_doubt(shortfall) {
             // A second look, since fragments that were being handed over could have slipped between two questions.
-            let again = gather(&self.context, supernode, &place.copies, Purpose::Client(Reach::Exact)).await;
+            let again = self.block_reader.gather(supernode, &place.copies, Purpose::Client(Reach::Exact)).await;
             if again.iter().all(|gathered| gathered.as_ref().is_err_and(|shortfall| !in_doubt(shortfall))) {
                 match self.locate_at_leader(supernode, &[address], true).await {
                     Ok(now) if now == [Located { term: supernode.term, whereabouts: place.clone() }] => {

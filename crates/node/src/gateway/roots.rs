@@ -32,7 +32,7 @@ pub fn check_form(request: &RootRequest) -> Result<()> {
 impl Gateway {
     pub(super) async fn deliver_root(&self, request: &RootRequest) -> Result<Option<Root>> {
         let write = |leader| WriteRoot { leader, by: self.grant.clone(), request: request.clone() };
-        let (mut retries, mut in_doubt) = (Retries::new(&self.context), false);
+        let (mut retries, mut in_doubt) = (Retries::new(self), false);
         loop {
             match self.ask_leader_of(request.key.address(), write).await {
                 // The attempt before may have landed, and been forgotten since. The caller must not think otherwise.
@@ -48,7 +48,7 @@ impl Gateway {
 
     pub(super) async fn find_root(&self, key: &Key, version: Option<Version>) -> Result<Root> {
         let look_up = |leader| LookUp { leader, by: self.grant.clone(), key: key.clone(), version };
-        let root = Retries::new(&self.context).run(|| self.ask_leader_of(key.address(), look_up)).await?;
+        let root = Retries::new(self).run(|| self.ask_leader_of(key.address(), look_up)).await?;
         root.ok_or_else(|| match version {
             Some(version) => Error::NotFound(format!("there is no version {version} of {key}")),
             None => Error::NotFound(format!("there is no backup named {key}")),

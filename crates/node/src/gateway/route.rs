@@ -39,7 +39,7 @@ impl Gateway {
         address: Address,
         request: impl FnOnce(Leader) -> R,
     ) -> Result<R::Reply> {
-        self.ask_leader(supernode_of(&*self.context.map()?, &address)?, request).await
+        self.ask_leader(supernode_of(&*self.map.current()?, &address)?, request).await
     }
 
     pub(super) async fn ask_leader<R: Request>(
@@ -66,8 +66,8 @@ impl Gateway {
             }
             tokio::select! {
                 biased;
-                reply = self.context.ask(node, &request, TIMEOUT) => reply,
-                fault = sleep(WATCH_AFTER).then(|()| self.context.until_silent(node)) => Err(fault),
+                reply = self.rpc.ask(node, &request, TIMEOUT) => reply,
+                fault = sleep(WATCH_AFTER).then(|()| self.rpc.until_silent(node)) => Err(fault),
             }
         };
         let is_deposed =
@@ -75,7 +75,7 @@ impl Gateway {
         tokio::select! {
             biased;
             reply = reply => Ok(reply?),
-            _ = sleep(WATCH_AFTER).then(|()| self.context.map_where(is_deposed)) => Err(Fault::Fenced.into()),
+            _ = sleep(WATCH_AFTER).then(|()| self.map.wait_until(is_deposed)) => Err(Fault::Fenced.into()),
         }
     }
 }

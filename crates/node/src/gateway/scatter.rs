@@ -35,9 +35,9 @@ impl Gateway {
         request: impl Fn(Leader, Vec<T>) -> R,
     ) -> Result<Vec<A>> {
         let mut answers: Vec<Option<A>> = items.iter().map(|_| None).collect();
-        let (mut retries, began) = (Retries::new(&self.context), Instant::now());
+        let (mut retries, began) = (Retries::new(self), Instant::now());
         loop {
-            let map = self.context.map()?;
+            let map = self.map.current()?;
             let open = (0..items.len()).filter(|&index| answers[index].is_none());
             let groups = by_supernode(&map, open.map(|index| (index, address(&items[index]))))?;
             if groups.is_empty() {
@@ -69,7 +69,7 @@ impl Gateway {
         failed().count() * 2 < shares.len()
             && !failed().any(|share| self.is_out_of_reach(share.supernode))
             // Otherwise the leader that fails may be this very node, long since replaced.
-            && self.context.coordinator().is_some()
+            && self.coordinators.active().is_some()
             && began.elapsed() < if shares.iter().any(is_fresh) { TRANSFER_TIMEOUT } else { SURELY_AWAITED_FOR }
     }
 
@@ -80,7 +80,7 @@ impl Gateway {
         answers: &mut [Option<A>],
         may_follow: bool,
     ) -> Result<Option<Error>> {
-        let (newest, mut worst) = (self.context.map()?, None);
+        let (newest, mut worst) = (self.map.current()?, None);
         for Share { supernode, indexes, reply, .. } in shares {
             match reply {
                 Ok(reply) if reply.len() != indexes.len() => {
@@ -103,6 +103,6 @@ impl Gateway {
     }
 
     fn is_out_of_reach(&self, supernode: &Supernode) -> bool {
-        self.context.shunned.contains(supernode.leading_slot().owner.node)
+        self.rpc.shunned.contains(supernode.leading_slot().owner.node)
     }
 }

@@ -23,7 +23,7 @@ use gridvault_wire::{
 use tokio::time::{Instant, timeout_at};
 
 use super::Gateway;
-use crate::context::Context;
+use crate::{Node, rpc::Rpc};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// Before saying that data cannot be read, on which an operator may do something drastic.
@@ -56,12 +56,13 @@ impl StatusPoll<'_> {
 
 impl Gateway {
     pub(super) async fn call_the_roll(&self) -> Result<Status> {
-        let asked = self.context.map()?;
+        let asked = self.map.current()?;
         let members =
             || asked.nodes.iter().filter(|(_, it)| it.membership != Membership::Forgotten).map(|(node, _)| *node);
-        let probes = members().map(|node| probe(&self.context, &asked, node, LONGEST_TIMEOUT).boxed()).collect();
+        let probes = members().map(|node| probe(&self.rpc, &asked, node, LONGEST_TIMEOUT).boxed()).collect();
         let mut call = StatusPoll { began: Instant::now(), probes, reports: BTreeMap::new(), slowest: Duration::ZERO };
-        let at_least = |timeout| move |slowest: Duration| self.context.stretched(timeout).max(STRAGGLING * slowest);
+        let at_least =
+            |timeout| move |slowest: Duration| self.coordinators.stretched(timeout).max(STRAGGLING * slowest);
 
         call.listen(|_| TIMEOUT).await;
         let unheard: Vec<_> = members().filter(|node| !call.reports.contains_key(node)).collect();
@@ -86,11 +87,11 @@ impl Gateway {
 
     /// What a few of the nodes that have answered can hear of the rest. No coordinator may be left to ask.
     async fn ask_witnesses(&self, mut heard: Vec<NodeId>, unheard: Vec<NodeId>) -> Reports {
-        let (request, timeout) = (ProbeNodes(unheard), self.context.stretched(GRAVE_TIMEOUT).min(LONGEST_TIMEOUT));
+        let (request, timeout) = (ProbeNodes(unheard), self.coordinators.stretched(GRAVE_TIMEOUT).min(LONGEST_TIMEOUT));
         let count = WITNESSES.min(heard.len());
-        let pick = |_| heard.swap_remove(self.context.host.random() as usize % heard.len());
+        let pick = |_| heard.swap_remove(self.host.random() as usize % heard.len());
         let witnesses: Vec<_> = (0..count).map(pick).collect();
-        let answers = join_all(witnesses.into_iter().map(|node| self.context.ask(node, &request, timeout))).await;
+        let answers = join_all(witnesses.into_iter().map(|node| self.rpc.ask(node, &request, timeout))).await;
         answers.into_iter().flatten().flatten().collect()
     }
 
@@ -99,8 +100,8 @@ impl Gateway {
         let request = ProbeNodes(nodes);
         tokio::select! {
             biased;
-            () = self.context.until_forsaken() => None,
-            answer = self.context.ask_the_active_coordinator(&request, LONGEST_TIMEOUT) => answer.ok(),
+            () = self.coordinators.until_lost() => None,
+            answer = self.coordinators.ask_active(&request, LONGEST_TIMEOUT) => answer.ok(),
         }
     }
 
@@ -110,28 +111,30 @@ impl Gateway {
         // Nodes that have followed two registries never come to one map, and the status must still say what to do.
         let is_ungoverned = reports.values().any(|report| report.governance.ungoverned.is_some());
         let newest = if is_ungoverned { 0 } else { newest };
-        let newer =
-            tokio::time::timeout(self.context.stretched(TIMEOUT), self.context.map_where(|map| map.version >= newest));
+        let newer = tokio::time::timeout(
+            self.coordinators.stretched(TIMEOUT),
+            self.map.wait_until(|map| map.version >= newest),
+        );
         // One that came while a silent node was awaited would make all the others seem to lag. It counts only if it has
         // changed a supernode, since that may have given a slot to the silent one.
-        let stands = asked.version >= newest && self.context.map()?.supernodes == asked.supernodes;
+        let stands = asked.version >= newest && self.map.current()?.supernodes == asked.supernodes;
         let map = if stands { Some(asked.clone()) } else { newer.await.ok() };
         let map = map.filter(|map| map.nodes.keys().eq(asked.nodes.keys()));
         let map = map.ok_or_else(|| Error::Unavailable("this node's map is out of date".into()))?;
-        let rebuild_in = self.context.bulletin().rebuild_in;
-        Ok(self.context.host.compute(move || gridvault_protocol::status::status(&map, &reports, rebuild_in)).await)
+        let rebuild_in = self.coordinators.bulletin().rebuild_in;
+        Ok(self.host.compute(move || gridvault_protocol::status::status(&map, &reports, rebuild_in)).await)
     }
 }
 
 /// For another node's status poll.
-pub async fn bear_witness(context: &Context, ProbeNodes(nodes): ProbeNodes) -> Result<Reports, Fault> {
-    let (map, timeout) = (context.map()?, context.stretched(TIMEOUT));
+pub async fn bear_witness(witness: &Node, ProbeNodes(nodes): ProbeNodes) -> Result<Reports, Fault> {
+    let (map, timeout) = (witness.map.current()?, witness.coordinators.stretched(TIMEOUT));
     let nodes: BTreeSet<_> = nodes.into_iter().filter(|node| map.nodes.contains_key(node)).collect();
-    let reports = join_all(nodes.into_iter().map(|node| probe(context, &map, node, timeout))).await;
+    let reports = join_all(nodes.into_iter().map(|node| probe(&witness.rpc, &map, node, timeout))).await;
     Ok(reports.into_iter().flatten().collect())
 }
 
-async fn probe(context: &Context, map: &Map, node: NodeId, timeout: Duration) -> Option<(NodeId, NodeReport)> {
-    let report = context.ask(node, &Probe::default(), timeout).await.ok()?;
+async fn probe(rpc: &Rpc, map: &Map, node: NodeId, timeout: Duration) -> Option<(NodeId, NodeReport)> {
+    let report = rpc.ask(node, &Probe::default(), timeout).await.ok()?;
     report.is_from(node, map).then_some((node, report))
 }

@@ -7,12 +7,14 @@ mod gathering;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_block::Compressed;
+use gridvault_platform::Host;
 use gridvault_protocol::{
     QUORUM,
     manifest::Location,
@@ -26,7 +28,10 @@ use gridvault_wire::{
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::gathering::Gathering;
-use crate::context::{Context, PING_EVERY};
+use crate::{
+    rpc::{PING_EVERY, Rpc},
+    shunned::Shunned,
+};
 
 /// While most holders are silent, nobody is called slow before this.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
@@ -71,118 +76,135 @@ impl Shortfall {
     }
 }
 
-/// One holder's fragments of `locations`, unchecked, unless it is so slow that decoding them would be better.
-pub async fn copy_or_shun(
-    context: &Context,
-    shard: Shard,
-    locations: Vec<Location>,
-    urgency: Urgency,
-) -> Option<Vec<Option<Bytes>>> {
-    let spans = locations.iter().map(|location| FragmentSpan::of(shard.prefix, shard.slot, location)).collect();
-    let copy = tokio::time::timeout(LONGEST_WAIT, read(context, shard.holder, spans, Purpose::Background(urgency)));
-    let spans = copy.await.ok().and_then(Result::ok);
-    if spans.is_none() {
-        context.shunned.add(shard.holder.node);
+pub struct BlockReader {
+    host: Arc<dyn Host>,
+    rpc: Arc<Rpc>,
+    /// Nodes whose disks were lately busy, or slower than decoding around them. Kept apart from the nodes that have
+    /// failed, since the leaders on these nodes may be healthy.
+    slow_holders: Shunned,
+}
+
+impl BlockReader {
+    pub fn new(host: Arc<dyn Host>, rpc: Arc<Rpc>) -> Self {
+        Self { host, rpc, slow_holders: Shunned::default() }
     }
-    spans.map(|spans| spans.into_fragments().collect())
-}
 
-async fn read(
-    context: &Context,
-    holder: Holder,
-    spans: Vec<FragmentSpan>,
-    purpose: Purpose,
-) -> Result<FragmentsRead, Fault> {
-    match purpose {
-        Purpose::Client(reach) => {
-            let timeout = Duration::from_secs(if reach == Reach::Around { 30 } else { 10 });
-            context.ask(holder.node, &ReadFragments { holder, spans, reach }, timeout).await
+    /// One holder's fragments of `locations`, unchecked, unless it is so slow that decoding them would be better.
+    pub async fn copy_or_shun(
+        &self,
+        shard: Shard,
+        locations: Vec<Location>,
+        urgency: Urgency,
+    ) -> Option<Vec<Option<Bytes>>> {
+        let spans = locations.iter().map(|location| FragmentSpan::of(shard.prefix, shard.slot, location)).collect();
+        let copy = tokio::time::timeout(LONGEST_WAIT, self.read(shard.holder, spans, Purpose::Background(urgency)));
+        let spans = copy.await.ok().and_then(Result::ok);
+        if spans.is_none() {
+            self.rpc.shunned.add(shard.holder.node);
         }
-        Purpose::Background(urgency) => {
-            let request = CopyFragments(ReadFragments { holder, spans, reach: Reach::Exact }, urgency);
-            context.ask(holder.node, &request, Duration::from_secs(20)).await
-        }
+        spans.map(|spans| spans.into_fragments().collect())
     }
-}
 
-/// Returns if a holder that has been asked is not worth waiting for, since it answers not even pings.
-async fn until_given_up(context: &Context, holder: Holder, purpose: Purpose, is_previous_owner: bool) -> Fault {
-    match purpose {
-        // The client may do better at another gateway. The pause spares most reads the pings.
-        Purpose::Client(_) => {
-            sleep(PING_EVERY).await;
-            context.until_silent_to_readers(holder.node).await
-        }
-        // A previous owner may be dead for good, and a repair that waits for it keeps others from their turns.
-        Purpose::Background(_) if is_previous_owner => context.until_silent(holder.node).await,
-        Purpose::Background(_) => std::future::pending().await,
-    }
-}
-
-pub async fn gather(
-    context: &Context,
-    supernode: &Supernode,
-    locations: &[Location],
-    purpose: Purpose,
-) -> Vec<Result<Compressed, Shortfall>> {
-    gather_many(context, &[(supernode, locations.to_vec())], purpose).await
-}
-
-/// The blocks of several supernodes, in the order given.
-pub async fn gather_many(
-    context: &Context,
-    shares: &[(&Supernode, Vec<Location>)],
-    purpose: Purpose,
-) -> Vec<Result<Compressed, Shortfall>> {
-    let is_avoided = |node| context.shunned.contains(node) || context.outrun.contains(node);
-    let begin = |&(supernode, ref locations): &(_, Vec<_>)| Gathering::new(supernode, locations, is_avoided);
-    let mut gatherings: Vec<_> = shares.iter().map(begin).collect();
-    let (mut calls, mut watch) = (FuturesUnordered::new(), Watch::new());
-    while !gatherings.iter().all(Gathering::is_complete) {
-        for (holder, asked) in next_requests(&mut gatherings) {
-            let spans = asked.iter().map(|it| gatherings[it.share].span(it.source, it.block)).collect();
-            let is_previous_owner = asked.iter().all(|it| gatherings[it.share].is_previous_owner(it.source));
-            calls.push(async move {
-                let reply = tokio::select! {
-                    biased;
-                    reply = read(context, holder, spans, purpose) => reply,
-                    fault = until_given_up(context, holder, purpose, is_previous_owner) => Err(fault),
-                };
-                (holder, asked, reply)
-            });
-            watch.asked(holder);
-        }
-        match timeout_at(watch.since + purpose.allowance(watch.usual), calls.next()).await {
-            Ok(Some((holder, asked, Ok(spans)))) if spans.places.len() == asked.len() => {
-                watch.heard(holder);
-                let fragments = asked.iter().zip(spans.into_fragments());
-                fragments.for_each(|(it, fragment)| gatherings[it.share].take(it.source, it.block, fragment));
+    async fn read(&self, holder: Holder, spans: Vec<FragmentSpan>, purpose: Purpose) -> Result<FragmentsRead, Fault> {
+        match purpose {
+            Purpose::Client(reach) => {
+                let timeout = Duration::from_secs(if reach == Reach::Around { 30 } else { 10 });
+                self.rpc.ask(holder.node, &ReadFragments { holder, spans, reach }, timeout).await
             }
-            Ok(Some((holder, asked, failure))) => {
-                watch.forget(holder);
-                let is_only_busy = matches!((purpose, failure), (Purpose::Client(_), Err(Fault::NotNow(_))));
-                if is_only_busy { &context.outrun } else { &context.shunned }.add(holder.node);
-                asked.iter().for_each(|it| gatherings[it.share].fail(it.source, it.block));
+            Purpose::Background(urgency) => {
+                let request = CopyFragments(ReadFragments { holder, spans, reach: Reach::Exact }, urgency);
+                self.rpc.ask(holder.node, &request, Duration::from_secs(20)).await
             }
-            Ok(None) => break,
-            Err(_) => {
-                gridvault_protocol::mark("a hedged read");
-                if purpose.is_background() {
-                    watch.awaited.iter().for_each(|holder| context.shunned.add(holder.node));
+        }
+    }
+
+    /// Returns if a holder that has been asked is not worth waiting for, since it answers not even pings.
+    async fn until_given_up(&self, holder: Holder, purpose: Purpose, is_previous_owner: bool) -> Fault {
+        match purpose {
+            // The client may do better at another gateway. The pause spares most reads the pings.
+            Purpose::Client(_) => {
+                sleep(PING_EVERY).await;
+                self.rpc.until_silent_to_readers(holder.node).await
+            }
+            // A previous owner may be dead for good, and a repair that waits for it keeps others from their turns.
+            Purpose::Background(_) if is_previous_owner => self.rpc.until_silent(holder.node).await,
+            Purpose::Background(_) => std::future::pending().await,
+        }
+    }
+
+    pub async fn gather(
+        &self,
+        supernode: &Supernode,
+        locations: &[Location],
+        purpose: Purpose,
+    ) -> Vec<Result<Compressed, Shortfall>> {
+        self.gather_many(&[(supernode, locations.to_vec())], purpose).await
+    }
+
+    /// The blocks of several supernodes, in the order given.
+    pub async fn gather_many(
+        &self,
+        shares: &[(&Supernode, Vec<Location>)],
+        purpose: Purpose,
+    ) -> Vec<Result<Compressed, Shortfall>> {
+        let is_avoided = |node| self.rpc.shunned.contains(node) || self.slow_holders.contains(node);
+        let begin = |&(supernode, ref locations): &(_, Vec<_>)| Gathering::new(supernode, locations, is_avoided);
+        let mut gatherings: Vec<_> = shares.iter().map(begin).collect();
+        let (mut calls, mut watch) = (FuturesUnordered::new(), Watch::new());
+        while !gatherings.iter().all(Gathering::is_complete) {
+            for (holder, asked) in next_requests(&mut gatherings) {
+                let spans = asked.iter().map(|it| gatherings[it.share].span(it.source, it.block)).collect();
+                let is_previous_owner = asked.iter().all(|it| gatherings[it.share].is_previous_owner(it.source));
+                calls.push(async move {
+                    let reply = tokio::select! {
+                        biased;
+                        reply = self.read(holder, spans, purpose) => reply,
+                        fault = self.until_given_up(holder, purpose, is_previous_owner) => Err(fault),
+                    };
+                    (holder, asked, reply)
+                });
+                watch.asked(holder);
+            }
+            match timeout_at(watch.since + purpose.allowance(watch.usual), calls.next()).await {
+                Ok(Some((holder, asked, Ok(spans)))) if spans.places.len() == asked.len() => {
+                    watch.heard(holder);
+                    let fragments = asked.iter().zip(spans.into_fragments());
+                    fragments.for_each(|(it, fragment)| gatherings[it.share].take(it.source, it.block, fragment));
                 }
-                watch.give_up();
-                gatherings.iter_mut().for_each(Gathering::stop_counting_on_the_slow);
+                Ok(Some((holder, asked, failure))) => {
+                    watch.forget(holder);
+                    let is_only_busy = matches!((purpose, failure), (Purpose::Client(_), Err(Fault::NotNow(_))));
+                    if is_only_busy { &self.slow_holders } else { &self.rpc.shunned }.add(holder.node);
+                    asked.iter().for_each(|it| gatherings[it.share].fail(it.source, it.block));
+                }
+                Ok(None) => break,
+                Err(_) => {
+                    gridvault_protocol::mark("a hedged read");
+                    if purpose.is_background() {
+                        watch.awaited.iter().for_each(|holder| self.rpc.shunned.add(holder.node));
+                    }
+                    watch.give_up();
+                    gatherings.iter_mut().for_each(Gathering::stop_counting_on_the_slow);
+                }
             }
         }
+        drop(calls);
+        watch.overdue.iter().for_each(|holder| self.slow_holders.add(holder.node));
+        join_all(gatherings.iter().filter(|it| !it.rotten.is_empty()).map(|it| self.report_rot(it))).await;
+        let blocks = gatherings.into_iter().map(Gathering::finish).collect::<Vec<_>>().into_iter().flatten();
+        match purpose {
+            // Megabytes, and it is the gateway's thread that bounds one restore.
+            Purpose::Client(Reach::Around) => self.host.compute(|| blocks.collect()).await,
+            _ => blocks.collect(),
+        }
     }
-    drop(calls);
-    watch.overdue.iter().for_each(|holder| context.outrun.add(holder.node));
-    join_all(gatherings.iter().filter(|it| !it.rotten.is_empty()).map(|it| report_rot(context, it))).await;
-    let blocks = gatherings.into_iter().map(Gathering::finish).collect::<Vec<_>>().into_iter().flatten();
-    match purpose {
-        // Megabytes, and it is the gateway's thread that bounds one restore.
-        Purpose::Client(Reach::Around) => context.host.compute(|| blocks.collect()).await,
-        _ => blocks.collect(),
+
+    /// Only a hint: if it is lost, the next read or scrub finds the same rot.
+    async fn report_rot(&self, gathering: &Gathering<'_>) {
+        if let Some((node, leader)) = gathering.supernode.leader() {
+            let suspect = Suspect { leader, files: gathering.rotten.iter().copied().collect() };
+            drop(self.rpc.ask(node, &suspect, Duration::from_millis(200)).await);
+        }
     }
 }
 
@@ -202,14 +224,6 @@ fn next_requests(gatherings: &mut [Gathering]) -> BTreeMap<Holder, Vec<Fragment>
         }
     }
     requests
-}
-
-/// Only a hint: if it is lost, the next read or scrub finds the same rot.
-async fn report_rot(context: &Context, gathering: &Gathering<'_>) {
-    if let Some((node, leader)) = gathering.supernode.leader() {
-        let suspect = Suspect { leader, files: gathering.rotten.iter().copied().collect() };
-        drop(context.ask(node, &suspect, Duration::from_millis(200)).await);
-    }
 }
 
 /// Who has yet to answer, and how long the others took.

@@ -32,7 +32,7 @@ pub struct Witnessed(Mutex<Option<(u64, Instant)>>);
 impl Leader {
     pub async fn issue(self: Arc<Self>, Issue { token, audit_event, .. }: Issue) -> Result<Grant, Fault> {
         self.is_office()?;
-        let ((_, state), map) = (self.ready_for_writers().await?, self.context.map()?);
+        let ((_, state), map) = (self.ready_for_writers().await?, self.map.current()?);
         let bearer = state.tokens.named(&token.name).map(|issued| issued.grant.serial);
         let revoked = bearer.filter(|serial| map.access.revoked.contains(serial));
         match self.record(Record::Issue { token: token.into(), revoked, audit_event: audit_event.into() }).await? {
@@ -44,7 +44,7 @@ impl Leader {
 
     pub async fn read_tokens(self: Arc<Self>, ReadTokens { name, .. }: ReadTokens) -> Result<Vec<Issued>, Fault> {
         self.is_office()?;
-        let (state, map) = (self.confirmed_state().await?, self.context.map()?);
+        let (state, map) = (self.confirmed_state().await?, self.map.current()?);
         let told = |issued: &Issued| Issued { revoked: map.access.admits(&issued.grant).is_err(), ..issued.clone() };
         Ok(match name {
             Some(name) => state.tokens.named(&name).map(told).into_iter().collect(),
@@ -73,7 +73,7 @@ impl Leader {
         ReadAuditEvents { after, .. }: ReadAuditEvents,
     ) -> Result<Vec<AuditEvent>, Fault> {
         let state = self.confirmed_state().await?;
-        Ok(self.context.host.compute(move || state.roots.audit_events.page(after)).await)
+        Ok(self.host.compute(move || state.roots.audit_events.page(after)).await)
     }
 
     fn is_office(&self) -> Result<(), Fault> {
@@ -83,7 +83,7 @@ impl Leader {
     /// The date of a root. Expiry goes by it, so one wrong clock must not make tonight's backup the oldest.
     pub(super) async fn date_ms(&self) -> Result<u64, Fault> {
         let own_if_near = |time_ms: u64| {
-            Some(self.context.host.wall_clock_ms()).filter(|own| own.abs_diff(time_ms) <= MAX_SKEW.as_millis() as u64)
+            Some(self.host.wall_clock_ms()).filter(|own| own.abs_diff(time_ms) <= MAX_SKEW.as_millis() as u64)
         };
         let lately = self.witnessed.0.lock().filter(|(_, at)| at.elapsed() < WITNESSED_FOR);
         let expected_ms = lately.map(|(time_ms, at)| time_ms.saturating_add(at.elapsed().as_millis() as u64));
@@ -98,8 +98,8 @@ impl Leader {
     /// The median of nine peers' clocks. Four may be wrong, in either direction, and it still lies between two that
     /// are right.
     pub(super) async fn witnessed_time_ms(&self) -> Result<u64, Fault> {
-        let timeout = self.context.stretched(CLOCK_TIMEOUT);
-        let ask = async |slot: &Slot| self.context.ask(slot.owner.node, &ReadClock, timeout).await;
+        let timeout = self.coordinators.stretched(CLOCK_TIMEOUT);
+        let ask = async |slot: &Slot| self.rpc.ask(slot.owner.node, &ReadClock, timeout).await;
         let answers: FuturesUnordered<_> = self.supernode.slots.iter().map(ask).collect();
         let mut clocks: Vec<u64> = answers.filter_map(|answer| ready(answer.ok())).take(QUORUM).collect().await;
         if clocks.len() < QUORUM {

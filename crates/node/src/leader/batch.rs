@@ -96,7 +96,7 @@ impl Leader {
         let is_new = |item: &Item| matches!(item, Item::Block { address, .. } if !self.is_sound(state, address));
         // Every leader on a disk is told the same figure, and all send on the same beat.
         let sharers =
-            self.context.map().map_or(1, |map| (map.supernodes.len() * SLOTS).div_ceil(map.nodes.len().max(1)));
+            self.map.current().map_or(1, |map| (map.supernodes.len() * SLOTS).div_ceil(map.nodes.len().max(1)));
         let share = self.peers.spare_bytes() / if batch.disk_bytes == 0 { 1 } else { sharers.max(1) as u64 };
         if disk_bytes > share {
             return !items.iter().any(is_new);
@@ -144,7 +144,7 @@ impl Leader {
 
     /// Where a batch's first block goes. All its blocks go into one container.
     fn place(&self, state: &State) -> (ContainerId, u32) {
-        let limit = self.context.map().map_or(0, |map| map.settings.container_length());
+        let limit = self.map.current().map_or(0, |map| map.settings.container_length());
         match state.index.open_container() {
             Some((id, open)) if open.length < limit && open.blocks < MAX_CONTAINER_BLOCKS => (id, open.length),
             _ => (self.pins.new_container(self.supernode.term), 0),

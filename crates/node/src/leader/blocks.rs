@@ -17,7 +17,7 @@ use gridvault_wire::{
 };
 
 use super::{Leader, OPENING_TIMEOUT, batch::Item, not_writable};
-use crate::context::within;
+use crate::wait::within;
 
 /// Less than this is verified in under a millisecond, and waking another thread would add a tenth to that or more.
 const WORTH_A_THREAD_BYTES: usize = 1 << 20;
@@ -55,7 +55,7 @@ impl Leader {
         let receipts = self.clone().query(query).await?;
         let answer = |(address, receipt)| match receipt {
             Some(receipt) => Answer::Stored(receipt),
-            None if self.context.expected.note(domain, address) => Answer::Expected,
+            None if self.expected.note(domain, address) => Answer::Expected,
             None => Answer::Missing,
         };
         Ok(addresses.iter().zip(receipts).map(answer).collect())
@@ -70,7 +70,7 @@ impl Leader {
             return Err(Fault::Misdirected);
         }
         if let (Pace::Bulk, Some(upload)) = (pace, uploads.first()) {
-            self.context.beat.note_write(upload.origin);
+            self.beat.note_write(upload.origin);
         }
         // The address has not been checked yet, and the answer must not tell whether another domain has it.
         let is_stored = |Upload { address, shape, .. }: &Upload| {
@@ -86,7 +86,7 @@ impl Leader {
         let data_bytes: usize = uploads.iter().map(|upload| upload.compressed.data_bytes as usize).sum();
         let verified = match data_bytes <= WORTH_A_THREAD_BYTES {
             true => verify_and_code(uploads, hits),
-            false => self.context.host.compute(|| verify_and_code(uploads, hits)).await,
+            false => self.host.compute(|| verify_and_code(uploads, hits)).await,
         };
         let (blocks, items) = verified.map_err(Error::from)?;
 
@@ -164,13 +164,13 @@ impl Leader {
 
     /// Writers are answered once all 12 have joined, and the leader knows which containers are out of reach.
     pub(super) async fn ready_for_writers(&self) -> Result<(Arc<Map>, Arc<State>), Fault> {
-        self.context.budget.yield_to_clients();
+        self.budget.yield_to_clients();
         let ready = async {
             self.reconciler.first_look().await;
             self.chain_where(|chain| chain.open).await
         };
         let chain = tokio::time::timeout(OPENING_TIMEOUT, ready).await;
-        Ok((self.context.map()?, chain.map_err(|_| not_writable())?.state))
+        Ok((self.map.current()?, chain.map_err(|_| not_writable())?.state))
     }
 
     fn offer(&self, state: &State, domain: Domain, address: &Address) -> Offer {

@@ -25,9 +25,11 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join_all;
 use gridvault_api::Pace;
 use gridvault_block::Address;
+use gridvault_platform::Host;
 use gridvault_protocol::{
     SLOTS,
     checkpoint::Children,
+    limits::Limits,
     manifest::{Link, Manifest, Record},
     map::{Position, Supernode},
     report::{ChainReport, Condition},
@@ -46,9 +48,16 @@ use self::{
     sequencer::{Queue, Sequencer},
 };
 use crate::{
-    context::{Context, first_where, within},
+    Node,
+    beat::Beat,
+    budget::Budget,
+    coordinator_link::CoordinatorLink,
+    expected::Expected,
+    local_map::LocalMap,
     peer::Peer,
+    rpc::Rpc,
     tasks::Tasks,
+    wait::{first_where, within},
 };
 
 /// How long a request waits for a term that is still opening, before its gateway is told to try again.
@@ -58,7 +67,14 @@ const OPENING_TIMEOUT: Duration = Duration::from_millis(500);
 const RECOUNT_HALVINGS: u32 = 4;
 
 pub struct Leader {
-    context: Arc<Context>,
+    host: Arc<dyn Host>,
+    map: Arc<LocalMap>,
+    coordinators: Arc<CoordinatorLink>,
+    rpc: Arc<Rpc>,
+    budget: Arc<Budget>,
+    beat: Arc<Beat>,
+    expected: Arc<Expected>,
+    limits: Limits,
     tasks: Tasks,
     /// As it was when the term began. Only `previous_owners` and `home` may have changed in the map since.
     supernode: Supernode,
@@ -91,7 +107,7 @@ fn not_writable() -> Fault {
 }
 
 impl Leader {
-    fn start(context: Arc<Context>, disk: Arc<Peer>, supernode: Supernode, before: Option<&Self>) -> Arc<Self> {
+    fn start(node: &Node, disk: Arc<Peer>, supernode: Supernode, before: Option<&Self>) -> Arc<Self> {
         // R18: the same addresses, frozen by an advance that was acknowledged, give the same round. No need to replay
         // it.
         let same = |it: &&Self| it.supernode.prefix == supernode.prefix && it.chain().is_some_and(|chain| chain.open);
@@ -99,12 +115,19 @@ impl Leader {
         let rounds = before.filter(same).filter(|before| Arc::ptr_eq(&before.disk, &disk));
         let rounds = rounds.map(|before| before.rounds.clone()).unwrap_or_default();
         let before = before.and_then(Self::chain);
-        let tasks = Tasks::new(context.host.clone());
+        let tasks = Tasks::new(node.host.clone());
         let (sequencer, queue) = Sequencer::new();
-        let peers = Peers::new(context.clone(), &supernode);
+        let peers = Peers::new(node, &supernode);
         let (chain, pins, reconciler) = (watch::Sender::new(None), Pins::default(), Reconciler::default());
         let leader = Arc::new(Self {
-            context,
+            host: node.host.clone(),
+            map: node.map.clone(),
+            coordinators: node.coordinators.clone(),
+            rpc: node.rpc.clone(),
+            budget: node.budget.clone(),
+            beat: node.beat.clone(),
+            expected: node.expected.clone(),
+            limits: node.config.limits,
             tasks,
             supernode,
             disk,
@@ -151,7 +174,7 @@ impl Leader {
         let first = Manifest { link, records: vec![Record::BeginTerm { prefix, peers, previous_acknowledged }] };
         let recount = |part| {
             let index = state.index.clone();
-            self.context.host.compute(move || index.recount(part))
+            self.host.compute(move || index.recount(part))
         };
         let parts = if prefix == state.prefix { Vec::new() } else { prefix.parts(RECOUNT_HALVINGS) };
         let parts = join_all(parts.into_iter().map(recount)).await;
@@ -159,7 +182,7 @@ impl Leader {
             state.apply_recounted(&first, parts.into_iter().reduce(Recount::and));
             (Arc::new(state), first)
         };
-        let (state, first) = self.context.host.compute(apply).await;
+        let (state, first) = self.host.compute(apply).await;
         self.chain.send_replace(Some(Chain { state: state.clone(), open: false }));
         Ok((state, first))
     }
@@ -202,7 +225,7 @@ impl Leader {
 
     /// The supernode as the map has it now, unless the term has ended.
     fn in_map(&self) -> Result<Supernode, Fault> {
-        let (map, ours) = (self.context.map()?, &self.supernode);
+        let (map, ours) = (self.map.current()?, &self.supernode);
         map.supernodes.get(&ours.prefix).filter(|mapped| mapped.term == ours.term).cloned().ok_or(Fault::Fenced)
     }
 

@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
 use super::{lateness::Lateness, wait::Wait};
-use crate::context::Context;
+use crate::{Node, coordinator_link::CoordinatorLink, rpc::Rpc};
 
 /// A request that has had no answer for this long is sent again.
 const TIMEOUT: Duration = Duration::from_secs(8);
@@ -37,7 +37,8 @@ const LAG: Duration = Duration::from_millis(1200);
 const ISOLATED_AFTER: Duration = Duration::from_secs(2);
 
 pub struct Peers {
-    context: Arc<Context>,
+    coordinators: Arc<CoordinatorLink>,
+    rpc: Arc<Rpc>,
     pub shards: [Shard; SLOTS],
     /// An owner that was down when the term was made can never join it.
     pub mounted: [bool; SLOTS],
@@ -52,10 +53,11 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(context: Arc<Context>, Supernode { prefix, term, slots, .. }: &Supernode) -> Self {
+    pub fn new(node: &Node, Supernode { prefix, term, slots, .. }: &Supernode) -> Self {
         let shard = |slot: usize| Shard { holder: slots[slot].owner, prefix: *prefix, term: *term, slot: slot as u8 };
         Self {
-            context,
+            coordinators: node.coordinators.clone(),
+            rpc: node.rpc.clone(),
             shards: std::array::from_fn(shard),
             mounted: slots.each_ref().map(|slot| slot.mount.is_some()),
             joined: watch::Sender::default(),
@@ -138,7 +140,7 @@ impl Peers {
     async fn insist<R: Request>(&self, shard: Shard, request: &R) -> Result<R::Reply, Fault> {
         let mut pause = Duration::from_millis(20);
         loop {
-            match self.context.ask(shard.holder.node, request, TIMEOUT).await {
+            match self.rpc.ask(shard.holder.node, request, TIMEOUT).await {
                 Err(Fault::Unreachable(_) | Fault::NotNow(_)) => tokio::time::sleep(pause).await,
                 reply => return reply.inspect_err(|fault| self.give_up(fault)),
             }
@@ -148,7 +150,7 @@ impl Peers {
 
     /// R7: succeeds only if, at some time after the call, the term had not yet ended.
     pub async fn confirm(&self) -> Result<(), Fault> {
-        let timeout = self.context.stretched(CONFIRM_TIMEOUT);
+        let timeout = self.coordinators.stretched(CONFIRM_TIMEOUT);
         let begun_before = self.confirmations_begun.load(Relaxed);
         let confirm = async {
             let mut confirmed = self.confirmed.lock().await;
@@ -156,7 +158,7 @@ impl Peers {
                 return Some(());
             }
             let number = self.confirmations_begun.fetch_add(1, Relaxed) + 1;
-            let ask = async |shard: Shard| self.context.ask(shard.holder.node, &Confirm(shard), timeout).await;
+            let ask = async |shard: Shard| self.rpc.ask(shard.holder.node, &Confirm(shard), timeout).await;
             let mut answers: FuturesUnordered<_> = self.shards.map(ask).into_iter().collect();
             let mut confirmations = 0;
             while confirmations < QUORUM {
@@ -201,12 +203,12 @@ impl Peers {
 
     /// The slots that keep the chain waiting.
     pub fn laggards(&self) -> Vec<u8> {
-        self.wait.lock().as_ref().map(|wait| wait.laggards(self.context.stretched(LAG))).unwrap_or_default()
+        self.wait.lock().as_ref().map(|wait| wait.laggards(self.coordinators.stretched(LAG))).unwrap_or_default()
     }
 
     /// Whether so many do that the fault may be the leader's own.
     pub fn is_isolated(&self) -> bool {
-        self.wait.lock().as_ref().is_some_and(|wait| wait.lacks_nine(self.context.stretched(ISOLATED_AFTER)))
+        self.wait.lock().as_ref().is_some_and(|wait| wait.lacks_nine(self.coordinators.stretched(ISOLATED_AFTER)))
     }
 
     /// Returns once this leader reaches neither nine peers nor a coordinator, and so would never learn of its
@@ -214,7 +216,7 @@ impl Peers {
     pub async fn until_cut_off(&self) {
         loop {
             tokio::time::sleep(ISOLATED_AFTER / 8).await;
-            if self.is_isolated() && self.context.coordinator().is_none() {
+            if self.is_isolated() && self.coordinators.active().is_none() {
                 return;
             }
         }

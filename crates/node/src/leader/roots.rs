@@ -46,7 +46,7 @@ impl Leader {
     }
 
     pub async fn look_up(self: Arc<Self>, LookUp { by, key, version, .. }: LookUp) -> Result<Option<Root>, Fault> {
-        self.context.map()?.access.admits(&by)?;
+        self.map.current()?.access.admits(&by)?;
         let state = self.confirmed_state().await?;
         if version.is_none() {
             state.roots.check_unambiguous(&by, &key)?;
@@ -55,7 +55,7 @@ impl Leader {
     }
 
     pub async fn list(self: Arc<Self>, List { by, request, max_bytes, .. }: List) -> Result<Listing, Fault> {
-        self.context.map()?.access.admits(&by)?;
+        self.map.current()?.access.admits(&by)?;
         Ok(self.confirmed_state().await?.roots.list(&by, &request, max_bytes as usize))
     }
 

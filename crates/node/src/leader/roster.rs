@@ -11,7 +11,7 @@ use gridvault_wire::Fault;
 use parking_lot::Mutex;
 
 use super::Leader;
-use crate::{context::Context, peer::Peer};
+use crate::{Node, peer::Peer};
 
 /// A term is started at most once: it names a mount, and its leader stays here for as long as the map has it.
 #[derive(Default)]
@@ -22,7 +22,7 @@ pub struct Roster {
 }
 
 impl Roster {
-    pub fn follow(&self, context: &Arc<Context>, map: &Map, disks: &[Arc<Peer>]) {
+    pub fn follow(&self, node: &Node, map: &Map, disks: &[Arc<Peer>]) {
         let mut leaders = self.leaders.lock();
         let has_ended = |prefix: &Prefix, leader: &mut Arc<Leader>| {
             map.supernodes.get(prefix).is_none_or(|supernode| supernode.term != leader.supernode.term)
@@ -44,7 +44,7 @@ impl Roster {
             let Some(disk) = disks.iter().find(|disk| Some(disk.store.mount) == mount) else { continue };
             leaders.entry(supernode.prefix).or_insert_with(|| {
                 let before = ended.iter().find(|leader| follows(supernode, &leader.supernode));
-                Leader::start(context.clone(), disk.clone(), supernode.clone(), before.map(Arc::as_ref))
+                Leader::start(node, disk.clone(), supernode.clone(), before.map(Arc::as_ref))
             });
         }
     }

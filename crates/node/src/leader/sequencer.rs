@@ -20,7 +20,7 @@ use super::{
     batch::{Batch, Item},
     not_writable,
 };
-use crate::context::within;
+use crate::wait::within;
 
 /// Applying more than this takes milliseconds, for which the node's other work should not wait.
 const MAX_QUICK_RECORDS: usize = 512;
@@ -158,7 +158,7 @@ impl Leader {
         queue: &mut Queue,
     ) -> (Batch, Pace, Vec<Taken>) {
         let (mut batch, mut taken, mut is_bulk) = (Batch::default(), Vec::new(), true);
-        let mut due = self.context.beat.next(self.context.host.wall_clock_ms());
+        let mut due = self.beat.next(self.host.wall_clock_ms());
         while let Some(proposal) = next {
             // One that nobody waits for is skipped, and takes no room from the others.
             let fits = proposal.reply.is_closed() || self.find_room(&mut batch, state, &proposal.items);
@@ -182,7 +182,7 @@ impl Leader {
             is_bulk &= pace == Pace::Bulk;
             due = due.filter(|_| is_bulk && !batch.is_worthwhile());
             next = match due {
-                _ if batch.is_complete(&self.context.limits) => None,
+                _ if batch.is_complete(&self.limits) => None,
                 Some(due) => tokio::time::timeout_at(due, queue.proposals.recv()).await.ok().flatten(),
                 None => queue.proposals.try_recv().ok(),
             };
@@ -205,7 +205,7 @@ impl Leader {
         let mut next = State::clone(state);
         let apply = move || (next.apply(&manifest), Arc::new(next));
         let outcomes;
-        (outcomes, *state) = if is_slow { self.context.host.compute(apply).await } else { apply() };
+        (outcomes, *state) = if is_slow { self.host.compute(apply).await } else { apply() };
         self.chain.send_replace(Some(Chain { state: state.clone(), open: true }));
         self.pins.unpin_after_batch(container);
         Ok(outcomes)

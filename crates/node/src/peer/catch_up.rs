@@ -135,7 +135,7 @@ impl Peer {
     }
 
     async fn ask<R: Request>(&self, endpoint: &str, request: &R) -> Result<R::Reply, Fault> {
-        gridvault_wire::ask(&*self.context.network, endpoint, request, TIMEOUT).await
+        gridvault_wire::ask(&*self.rpc.network, endpoint, request, TIMEOUT).await
     }
 
     pub async fn compare(self: Arc<Self>, Compare { prefix, end, mine, .. }: Compare) -> Result<Comparison, Fault> {
@@ -148,8 +148,7 @@ impl Peer {
     }
 
     pub async fn read_log(self: Arc<Self>, ReadLog { prefix, after, end, .. }: ReadLog) -> Result<Bytes, Fault> {
-        let span =
-            self.known_replica(prefix)?.notes.lock().log.span(after, end, self.context.limits.piece_bytes as u64);
+        let span = self.known_replica(prefix)?.notes.lock().log.span(after, end, self.limits.piece_bytes as u64);
         let span = span.ok_or(Fault::Misdirected)?;
         let length = (span.end - span.start) as usize;
         self.read(move |volume| volume.read(log_file(prefix), span.start, length).map(Bytes::from)).await

@@ -47,7 +47,7 @@ impl Peer {
             // It has all the older runs too, unless it missed the last trim.
             CheckpointStep::Seal(checkpoint) => {
                 let _runs = replica.runs_lock.lock().await;
-                let leader = supernode_of(&*self.context.map()?, &shard)?.leading_slot().owner;
+                let leader = supernode_of(&*self.map.current()?, &shard)?.leading_slot().owner;
                 self.obtain(&replica, &checkpoint, (leader, shard.prefix), Some(Urgency::High)).await?;
                 replica.notes.lock().sealed = Some(checkpoint);
                 Ok(())
@@ -81,10 +81,10 @@ impl Peer {
             return Ok(());
         }
         let ask = async |Shard { holder, prefix, .. }| {
-            (holder, self.context.ask(holder.node, &AskBases { holder, prefix }, TIMEOUT).await)
+            (holder, self.rpc.ask(holder.node, &AskBases { holder, prefix }, TIMEOUT).await)
         };
         let mut answers: FuturesUnordered<_> =
-            Shard::all_of(supernode_of(&*self.context.map()?, &shard)?).map(ask).collect();
+            Shard::all_of(supernode_of(&*self.map.current()?, &shard)?).map(ask).collect();
         let mut fault = Fault::NotNow("no peer in reach has the checkpoint".into());
         while let Some((holder, bases)) = answers.next().await {
             for (chain, base) in bases.unwrap_or_default() {
@@ -121,7 +121,7 @@ impl Peer {
         if start < own.start() {
             // Before any run is fetched, see that the source's log leads from its checkpoint to this log.
             let request = ReadLog { holder, prefix, after: start, end: own.start() };
-            self.context.ask(holder.node, &request, TIMEOUT).await?;
+            self.rpc.ask(holder.node, &request, TIMEOUT).await?;
         } else if !own.contains(start) {
             return Err(Fault::Misdirected);
         }
@@ -161,15 +161,15 @@ impl Peer {
     }
 
     async fn fetch(&self, run: Run, source: Source, into: FileName, urgency: Option<Urgency>) -> Result<(), Fault> {
-        let ((holder, prefix), piece_bytes) = (source, self.context.limits.piece_bytes);
+        let ((holder, prefix), piece_bytes) = (source, self.limits.piece_bytes);
         for offset in (0..run.bytes).step_by(piece_bytes) {
             let request = ReadRun { holder, prefix, run: run.id, offset, urgency };
-            let piece = self.context.ask(holder.node, &request, 10 * TIMEOUT).await?;
+            let piece = self.rpc.ask(holder.node, &request, 10 * TIMEOUT).await?;
             if piece.len() as u64 != (run.bytes - offset).min(piece_bytes as u64) {
                 return Err(Fault::NotNow(Corrupt.to_string()));
             }
             if let Some(urgency) = urgency {
-                self.context.budget.spend(piece.len(), urgency).await;
+                self.budget.spend(piece.len(), urgency).await;
             }
             self.write_piece(into, offset, piece).await?;
         }
@@ -178,10 +178,10 @@ impl Peer {
 
     pub async fn read_run(self: Arc<Self>, request: ReadRun) -> Result<bytes::Bytes, Fault> {
         let ReadRun { prefix, run, offset, urgency, .. } = request;
-        let piece_bytes = self.context.limits.piece_bytes;
+        let piece_bytes = self.limits.piece_bytes;
         let piece = self.read(move |volume| volume.read(run_file(prefix, run), offset, piece_bytes)).await?;
         if let Some(urgency) = urgency {
-            self.context.budget.spend(piece.len(), urgency).await;
+            self.budget.spend(piece.len(), urgency).await;
         }
         Ok(piece.into())
     }

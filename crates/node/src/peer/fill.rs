@@ -28,9 +28,9 @@ use super::{
     fragments::read_fragments,
 };
 use crate::{
-    context::within,
-    gather::{self, Purpose, gather},
+    gather::Purpose,
     store::{FileName, Salvaged, Volume},
+    wait::within,
 };
 
 /// For each urgency, so that what is most endangered never queues behind the rest.
@@ -141,7 +141,7 @@ impl Peer {
         // Before the lock: a scrub may wait for its budget as long as any repair runs, and must not hold one up (R13).
         // A rewrite reads every byte from this disk, and writes it again.
         let rewrite = request.wanted.iter().any(|wanted| wanted.from.container != container);
-        self.context.budget.spend((length as usize).saturating_mul(1 + usize::from(rewrite)), urgency).await;
+        self.budget.spend((length as usize).saturating_mul(1 + usize::from(rewrite)), urgency).await;
         let lock = self.fills.lock_of(own_file(&shard, container));
         let _lock = within(QUEUE_TIMEOUT, "another repair of the container", lock.lock()).await?;
         let (supernode, pass) = (self.claim(&shard).await?, self.scrub_pass());
@@ -203,12 +203,12 @@ impl Peer {
             if missing.is_empty() {
                 break;
             }
-            if self.context.shunned.contains(previous_owner.holder.node) {
+            if self.rpc.shunned.contains(previous_owner.holder.node) {
                 consulted.remove(&previous_owner.holder);
                 continue;
             }
             let locations = missing.iter().map(|&index| image.wanted[index].from).collect();
-            match gather::copy_or_shun(&self.context, previous_owner, locations, urgency).await {
+            match self.block_reader.copy_or_shun(previous_owner, locations, urgency).await {
                 Some(fragments) => missing = image.take(&missing, fragments),
                 None => {
                     previous_owners.retain(|other| *other != previous_owner);
@@ -232,13 +232,13 @@ impl Peer {
         }
         let locations: Vec<_> = missing.iter().map(|&index| image.wanted[index].from).collect();
         let bytes = locations.iter().map(|location| location.payload.compressed_bytes as usize).sum();
-        self.context.budget.spend(bytes, urgency).await;
+        self.budget.spend(bytes, urgency).await;
         let mut supernode: Supernode = self.claim(shard).await?;
         supernode
             .slots
             .iter_mut()
             .for_each(|slot| slot.previous_owners.retain(|previous_owner| !image.silent.contains(previous_owner)));
-        let blocks = gather(&self.context, &supernode, &locations, Purpose::Background(urgency)).await;
+        let blocks = self.block_reader.gather(&supernode, &locations, Purpose::Background(urgency)).await;
 
         for (block, &index) in blocks.iter().zip(missing) {
             let Err(shortfall) = block else { continue };
@@ -253,7 +253,7 @@ impl Peer {
         let slot = image.slot;
         let recode = move |compressed| Bytes::copy_from_slice(Encoded::new(&compressed).fragment(slot));
         let recode_all = move || blocks.into_iter().map(|block| block.ok().map(recode)).collect::<Vec<_>>();
-        Ok(image.take(missing, self.context.host.compute(recode_all).await))
+        Ok(image.take(missing, self.host.compute(recode_all).await))
     }
 
     async fn install(&self, shard: &Shard, container: ContainerId, bytes: Vec<u8>) -> Result<(), Fault> {

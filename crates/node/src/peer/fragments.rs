@@ -13,8 +13,8 @@ use tokio::sync::Semaphore;
 
 use super::{Peer, containers::container_file};
 use crate::{
-    context::within,
     store::{FileName, Volume},
+    wait::within,
 };
 
 /// Each can keep a hard disk busy for a second. More would not be faster, and would take the threads that writes need.
@@ -122,7 +122,7 @@ impl Peer {
         if reach == Reach::Exact {
             return read.await;
         }
-        self.context.budget.note_a_reader();
+        self.budget.note_a_reader();
         let Restores { places, turns } = &self.restores;
         let _place = places.try_acquire().map_err(|_| Fault::NotNow("too many restores are waiting".into()))?;
         let _turn = within(QUEUE_TIMEOUT, "other restores", turns.acquire()).await?;
@@ -131,7 +131,7 @@ impl Peer {
 
     pub async fn copy_fragments(self: Arc<Self>, request: CopyFragments) -> Result<FragmentsRead, Fault> {
         let CopyFragments(request, urgency) = request;
-        self.context.budget.spend(total_bytes(&request.spans).min(MAX_MESSAGE_BYTES), urgency).await;
+        self.budget.spend(total_bytes(&request.spans).min(MAX_MESSAGE_BYTES), urgency).await;
         self.read_fragments(request).await
     }
 }

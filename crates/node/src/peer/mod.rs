@@ -25,10 +25,12 @@ mod trim;
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
-use gridvault_platform::Disk;
+use gridvault_platform::{Disk, Host};
 use gridvault_protocol::{
+    limits::Limits,
     map::{Map, Supernode},
     prefix::Prefix,
+    spill::Memory,
 };
 use gridvault_wire::{Fault, peer::Shard};
 use parking_lot::Mutex;
@@ -42,9 +44,14 @@ use self::{
     sweep::Sweeper,
 };
 use crate::{
-    context::{Context, within},
-    store::{Counters, FileName, Store, Volume},
+    Node,
+    budget::Budget,
+    gather::BlockReader,
+    local_map::LocalMap,
+    rpc::Rpc,
+    store::{FileName, Store, Volume},
     tasks::Tasks,
+    wait::within,
 };
 
 /// How long a request waits for the map that its sender already has.
@@ -56,7 +63,14 @@ const READS_AT_ONCE: usize = 48;
 
 pub struct Peer {
     pub store: Arc<Store>,
-    context: Arc<Context>,
+    node_name: String,
+    host: Arc<dyn Host>,
+    map: Arc<LocalMap>,
+    rpc: Arc<Rpc>,
+    block_reader: Arc<BlockReader>,
+    budget: Arc<Budget>,
+    spill_memory: Arc<Memory>,
+    limits: Limits,
     tasks: Tasks,
     replicas: Mutex<BTreeMap<Prefix, Arc<Replica>>>,
     /// The newest map that is durable on this disk.
@@ -72,32 +86,36 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub async fn mount(
-        context: Arc<Context>,
-        disk: Arc<dyn Disk>,
-        capacity_bytes: Option<u64>,
-        counters: Arc<Counters>,
-    ) -> io::Result<Arc<Self>> {
-        let tasks = Tasks::new(context.host.clone());
-        let store = Store::open(&tasks, disk, capacity_bytes, context.limits, counters).await?;
+    pub async fn mount(node: &Node, disk: Arc<dyn Disk>) -> io::Result<Arc<Self>> {
+        let tasks = Tasks::new(node.host.clone());
+        let store =
+            Store::open(&tasks, disk, node.config.disk_capacity_bytes, node.config.limits, node.counters.clone())
+                .await?;
         let load = |volume: &Volume| {
             let replica = |chain| Ok((chain, Arc::new(Replica::load(volume, chain)?)));
             let map = Map::from_saved(&volume.salvage_or_empty(FileName::Map)?).ok().map(Arc::new);
             Ok((volume.chains().into_iter().map(replica).collect::<io::Result<_>>()?, map))
         };
         let (replicas, map) = store.run(load).await.inspect_err(|_| tasks.end()).map_err(io::Error::other)?;
-        if context.map().is_ok_and(|known| map.as_ref().is_some_and(|map: &Arc<Map>| known.grid != map.grid)) {
+        if node.map.current().is_ok_and(|known| map.as_ref().is_some_and(|map: &Arc<Map>| known.grid != map.grid)) {
             tasks.end();
             return Err(io::Error::other("it belongs to another grid than this node's other disks"));
         }
-        context.recover(map.clone(), store.promised_generation().await);
+        node.map.recover(map.clone(), store.promised_generation().await);
 
         let (claims, checks, fills, sweeper) = Default::default();
         let (replicas, saved_map) = (Mutex::new(replicas), watch::Sender::new(map));
         let reads = Semaphore::new(READS_AT_ONCE);
         let peer = Arc::new(Self {
             store,
-            context,
+            node_name: node.config.info.name.clone(),
+            host: node.host.clone(),
+            map: node.map.clone(),
+            rpc: node.rpc.clone(),
+            block_reader: node.block_reader.clone(),
+            budget: node.budget.clone(),
+            spill_memory: node.spill_memory.clone(),
+            limits: node.config.limits,
             tasks,
             replicas,
             saved_map,
@@ -125,7 +143,7 @@ impl Peer {
     async fn keep_own_files_fresh(self: Arc<Self>) {
         let mut pass = None;
         loop {
-            pass = Some(self.context.map_where(|map| Some(map.scrub.pass) != pass).await.scrub.pass);
+            pass = Some(self.map.wait_until(|map| Some(map.scrub.pass) != pass).await.scrub.pass);
             let replicas: Vec<_> = self.replicas.lock().values().cloned().collect();
             for replica in replicas {
                 let _write_lock = replica.write_lock.lock().await;
@@ -155,7 +173,7 @@ impl Peer {
     /// The sender's supernode, once this node's map has caught up with its term. From then on, no release from an
     /// earlier term is acted on.
     async fn claim(&self, shard: &Shard) -> Result<Supernode, Fault> {
-        let map = within(MAP_TIMEOUT, "the map", self.context.map_where(|map| has_reached(map, shard))).await?;
+        let map = within(MAP_TIMEOUT, "the map", self.map.wait_until(|map| has_reached(map, shard))).await?;
         drop(self.claims.read().await);
         supernode_of(&map, shard).cloned()
     }
@@ -170,7 +188,7 @@ impl Peer {
     }
 
     fn scrub_pass(&self) -> u64 {
-        self.context.map().map_or(0, |map| map.scrub.pass)
+        self.map.current().map_or(0, |map| map.scrub.pass)
     }
 }
 

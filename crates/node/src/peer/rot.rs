@@ -28,7 +28,7 @@ const MIN_OTHER_CHECKPOINTS: usize = 7;
 
 impl Peer {
     pub async fn check_log(self: Arc<Self>, CheckLog(shard): CheckLog) -> Result<(), Fault> {
-        let host = self.context.host.clone();
+        let host = self.host.clone();
         // Fetching a large checkpoint may outlast the request.
         let check = async move {
             let (replica, pass) = (self.known_replica(shard.prefix)?, self.scrub_pass());
@@ -38,12 +38,12 @@ impl Peer {
             for run in log.runs() {
                 let mut checking = run.check();
                 while !checking.is_done() {
-                    self.context.budget.spend(checking.next_bytes(), Urgency::Normal).await;
+                    self.budget.spend(checking.next_bytes(), Urgency::Normal).await;
                     let check = move |_: &Log, volume: &Volume| checking.step(&run_reader(volume, shard.prefix));
                     checking = self.read_or_drop(&replica, shard, &log, check).await?;
                 }
             }
-            self.context.budget.spend(log.bytes() as usize, Urgency::Normal).await;
+            self.budget.spend(log.bytes() as usize, Urgency::Normal).await;
             self.read_or_drop(&replica, shard, &log, move |log, volume| log.verify(volume, shard.prefix)).await?;
             replica.check_joined(shard.term)?;
             replica.notes.lock().checked = Some(pass);
@@ -97,11 +97,11 @@ impl Peer {
         if replica.log().runs().is_empty() || !replica.has_base(&self.store.volume) {
             return true;
         }
-        let Ok(map) = self.context.map() else { return false };
+        let Ok(map) = self.map.current() else { return false };
         let others = supernode_of(&map, &shard).into_iter().flat_map(Shard::all_of).map(|other| other.holder);
         let others: BTreeSet<_> = others.filter(|holder| *holder != shard.holder).collect();
         let has_one = async |holder: Holder| {
-            let bases = self.context.ask(holder.node, &AskBases { holder, prefix: shard.prefix }, TIMEOUT).await;
+            let bases = self.rpc.ask(holder.node, &AskBases { holder, prefix: shard.prefix }, TIMEOUT).await;
             bases.is_ok_and(|bases| bases.iter().any(|(chain, _)| *chain == shard.prefix))
         };
         let answers: FuturesUnordered<_> = others.into_iter().map(has_one).collect();

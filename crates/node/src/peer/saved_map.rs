@@ -35,7 +35,7 @@ impl Peer {
         let mut file: Option<File> = None;
         loop {
             let saved = self.saved_map.borrow().as_ref().map_or(0, |map| map.version);
-            let map = self.context.map_after(saved).await;
+            let map = self.map.newer_than(saved).await;
             let changed = file.and_then(|file| Some((file.bytes, file.delta_to(&map)?, file.whole_bytes)));
             let (offset, frame, whole_bytes) = changed.unwrap_or_else(|| {
                 let frame = frame::encode(&map);

@@ -32,11 +32,7 @@ pub struct NewRun {
 impl Peer {
     /// For one round or checkpoint, with a temporary file on this disk.
     pub fn workspace(&self) -> Workspace {
-        Workspace::new(
-            self.context.spill_memory.clone(),
-            self.context.limits.spill_after_bytes,
-            self.store.spill_file(),
-        )
+        Workspace::new(self.spill_memory.clone(), self.limits.spill_after_bytes, self.store.spill_file())
     }
 
     /// Once the disk has joined the term. A state that is `known` to have been reached on the way saves loading it.
@@ -49,7 +45,7 @@ impl Peer {
         let replica = self.known_replica(shard.prefix)?;
         // The leader may be dropped at any moment, and a log must not be left half replaced.
         let (peer, incomplete) = (self.clone(), replica.clone());
-        self.context.host.detach(async move { peer.complete_base(&incomplete, shard, None).await }).await?;
+        self.host.detach(async move { peer.complete_base(&incomplete, shard, None).await }).await?;
         // A rebuilt map can name again a term that this node has led. Its start would not know that term's containers.
         let log = Some(replica.log()).filter(|log| log.exists() && log.last() == start).ok_or(Fault::Misdirected)?;
         let state = match (known.filter(|known| log.contains(known.position)), log.base.clone()) {
@@ -92,7 +88,7 @@ impl Peer {
     }
 
     pub async fn begin_checkpoint(&self, shard: Shard, state: State, thorough: bool) -> Result<NewRun, Fault> {
-        let (replica, run) = (self.known_replica(shard.prefix)?, self.context.host.random());
+        let (replica, run) = (self.known_replica(shard.prefix)?, self.host.random());
         let log = replica.log().through(state.position).ok_or(Fault::Misdirected)?;
         let mut delta = Delta::new(self.workspace());
         let begin = move |log: &Log, volume: &Volume| {
@@ -118,7 +114,7 @@ impl Peer {
     pub async fn next_piece(&self, shard: Shard, new_run: &mut NewRun) -> Result<(Vec<u8>, Option<Checkpoint>), Fault> {
         let (replica, mut writer) =
             (self.known_replica(shard.prefix)?, new_run.writer.take().ok_or(Fault::Misdirected)?);
-        let piece_bytes = self.context.limits.piece_bytes;
+        let piece_bytes = self.limits.piece_bytes;
         let write = move |_: &Log, volume: &Volume| {
             Ok((writer.piece(&run_reader(volume, shard.prefix), piece_bytes)?, Some(writer)))
         };

@@ -74,18 +74,18 @@ impl Peer {
 
     pub fn sweep_due(&self) -> bool {
         let failed = self.store.volume.failure().is_some();
-        !failed && self.context.map().is_ok_and(|map| self.sweeper.progress.lock().clean != Some(map.version))
+        !failed && self.map.current().is_ok_and(|map| self.sweeper.progress.lock().clean != Some(map.version))
     }
 
     pub(super) async fn keep_swept(self: Arc<Self>) {
         let mut swept = BTreeMap::<Prefix, Swept>::new();
         while self.store.volume.failure().is_none() {
-            let map = self.context.map_after(0).await;
+            let map = self.map.newer_than(0).await;
             let nudges = std::mem::take(&mut self.sweeper.progress.lock().nudges);
             swept
                 .retain(|chain, it| it.holds_under(&map, *chain) && !nudges.iter().any(|nudge| nudge.overlaps(*chain)));
             // A disk keeps all that it has while it is given up, or while another node uses a copy of it.
-            let is_here = |it: &Holder| map.nodes.get(&it.node).is_some_and(|node| node.info.name == self.context.name);
+            let is_here = |it: &Holder| map.nodes.get(&it.node).is_some_and(|node| node.info.name == self.node_name);
             let holder = map.holder_of(self.store.id).filter(is_here);
             let due: Vec<_> =
                 self.store.volume.chains().into_iter().filter(|chain| !swept.contains_key(chain)).collect();
@@ -103,7 +103,7 @@ impl Peer {
             }
             tokio::select! {
                 biased;
-                _ = self.context.map_after(map.version) => {}
+                _ = self.map.newer_than(map.version) => {}
                 () = self.sweeper.nudged.notified() => {}
             }
         }
@@ -119,7 +119,7 @@ impl Peer {
             let (node, leader) = heir.leader().ok_or_else(|| not_now("there is no leader"))?;
             let (term, map_version, mount) = (heir.term, map.version, self.store.mount);
             let request = AskRelease { leader, term, map_version, holder, mount, chain, files: files.clone() };
-            self.context.ask(node, &request, TIMEOUT).await
+            self.rpc.ask(node, &request, TIMEOUT).await
         };
         let releases: Vec<Release> = try_join_all(map.heirs(chain).map(ask)).await?;
         if releases.is_empty() {
@@ -151,7 +151,7 @@ impl Peer {
     /// A release is void once a later term may count on this disk again.
     fn check_unclaimed(&self, released_under: &Map, chain: Prefix) -> Result<(), Fault> {
         let terms = |map: &Map| map.heirs(chain).map(|heir| (heir.prefix, heir.term)).collect::<Vec<_>>();
-        if terms(&*self.context.map()?) != terms(released_under) {
+        if terms(&*self.map.current()?) != terms(released_under) {
             gridvault_protocol::mark("a void release");
             return Err(Fault::Fenced);
         }

@@ -24,8 +24,8 @@ use super::{
     supernode_of,
 };
 use crate::{
-    context::within,
     store::{DirectWrite, Edit},
+    wait::within,
 };
 
 const CLOSING_POLL: Duration = Duration::from_millis(3);
@@ -50,7 +50,7 @@ impl Peer {
                 let _write_lock = write_lock;
                 peer.enter_term(&replica, &map, shard).await
             };
-            self.context.host.detach(enter).await
+            self.host.detach(enter).await
         };
         match tokio::time::timeout(MAP_TIMEOUT, join).await {
             Ok(entered) => entered.map(|()| Joined::Done),
@@ -116,7 +116,7 @@ impl Peer {
         let _write_lock = within(STALL_TIMEOUT, "the disk", replica.write_lock.lock()).await?;
         replica.check_joined(shard.term)?;
         // A disk that was away when its term ended was never fenced, and may be deleting that term's files by now.
-        let map = self.context.map()?;
+        let map = self.map.current()?;
         if supernode_of(&map, &shard).is_err() && map.closing(shard.prefix, shard.term).is_none() {
             return Err(Fault::Fenced);
         }
@@ -138,7 +138,7 @@ impl Peer {
         let mut edits = vec![Edit::Write { name: log_file(shard.prefix), offset, bytes: manifest }];
         let mut direct_write = None;
         if let Some(Fragments { container, offset, bytes }) = fragments {
-            self.context.budget.yield_to_clients();
+            self.budget.yield_to_clients();
             if offset == 0 {
                 self.checks.note(&shard, container, self.scrub_pass());
             }
@@ -170,7 +170,7 @@ impl Peer {
         let _write_lock = replica.write_lock.lock().await;
         let promise = Promise::fenced(term);
         // In a handover, a disk that has the closing batch may have joined the next term, which fences this one too.
-        let map = self.context.map()?;
+        let map = self.map.current()?;
         let closing = map.closing(prefix, term);
         // R8: only a coordinator with another registry fences a term that this node's map lacks. It must not count us.
         let is_named = map.supernodes.get(&prefix).is_some_and(|supernode| supernode.term == term);
@@ -186,7 +186,7 @@ impl Peer {
             self.store.commit(replica.edits_to_promise(promise)).await?;
             replica.notes.lock().promise = promise;
             // A late fence may have brought back a chain that was swept.
-            if self.context.map()?.supernodes.get(&prefix).is_none_or(|supernode| supernode.term > term) {
+            if self.map.current()?.supernodes.get(&prefix).is_none_or(|supernode| supernode.term > term) {
                 self.sweeper.nudge(prefix);
             }
         }

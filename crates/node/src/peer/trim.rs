@@ -64,7 +64,7 @@ impl Peer {
     ) -> Result<(), Fault> {
         while draft.log.last() < end {
             let request = ReadLog { holder, prefix, after: draft.log.last(), end };
-            let (offset, frames) = (draft.log.bytes(), self.context.ask(holder.node, &request, TIMEOUT).await?);
+            let (offset, frames) = (draft.log.bytes(), self.rpc.ask(holder.node, &request, TIMEOUT).await?);
             if frames.is_empty() || draft.log.extend(&frames).is_err() {
                 return Err(Fault::NotNow(Corrupt.to_string()));
             }
@@ -95,7 +95,7 @@ impl Peer {
             return Err(self.drop_rotten_log(replica).await);
         }
         self.store.install_promptly(draft.file, log_file(shard.prefix)).await?;
-        if draft.log.bytes() > self.context.limits.piece_bytes as u64 {
+        if draft.log.bytes() > self.limits.piece_bytes as u64 {
             gridvault_protocol::mark("a trim that leaves a long log");
         }
         let mut notes = replica.notes.lock();
@@ -109,7 +109,7 @@ impl Peer {
     /// Whether the draft lacks more than one piece of the log.
     fn is_pieces_behind(&self, replica: &Replica, draft: &Draft) -> bool {
         let log = &replica.notes.lock().log;
-        let next = log.span(draft.log.last(), log.last(), self.context.limits.piece_bytes as u64);
+        let next = log.span(draft.log.last(), log.last(), self.limits.piece_bytes as u64);
         next.is_some_and(|next| next.end < log.bytes())
     }
 
@@ -117,7 +117,7 @@ impl Peer {
     async fn copy_piece(&self, replica: &Replica, draft: &mut Draft) -> Result<bool, Fault> {
         let span = {
             let log = &replica.notes.lock().log;
-            log.span(draft.log.last(), log.last(), self.context.limits.piece_bytes as u64).ok_or(Fault::Misdirected)?
+            log.span(draft.log.last(), log.last(), self.limits.piece_bytes as u64).ok_or(Fault::Misdirected)?
         };
         let (file, offset, length) = (log_file(replica.chain), draft.log.bytes(), (span.end - span.start) as usize);
         let frames = self.store.run(move |volume| volume.read(file, span.start, length)).await?;

@@ -34,7 +34,7 @@ impl Leader {
         let owners = self.peers.shards.iter().filter(mounted).copied();
         holdings.iter_mut().for_each(|slot| (slot.silent, slot.previous_owners) = (true, Vec::new()));
         let had_joined = self.peers.who_has_joined();
-        for (shard, inventory) in self.inventories(owners, self.context.stretched(INVENTORY_TIMEOUT)).await {
+        for (shard, inventory) in self.inventories(owners, self.coordinators.stretched(INVENTORY_TIMEOUT)).await {
             let slot = usize::from(shard.slot);
             if had_joined[slot] && !inventory.joined {
                 self.peers.give_up(&Fault::Misdirected);
@@ -64,7 +64,7 @@ impl Leader {
                 findings = compare(state, supernode, holdings);
             }
             previous_owners.retain(|previous_owner| {
-                self.context.hearing.has_heard_within(previous_owner.holder.node, INVENTORY_TIMEOUT)
+                self.rpc.hearing.has_heard_within(previous_owner.holder.node, INVENTORY_TIMEOUT)
             });
             if previous_owners.is_empty() || summarize(state, supernode, holdings, &findings).lost_blocks == 0 {
                 break;
@@ -88,11 +88,11 @@ impl Leader {
             let (node, request) = (shard.holder.node, TakeInventory(shard));
             let inventory = tokio::select! {
                 biased;
-                inventory = self.context.ask(node, &request, timeout) => inventory,
-                fault = self.context.until_silent(node) => Err(fault),
+                inventory = self.rpc.ask(node, &request, timeout) => inventory,
+                fault = self.rpc.until_silent(node) => Err(fault),
             };
             if let Err(Fault::Unreachable(_)) = inventory {
-                self.context.shunned.add(shard.holder.node);
+                self.rpc.shunned.add(shard.holder.node);
             }
             Some((shard, inventory.ok()?))
         };

@@ -54,7 +54,7 @@ impl Leader {
                 self.rewrite(state, blocks).await?;
             }
             MaintenanceTask::Regroup(sources) => {
-                for part in lay_out(blocks, sources.len(), self.context.map()?.settings.container_length()) {
+                for part in lay_out(blocks, sources.len(), self.map.current()?.settings.container_length()) {
                     self.rewrite(state, part).await?;
                 }
                 gridvault_protocol::mark("regrouped containers");
@@ -129,7 +129,7 @@ impl Leader {
 
     /// Whether more than three of the slots that this term began with had a holder that has been given up.
     fn follows_a_loss(&self) -> Result<bool, Fault> {
-        let map = self.context.map()?;
+        let map = self.map.current()?;
         let given_up = self.supernode.slots.iter().filter(|slot| slot.holders().any(|holder| map.is_forgotten(holder)));
         Ok(given_up.count() > SLOTS - QUORUM)
     }
@@ -165,7 +165,7 @@ impl Leader {
         let fill = async |slot: u8| {
             let shard = self.peers.shards[usize::from(slot)];
             let request = Fill { shard, container, length, wanted: wanted.clone(), urgency };
-            self.context.ask(shard.holder.node, &request, TIMEOUT).await
+            self.rpc.ask(shard.holder.node, &request, TIMEOUT).await
         };
         let mut filling = Filling::default();
         for (slot, filled) in slots.iter().zip(join_all(slots.iter().copied().map(fill)).await) {
@@ -203,7 +203,7 @@ impl Leader {
             return Err(Fault::Fenced);
         }
         let shard = self.peers.shards[usize::from(slot)];
-        let checked = self.context.ask(shard.holder.node, &CheckLog(shard), TIMEOUT).await;
+        let checked = self.rpc.ask(shard.holder.node, &CheckLog(shard), TIMEOUT).await;
         if let Err(fault @ Fault::Disk(_)) = &checked {
             self.peers.give_up(fault);
         }
@@ -216,14 +216,14 @@ impl Leader {
         let new_run = self.disk.begin_checkpoint(self.own_shard(), Arc::unwrap_or_clone(state), thorough).await;
         let (mut new_run, mut offset) = (new_run.map_err(|fault| self.failed_to_read(fault))?, 0);
         let tell_all = async |step: CheckpointStep| {
-            let tell = async |request: Checkpointing| self.context.ask(request.0.holder.node, &request, TIMEOUT).await;
+            let tell = async |request: Checkpointing| self.rpc.ask(request.0.holder.node, &request, TIMEOUT).await;
             try_join_all(self.peers.shards.map(|shard| tell(Checkpointing(shard, step.clone())))).await
         };
         let checkpoint = loop {
             let next = self.disk.next_piece(self.own_shard(), &mut new_run).await;
             let (piece, finished) = next.map_err(|fault| self.failed_to_read(fault))?;
             let bytes = Bytes::from(piece);
-            self.context.budget.spend(bytes.len() * SLOTS, Urgency::High).await;
+            self.budget.spend(bytes.len() * SLOTS, Urgency::High).await;
             tell_all(CheckpointStep::Write { run: new_run.run, offset, bytes: bytes.clone() }).await?;
             offset += bytes.len() as u64;
             if let Some(checkpoint) = finished {

@@ -158,7 +158,7 @@ impl Leader {
         let mut memory = Memory::default();
         loop {
             let chain = self.chain_where(|_| true).await;
-            let (Ok(map), Ok(supernode)) = (self.context.map(), self.in_map()) else { return };
+            let (Ok(map), Ok(supernode)) = (self.map.current(), self.in_map()) else { return };
             let position = chain.state.position;
             let rest = match self.survey(&mut memory, chain, &map, &supernode).await {
                 Next::Rest(rest) => rest,
@@ -174,7 +174,7 @@ impl Leader {
             tokio::select! {
                 biased;
                 () = self.reconciler.woken.notified() => {}
-                _ = self.context.map_where(concerns_us) => {}
+                _ = self.map.wait_until(concerns_us) => {}
                 () = self.rest(rest, position) => {}
             }
         }
@@ -235,8 +235,8 @@ impl Leader {
             reexamine,
             thorough,
             checkpoint_overdue: self.is_checkpoint_overdue(),
-            busy: self.context.budget.is_busy(),
-            quiet_for: self.context.budget.quiet_for(),
+            busy: self.budget.is_busy(),
+            quiet_for: self.budget.quiet_for(),
         };
         let tasks = situation.tasks();
 

@@ -22,8 +22,8 @@ use gridvault_wire::{
 
 use super::SHORT_REST;
 use crate::{
-    context::within,
     leader::{Chain, Leader, OPENING_TIMEOUT},
+    wait::within,
 };
 
 /// Well within what the holder that asks for a release waits.
@@ -32,7 +32,7 @@ const CHECK_DISK_TIMEOUT: Duration = Duration::from_secs(2);
 impl Leader {
     pub async fn release(self: Arc<Self>, request: AskRelease) -> Result<Release, Fault> {
         let AskRelease { term, map_version, holder, mount, chain, files, .. } = request;
-        within(OPENING_TIMEOUT, "the map", self.context.map_where(|map| map.version >= map_version)).await?;
+        within(OPENING_TIMEOUT, "the map", self.map.wait_until(|map| map.version >= map_version)).await?;
         let supernode = self.in_map().ok().filter(|supernode| supernode.term == term).ok_or(Fault::Fenced)?;
         // A rebuilt map may have taken a rescue back, and the next may keep a batch that this leader's state lacks.
         if self.supernode.predecessor.is_none() && supernode.start != self.supernode.start {
@@ -43,7 +43,7 @@ impl Leader {
             let is_stray = !supernode.slots[usize::from(shard.slot)].names(holder.disk);
             is_stray
                 && files.iter().any(|(_, slot)| *slot == shard.slot)
-                && self.context.ask(shard.holder.node, &CheckDisk(shard), CHECK_DISK_TIMEOUT).await.is_ok()
+                && self.rpc.ask(shard.holder.node, &CheckDisk(shard), CHECK_DISK_TIMEOUT).await.is_ok()
         }))
         .await;
         // In this order: a container is unpinned only after the state that names it has been published.
@@ -95,7 +95,7 @@ impl Leader {
             let spare: Vec<_> = inventory.containers.iter().filter(|(id, _)| !needed(id)).collect();
             unswept |= shard.is_owners(supernode) && spare.iter().any(|(_, held)| !held.shared);
             if !spare.is_empty() {
-                nudges.push(async move { self.context.ask(shard.holder.node, &Sweep(shard), SHORT_REST).await });
+                nudges.push(async move { self.rpc.ask(shard.holder.node, &Sweep(shard), SHORT_REST).await });
             }
         }
         join_all(nudges).await;

@@ -52,7 +52,7 @@ impl Leader {
 
         let listing_began = Instant::now();
         let (snapshot, containers) = (state.clone(), tasks.iter().flat_map(containers_of).copied().collect());
-        let listed = self.context.host.compute(move || list_blocks(&snapshot, containers)).await;
+        let listed = self.host.compute(move || list_blocks(&snapshot, containers)).await;
         let shift = SHIFT.max(SHIFT_PER_LISTING * listing_began.elapsed());
 
         let work = async |task: &MaintenanceTask| {

@@ -48,11 +48,11 @@ impl Leader {
     ) -> Result<Changes, Fault> {
         let (mut last_reply, prefix, mut received) = (Instant::now(), self.supernode.prefix, Changes::new(workspace));
         let from_the_start = |sender: &&map::Supernode| (sender.prefix, *prefix.addresses().start());
-        let mut unheard: Vec<_> = senders.supernodes(&*self.context.map()?).iter().map(from_the_start).collect();
+        let mut unheard: Vec<_> = senders.supernodes(&*self.map.current()?).iter().map(from_the_start).collect();
         let pull = async |(node, leaders): Senders| {
             let pull = Pull { leaders, epoch, level, prefix };
             let _reply = workspace.meter(changes_per_pull(workspace) * CHANGE_BYTES);
-            (self.context.ask(node, &pull, TIMEOUT).await, (node, pull.leaders))
+            (self.rpc.ask(node, &pull, TIMEOUT).await, (node, pull.leaders))
         };
         loop {
             let mut waiting = self.leaders_by_node(&std::mem::take(&mut unheard))?.into_iter();
@@ -61,7 +61,7 @@ impl Leader {
                 let rest = match pulled {
                     Ok(pulled) => {
                         let rest = still_to_pull(senders, &pulled)?;
-                        self.context.budget.spend(size_of::<Address>() * pulled.changes.len(), Urgency::High).await;
+                        self.budget.spend(size_of::<Address>() * pulled.changes.len(), Urgency::High).await;
                         received.extend(pulled.changes);
                         if received.is_full() {
                             received = self.run_job(move || received.flush().map(|()| received)).await?;
@@ -86,7 +86,7 @@ impl Leader {
 
     /// The leaders of these supernodes, or of what they have split into.
     fn leaders_by_node(&self, supernodes: &[(Prefix, Address)]) -> Result<Vec<Senders>, Fault> {
-        let (map, mut by_node) = (self.context.map()?, BTreeMap::<_, Vec<_>>::new());
+        let (map, mut by_node) = (self.map.current()?, BTreeMap::<_, Vec<_>>::new());
         // A rebuilt map has undone a split, and the parent's changes would be counted in part twice.
         if supernodes.iter().any(|(prefix, _)| map.heirs(*prefix).next().is_none()) {
             return Err(Fault::Misdirected);
@@ -97,7 +97,7 @@ impl Leader {
         }
         let mut by_node: Vec<_> = by_node.into_iter().collect();
         // Or every leader in the grid would begin with the same few nodes.
-        let first = self.context.host.random() as usize % by_node.len().max(1);
+        let first = self.host.random() as usize % by_node.len().max(1);
         by_node.rotate_left(first);
         Ok(by_node)
     }

@@ -28,7 +28,7 @@ use gridvault_wire::{
 use parking_lot::Mutex;
 
 use super::Leader;
-use crate::context::within;
+use crate::wait::within;
 
 const ADVANCE_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// The fraction of a round's buffer limit that is taken by one record of its round result.
@@ -91,7 +91,7 @@ impl Leader {
     pub(super) async fn follow_epochs(self: Arc<Self>) {
         loop {
             let epoch = self.chain_where(|chain| chain.open).await.state.epoch().next();
-            let map = self.context.map_where(|map| map.collection.epoch >= epoch).await;
+            let map = self.map.wait_until(|map| map.collection.epoch >= epoch).await;
             drop(self.record(Record::Advance { epoch, kill: !map.collection.audit_failed }).await);
             if self.frozen(epoch).await.is_ok() {
                 self.reconciler.wake();
@@ -146,7 +146,7 @@ impl Leader {
             tracing::error!(%block, %epoch, "the audit disagrees with a block's count, so killing stops");
         }
         // It may outlive this term.
-        self.context.host.spawn(self.rounds.clone().forget_unless_asked(self.rounds.requests.load(Relaxed)));
+        self.host.spawn(self.rounds.clone().forget_unless_asked(self.rounds.requests.load(Relaxed)));
         Ok(Conclusion { audit_agrees: disputed.is_none() })
     }
 
@@ -200,7 +200,7 @@ impl Leader {
         while !sending.parents().is_empty() {
             let children: Option<Vec<_>> = self.children(sending.parents()).await?.into_iter().collect();
             let children = children.ok_or_else(moved_on)?;
-            self.context.budget.spend(children.iter().map(|it| size_of_val(&**it)).sum(), Urgency::High).await;
+            self.budget.spend(children.iter().map(|it| size_of_val(&**it)).sum(), Urgency::High).await;
             sending = self.run_job(move || sending.add_children(&children).map(|()| sending)).await?;
         }
         self.run_job(|| Sent::new(workspace, sending)).await

@@ -1,20 +1,45 @@
-//! Telling a node that is busy from one that is gone, with one ping for all the requests that are waiting on it.
+//! Calls to other nodes, and this node's part in failure detection: what the calls show of who is alive.
+//!
+//! A busy node is told from a dead node by pinging it. All the requests that wait on one node share a single ping.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use gridvault_platform::Network;
 use gridvault_protocol::map::NodeId;
-use gridvault_wire::{Fault, peer::Ping};
+use gridvault_wire::{Fault, Request, peer::Ping};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::Context;
+use crate::{coordinator_link::CoordinatorLink, hearing::Hearing, local_map::LocalMap, shunned::Shunned};
 
 pub const PING_EVERY: Duration = Duration::from_millis(600);
 const PING_TIMEOUT: Duration = Duration::from_millis(1200);
-/// For a node that has not answered since the last. A call may be sent again to it, and its client must not wait twice.
+/// The timeout for a node that has not answered since its last failed ping. A call to such a node may be retried, and
+/// its client must not wait the full timeout twice.
 const PING_TIMEOUT_AGAIN: Duration = Duration::from_millis(500);
 
-impl Context {
+pub struct Rpc {
+    pub network: Arc<dyn Network>,
+    map: Arc<LocalMap>,
+    coordinators: Arc<CoordinatorLink>,
+    pub hearing: Hearing,
+    pub shunned: Shunned,
+    pings: Pings,
+    readers_pings: Pings,
+}
+
+impl Rpc {
+    pub fn new(network: Arc<dyn Network>, map: Arc<LocalMap>, coordinators: Arc<CoordinatorLink>) -> Self {
+        let (hearing, shunned, pings, readers_pings) = Default::default();
+        Self { network, map, coordinators, hearing, shunned, pings, readers_pings }
+    }
+
+    pub async fn ask<R: Request>(&self, node: NodeId, request: &R, timeout: Duration) -> Result<R::Reply, Fault> {
+        let map = self.map.current()?;
+        let endpoint = map.endpoint(node).ok_or_else(|| Fault::Unreachable("the node has left the grid".into()))?;
+        self.hearing.listen(node, gridvault_wire::ask(&*self.network, endpoint, request, timeout)).await
+    }
+
     /// Returns once the node answers neither pings nor anything else. Meanwhile it is named as [`Self::unreached`].
     pub async fn until_silent(&self, node: NodeId) -> Fault {
         self.ping_until_silent(node, &self.pings, || self.hearing.note_ping(node)).await
@@ -34,7 +59,7 @@ impl Context {
             }
             before_each();
             let timeout = if self.hearing.is_given_up(node) { PING_TIMEOUT_AGAIN } else { PING_TIMEOUT };
-            let pinged = self.ask(node, &Ping, self.stretched(timeout)).await;
+            let pinged = self.ask(node, &Ping, self.coordinators.stretched(timeout)).await;
             if is_heard(began.elapsed()) { Ok(()) } else { pinged }
         };
         let first_pause = if self.hearing.is_given_up(node) { Duration::ZERO } else { PING_EVERY };
@@ -46,7 +71,7 @@ impl Context {
 
     /// Named well before they are given up, so that a leader can be replaced while its clients are still here.
     pub fn unreached(&self) -> Vec<NodeId> {
-        self.hearing.pinged_in_vain(self.stretched(PING_TIMEOUT / 3))
+        self.hearing.pinged_in_vain(self.coordinators.stretched(PING_TIMEOUT / 3))
     }
 }
 
@@ -54,7 +79,7 @@ impl Context {
 type LastPing = tokio::sync::Mutex<Option<(Instant, Result<(), Fault>)>>;
 
 #[derive(Default)]
-pub struct Pings(Mutex<BTreeMap<NodeId, Arc<LastPing>>>);
+struct Pings(Mutex<BTreeMap<NodeId, Arc<LastPing>>>);
 
 impl Pings {
     /// Returns once a `ping` fails, this caller's or another's. The first is sent after `pause`.
