@@ -1,4 +1,4 @@
-//! Who may do what.
+//! Authentication and authorization: roles, the grant that a token carries, and the permission checks on it.
 
 use std::{fmt, pin::Pin, str::FromStr, sync::Arc, time::Duration};
 
@@ -10,11 +10,11 @@ use crate::{Error, Gateway, Key, RESERVED_KEYS, Result, is_under};
 /// The name of [`Domain::SHARED`], which holds every token that was not given another domain.
 pub const DEFAULT_DOMAIN: &str = "default";
 
-/// Each may do all that those before it may.
+/// What a token may do. Each role includes the permissions of the roles listed before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
-    /// See the status and the metrics, and no key.
+    /// See the status and the metrics, but no keys or data.
     Watch,
     /// Look up, list and read.
     Read,
@@ -22,7 +22,7 @@ pub enum Role {
     Append,
     /// Delete versions that are not locked.
     Write,
-    /// Give orders, and see into every domain.
+    /// Run admin commands, and read in every domain.
     Admin,
 }
 
@@ -55,28 +55,28 @@ impl FromStr for Role {
     }
 }
 
-/// A token's number. Unlike its name, it is never used again.
+/// A token's serial number. A token's name can be reused, but its serial number never is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Serial(pub u32);
 
-/// What the bearer of a token may do. The token carries it, so no node has to look it up.
+/// The permissions of a token. They are encoded in the token itself, so no node has to look them up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     pub serial: Serial,
     pub name: String,
     pub role: Role,
-    /// Only keys under this, as [`is_under`] has it.
+    /// The token may use only the keys under this prefix. See [`is_under`].
     pub prefix: String,
     pub domain: Domain,
-    /// How far ahead it may lock or hold a version, if there is a limit.
+    /// How far into the future the token may lock or hold a version. `None` means no limit.
     pub longest_lock: Option<Duration>,
-    /// The most that its roots and its recent root requests may weigh in one supernode, if there is a limit.
+    /// The token's metadata quota in each supernode, for its roots and its recent root requests. `None` means no limit.
     pub room_bytes: Option<u64>,
 }
 
 impl Grant {
-    /// The administrator that a grid begins with. It is also every caller of a grid that asks for no tokens.
+    /// The grant of a grid's first administrator. If a grid requires no tokens, every caller gets this grant.
     pub fn founder() -> Self {
         Self {
             serial: Serial(0),
@@ -89,18 +89,19 @@ impl Grant {
         }
     }
 
-    /// Whoever holds the authority's secrets. No name leads to it, so it cannot be revoked, and it is never handed out.
+    /// The grant of whoever holds the certificate authority's secrets. It is never issued as a token, and cannot be
+    /// revoked, because tokens are revoked by name and its name is not registered.
     pub fn authority() -> Self {
         Self { serial: Serial(u32::MAX), name: "(authority)".into(), ..Self::founder() }
     }
 
-    /// The domain whose blocks and roots it can see.
+    /// The domain whose blocks and roots this grant can read.
     pub fn readable(&self) -> Domain {
         if self.role == Role::Admin { Domain::ANY } else { self.domain }
     }
 
-    /// The grant of a caller who asks to act in one domain. An administrator becomes a writer of that domain, and sees
-    /// no other. Any other token can name only its own.
+    /// Narrows the grant for a caller who asks to act in one domain. An administrator becomes a writer of that domain,
+    /// and sees no other. Any other token may name only its own domain.
     pub fn within(self, domain: Domain) -> Result<Self> {
         if domain == Domain::ANY {
             return Err(Error::Invalid(format!("no domain has the number {}", domain.0)));
@@ -111,7 +112,7 @@ impl Grant {
         Ok(Self { role: self.role.min(Role::Write), domain, ..self })
     }
 
-    /// `act` completes "may not ...".
+    /// Fails unless the grant has at least `role`. `act` completes the error message "may not ...".
     pub fn require(&self, role: Role, act: &str) -> Result<()> {
         match self.role >= role {
             true => Ok(()),
@@ -121,7 +122,7 @@ impl Grant {
         }
     }
 
-    /// For a key, or the beginning of one.
+    /// Fails unless `key`, which may also be a key prefix, lies under the grant's prefix.
     pub fn may_name(&self, key: &str) -> Result<()> {
         match is_under(key, &self.prefix) {
             true => Ok(()),
@@ -139,7 +140,7 @@ impl Grant {
         self.may_change(key)
     }
 
-    /// For a lock or a hold that would last this long from now.
+    /// Fails unless the grant allows a lock or a hold that lasts for `length` from now.
     pub fn may_lock_for(&self, length: Duration) -> Result<()> {
         let Some(longest) = self.longest_lock.filter(|longest| length > *longest) else { return Ok(()) };
         let (name, hours) = (&self.name, longest.as_secs() / 3600);
@@ -154,7 +155,8 @@ impl Grant {
         self.may_name(key.as_str())
     }
 
-    /// The grid's status counts everybody's blocks, so it is not for those who are confined to their own.
+    /// Fails unless the grant may see the grid's status. The status counts every tenant's blocks, so tokens that are
+    /// confined to a prefix or a domain may not see it.
     pub fn may_watch(&self) -> Result<()> {
         match self.prefix.is_empty() && self.domain == Domain::SHARED {
             true => Ok(()),
@@ -166,19 +168,21 @@ impl Grant {
     }
 }
 
-/// The way into a node, for whatever serves clients on its behalf.
+/// A node's authentication entry point. A server, such as the gRPC server, uses it to turn a token into a gateway.
 pub trait Gate: Send + Sync + 'static {
-    /// `None` if the caller has shown no token, which is enough only if the grid asks for none.
+    /// Verifies a token and returns its grant. `token` is `None` if the caller sent none, which is accepted only if the
+    /// grid requires no tokens.
     fn authenticate(&self, token: Option<&str>) -> Result<Grant>;
 
-    /// Ends once the token has been revoked.
+    /// Returns a future that completes once the token has been revoked.
     fn revocation(&self, serial: Serial) -> Pin<Box<dyn Future<Output = ()> + Send>>;
 
-    /// Refuses all that `grant` does not allow, and everything once it has been revoked. Cheap to make.
+    /// Returns a gateway that refuses whatever `grant` does not allow, and every request once the token has been
+    /// revoked. This call is cheap.
     fn gateway(&self, grant: Grant) -> Arc<dyn Gateway>;
 }
 
-/// Lets everybody through to one gateway.
+/// A gate without authentication: every caller gets the same gateway, as an administrator.
 pub struct OpenGate(pub Arc<dyn Gateway>);
 
 impl Gate for OpenGate {

@@ -1,3 +1,5 @@
+//! The admin API: the grid's status, and admin commands with their replies.
+
 use std::collections::BTreeMap;
 
 use async_trait::async_trait;
@@ -6,31 +8,34 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AuditEvent, AuditEventId, Issued, NewToken, Planned, Result, Serial, Status, Token};
 
-/// What an operator may ask.
+/// The calls that an operator makes.
 #[async_trait]
 pub trait AdminApi: Send + Sync + 'static {
-    /// Asks every node afresh. Needs no coordinator.
+    /// Polls every node for a fresh status. It works without a coordinator.
     ///
-    /// A gateway that [may be cut off](Status::may_be_cut_off) refuses, retryably. After a disaster, all of them do.
+    /// A gateway that [may be cut off](Status::may_be_cut_off) by a network partition returns a retryable error
+    /// instead. When most nodes are down, every gateway does so.
     async fn status(&self) -> Result<Status>;
 
-    /// The same without that refusal, for a caller that compares what several gateways see.
+    /// Like [`Self::status`], but answers even if the gateway may be cut off, so that a caller can compare what several
+    /// gateways see.
     async fn view(&self) -> Result<Status> {
         self.status().await
     }
 
-    /// Returns once the order is in the map. The grid then carries it out, whatever fails in the meantime.
+    /// Returns once the command is durably recorded. The grid then carries it out, whatever fails in the meantime. Use
+    /// [`AdminReply::is_done`] to learn when it has finished.
     async fn execute(&self, command: AdminCommand) -> Result<AdminReply>;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AdminCommand {
-    /// Collect and compact all that has been deleted so far.
+    /// Run garbage collection and compaction for everything that has been deleted so far.
     Collect {
         audit: bool,
     },
-    /// Check every fragment, and mend those that are rotten.
+    /// Verify every fragment, and repair those that are corrupt.
     Scrub,
     /// Move everything off a live node.
     Drain {
@@ -39,35 +44,38 @@ pub enum AdminCommand {
     /// Give up a dead node, or the missing disks of a live one. Nothing is deleted, and the disks may still come back.
     Forget {
         node: String,
-        /// Without this, the order is refused if the nodes that are up have under 9 fragments of some block.
+        /// Unless this is set, the command is refused if some block has fewer than 9 fragments on the nodes that are
+        /// up.
         #[serde(default)]
         accept_data_loss: bool,
     },
-    /// How fast each node may do background work.
+    /// Limit the rate of background work on each node.
     SetBudget {
         bytes_per_second: u64,
     },
-    /// Changes nothing: says what would move if `add` typical nodes joined and those in `drain` left.
+    /// A dry run: report what would move if `add` typical nodes joined and the nodes in `drain` left.
     Preview {
         add: u32,
         drain: Vec<String>,
     },
     CreateToken(NewToken),
-    /// With a `serial`, the name is only for the log, and no supernode has to answer.
+    /// If `serial` is given, `name` is used only for the audit log, and the command works even if no supernode answers.
     RevokeToken {
         name: String,
         serial: Option<Serial>,
     },
     ListTokens,
-    /// One page of the log of deletions and administrative acts. An empty one is the last.
+    /// Read one page of the audit log. An empty page is the last.
     ReadLog {
         after: AuditEventId,
     },
-    /// The name and number of each domain that the caller can see. The one order that any reader may give.
+    /// List the name and number of each domain that the caller can see. Unlike other commands, it needs only the read
+    /// role.
     ListDomains,
 }
 
-/// Says, from a later status, whether an order has been carried out.
+/// The reply to an admin command. For a command that runs in the background, it identifies the work, so that
+/// [`AdminReply::is_done`] can tell from a later status whether that work has finished.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AdminReply {
@@ -83,27 +91,29 @@ pub enum AdminReply {
     Domains(BTreeMap<String, Domain>),
 }
 
+/// The result of [`AdminCommand::Preview`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preview {
     pub planned: Planned,
     /// How full the fullest disk would be afterwards.
     pub fullest_percent: u32,
-    /// Slots that would be left on draining nodes, for want of a place.
+    /// Slots that would stay on draining nodes, because no other node could take them.
     pub stranded_slots: u32,
 }
 
-/// What it costs to give some disks up.
+/// How [`AdminCommand::Forget`] affects the supernodes that use the forgotten disks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForgetCost {
-    /// The supernodes that still count on those disks.
+    /// The number of supernodes that still rely on the forgotten disks.
     pub supernodes: u32,
-    /// Those of them that have blocks with under 9 fragments on the disks that are up.
+    /// How many of those supernodes have blocks with fewer than 9 fragments on the disks that are up.
     pub unreadable_supernodes: u32,
-    /// The fewest fragments that any of their blocks has on the disks that are up.
+    /// The fewest fragments that any block of those supernodes has on the disks that are up.
     pub fewest_fragments: u32,
 }
 
 impl AdminReply {
+    /// Whether `status` shows that the command has been carried out.
     pub fn is_done(&self, status: &Status) -> bool {
         match self {
             Self::Done

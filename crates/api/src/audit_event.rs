@@ -1,4 +1,4 @@
-//! The log of deletions and administrative acts.
+//! The audit log, which records deletions, locks, holds and admin commands. `gridvault log` prints it.
 
 use gridvault_block::Domain;
 use serde::{Deserialize, Serialize};
@@ -8,10 +8,10 @@ use crate::{AdminCommand, Grant, Key, Serial, Version};
 /// The most audit events in one page of the log.
 pub const MAX_AUDIT_EVENTS: usize = 1000;
 
-/// Orders the log, and tells audit events apart.
+/// An audit event's unique id. The log is sorted by it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AuditEventId {
-    /// By the clock of the node that took the request, in milliseconds since 1970.
+    /// Milliseconds since 1970, by the clock of the node that took the request.
     pub time_ms: u64,
     pub nonce: u64,
 }
@@ -19,7 +19,7 @@ pub struct AuditEventId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AuditEvent {
     pub id: AuditEventId,
-    /// The name and the number of the token.
+    /// The name of the token that made the request. `serial` is that token's serial number.
     pub by: String,
     pub serial: Serial,
     pub act: Act,
@@ -31,45 +31,22 @@ impl AuditEvent {
     }
 }
 
+/// What an audit event records.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Act {
-    /// That many versions, from the `first` to the `last`.
-    Deleted {
-        key: Key,
-        domain: Domain,
-        first: Version,
-        last: Version,
-        versions: u64,
-        bytes: u64,
-    },
+    /// Versions were deleted: `versions` of them, from `first` to `last`.
+    Deleted { key: Key, domain: Domain, first: Version, last: Version, versions: u64, bytes: u64 },
     /// A deletion was refused, because this version is locked.
-    Thwarted {
-        key: Key,
-        domain: Domain,
-        version: Version,
-    },
-    /// A version that was there already has been locked, or locked for longer.
-    Locked {
-        key: Key,
-        domain: Domain,
-        version: Version,
-        until_ms: u64,
-    },
+    Thwarted { key: Key, domain: Domain, version: Version },
+    /// An existing version was locked, or its lock was extended.
+    Locked { key: Key, domain: Domain, version: Version, until_ms: u64 },
     /// A version's hold has been set, changed or lifted.
-    Held {
-        key: Key,
-        domain: Domain,
-        version: Version,
-        until_ms: u64,
-    },
+    Held { key: Key, domain: Domain, version: Version, until_ms: u64 },
+    /// An admin command was accepted.
     Ordered(AdminCommand),
     /// A version's annotation has been replaced.
-    Annotated {
-        key: Key,
-        domain: Domain,
-        version: Version,
-    },
+    Annotated { key: Key, domain: Domain, version: Version },
 }
 
 impl Act {

@@ -1,3 +1,5 @@
+//! The block API: the deduplication query, writing and reading blocks, renewing receipts, and roots.
+
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -8,73 +10,83 @@ use crate::{Key, ListRequest, Listing, Result, Root, RootRequest, Version};
 
 /// The most addresses, receipts or blocks in one request.
 pub const MAX_ADDRESSES: usize = 4096;
-/// The most that one write may weigh. See [`NewBlock::weight`].
+/// The largest total [`NewBlock::weight`] of one write.
 pub const MAX_WRITE_BYTES: usize = 4 << 20;
-/// The most that the blocks of one write may come to once decompressed. Leaders decompress and hash all of it.
+/// The largest total size of one write's blocks after decompression. It bounds the work of the leaders, which
+/// decompress and hash every block.
 pub const MAX_DECOMPRESSED_BYTES: usize = 16 << 20;
 /// A reply to a read ends with the block that takes it past this many bytes.
 pub const MAX_READ_BYTES: usize = 8 << 20;
-/// How long to wait for a write or a read while its gateway is alive. A slow link or a saturated grid may need it all.
+/// The timeout for a write or a read while its gateway is alive. A slow link or a saturated grid may need this long.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Sets memory aside for a reply of this many bytes in all, or says why it cannot.
+/// A callback that reserves memory for a reply of the given total size in bytes, or fails if there is too little.
 pub type Reserve<'a> = &'a (dyn Fn(usize) -> Result<()> + Sync);
 
-/// Blocks and roots. Every call may be repeated safely, and answers come in the order of the questions.
+/// The calls that back up and restore data. Every call is idempotent, and a reply lists its results in the order of the
+/// request.
 ///
-/// A gateway rides out a change of leader by itself, and gives up with a retryable error after a few seconds.
+/// A gateway retries by itself across a leader failover, and returns a retryable error after a few seconds.
 #[async_trait]
 pub trait BlockApi: Send + Sync + 'static {
+    /// Returns what a client must know before it starts.
     async fn hello(&self) -> Result<GridInfo>;
 
-    /// A receipt for each block that is stored, with all that lies under it. The others must be written.
+    /// The deduplication query. Returns a receipt for each block that is stored with its whole subtree, and `None` for
+    /// each block that the caller must write.
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>>;
 
-    /// The same question, from a caller that will soon write what is missing. It may save sending what others are.
+    /// Like [`Self::query`], but also announces that the caller will soon write the missing blocks. Other clients are
+    /// then told to expect those blocks, which may save them from sending the same data.
     async fn announce(&self, addresses: Vec<Address>) -> Result<Vec<Answer>> {
         Ok(self.query(addresses).await?.into_iter().map(|hit| hit.map_or(Answer::Missing, Answer::Stored)).collect())
     }
 
-    /// Returns once every block is durable on 12 nodes. After an error, any of them may have been stored.
+    /// Returns once every block is durable on 12 nodes. After an error, any of the blocks may or may not be stored.
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>>;
 
-    /// Exchanges receipts that are still honoured for ones of the present epoch.
+    /// Exchanges unexpired receipts for receipts of the current epoch.
     ///
-    /// Supernodes enter an epoch one by one, so for a moment a renewed receipt may bear the one before.
+    /// Supernodes enter an epoch one by one, so for a moment a renewed receipt may still carry the previous epoch.
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>>;
 
-    /// Says that the caller still holds receipts as old as `oldest`, and returns the grid's epoch.
+    /// Asks the grid to postpone the epoch in which receipts from epoch `oldest` would expire. Returns the grid's
+    /// epoch.
     ///
-    /// Call it every second or so while a backup is open, and renew when the epoch has passed `oldest`. The grid
-    /// waits for that, for a bounded time, before it lets the receipts expire.
+    /// Call this about once a second while a backup is open, and renew the receipts when the epoch has passed `oldest`.
+    /// The grid waits only a bounded time for the renewal before it lets them expire.
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch>;
 
-    /// The first of the blocks asked for: at least one, and all unless they pass [`MAX_READ_BYTES`].
+    /// Returns the requested blocks in order. The reply stops early once it exceeds [`MAX_READ_BYTES`], but always has
+    /// at least one block.
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>>;
 
-    /// The same for a server that bounds its memory. A gateway calls `reserve` as soon as it knows the blocks' sizes,
-    /// and before it fetches them.
+    /// Like [`Self::read`], for a server that bounds its memory. A gateway calls `reserve` as soon as it knows the
+    /// blocks' sizes, and before it fetches them.
     async fn read_within(&self, addresses: Vec<Address>, _reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
         self.read(addresses).await
     }
 
-    /// Returns the new version, if the request retains one. A request is applied once, however often it is sent.
+    /// Applies a root request once, however often it is sent. Returns the new version, if the request creates one.
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>>;
 
-    /// That version of the key, or else its newest, unless deleted.
+    /// Returns the given version of the key, or its newest version for `None`. Deleted versions are not found.
     ///
-    /// If the caller sees the key in several domains, it has no one newest version, and asking for that is `Invalid`.
+    /// If the caller sees the key in several domains, there is no single newest version, and asking for it is
+    /// `Invalid`.
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root>;
 
-    /// Roots in the order of their keys, then of their versions.
+    /// Returns one page of roots, sorted by key and then by version.
     async fn list(&self, request: ListRequest) -> Result<Listing>;
 }
 
+/// The result of [`BlockApi::announce`] for one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Stored(Receipt),
     Missing,
-    /// Missing, but announced by somebody a moment ago. Ask again before writing it, and never wait for it.
+    /// The block is missing, but a client has just announced that it will write it. Query again before writing the
+    /// block, but do not rely on it to arrive.
     Expected,
 }
 
@@ -84,41 +96,43 @@ impl Answer {
     }
 }
 
-/// How soon the writer needs its answer. It changes nothing that is promised.
+/// A hint of whether a write favours latency or throughput. It has no effect on durability.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Pace {
-    /// Its time is mostly round trips, as a small backup's is.
+    /// Latency matters, as in a small backup whose time is mostly round trips.
     Prompt,
-    /// It has other work meanwhile. A busy grid holds the blocks for some milliseconds, to sync many at once.
+    /// The writer has other work meanwhile. A busy grid delays the blocks by some milliseconds for a group commit.
     Bulk,
 }
 
-/// What a client must know before it starts.
+/// The reply to [`BlockApi::hello`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GridInfo {
-    /// Goes into every address that the caller computes.
+    /// The caller's deduplication domain, which is an input to every address that the caller computes.
     pub domain: Domain,
     pub epoch: Epoch,
     /// Where other gateways listen, as `host:port`.
     pub gateways: Vec<String>,
 }
 
+/// A block to be written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewBlock {
     pub address: Address,
-    /// A receipt for each child, in order (R1).
+    /// A receipt for each child, in order. R1: a parent is accepted only with proof that its children are stored.
     pub children: Vec<Receipt>,
     pub compressed: Compressed,
     pub origin: Origin,
 }
 
 impl NewBlock {
-    /// A little more than it takes in a message.
+    /// The size of the block in a message, slightly overestimated.
     pub fn weight(&self) -> usize {
         self.compressed.bytes.len() + 96 * (1 + self.children.len())
     }
 }
 
+/// A block as a read returns it: still compressed, and not yet verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredBlock {
     pub children: Vec<Address>,
@@ -126,7 +140,7 @@ pub struct StoredBlock {
 }
 
 impl StoredBlock {
-    /// Decompresses the block and checks it against the address by which it was asked for (R2).
+    /// Decompresses the block and checks that it hashes to the requested address (R2).
     pub fn verify(self, domain: Domain, address: Address) -> Result<Verified, BadBlock> {
         Block { data: self.compressed.decompress()?, children: self.children }.verify(domain, address)
     }

@@ -1,12 +1,14 @@
+//! The errors that a grid returns to its clients.
+
 use gridvault_block::BadBlock;
 use serde::{Deserialize, Serialize};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Each kind tells its caller what to do next.
+/// Why a request failed. Each variant tells the caller whether and when to retry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
-    /// The request is wrong in itself.
+    /// The request is malformed or exceeds a limit.
     #[error("{0}")]
     Invalid(String),
     /// There is no such key, version or block.
@@ -14,7 +16,7 @@ pub enum Error {
     NotFound(String),
     #[error("not allowed: {0}")]
     Denied(String),
-    /// A receipt or a root request is more than one epoch old. Its blocks must be asked for, or written, again.
+    /// A receipt or a root request is more than one epoch old. The caller must query or write its blocks again.
     #[error("the receipts have expired, because they were not renewed in time; start the backup again")]
     Expired,
     /// A root request's condition did not hold. No attempt of that request has taken effect, or ever will.
@@ -26,7 +28,7 @@ pub enum Error {
     /// Try again, here or at another gateway. A write may or may not have happened.
     #[error("{0}")]
     Unavailable(String),
-    /// The gateway has turned the request away. Try again, but not soon: that would make it worse.
+    /// The gateway shed the request (backpressure). Back off before retrying.
     #[error("the gateway is overloaded")]
     Overloaded,
     /// Try again once space has been freed or added.

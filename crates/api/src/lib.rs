@@ -1,4 +1,4 @@
-//! The public API of a grid: what a client may ask of any gateway.
+//! The public API of a grid: the requests that a client can send to any gateway.
 //!
 //! The traits here are implemented by the gateway in every node and by the gRPC client that reaches one, so the same
 //! client code runs over a socket and in the simulator. This crate knows nothing of how a grid answers.
@@ -31,7 +31,7 @@ pub use status::{
 };
 pub use token::{Issued, NewToken, Secret, Token, TokenKey};
 
-/// All that a gateway serves.
+/// Everything that a gateway serves: the block API and the admin API.
 pub trait Gateway: BlockApi + AdminApi {}
 
 impl<T: BlockApi + AdminApi> Gateway for T {}

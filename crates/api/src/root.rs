@@ -1,3 +1,6 @@
+//! Roots: the named, versioned references that keep a backup's tree of blocks from garbage collection. Also the
+//! requests that create, delete, lock and list them.
+
 use std::{
     fmt,
     str::FromStr,
@@ -18,12 +21,12 @@ pub const MAX_LISTED: usize = 1000;
 /// A page of a listing ends with the root that takes it to this many bytes. See [`Root::listed_bytes`].
 pub const MAX_LISTING_BYTES: usize = 512 << 10;
 
-/// Keys that begin with this hold the records of programs that serve others, such as the S3 endpoint. To write one
-/// takes an administrator, or a token that was made for them.
+/// Keys with this prefix hold the records of services such as the S3 endpoint. Only an administrator, or a token whose
+/// own prefix begins with it, may write them.
 pub const RESERVED_KEYS: &str = ".gridvault/";
 
-/// Clients take a version whose metadata begins with this to mean that its key has been deleted, as S3's delete markers
-/// do. It hides the versions before it, so it takes the right to delete them.
+/// A version whose metadata begins with these bytes is an S3 delete marker: clients treat its key as deleted. A marker
+/// hides the earlier versions, so writing one needs the permission to delete.
 pub const DELETE_MARKER: &[u8] = b"gvo\x01\x01";
 
 /// A version whose metadata begins with this lacks something that its writer could not read. Retention never lets such
@@ -83,14 +86,16 @@ impl fmt::Display for Key {
     }
 }
 
-/// Whether a prefix reaches a key, where that gives a right or deletes a backup. A prefix that ends in a letter or a
-/// digit is a whole name: `web1` reaches `web1` and `web1/etc`, but not `web10`. Any other reaches all that begin so.
+/// Whether `key` lies under `prefix`, for the purpose of permissions and deletions.
+///
+/// A prefix that ends in a letter or a digit matches whole path components: `web1` matches `web1` and `web1/etc`, but
+/// not `web10`. Any other prefix matches every key that begins with it.
 pub fn is_under(key: &str, prefix: &str) -> bool {
     let is_whole_name = prefix.ends_with(char::is_alphanumeric);
     key.strip_prefix(prefix).is_some_and(|rest| !is_whole_name || rest.is_empty() || rest.starts_with('/'))
 }
 
-/// Rises with each retention root of a key, and is never used for that key again.
+/// A key's version number. It rises with each retention root of the key, and is never reused for that key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Version(pub u64);
@@ -101,27 +106,28 @@ impl fmt::Display for Version {
     }
 }
 
-/// One version of a key. It keeps the tree under `address` from being collected until it is deleted.
+/// One version of a key. Until it is deleted, it protects the tree under `address` from garbage collection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Root {
     pub key: Key,
     pub version: Version,
     pub address: Address,
-    /// The data in the tree's leaves.
+    /// The total size of the data in the tree's leaves.
     pub bytes: u64,
-    /// When its leader took it, in milliseconds since 1970. Only keys, never versions, are ordered by it.
+    /// When the leader accepted the root, in milliseconds since 1970. Use it to compare different keys only: the
+    /// versions of one key are ordered by `version`, whatever the clocks say.
     pub time_ms: u64,
-    /// What its writer said of it, such as how to restore it. Nobody can change this, locked or not.
+    /// Opaque bytes from the writer, such as how to restore the backup. They can never be changed.
     pub metadata: Bytes,
-    /// What has been said of it since, such as S3's tags. Empty until an [`Amendment`] sets it. No restore needs it.
+    /// Opaque bytes that an [`Amendment`] can set later, such as S3's tags. No restore depends on them.
     pub annotation: Bytes,
-    /// That of its blocks. Only an administrator sees roots of another domain than its own.
+    /// The domain of the tree's blocks. Only an administrator sees roots of other domains than its own.
     pub domain: Domain,
-    /// Who wrote it.
+    /// The token that wrote the root.
     pub token: Serial,
-    /// Nobody can delete it before this time, in milliseconds since 1970. Zero if it has never been locked.
+    /// Nobody can delete the version before this time, in milliseconds since 1970. Zero if it has never been locked.
     pub locked_until_ms: u64,
-    /// The same, except that an administrator can change it with an [`Amendment`].
+    /// Like `locked_until_ms`, except that an administrator can change or lift a hold with an [`Amendment`].
     pub held_until_ms: u64,
 }
 
@@ -131,12 +137,12 @@ impl Root {
         self.metadata.starts_with(INCOMPLETE_MARKER)
     }
 
-    /// The length of its key, its metadata and its annotation. All else has a fixed size.
+    /// The total length of the key, the metadata and the annotation. The other fields have a fixed size.
     pub fn variable_bytes(&self) -> usize {
         self.key.0.len() + self.metadata.len() + self.annotation.len()
     }
 
-    /// About what it takes in a listing.
+    /// The approximate size of the root in a listing.
     pub fn listed_bytes(&self) -> usize {
         128 + self.variable_bytes()
     }
@@ -145,7 +151,7 @@ impl Root {
         now_ms < self.locked_until_ms.max(self.held_until_ms)
     }
 
-    /// For whoever would delete it while it is locked.
+    /// The error for an attempt to delete this version while it is locked or held.
     pub fn refusal(&self) -> Error {
         if self.held_until_ms > self.locked_until_ms {
             return Error::Denied(format!("version {} is under a hold", self.version));
@@ -153,7 +159,7 @@ impl Root {
         Error::Denied(format!("version {} is locked until {}", self.version, self.lock_ends()))
     }
 
-    /// In RFC 3339.
+    /// The end of the lock in RFC 3339, rounded up to a second.
     pub fn lock_ends(&self) -> String {
         rfc3339(self.locked_until_ms.saturating_add(999))
     }
@@ -162,41 +168,44 @@ impl Root {
 /// The end of the year 9999. RFC 3339 goes no further, though a wrong clock or a long lock may.
 pub const LAST_TIME_MS: u64 = 253_402_300_799_000;
 
-/// In whole seconds, rounded down.
+/// Formats a time in milliseconds since 1970, rounded down to a second.
 pub fn rfc3339(time_ms: u64) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms.min(LAST_TIME_MS))).to_string()
 }
 
-/// Drawn at random by the client, once for each root request.
+/// The idempotency key of a root request. The client draws it at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId(pub [u8; 16]);
 
-/// Retains a tree, deletes versions, or does both in one step.
+/// Creates a version of a key (`retain`), deletes versions, or does both atomically. It can also lock or amend a
+/// version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RootRequest {
-    /// With `epoch`, the same in every retry. The grid remembers it for as long as it honours that epoch.
+    /// Every retry repeats `id` and `epoch`. The grid remembers the id until that epoch expires (R14).
     pub id: RequestId,
     /// The grid's epoch just before the first attempt.
     pub epoch: Epoch,
     pub key: Key,
     pub retain: Option<Retention>,
     pub delete: Option<Deletion>,
-    /// Unless this holds at the request's place in the chain, nothing is done and the answer is [`Error::Conflict`].
+    /// A precondition, checked when the request is applied. If it fails, nothing is done and the reply is
+    /// [`Error::Conflict`].
     pub only_if: Option<Condition>,
     pub lock: Option<Lock>,
-    /// The hold on the version that it retains, or 0. [`crate::Grant::longest_lock`] bounds it as it does a lock.
+    /// The end of the hold on the new version, or 0 for none. [`crate::Grant::longest_lock`] limits holds as well as
+    /// locks.
     pub held_until_ms: u64,
-    /// Comes alone, and only from an administrator.
+    /// Only an administrator may amend, and the request must then do nothing else.
     pub amend: Option<Amendment>,
 }
 
 impl RootRequest {
-    /// One that asks for nothing yet.
+    /// A request that does nothing, for the caller to fill in.
     pub fn blank(id: RequestId, epoch: Epoch, key: Key) -> Self {
         Self { id, epoch, key, retain: None, delete: None, only_if: None, lock: None, held_until_ms: 0, amend: None }
     }
 
-    /// The length of its key, and of the metadata or the annotations in it. All else has a fixed size.
+    /// The total length of the key, the metadata and the annotations. The other fields have a fixed size.
     pub fn variable_bytes(&self) -> usize {
         let retained = self.retain.as_ref().map_or(0, |retention| retention.metadata.len());
         let amended = self.amend.as_ref().map_or(0, |amendment| amendment.was.len() + amendment.annotation.len());
@@ -208,9 +217,10 @@ impl RootRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
     pub version: Version,
-    /// Unless this is its annotation, the answer is [`Error::Conflict`], so no amendment undoes another unseen.
+    /// The expected current annotation (compare-and-swap). If the version has another, the reply is
+    /// [`Error::Conflict`].
     pub was: Bytes,
-    /// The same for its hold, if the amendment rests on that.
+    /// The expected current hold, if the amendment depends on it.
     pub was_held_until_ms: Option<u64>,
     pub annotation: Bytes,
     /// See [`Root::held_until_ms`].
@@ -225,7 +235,7 @@ impl Amendment {
     }
 }
 
-/// What a key's newest live version must be.
+/// A precondition on a key's newest live version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
     Absent,
@@ -233,38 +243,41 @@ pub enum Condition {
 }
 
 impl Condition {
-    /// That a lookup would still find this.
+    /// The condition that the newest version is still `newest`, as an earlier lookup found it.
     pub fn still(newest: Option<Version>) -> Self {
         newest.map_or(Self::Absent, Self::Newest)
     }
 }
 
+/// The tree that a root request keeps as a new version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
-    /// For the top of the tree.
+    /// The receipt for the top block of the tree.
     pub receipt: Receipt,
-    /// The client's own, returned with the root. At most [`MAX_METADATA_BYTES`].
+    /// Opaque bytes that are returned with the root. At most [`MAX_METADATA_BYTES`].
     pub metadata: Bytes,
 }
 
 /// A retention lock. While it lasts, a request that would delete its version is refused as a whole, whoever sends it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lock {
-    /// `None` for the version that the request retains. Otherwise the request does nothing else, returns that version,
-    /// and is refused if it would shorten a lock.
+    /// The version to lock, or `None` for the version that the request creates. A request that names a version does
+    /// nothing else, returns that version, and is refused if it would shorten the lock.
     pub version: Option<Version>,
     pub until: Until,
 }
 
+/// When a lock ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Until {
-    /// From now by the grid's clocks, whatever the client's says.
+    /// This long from now, by the grid's clocks rather than the client's.
     After(Duration),
     /// In milliseconds since 1970.
     At { time_ms: u64 },
 }
 
-/// Names versions that the client has seen, so that a late delivery cannot delete a newer backup.
+/// The versions to delete. The client names versions that it has seen, so a delayed request cannot delete a newer
+/// backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Deletion {
     Only(Version),
@@ -286,11 +299,11 @@ pub struct ListRequest {
     pub prefix: String,
     /// Every live version of each key, not just its newest in each domain.
     pub all_versions: bool,
-    /// The last root of the page before.
+    /// The last root of the previous page.
     pub after: Option<(Key, Version)>,
     /// At most this many roots. Zero, or anything over [`MAX_LISTED`], means that limit.
     pub limit: u32,
-    /// Leave out the keys of supernodes that cannot answer, rather than fail. For taking stock after a disaster.
+    /// Skip the keys of unavailable supernodes instead of failing. This shows what is left after a disaster.
     pub partial: bool,
 }
 
@@ -308,7 +321,8 @@ pub struct Listing {
 }
 
 impl Listing {
-    /// The first of `roots`: at most `size`, and none after the one that takes the page to `max_bytes`.
+    /// Takes one page from the start of `roots`. The page ends after `size` roots, or with the root that takes it to
+    /// `max_bytes`.
     pub fn page_of<'a>(roots: impl IntoIterator<Item = &'a Root>, size: usize, max_bytes: usize) -> Self {
         let (mut page, mut bytes) = (Self::default(), 0);
         for root in roots {

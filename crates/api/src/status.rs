@@ -1,4 +1,5 @@
-//! What `gridvault status --json` prints. Scripts rely on these names: add fields, but rename none.
+//! The grid's health and usage, as `gridvault status --json` prints them. Scripts rely on these names: add fields, but
+//! rename none.
 
 use gridvault_block::Epoch;
 use serde::{Deserialize, Serialize};
@@ -15,24 +16,24 @@ pub struct Status {
     pub blocks: u64,
     /// Blocks that a backup may need, with fewer than 9 fragments on the nodes that are up.
     pub lost_blocks: u64,
-    /// Blocks that cannot be checked or repaired, because nodes that are up do not reach each other. They are not lost,
-    /// as far as anybody knows.
+    /// Blocks that cannot be checked or repaired because of a network partition between nodes that are up. They are not
+    /// known to be lost.
     pub doubtful_blocks: u64,
-    /// Blocks whose write a failure interrupted, and that cannot be read. Unless more than three of their holders have
-    /// failed, they were never acknowledged. Their fragments are kept until they are sent again or collected.
+    /// Unreadable blocks whose write was interrupted by a failure. Unless more than three of their holders have failed,
+    /// they were never acknowledged. Their fragments are kept until they are sent again or garbage collected.
     pub unconfirmed_blocks: u64,
-    /// The size of all live backups, as their owners see them.
+    /// The total size of all live backups, before deduplication and compression.
     pub logical_bytes: u64,
     /// The size of all blocks after deduplication and compression, before erasure coding.
     pub compressed_bytes: u64,
-    /// What the grid takes on its disks.
+    /// The disk space that the grid uses.
     pub stored_bytes: u64,
     /// Fragments that are still to be rebuilt or moved.
     pub pending_bytes: u64,
-    /// What the balancer has yet to begin.
+    /// The splits and moves that the balancer has not started yet.
     pub planned: Planned,
-    /// The least time that pending and planned work can take, by the busiest node's budget and `repair_wait_seconds`,
-    /// unless nodes return. `None` while there is an `obstacle`.
+    /// A lower bound on the time that pending and planned work will take, unless nodes return. It follows from the
+    /// busiest node's budget and `repair_wait_seconds`. `None` while there is an `obstacle`.
     pub seconds_left: Option<u64>,
     /// How much longer repair waits for nodes to return, before it rebuilds their fragments (`rebuild_after`).
     pub repair_wait_seconds: u64,
@@ -40,11 +41,11 @@ pub struct Status {
     pub collection: CollectionStatus,
     /// The last scrub pass that is complete everywhere.
     pub scrubbed: u64,
-    /// How fast each node may do background work.
+    /// The limit on the rate of background work on each node.
     pub budget_bytes_per_second: u64,
     /// The active coordinator, if nodes have heard from one lately.
     pub coordinator: Option<String>,
-    /// A coordinator runs, but governs nothing, because the nodes do not take its registry's map.
+    /// Set if a coordinator is running but cannot act, because the nodes reject the map in its registry.
     pub ungoverned: Option<Ungoverned>,
     pub nodes: Vec<NodeStatus>,
     pub supernodes: Vec<SupernodeStatus>,
@@ -55,17 +56,19 @@ impl Status {
         self.nodes.iter().filter(|node| node.up).count()
     }
 
-    /// To a node that is cut off, it looks as if all the others had died.
+    /// Whether the gateway may be on the minority side of a network partition, where it seems that the other nodes have
+    /// died.
     pub fn may_be_cut_off(&self) -> bool {
         self.health == Health::Unavailable && 2 * self.nodes_up() <= self.nodes.len()
     }
 }
 
+/// Why a running coordinator cannot manage the grid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ungoverned {
     pub coordinator: String,
     pub reason: RegistryFault,
-    /// The same in words, with the command that mends it.
+    /// The reason as a message for the operator, with the command that fixes it.
     pub advice: String,
 }
 
@@ -78,7 +81,8 @@ impl Ungoverned {
         Self { coordinator: coordinator.into(), reason, advice }
     }
 
-    /// For a node of another grid than the one that the coordinator governs, whose registry a rebuild would replace.
+    /// The advice for a node that belongs to a different grid than the coordinator. A rebuild from this node would
+    /// overwrite that other grid's registry.
     pub fn stranger(coordinator: &str) -> Self {
         let advice = format!(
             "Coordinator {coordinator} governs another grid than the one that this node's disks belong to. Check which \
@@ -88,7 +92,7 @@ impl Ungoverned {
     }
 }
 
-/// Why a coordinator cannot govern by its registry. A rebuild mends each of them.
+/// Why a coordinator cannot use its registry. `gridvault coordinator rebuild` fixes each of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum RegistryFault {
@@ -147,7 +151,8 @@ pub struct Planned {
     pub bytes: u64,
 }
 
-/// How many more of each may be lost right now, in the worst case, with every block still readable.
+/// The failure tolerance: how many more nodes, hosts or racks may fail right now, in the worst case, with every block
+/// still readable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Margin {
     pub nodes: u32,
@@ -155,19 +160,20 @@ pub struct Margin {
     pub racks: u32,
 }
 
+/// The state of garbage collection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CollectionStatus {
-    /// How many supernodes have their round result for the present epoch's round.
+    /// How many supernodes have finished the current epoch's round.
     pub round_results: u32,
     /// Blocks that no root reaches and that are waiting to be killed, before erasure coding.
     pub condemned_bytes: u64,
     /// Killed blocks that are waiting for compaction, before erasure coding.
     pub garbage_bytes: u64,
-    /// The epoch of the last collection order for which compaction has finished and the space is free.
+    /// The epoch of the last `gridvault gc` whose compaction has finished and freed its space.
     pub compacted: Epoch,
-    /// The last epoch whose counts an audit has recounted.
+    /// The last epoch whose reference counts an audit has checked.
     pub audited: Epoch,
-    /// An audit disagreed with the counts, or a round found them wrong by itself, so killing has stopped.
+    /// An audit or a round found wrong reference counts, so garbage collection has stopped removing blocks.
     pub audit_failed: bool,
 }
 
@@ -183,9 +189,9 @@ pub struct NodeStatus {
     pub failed_disks: u32,
     pub slots: u32,
     pub draining: bool,
-    /// It is draining, and nothing depends on it any more.
+    /// The node is draining, and no data depends on it any more.
     pub drained: bool,
-    /// What its process has used since it started. Zero while it is down.
+    /// The resources that the node's process has used since it started. Zero while the node is down.
     pub usage: Usage,
 }
 
@@ -200,11 +206,11 @@ pub struct Usage {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SupernodeStatus {
-    /// Its bits, such as `0110`.
+    /// The address prefix in binary, such as `0110`.
     pub prefix: String,
     pub term: u64,
     pub leader: String,
-    /// The owners of its 12 slots.
+    /// The owners of the supernode's 12 slots.
     pub peers: Vec<String>,
     pub health: Health,
     pub writable: bool,
@@ -212,7 +218,7 @@ pub struct SupernodeStatus {
     pub fragments: u32,
     pub blocks: u64,
     pub compressed_bytes: u64,
-    /// It still uses containers from before it split.
+    /// The supernode still uses containers that it inherited in a split.
     pub splitting: bool,
     /// Slots that are being rebuilt or moved.
     pub moving_slots: u32,

@@ -1,4 +1,5 @@
-//! A token is `ID.SECRET`: a grant, spelt in base 32, and the grid's signature of that spelling.
+//! Access tokens. A token has the form `ID.SECRET`: the id is a [`Grant`] in base 32, and the secret is the grid's MAC
+//! of the id.
 
 use std::{fmt, str::FromStr, time::Duration};
 
@@ -11,7 +12,7 @@ const FORMAT: u8 = 1;
 const MAX_NAME_BYTES: usize = 64;
 const SECRET_BYTES: usize = 20;
 
-/// Text that is never shown by accident.
+/// A string that is hidden in debug output, so that it is not logged by accident.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Secret(String);
@@ -32,7 +33,7 @@ impl fmt::Debug for Secret {
     }
 }
 
-/// Its two halves serve as an access key id and a secret access key in S3.
+/// A client's credential. Its two halves also serve as the access key id and the secret access key in S3.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Secret", into = "Secret")]
 pub struct Token {
@@ -41,7 +42,7 @@ pub struct Token {
 }
 
 impl Token {
-    /// What the token with this id says that it allows. Only a node can tell whether that is so.
+    /// Decodes the grant in a token's id, without verifying it. Only a node has the key to verify it.
     pub fn stated_grant(id: &str) -> Result<Grant> {
         let bytes = BASE32_NOPAD.decode(id.as_bytes()).map_err(|_| not_ours())?;
         let [FORMAT, grant @ ..] = &bytes[..] else { return Err(not_ours()) };
@@ -95,7 +96,7 @@ impl TokenKey {
         Secret(HEXLOWER.encode(&blake3::keyed_hash(&self.0, id.as_bytes()).as_bytes()[..SECRET_BYTES]))
     }
 
-    /// Whether it has been revoked is for the map to say.
+    /// Checks the token's MAC and returns its grant. The caller must check in the map whether the token is revoked.
     pub fn verify(&self, token: &Token) -> Result<Grant> {
         // Hashes are compared in constant time.
         let hash = |secret: &Secret| blake3::hash(secret.0.as_bytes());
@@ -113,34 +114,35 @@ impl fmt::Debug for TokenKey {
     }
 }
 
-/// What an administrator asks for.
+/// An administrator's request to create a token.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewToken {
-    /// Drawn at random, and the same in every retry.
+    /// An idempotency key: drawn at random, and the same in every retry.
     pub request: u64,
     pub name: String,
     pub role: Role,
     #[serde(default)]
     pub prefix: String,
-    /// A name. Tokens that give the same one share a domain, and those that give none share [`gridvault_block::Domain::SHARED`].
+    /// The name of a deduplication domain. Tokens with the same name share a domain, and tokens with none share
+    /// [`gridvault_block::Domain::SHARED`].
     #[serde(default)]
     pub domain: Option<String>,
-    /// See [`Grant::longest_lock`]. `None` for the usual.
+    /// See [`Grant::longest_lock`]. `None` for the default.
     #[serde(default)]
     pub longest_lock: Option<Duration>,
-    /// See [`Grant::room_bytes`]. `None` for the usual.
+    /// See [`Grant::room_bytes`]. `None` for the default.
     #[serde(default)]
     pub room_bytes: Option<u64>,
 }
 
 impl NewToken {
-    /// Some 200,000 roots with short keys, in each supernode.
+    /// The default metadata quota: about 200,000 roots with short keys in each supernode.
     pub const USUAL_ROOM_BYTES: u64 = 64 << 20;
-    /// For all but administrators. Nobody can lift a lock, so this bounds how long a stolen token's rubbish must be kept.
-    /// It is enough to lock a yearly backup until the next has been made.
+    /// The default lock limit for every role but admin. Nobody can lift a lock, so this bounds how long data that was
+    /// written with a stolen token must be kept. It is long enough to lock a yearly backup until the next one is made.
     pub const USUAL_LONGEST_LOCK: Duration = Duration::from_secs(400 * 24 * 3600);
 
-    /// For the name of a token or of a domain.
+    /// Validates the name of a token or of a domain.
     pub fn check_name(name: &str) -> Result<()> {
         let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.@:+/".contains(&byte);
         match (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(plain) {
@@ -166,7 +168,7 @@ impl NewToken {
     }
 }
 
-/// What the grid remembers of a token. Its secret is kept nowhere.
+/// The grid's record of a token that it has issued. The secret is not stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Issued {
     pub grant: Grant,

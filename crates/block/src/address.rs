@@ -1,3 +1,5 @@
+//! Content addresses, and the deduplication domains that they belong to.
+
 use std::{cmp::Ordering, fmt};
 
 use serde::{Deserialize, Serialize};
@@ -6,8 +8,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Address(pub [u8; 32]);
 
-/// The order of the bytes. The first eight nearly always decide it, and comparing them takes no call to `memcmp`,
-/// which was a third of a collection round.
+/// Addresses sort by their bytes. The first eight nearly always decide, and comparing them as an integer avoids a call
+/// to `memcmp`, which took a third of the time of a garbage collection round.
 impl Ord for Address {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
@@ -35,14 +37,14 @@ impl fmt::Debug for Address {
     }
 }
 
-/// Blocks are deduplicated within a domain, and invisible from any other.
+/// A deduplication domain. Blocks are deduplicated within a domain, and are invisible from any other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Domain(pub u32);
 
 impl Domain {
     /// The domain of every client that has not been given its own.
     pub const SHARED: Self = Self(0);
-    /// No block has this. An administrator reads in it.
+    /// A wildcard, with which an administrator reads the blocks of every domain. No block belongs to it.
     pub const ANY: Self = Self(u32::MAX);
 
     pub fn sees(self, other: Self) -> bool {

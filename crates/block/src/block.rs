@@ -1,3 +1,5 @@
+//! The content-addressed block, which is the unit of storage and deduplication, and how its address is computed.
+
 use std::ops::Deref;
 
 use bytes::Bytes;
@@ -11,7 +13,8 @@ pub const MAX_CHILDREN: usize = 1024;
 /// The greatest height of a tree. A leaf has height 0.
 pub const MAX_HEIGHT: u8 = 32;
 
-/// Bytes, and the addresses of the blocks that they depend on. A block without children is a leaf.
+/// A node of a Merkle tree: data, and the addresses of its children. A block without children is a leaf, and any other
+/// is a pointer block.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Block {
     pub children: Vec<Address>,
@@ -53,7 +56,7 @@ impl Address {
     }
 }
 
-/// A block that is known to hash to the address by which it was asked for.
+/// A block that is known to hash to the address by which it was requested.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verified(Block);
 
@@ -71,7 +74,7 @@ impl Deref for Verified {
     }
 }
 
-/// Why a block is refused. Sending it again would not help.
+/// Why a block is rejected. Sending the same block again would not help.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadBlock {
     #[error("the block named {expected} hashes to {actual}")]

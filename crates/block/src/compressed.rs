@@ -1,3 +1,5 @@
+//! Zstandard compression of a block's data.
+
 use std::cell::RefCell;
 
 use bytes::Bytes;
@@ -9,7 +11,7 @@ use crate::{BadBlock, MAX_DATA_BYTES};
 const ZSTD_LEVEL: i32 = 1;
 
 thread_local! {
-    // Making a context costs about as much as compressing a block with it.
+    // Each thread reuses its zstd contexts, because creating one costs about as much as compressing a block.
     static COMPRESSOR: RefCell<Option<Compressor<'static>>> = RefCell::new(Compressor::new(ZSTD_LEVEL).ok());
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
@@ -20,7 +22,8 @@ pub enum Codec {
     Zstd,
 }
 
-/// A block's data as it travels and as it is stored. One block can be compressed in many ways; its address is the same.
+/// A block's data as it is sent and stored. The address is computed from the uncompressed data, so it does not depend
+/// on how the block was compressed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Compressed {
     pub codec: Codec,
@@ -45,7 +48,7 @@ impl Compressed {
         Self { codec: Codec::Raw, data_bytes: data.len().try_into().unwrap_or(u32::MAX), bytes: data }
     }
 
-    /// Never allocates more than [`MAX_DATA_BYTES`], whatever the bytes claim.
+    /// Never allocates more than [`MAX_DATA_BYTES`], so a decompression bomb is harmless.
     pub fn decompress(&self) -> Result<Bytes, BadBlock> {
         let declared = self.data_bytes as usize;
         let largest = declared.max(self.bytes.len());

@@ -1,4 +1,4 @@
-//! Keyed BLAKE3, with every lane of the vector unit at work.
+//! Keyed BLAKE3, arranged to use every SIMD lane.
 //!
 //! The `blake3` crate hashes a long input as subtrees of 32, 16, 8, 4, 2 and 1 chunks, and a pass over one chunk takes
 //! about as long as a pass over 16. A leaf that is cut by content has any length, and so wastes a sixth of its time in

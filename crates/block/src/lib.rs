@@ -1,4 +1,4 @@
-//! Blocks, their addresses and their receipts: the words that clients and the grid have in common.
+//! Content-addressed blocks, their addresses and their receipts: the types that clients and nodes have in common.
 //!
 //! This crate knows nothing of nodes, chains or streams.
 

@@ -1,3 +1,5 @@
+//! A locality hint that lets the grid store the blocks of one stream together.
+
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
@@ -14,13 +16,13 @@ impl Origin {
     /// About the leaves of one pointer block.
     const STEP_BYTES: u64 = 4 << 20;
 
-    /// Of the first byte of the stream whose name has this hash.
+    /// The origin of the first byte of the stream whose name has this hash.
     pub fn of_stream(name: Address) -> Self {
         let [.., a, b, c, d] = name.0;
         Self(u32::from_le_bytes([a, b, c, d]))
     }
 
-    /// So many bytes further on in the same stream.
+    /// The origin of the position `bytes` later in the same stream.
     pub fn after(self, bytes: u64) -> Self {
         Self(self.0.wrapping_add((bytes / Self::STEP_BYTES) as u32))
     }

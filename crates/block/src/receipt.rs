@@ -1,10 +1,12 @@
+//! Receipts, which are the grid's signed proof that a block is stored, and the epochs in which they are valid.
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, BadBlock, Domain, MAX_CHILDREN, MAX_HEIGHT};
 
-/// The grid's unit of collection time. Reference counts are brought up to date once in each.
+/// A period of garbage collection, four hours by default. Reference counts are updated once in each epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Epoch(pub u64);
@@ -16,7 +18,8 @@ impl Epoch {
         Self(self.0.saturating_add(1))
     }
 
-    /// R14: what was issued in one epoch is honoured until the end of the next.
+    /// Whether a receipt or request from epoch `issued` is still valid in this epoch. R14: it is valid in its own epoch
+    /// and the next.
     pub fn honours(self, issued: Epoch) -> bool {
         issued.next() >= self
     }
@@ -28,15 +31,17 @@ impl fmt::Display for Epoch {
     }
 }
 
-/// The shape of what lies under a block.
+/// The height and size of the tree under a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Subtree {
     pub height: u8,
-    /// The data in its leaves, counted as often as it is reached. A pointer block's own data does not count.
+    /// The total data in the leaves. A leaf counts once for each reference to it, and pointer blocks' data does not
+    /// count.
     pub bytes: u64,
 }
 
 impl Subtree {
+    /// The subtree of a block with this much data and these children. Fails if the tree would exceed a limit.
     pub fn of(data_bytes: usize, children: &[Receipt]) -> Result<Self, BadBlock> {
         let Some(highest) = children.iter().map(|child| child.subtree.height).max() else {
             return Ok(Self { height: 0, bytes: data_bytes as u64 });
@@ -52,7 +57,8 @@ impl Subtree {
     }
 }
 
-/// The grid's word that a block and all that lies under it are stored, and stay so while `epoch` is honoured.
+/// The grid's signed proof that a block and its whole subtree are stored. They are safe from garbage collection until
+/// the end of the epoch after `epoch` (R14).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub address: Address,
@@ -79,10 +85,11 @@ impl ReceiptKey {
         Receipt { address, domain, subtree, epoch, mac }
     }
 
-    /// Whether this grid issued `receipt` to `domain`. Its age is for a chain to judge.
+    /// Whether this grid issued `receipt` to `domain`. Expiry is not checked here, but by the supernode that uses the
+    /// receipt.
     pub fn issued(&self, receipt: &Receipt, domain: Domain) -> bool {
         let genuine = self.sign(receipt.address, domain, receipt.subtree, receipt.epoch);
-        // Compared as one integer, so the time taken says nothing of how many bytes were right.
+        // The MACs are compared as integers, so the time taken does not reveal how many bytes matched.
         receipt.domain == domain && u128::from_ne_bytes(genuine.mac) == u128::from_ne_bytes(receipt.mac)
     }
 }

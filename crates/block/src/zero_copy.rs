@@ -1,6 +1,7 @@
-//! Decoding a message without copying the large runs of bytes in it.
+//! Zero-copy deserialization: large byte fields share the memory of the message that they arrived in.
 //!
-//! Serde can lend a slice of its input, but cannot say which [`Bytes`] owns it. So the owner waits in a thread-local.
+//! Serde can borrow a slice of its input, but does not know which [`Bytes`] owns that slice. So the owning message is
+//! kept in a thread-local while it is decoded.
 
 use std::cell::RefCell;
 
@@ -19,7 +20,7 @@ pub fn from<T>(message: &Bytes, decode: impl FnOnce(&[u8]) -> T) -> T {
     decoded
 }
 
-/// For `deserialize_with`, on fields that do not live long: each keeps its whole message in memory.
+/// A `deserialize_with` function. Use it only for short-lived fields, since each keeps its whole message in memory.
 pub fn bytes<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
     let slice = <&[u8]>::deserialize(from)?;
     Ok(MESSAGE.with_borrow(|message| {

@@ -1,4 +1,5 @@
-//! The least that any backup of stdin can cost: one read, one chunking pass and one hash of each byte, on one core.
+//! A baseline for benchmarks: the least CPU that a backup of stdin can cost. It reads, chunks and hashes each byte
+//! once, on one core.
 
 use std::{
     hint::black_box,

@@ -1,4 +1,4 @@
-//! Giving the grid an order, and waiting until it has been carried out.
+//! Getting the grid's status, sending admin commands, and waiting until they have been carried out.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,20 +11,21 @@ use crate::{
     session::{ProgressDeadline, Session},
 };
 
-/// Each status is a question to every node, so a long wait asks less and less often.
+/// Each status polls every node, so a long wait backs off from the first pause to the longest.
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-const OPINION_TIMEOUT: Duration = Duration::from_secs(15);
+const OTHER_GATEWAY_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Client {
-    /// If the gateway may be cut off, others are asked too, and the one that hears the most nodes is believed.
+    /// Returns the grid's status. If the gateway may be cut off by a network partition, other gateways are asked too,
+    /// and the status with the most nodes up wins.
     pub async fn status(&self) -> Result<Status> {
         let status = Session::new(self).call(|gateway| async move { gateway.view().await }).await?;
         if !status.may_be_cut_off() {
             return Ok(status);
         }
         let (turn, others) = self.gateways.others();
-        let ask = async |gateway: Arc<dyn Gateway>| timeout(OPINION_TIMEOUT, gateway.view()).await.ok()?.ok();
+        let ask = async |gateway: Arc<dyn Gateway>| timeout(OTHER_GATEWAY_TIMEOUT, gateway.view()).await.ok()?.ok();
         let (mut opinions, mut best) = (others.into_iter().map(ask).collect::<FuturesUnordered<_>>(), status);
         while let Some(opinion) = opinions.next().await {
             if let Some(opinion) = opinion.filter(|opinion| opinion.nodes_up() > best.nodes_up()) {
@@ -43,7 +44,7 @@ impl Client {
         Session::new(self).call(|gateway| async move { gateway.execute(command.clone()).await }).await
     }
 
-    /// Returns the first status in which the ticket is done, and shows `watch` each one up to it.
+    /// Polls the status until the command has finished, and returns that status. `watch` is called with every status.
     pub async fn wait_for(&self, admin_reply: &AdminReply, mut watch: impl FnMut(&Status)) -> Result<Status> {
         self.wait_unless(admin_reply, |status| {
             watch(status);
@@ -52,7 +53,7 @@ impl Client {
         .await
     }
 
-    /// The same, but also returns a status of which `is_hopeless` is true.
+    /// Like [`Self::wait_for`], but also stops at a status for which `is_hopeless` is true.
     pub async fn wait_unless(
         &self,
         admin_reply: &AdminReply,
@@ -65,9 +66,9 @@ impl Client {
             if is_hopeless(&status) || admin_reply.is_done(&status) {
                 return Ok(status);
             }
-            if deadline.has_run_out(Some(marks(admin_reply, &status))) {
+            if deadline.has_expired(Some(progress_marks(admin_reply, &status))) {
                 let why = status.obstacle.map_or("see `gridvault status`".into(), |obstacle| obstacle.to_string());
-                let why = format!("the order stands, but is making no progress; {why}");
+                let why = format!("the command is still in effect, but is making no progress; {why}");
                 return Err(Error::TimedOut(api::Error::Unavailable(why)));
             }
             if let Some(obstacle) = status.obstacle {
@@ -81,8 +82,8 @@ impl Client {
     }
 }
 
-/// The figures that move while the grid works on a ticket.
-fn marks(admin_reply: &AdminReply, status: &Status) -> Vec<u64> {
+/// The figures that change while the grid works on a command. While they stand still, the timeout runs.
+fn progress_marks(admin_reply: &AdminReply, status: &Status) -> Vec<u64> {
     let collection = &status.collection;
     match admin_reply {
         AdminReply::Done
@@ -95,7 +96,7 @@ fn marks(admin_reply: &AdminReply, status: &Status) -> Vec<u64> {
         AdminReply::Collected { epoch } if status.epoch <= *epoch => {
             vec![status.epoch.0, collection.round_results.into(), collection.garbage_bytes, status.pending_bytes]
         }
-        // Later rounds come and go whether or not this one's compaction is stuck.
+        // The epoch is left out, because later rounds go on even if this command's compaction is stuck.
         AdminReply::Collected { .. } => vec![collection.compacted.0, collection.garbage_bytes, status.pending_bytes],
         AdminReply::Scrubbed { .. } => {
             vec![status.scrubbed, status.nodes.iter().map(|node| node.usage.disk_reads).sum()]

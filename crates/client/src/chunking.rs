@@ -1,5 +1,7 @@
-//! Where leaves and pointer blocks end. These rules are a format: a client that cuts elsewhere still writes streams
-//! that all can read, but shares no blocks with them.
+//! Content-defined chunking: where leaves and pointer blocks end.
+//!
+//! These rules are a format. A client that cuts elsewhere still writes streams that every client can read, but they do
+//! not deduplicate against other clients' streams.
 
 use bytes::{Buf, Bytes};
 use gridvault_block::{Address, MAX_CHILDREN, MAX_DATA_BYTES};
@@ -7,12 +9,14 @@ use memchr::memmem;
 use mincdc::{Cdc, MinCdcHash4};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A leaf ends after the gram, of so many bytes, that has the least [`HASH`] within reach.
+/// A gram is a window of this many bytes. A leaf ends after the gram with the smallest [`HASH`], among those between
+/// half and one and a half times the mean leaf size.
 const GRAM_BYTES: usize = 4;
-/// If that gram occurs more than once, a hash of so many bytes decides between them.
+/// If the winning gram occurs more than once, a hash of this many bytes before each candidate cut breaks the tie.
 const CONTEXT_BYTES: usize = 64;
 const HASH: MinCdcHash4 = MinCdcHash4::with_params(0x915f_77f5, 0x3463_6463);
 
+/// The parameters of chunking: the mean size of a leaf, and the mean fan-out of a pointer block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Chunking {
     mean_leaf_bytes: usize,
@@ -22,7 +26,7 @@ pub struct Chunking {
 impl Chunking {
     pub const STANDARD: Self = Self { mean_leaf_bytes: 64 << 10, mean_children: 64 };
 
-    /// Other sizes, such as tiny ones that give a test tall trees. They are held to what blocks allow.
+    /// Non-standard sizes, such as tiny ones that give a test tall trees. They are clamped to the limits of a block.
     pub fn new(mean_leaf_bytes: usize, mean_children: usize) -> Self {
         Self {
             mean_leaf_bytes: mean_leaf_bytes.clamp(16, MAX_DATA_BYTES / 4),
@@ -34,8 +38,8 @@ impl Chunking {
         self.mean_leaf_bytes
     }
 
-    /// How much of the stream, from a leaf's start, decides where a leaf of this length ends.
-    pub(crate) fn sight(self, leaf_bytes: u64) -> u64 {
+    /// How many bytes of the stream, from a leaf's start, the chunker looks at before it ends a leaf of this length.
+    pub(crate) fn lookahead_bytes(self, leaf_bytes: u64) -> u64 {
         (self.mean_leaf_bytes as u64 * 3 / 2).max(leaf_bytes + 1)
     }
 
@@ -43,31 +47,34 @@ impl Chunking {
         4 * self.mean_leaf_bytes
     }
 
-    /// The length of the leaf that `data` begins with, or `None` if that depends on what follows.
+    /// The length of the first leaf in `data`, or `None` if more data is needed to decide.
     pub fn first_leaf(self, data: &[u8], at_end: bool) -> Option<usize> {
         let (shortest, furthest) = (self.mean_leaf_bytes / 2, self.mean_leaf_bytes * 3 / 2);
         if data.len() < furthest {
-            // A cut within reach of the end would depend on where that is, and only make more blocks of a small stream.
+            // The tail stays whole: a cut in it would depend on where the stream ends, and only add blocks to a small
+            // stream.
             return at_end.then_some(data.len());
         }
-        // In a run of one byte every hash ties, which would give the shortest leaves for the dullest data.
+        // In a run of one repeated byte every hash ties, which would give the shortest leaves for the most uniform
+        // data.
         let run = run_length(&data[..data.len().min(self.longest_leaf())]);
         if run >= shortest {
             return (run < data.len() || run == self.longest_leaf() || at_end).then_some(run);
         }
         let data = &data[..furthest];
         let first = shortest - GRAM_BYTES + HASH.best_splitpoint(&data[shortest - GRAM_BYTES..]);
-        // Data with few different grams, such as a table of numbers, has the best one all over. Taking the first would
-        // cut at nearly fixed offsets, which never fall back into step after an insertion.
+        // In data with few distinct grams, such as a table of numbers, the best gram occurs all over. Taking its first
+        // occurrence would cut at nearly fixed offsets, which never resynchronize after an insertion.
         let ties = memmem::find_iter(&data[first - GRAM_BYTES..], &data[first - GRAM_BYTES..first]);
         ties.map(|offset| first + offset).min_by_key(|&end| xxh3_64(&data[end.saturating_sub(CONTEXT_BYTES)..end]))
     }
 
-    /// Whether a pointer block ends with its `children`-th child. It never ends with its first, so each level of a
-    /// tree is smaller than the one below, even if all its blocks are the same.
+    /// Whether a pointer block that has this many children, ending with `last`, is complete. It always has at least
+    /// two, so each level of a tree is smaller than the level below, even if all its blocks are the same.
     pub(crate) fn ends_pointer(self, children: usize, last: Address) -> bool {
         let fewest = (self.mean_children / 4).max(2);
-        // The first bytes of an address choose its supernode; these choose nothing else.
+        // The first bytes of an address choose its supernode, so the last bytes are used here, to be independent of
+        // that.
         let [.., low, high] = last.0;
         let chosen = usize::from(u16::from_le_bytes([low, high])).is_multiple_of(self.mean_children - fewest + 1);
         children >= fewest && (chosen || children >= 3 * self.mean_children)
@@ -82,14 +89,14 @@ fn run_length(data: &[u8]) -> usize {
     whole + data[whole..].iter().take_while(|&&byte| byte == first).count()
 }
 
-/// Cuts a stream that arrives in pieces. Only a leaf that spans two pieces is copied.
-pub(crate) struct Cutter {
+/// A streaming chunker, for input that arrives in pieces. Only a leaf that spans two pieces is copied.
+pub(crate) struct Chunker {
     chunking: Chunking,
-    /// The start of the next leaf.
+    /// The bytes left over from earlier pieces, which begin the next leaf.
     carried: Vec<u8>,
 }
 
-impl Cutter {
+impl Chunker {
     pub fn new(chunking: Chunking) -> Self {
         Self { chunking, carried: Vec::new() }
     }
@@ -128,9 +135,9 @@ mod tests {
     use crate::noise;
 
     fn cut(chunking: Chunking, data: &[u8], piece_bytes: usize) -> Vec<Bytes> {
-        let (mut cutter, mut leaves) = (Cutter::new(chunking), Vec::new());
-        data.chunks(piece_bytes).for_each(|piece| cutter.push(Bytes::copy_from_slice(piece), &mut leaves));
-        cutter.finish(&mut leaves);
+        let (mut chunker, mut leaves) = (Chunker::new(chunking), Vec::new());
+        data.chunks(piece_bytes).for_each(|piece| chunker.push(Bytes::copy_from_slice(piece), &mut leaves));
+        chunker.finish(&mut leaves);
         assert!(leaves.concat() == data);
         leaves
     }
@@ -139,7 +146,7 @@ mod tests {
         cut(Chunking::STANDARD, data, usize::MAX).iter().map(Bytes::len).collect()
     }
 
-    /// So few different grams that the best always ties.
+    /// Data with so few distinct grams that the best gram always ties.
     fn genome(length: usize) -> Vec<u8> {
         noise("genome", length).iter().map(|byte| b"ACGT"[usize::from(byte % 4)]).collect()
     }

@@ -1,19 +1,21 @@
+//! The errors that the client library returns.
+
 use std::io;
 
 use gridvault_api as api;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// After any of these but [`Error::InDoubt`], no root was written or deleted.
+/// Why an operation failed. After any error but [`Error::InDoubt`], no root was written or deleted.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The grid's final answer.
+    /// The grid returned an error that a retry would not fix.
     #[error(transparent)]
     Refused(api::Error),
-    /// The timeout passed without progress. It holds the failure that was met most.
+    /// The timeout passed without progress. The value is the most frequent recent failure.
     #[error("gave up waiting for the grid: {0}")]
     TimedOut(api::Error),
-    /// A root request was sent and its fate is unknown. It may even take effect later.
+    /// A root request was sent and its outcome is unknown. It may even take effect later.
     #[error("it may or may not have happened (see `gridvault ls --versions`): {0}")]
     InDoubt(api::Error),
     /// A block of the tree is missing or wrong, or is not what its parent says.

@@ -1,17 +1,21 @@
-//! Which backups of a series to keep.
+//! Retention policy: which backups of a series to keep (last, daily, weekly, monthly).
 
 use std::collections::BTreeSet;
 
 use gridvault_api::{DELETE_MARKER, Root};
 use time::{Date, UtcDateTime};
 
-/// Each rule keeps the newest backup in each of so many periods. Periods without a backup are not counted, so a series
-/// that has stopped does not dwindle. Days begin at midnight UTC, and weeks on Monday.
+/// A retention policy. Each rule keeps the newest backup in each of the given number of periods. Periods without a
+/// backup are not counted, so a series that has stopped keeps its backups. Days begin at midnight UTC, and weeks on
+/// Monday.
 ///
-/// An incomplete backup never takes the place of a complete one: the complete ones are judged as if they were alone. An
-/// incomplete one is kept besides, while it is the newest of a period, since it may be the only copy of what it has.
-/// The same goes for S3's delete markers, which hold no backup at all, and for an empty backup in a series of several
-/// keys: as the first of its key, it was stored without anybody saying that it was meant to be empty.
+/// An incomplete backup never displaces a complete backup: the rules are applied to the complete backups alone. In
+/// addition, an incomplete backup is kept while it is the newest of a period, since it may have the only copy of some
+/// data.
+///
+/// Two other kinds of version are treated as incomplete. One is an S3 delete marker, which holds no data. The other is
+/// an empty backup in a series of several keys: as the first version of its key, it was accepted without
+/// `--allow-empty`, so its source may have failed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Policy {
     pub last: usize,
@@ -21,7 +25,8 @@ pub struct Policy {
 }
 
 impl Policy {
-    /// For each backup of a series, oldest first, the names of the rules that keep it. One with none has expired.
+    /// For each backup of a series, oldest first, returns the names of the rules that keep it. A backup that no rule
+    /// keeps has expired.
     pub fn reasons(&self, series: &[Root]) -> Vec<Vec<&'static str>> {
         type Period = fn(usize, Date) -> i64;
         let rules: [(&str, usize, Period); 4] = [
@@ -35,7 +40,7 @@ impl Policy {
         let mut reasons = vec![Vec::new(); series.len()];
         for (name, count, period) in rules {
             let (mut with_any, mut with_complete) = (BTreeSet::new(), BTreeSet::new());
-            // By their order and not by their times, so that a wrong clock cannot expire the newest.
+            // Backups are taken in series order, not by timestamp, so that a wrong clock cannot expire the newest.
             for (place, root) in series.iter().enumerate().rev() {
                 let period = period(place, date(root));
                 let takes_a_place = |periods: &mut BTreeSet<i64>| periods.len() < count && periods.insert(period);
@@ -66,7 +71,7 @@ mod tests {
     /// Monday, 4 January 2027, at midnight.
     const START_MS: u64 = 1_799_020_800_000;
 
-    /// Of backups made so many hours after the start, those that are kept.
+    /// Given backups that were made at these hours after the start, returns the hours of those that are kept.
     fn kept(policy: Policy, hours: impl IntoIterator<Item = u64>) -> Vec<u64> {
         kept_if_incomplete(policy, hours, &[])
     }

@@ -1,4 +1,4 @@
-//! Which gateway a client talks to, and what it has learnt from them.
+//! Gateway discovery, load balancing and failover: which gateway a client talks to, and when it moves to another.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -9,12 +9,16 @@ use gridvault_platform::Host;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-/// Plenty to fail over to. Thousands of clients in one process need not each remember a thousand nodes.
+/// The most discovered gateways to remember. This is plenty for failover, and keeps thousands of clients in one process
+/// small.
 const MAX_LEARNT: usize = 32;
+/// How many gateways a failover tries concurrently.
 const TRIED_AT_ONCE: usize = 8;
+/// The delay between the starts of those tries, which favours the gateways at the front of the queue.
 const HEAD_START: Duration = Duration::from_millis(50);
-/// The transport gives a dead one up far sooner. On a saturated network, a handshake with a live one takes seconds.
-const LONGEST_LOOK: Duration = Duration::from_secs(8);
+/// The timeout for finding a live gateway. The transport detects a dead gateway far sooner, but on a saturated network
+/// a handshake with a live gateway takes seconds.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(8);
 const EXPIRED_AGAIN_WITHIN: Duration = Duration::from_secs(5);
 
 type Connect = Arc<dyn Fn(&str) -> api::Result<Arc<dyn Gateway>> + Send + Sync>;
@@ -24,28 +28,30 @@ pub(crate) struct Gateways {
     connect: Connect,
     known: Arc<Known>,
     state: Mutex<State>,
-    /// Held by the one call that looks for a live gateway on behalf of all.
+    /// Held by the one call that searches for a live gateway, while the other calls wait for its result.
     looking: tokio::sync::Mutex<()>,
 }
 
-/// The grid's gateways. Clients that bear different tokens can share this, and so fail over to what another has learnt.
+/// The endpoints of the grid's gateways. Clients with different tokens can share this, so that each can fail over to
+/// gateways that another has discovered.
 struct Known {
+    /// The endpoints from the client's configuration.
     given: Vec<String>,
-    /// Those that the grid named last.
+    /// The endpoints that the grid reported most recently.
     learnt: Mutex<Vec<String>>,
 }
 
 #[derive(Default)]
 struct State {
-    /// The first is in use, and those that failed last come last. The order starts random, which spreads clients
-    /// over the grid, and also spreads those of a dead gateway.
+    /// The front gateway is in use, and the most recently failed is at the back. The initial order is random, which
+    /// spreads clients over the grid, also when they leave a dead gateway.
     queue: VecDeque<String>,
-    /// To the first. Connections to the others are not kept, since one process may hold thousands of clients.
+    /// The connection to the front gateway. No others are kept, since one process may hold thousands of clients.
     connection: Option<Arc<dyn Gateway>>,
     turn: Turn,
-    /// The client has just moved, and does not know whether the first is alive.
+    /// The client has just moved to the front gateway, and does not know yet whether it is alive.
     untried: bool,
-    /// How many gateways have failed to answer a greeting since any last answered anything.
+    /// How many gateways have failed to answer `hello` since the last reply from any gateway.
     unanswered: usize,
     /// When a call in this turn was last refused as expired.
     expired_at: Option<Instant>,
@@ -61,7 +67,8 @@ impl State {
     }
 }
 
-/// Names one spell at one gateway, so that many calls that fail there together move the client on only once.
+/// Identifies one period of using one gateway, so that when many calls fail there together, the client fails over only
+/// once.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Turn(u64);
 
@@ -70,7 +77,7 @@ impl Gateways {
         Self::knowing(host, Arc::new(Known { given, learnt: Mutex::default() }), connect)
     }
 
-    /// The same gateways, through other connections.
+    /// The same set of gateways, with separate connections.
     pub fn sibling(&self, connect: Connect) -> Self {
         Self::knowing(self.host.clone(), self.known.clone(), connect)
     }
@@ -87,8 +94,9 @@ impl Gateways {
         }
     }
 
-    /// Another way into the same grid, which begins at the gateway `steps` after this one's, if that answers at once.
-    pub fn beside(&self, steps: usize) -> Option<Self> {
+    /// A copy that starts at the gateway `steps` places further down the queue, so that a restore can use several
+    /// gateways. `None` if there are not that many.
+    pub fn rotated(&self, steps: usize) -> Option<Self> {
         let state = self.state.lock();
         let mut queue = state.queue.clone();
         let first = queue.remove(steps)?;
@@ -98,9 +106,9 @@ impl Gateways {
         Some(Self { host, connect, known, looking: Default::default(), state: Mutex::new(state) })
     }
 
-    /// After a move, takes the first of the next few gateways to answer. Finding out that one is dead takes over a
-    /// second, and when a rack has failed there may be several in a row.
-    pub async fn find_a_live_one(&self) {
+    /// After a failover, tries the next few gateways concurrently and takes the first that answers. Detecting a dead
+    /// gateway takes over a second, and when a rack has failed there may be several in a row.
+    pub async fn find_live_gateway(&self) {
         if !self.state.lock().untried {
             return;
         }
@@ -119,7 +127,7 @@ impl Gateways {
                 gateway.hello().await.map(|_| (place, gateway))
             })
         });
-        let first = timeout(LONGEST_LOOK, select_ok(greetings.collect::<Vec<_>>())).await;
+        let first = timeout(SEARCH_TIMEOUT, select_ok(greetings.collect::<Vec<_>>())).await;
         let mut state = self.state.lock();
         if state.turn == turn {
             state.untried = false;
@@ -141,7 +149,7 @@ impl Gateways {
         self.state.lock().unanswered = 0;
     }
 
-    /// How many gateways are known, if every one of them has been tried in vain.
+    /// The number of known gateways, if all of them have been tried and none answered.
     pub fn all_unreachable(&self) -> Option<usize> {
         let state = self.state.lock();
         (state.unanswered >= state.queue.len()).then_some(state.queue.len())
@@ -160,14 +168,15 @@ impl Gateways {
         (state.turn, gateway)
     }
 
-    /// The next few, for a second opinion on what was said in this turn.
+    /// Connections to the next few gateways, for cross-checking what the current gateway said.
     pub fn others(&self) -> (Turn, Vec<Arc<dyn Gateway>>) {
         let state = self.state.lock();
         let next = state.queue.iter().skip(1).take(TRIED_AT_ONCE);
         (state.turn, next.filter_map(|endpoint| (self.connect)(endpoint).ok()).collect())
     }
 
-    /// Moves on to the next gateway. If only one is known, that means a new connection: its name may stand for several.
+    /// Fails over to the next gateway. If only one endpoint is known, this reconnects, since its name may resolve to
+    /// several.
     pub fn failed(&self, turn: Turn) {
         let mut state = self.state.lock();
         if state.turn != turn {
@@ -181,14 +190,15 @@ impl Gateways {
         state.next_turn();
     }
 
-    /// Moves on too, but keeps the connection if there is no other gateway: a new one would add to the load.
+    /// Leaves an overloaded gateway. If there is no other, the connection is kept, since reconnecting would add to the
+    /// load.
     pub fn overloaded(&self, turn: Turn) {
         if self.state.lock().queue.len() > 1 {
             self.failed(turn);
         }
     }
 
-    /// Those that were given, and then the others that the grid has named.
+    /// The configured endpoints, followed by the discovered ones.
     pub fn all(&self) -> Vec<String> {
         let (given, mut learnt) = (&self.known.given, self.known.learnt.lock().clone());
         learnt.retain(|endpoint| !given.contains(endpoint));
@@ -196,8 +206,11 @@ impl Gateways {
         given.iter().cloned().chain(learnt).collect()
     }
 
-    /// Receipts that expire once have probably waited out a failure, and the next gateway may be dead too. If it
-    /// happens again at once, this gateway is cut off from the coordinator, and hands out receipts that are stale.
+    /// Notes an `Expired` error, and fails over if it is the second in quick succession.
+    ///
+    /// A single expiry probably means that the receipts waited through an outage, and the next gateway may be dead too.
+    /// A second one right afterwards means that this gateway is cut off from the coordinator, and hands out stale
+    /// receipts.
     pub fn expired(&self, turn: Turn, attempted: Instant) {
         let mut state = self.state.lock();
         if state.turn != turn {
@@ -210,6 +223,7 @@ impl Gateways {
         }
     }
 
+    /// Records the endpoints that the grid has reported. The first time, the client may also move to one of them.
     pub fn learn(&self, mut endpoints: Vec<String>) {
         *self.known.learnt.lock() = endpoints.iter().take(MAX_LEARNT).cloned().collect();
         let mut state = self.state.lock();

@@ -1,11 +1,11 @@
-//! Backs streams up to a grid and restores them.
+//! The client library, which backs streams up to a grid with source-side deduplication, and restores them.
 //!
-//! A stream is cut by content into a tree of blocks (`docs/streams.md`). Only the blocks that the grid lacks are sent,
-//! and whatever can be retried is, on other gateways too. This crate has no sockets, files or threads of its own, so
-//! the same code runs against a real grid and in the simulator.
+//! Content-defined chunking cuts a stream into a Merkle tree of blocks (`docs/streams.md`). Only the blocks that the
+//! grid lacks are sent. Failed calls are retried, with failover to other gateways. This crate has no sockets, files or
+//! threads of its own, so the same code runs against a real grid and in the simulator.
 //!
-//! Begin at `put/` and `get/`. `chunking` and `tree` are the format that they share, and every call of theirs goes
-//! through a `session`, which retries it at one of the `gateways`.
+//! Start reading at `put/` (backup) and `get/` (restore). `chunking` and `tree` define the format that both use. Every
+//! call to the grid goes through a `session`, which retries it, and `gateways` chooses where it is sent.
 
 mod admin;
 mod chunking;
@@ -36,7 +36,7 @@ pub use put::{Piece, PutOptions, Stored};
 pub use roots::Change;
 pub use tree::{Child, Part};
 
-/// A way into one grid. Clones share a connection, and keep to one gateway until it fails.
+/// A client of one grid. Clones share a connection, and stay with one gateway until it fails.
 #[derive(Clone)]
 pub struct Client {
     host: Arc<dyn Host>,
@@ -48,14 +48,15 @@ pub struct Client {
 pub struct Options {
     /// How long an operation may go without progress.
     pub timeout: Duration,
-    /// The same, while every known gateway has been tried and none answers. The shorter of the two counts.
+    /// The timeout while no known gateway answers. It applies only if it is shorter than `timeout`.
     pub unreachable_timeout: Duration,
-    /// Called again and again while an operation is held up, with the reason and the time without progress.
+    /// Called repeatedly while an operation is blocked, with the reason and the time without progress.
     pub on_wait: fn(&dyn Display, Duration),
-    /// Whether to use the gateways that the grid names, besides those given.
+    /// Whether to use the gateways that the grid reports, in addition to the configured ones.
     pub discover: bool,
     pub chunking: Chunking,
-    /// The most data that one put or get has in flight. A small stream takes only what it needs.
+    /// The most data that one put or get has in flight, which bounds its memory. A small stream takes only what it
+    /// needs.
     pub window_bytes: usize,
 }
 
@@ -73,7 +74,8 @@ impl Default for Options {
 }
 
 impl Client {
-    /// `connect` is called each time the client moves to an endpoint. It must not block: a gateway connects when it is called.
+    /// `connect` is called each time the client moves to an endpoint. It must not block: the gateway that it returns
+    /// should connect on first use.
     pub fn new(
         host: Arc<dyn Host>,
         endpoints: Vec<String>,
@@ -84,8 +86,8 @@ impl Client {
         Self { host, gateways, options }
     }
 
-    /// A client of the same grid with connections of its own, as for another token. Each of the two can fail over to
-    /// the gateways that the other has learnt.
+    /// A client of the same grid with connections of its own, for example for another token. The two clients share the
+    /// gateways that either discovers.
     pub fn sibling(
         &self,
         connect: impl Fn(&str) -> gridvault_api::Result<Arc<dyn Gateway>> + Send + Sync + 'static,
@@ -93,7 +95,7 @@ impl Client {
         Self { gateways: Arc::new(self.gateways.sibling(Arc::new(connect))), ..self.clone() }
     }
 
-    /// Asks the grid for its gateways, unless `discover` is off. Returns those that were given, and then those.
+    /// Returns the configured gateways, followed by those that the grid reports, unless `discover` is off.
     pub async fn discover_gateways(&self) -> Result<Vec<String>> {
         session::Session::new(self).hello().await?;
         Ok(self.gateways.all())
@@ -103,7 +105,7 @@ impl Client {
         self.options
     }
 
-    /// A client that shares this one's connection.
+    /// A client with other options that shares this client's connection.
     pub fn with_options(&self, options: Options) -> Self {
         Self { options, ..self.clone() }
     }

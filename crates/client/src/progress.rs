@@ -1,3 +1,5 @@
+//! Progress counters of a backup or a verification.
+
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// The counters of one put or verification, for others to watch while it runs.
@@ -12,22 +14,22 @@ pub struct Progress {
 }
 
 impl Progress {
-    /// Taken from the source.
+    /// Bytes read from the source.
     pub fn read_bytes(&self) -> u64 {
         self.read.get()
     }
 
-    /// Known to be stored, or checked.
+    /// Bytes that are known to be stored, or that have been verified.
     pub fn done_bytes(&self) -> u64 {
         self.done.get()
     }
 
-    /// Of the stream's data, what the grid did not have, before compression.
+    /// Bytes of the stream that the grid did not have yet, before compression.
     pub fn new_bytes(&self) -> u64 {
         self.new.get()
     }
 
-    /// The addresses, blocks and receipts in queries and writes, retries included.
+    /// Bytes sent in queries and writes (addresses, blocks and receipts), including retries.
     pub fn sent_bytes(&self) -> u64 {
         self.sent.get()
     }

@@ -27,7 +27,8 @@ pub struct Change {
 }
 
 impl Client {
-    /// Makes the change once, or not at all. A receipt that has expired is asked for again, since its tree outlives it.
+    /// Applies the change at most once. If its receipt has expired, the block is queried again, since a tree outlives
+    /// its receipt.
     pub async fn change(&self, key: &Key, mut change: Change) -> Result<Option<Root>> {
         let session = Session::new(self);
         match &change.retain {
@@ -50,12 +51,12 @@ impl Client {
         Session::new(self).call(|gateway| async move { gateway.list(request.clone()).await }).await
     }
 
-    /// That version of the key, or else its newest.
+    /// Returns the given version of the key, or its newest version for `None`.
     pub async fn look_up(&self, key: &Key, version: Option<Version>) -> Result<Root> {
         look_up(&Session::new(self), key, version).await
     }
 
-    /// The version on top of which a put of this client would go: the newest in its own domain.
+    /// The key's newest version in this client's own domain, which is the version that a put would follow.
     pub async fn newest_own(&self, key: &Key) -> Result<Option<Root>> {
         newest_own(&Session::new(self), key).await
     }
@@ -65,7 +66,7 @@ impl Client {
         self.pages(ListRequest { prefix: prefix.to_owned(), all_versions, ..ListRequest::default() })
     }
 
-    /// Every live version, but for those kept by supernodes that cannot answer.
+    /// Lists every live version, except those of unavailable supernodes.
     pub async fn list_reachable(&self) -> Result<Vec<Root>> {
         self.pages(ListRequest { all_versions: true, partial: true, ..ListRequest::default() }).try_collect().await
     }
@@ -86,7 +87,7 @@ impl Client {
         self.list(prefix, all_versions).try_collect().await
     }
 
-    /// Deletes one version, or all so far, and says which. It is an error if there is none.
+    /// Deletes one version, or all current versions for `None`, and returns which. It is an error if there is none.
     pub async fn remove(&self, key: &Key, version: Option<Version>) -> Result<Deletion> {
         let found = self.look_up(key, version).await?.version;
         let delete = if version.is_some() { Deletion::Only(found) } else { Deletion::Through(found) };
@@ -110,7 +111,7 @@ impl Client {
             match session.hello().and_then(|_| write(&session, key, change)).await {
                 Ok(_) => return Ok(()),
                 Err(Error::Refused(api::Error::Expired)) => {}
-                // It names its versions, so it does no harm to delete them twice.
+                // A deletion names its versions, so it is safe to send again.
                 Err(Error::InDoubt(api::Error::Expired)) => in_doubt = true,
                 Err(error) => {
                     failure = error;
@@ -131,7 +132,7 @@ pub(crate) async fn newest_own(session: &Session, key: &Key) -> Result<Option<Ro
     match look_up(session, key, None).await {
         Ok(newest) => Ok(Some(newest).filter(|newest| newest.domain == own)),
         Err(error) if error.is_not_found() => Ok(None),
-        // Several domains have the key. A listing begins with the newest version of each.
+        // Several domains have the key. A listing begins with the newest version in each domain.
         Err(Error::Refused(api::Error::Invalid(_))) => {
             let of_key = session.client.list(key.as_str(), false).try_take_while(|root| ready(Ok(root.key == *key)));
             pin!(of_key.try_filter(|root| ready(root.domain == own))).try_next().await
@@ -149,7 +150,8 @@ pub(crate) async fn ask_for(session: &Session, address: Address) -> Result<Optio
     Ok(answers.into_iter().flatten().find(|receipt| receipt.address == address))
 }
 
-/// Sends one root request until it is answered. `change` is asked for each attempt, to pick up a renewed receipt.
+/// Sends one root request until it is answered. `change` is called for each attempt, so that it can pick up a renewed
+/// receipt.
 pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut() -> Change) -> Result<Option<Root>> {
     let client = &session.client;
     let id = RequestId((u128::from(client.host.random()) << 64 | u128::from(client.host.random())).to_le_bytes());
@@ -161,7 +163,8 @@ pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut()
         let request = RootRequest { id, epoch, key: key.clone(), retain, delete, only_if, lock, held_until_ms, amend };
         async move { gateway.write_root(request).await }
     });
-    // Unlike a receipt, the request's epoch cannot be renewed. Once it expires, the grid has forgotten the id.
+    // Unlike a receipt, the request's epoch cannot be renewed, and the grid forgets the request's id when that epoch
+    // expires. So the expiry is postponed while the request is in flight.
     let postponing = async {
         let session = Session::new(client);
         loop {
@@ -176,9 +179,9 @@ pub(crate) async fn write(session: &Session, key: &Key, mut change: impl FnMut()
     };
     outcome.map_err(|error| match error {
         Error::TimedOut(cause) if attempts > 0 => Error::InDoubt(cause),
-        // The grid remembers a conflict as it does a success.
+        // A conflict is definite even after retries, because the grid remembers it as it does a success.
         Error::Refused(api::Error::Conflict) => error,
-        // The refusal speaks only for the last attempt.
+        // Any other refusal applies only to the last attempt. An earlier attempt may have taken effect.
         Error::Refused(cause) if attempts > 1 => Error::InDoubt(cause),
         definite => definite,
     })

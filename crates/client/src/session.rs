@@ -1,4 +1,5 @@
-//! Retries. The calls of one operation share a session, and give up only when none of them gets anywhere.
+//! Retries, backoff and timeouts. The calls of one operation share a session, and time out only when none of them makes
+//! progress.
 
 use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
@@ -8,22 +9,22 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, Error, Result, progress::Counter};
 
-/// So many times is something tried whose receipts keep expiring.
+/// How many times an operation is tried if its receipts keep expiring.
 pub(crate) const MAX_TRIES: usize = 4;
 pub(crate) const POSTPONE_EVERY: Duration = Duration::from_secs(1);
-/// How often a call that is waiting looks at the clock.
+/// How often a waiting call checks its timeouts.
 const TICK: Duration = Duration::from_millis(500);
-/// The transport notices a dead or frozen gateway far sooner, and a gateway gives up by itself. This catches one that
-/// is alive but stuck. It doubles each time it passes, in case the link is merely slow.
-const FIRST_ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
-/// Most failures are one gateway's own, so the next few are tried at once.
+/// The timeout of a call's first attempt. It catches a gateway that is alive but stuck: the transport detects a dead or
+/// frozen gateway far sooner. It doubles each time it passes, in case the link is merely slow.
+const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(15);
+/// How many retries happen without a pause. Most failures concern only one gateway, and the next gateway will work.
 const RETRIES_AT_ONCE: u32 = 2;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
-/// Space is not freed quickly, and each attempt sends the blocks again.
+/// The pause when the grid is full. Space is not freed quickly, and each attempt sends the blocks again.
 const PAUSE_WHEN_FULL: Duration = Duration::from_secs(2);
-/// A write that is turned away has already cost its gateway a MiB. Thousands that came back at once would leave it no
-/// time for those that it has admitted.
+/// The backoff after `Overloaded` is long, because a rejected write has already cost its gateway a MiB. Thousands of
+/// immediate retries would leave the gateway no time for the writes that it has admitted.
 const FIRST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE_WHEN_OVERLOADED: Duration = Duration::from_secs(16);
 
@@ -38,9 +39,9 @@ impl Session {
         Self { client: client.clone(), successes: Counter::default(), longest_wait_us: Counter::default() }
     }
 
-    /// See [`Gateways::beside`](crate::gateways::Gateways::beside).
-    pub fn beside(&self, steps: usize) -> Option<Self> {
-        let gateways = Arc::new(self.client.gateways.beside(steps)?);
+    /// A session that starts at another gateway. See [`Gateways::rotated`](crate::gateways::Gateways::rotated).
+    pub fn rotated(&self, steps: usize) -> Option<Self> {
+        let gateways = Arc::new(self.client.gateways.rotated(steps)?);
         Some(Self::new(&Client { gateways, ..self.client.clone() }))
     }
 
@@ -49,19 +50,20 @@ impl Session {
     where
         F: Future<Output = api::Result<T>>,
     {
-        self.repeat(FIRST_ATTEMPT_LIMIT, attempt).await
+        self.repeat(FIRST_ATTEMPT_TIMEOUT, attempt).await
     }
 
-    /// The same for a call that carries blocks. To begin it again would only add to whatever has made it slow.
+    /// Like [`Self::call`], with a longer attempt timeout for a call that carries blocks. Restarting a slow transfer
+    /// would only add to the load that made it slow.
     pub async fn transfer<T, F>(&self, attempt: impl FnMut(Arc<dyn Gateway>) -> F) -> Result<T>
     where
         F: Future<Output = api::Result<T>>,
     {
-        // Whoever has set a short timeout must still get to try another gateway.
-        self.repeat((self.client.options.timeout / 4).clamp(FIRST_ATTEMPT_LIMIT, TRANSFER_TIMEOUT), attempt).await
+        // Even with a short overall timeout, there must be time to try another gateway.
+        self.repeat((self.client.options.timeout / 4).clamp(FIRST_ATTEMPT_TIMEOUT, TRANSFER_TIMEOUT), attempt).await
     }
 
-    /// The first attempt is given up after `limit`.
+    /// The retry loop. `limit` is the timeout of the first attempt.
     async fn repeat<T, F>(&self, mut limit: Duration, mut attempt: impl FnMut(Arc<dyn Gateway>) -> F) -> Result<T>
     where
         F: Future<Output = api::Result<T>>,
@@ -70,9 +72,9 @@ impl Session {
         let started = Instant::now();
         let mut deadline = ProgressDeadline::new(self.client.options.timeout, self.successes.get());
         let mut causes = Causes::default();
-        let mut setbacks = Setbacks::default();
+        let mut failure_counts = FailureCounts::default();
         loop {
-            gateways.find_a_live_one().await;
+            gateways.find_live_gateway().await;
             let (turn, gateway) = gateways.current();
             let attempted = Instant::now();
             let reply = gateway.map(&mut attempt);
@@ -86,7 +88,7 @@ impl Session {
                         return Ok(value);
                     }
                     Ok(Err(failure)) => break failure,
-                    Err(_) if deadline.has_run_out(self.successes.get()) => {
+                    Err(_) if deadline.has_expired(self.successes.get()) => {
                         gateways.failed(turn);
                         return Err(Error::TimedOut(self.cause(&causes)));
                     }
@@ -103,20 +105,20 @@ impl Session {
             if !failure.is_retryable() {
                 return Err(Error::Refused(failure));
             }
-            tracing::debug!(%failure, ?setbacks, "a call failed");
+            tracing::debug!(%failure, ?failure_counts, "a call failed");
             match failure {
                 api::Error::Full => gateways.answered(),
                 api::Error::Overloaded => gateways.overloaded(turn),
                 _ => gateways.failed(turn),
             }
             causes.add(&failure);
-            if deadline.has_run_out(self.successes.get()) || self.is_grid_unreachable(deadline.waited) {
+            if deadline.has_expired(self.successes.get()) || self.is_grid_unreachable(deadline.waited) {
                 return Err(Error::TimedOut(self.cause(&causes)));
             }
             self.report_wait(&causes, &deadline);
-            // In short naps, so that a long pause counts towards the timeout.
-            let mut pause = self.pause(&failure, &mut setbacks);
-            while !pause.is_zero() && !deadline.has_run_out(self.successes.get()) {
+            // The pause is taken in short steps, so that `deadline` does not mistake it for a suspended process.
+            let mut pause = self.pause(&failure, &mut failure_counts);
+            while !pause.is_zero() && !deadline.has_expired(self.successes.get()) {
                 let nap = pause.min(TICK);
                 sleep(nap).await;
                 pause -= nap;
@@ -132,7 +134,7 @@ impl Session {
         (self.client.options.on_wait)(&self.cause(causes), deadline.waited);
     }
 
-    /// What best explains why a call is getting nowhere.
+    /// The error that best explains why a call is making no progress.
     fn cause(&self, causes: &Causes) -> api::Error {
         match (causes.commonest(), self.client.gateways.all_unreachable()) {
             (api::Error::Unavailable(example), Some(known)) => api::Error::Unavailable(format!(
@@ -143,9 +145,10 @@ impl Session {
         }
     }
 
-    /// How long to wait after one more failure.
-    fn pause(&self, failure: &api::Error, setbacks: &mut Setbacks) -> Duration {
-        let count = if *failure == api::Error::Overloaded { &mut setbacks.overloads } else { &mut setbacks.others };
+    /// Counts a failure, and returns how long to back off before the next attempt.
+    fn pause(&self, failure: &api::Error, failure_counts: &mut FailureCounts) -> Duration {
+        let count =
+            if *failure == api::Error::Overloaded { &mut failure_counts.overloads } else { &mut failure_counts.others };
         let earlier = std::mem::replace(count, count.saturating_add(1));
         let doubled = |first: Duration, times: u32| first * (1 << times.min(16));
         let longest = match failure {
@@ -154,7 +157,7 @@ impl Session {
             _ if earlier < RETRIES_AT_ONCE => return Duration::ZERO,
             _ => doubled(FIRST_PAUSE, earlier - RETRIES_AT_ONCE).min(LONGEST_PAUSE),
         };
-        // Clients that failed together should not come back together.
+        // Jitter, so that clients that failed together do not retry together.
         longest * (50 + (self.client.host.random() % 51) as u32) / 100
     }
 
@@ -163,7 +166,7 @@ impl Session {
         Duration::from_micros(self.longest_wait_us.get())
     }
 
-    /// Also brings the client's idea of the epoch up to date.
+    /// Returns the client's domain. Also updates the epoch and the gateways that the client knows.
     pub async fn hello(&self) -> Result<Domain> {
         let grid_info = self.call(|gateway| async move { gateway.hello().await }).await?;
         let gateways = &self.client.gateways;
@@ -175,8 +178,8 @@ impl Session {
         Ok(grid_info.domain)
     }
 
-    /// Asks the grid to wait with the round that would expire `oldest`. That is a courtesy of the grid's, so its
-    /// failure ends nothing, unless the token has been revoked.
+    /// Asks the grid to postpone the epoch in which receipts from `oldest` would expire. This is best effort: errors
+    /// are ignored, unless the token has been revoked.
     pub async fn postpone(&self, oldest: Epoch) -> Result<()> {
         match self.call(|gateway| async move { gateway.postpone(oldest).await }).await {
             Ok(epoch) => self.client.gateways.saw_epoch(epoch),
@@ -196,13 +199,13 @@ impl Session {
 
 /// How often a call has failed.
 #[derive(Debug, Default)]
-struct Setbacks {
+struct FailureCounts {
     overloads: u32,
     others: u32,
 }
 
-/// The latest failures of a call. Each dead gateway fails in its own words, but what ails the grid is told by all the
-/// others, so the commonest failure says more than the last.
+/// The latest failures of a call. Each dead gateway gives a different error, while all live gateways report a grid-wide
+/// problem in the same words. So the most frequent failure explains more than the last.
 #[derive(Default)]
 struct Causes(VecDeque<api::Error>);
 
@@ -226,8 +229,8 @@ fn no_answer() -> api::Error {
     api::Error::Unavailable("the gateway has not answered".into())
 }
 
-/// A reply that does not answer each question is no answer.
-pub(crate) fn one_each<T>(questions: usize, answers: Vec<T>) -> api::Result<Vec<T>> {
+/// Fails with a retryable error unless the reply has exactly one answer for each question.
+pub(crate) fn check_answer_count<T>(questions: usize, answers: Vec<T>) -> api::Result<Vec<T>> {
     if answers.len() == questions {
         Ok(answers)
     } else {
@@ -235,7 +238,7 @@ pub(crate) fn one_each<T>(questions: usize, answers: Vec<T>) -> api::Result<Vec<
     }
 }
 
-/// Measures the time since a mark of progress last changed.
+/// A timeout that restarts whenever there is progress, which is whenever the `Mark` value changes.
 pub(crate) struct ProgressDeadline<Mark> {
     timeout: Duration,
     mark: Mark,
@@ -244,14 +247,14 @@ pub(crate) struct ProgressDeadline<Mark> {
 }
 
 impl<Mark: PartialEq> ProgressDeadline<Mark> {
-    /// A longer gap between two looks means that this process was asleep, which is not the grid's fault.
+    /// A longer gap between two checks means that this process was suspended, which should not count against the grid.
     const LONGEST_GAP: Duration = Duration::from_secs(5);
 
     pub fn new(timeout: Duration, mark: Mark) -> Self {
         Self { timeout, mark, waited: Duration::ZERO, looked: Instant::now() }
     }
 
-    pub fn has_run_out(&mut self, mark: Mark) -> bool {
+    pub fn has_expired(&mut self, mark: Mark) -> bool {
         if mark != self.mark {
             *self = Self::new(self.timeout, mark);
             return false;

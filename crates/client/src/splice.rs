@@ -1,8 +1,10 @@
-//! Joins stretches of stored streams into the tree that a put of the same bytes would make, reading only the seams.
+//! Concatenates byte ranges (stretches) of stored streams, reading only the data around the seams between them. The
+//! result is normally the same tree that a put of those bytes would build, so it deduplicates as well.
 //!
-//! A cut depends on the one before, so a stretch that was cut on its own begins out of step with the whole. But two
-//! cutters that once meet stay together, and they meet within a few leaves. So each seam is cut again, from the last
-//! leaf before it that is sure until a cut falls on an old one, and all other leaves are taken over as they are.
+//! Each cut depends on the previous cut, so a stretch that was chunked on its own begins out of step with the whole.
+//! But once two chunkers cut at the same place they stay in step, and that happens within a few leaves. So each seam is
+//! chunked again, from the last unaffected leaf before it until a new cut coincides with an old cut. All other leaves
+//! are reused.
 
 use std::{io, ops::Range, sync::Arc};
 
@@ -13,22 +15,23 @@ use gridvault_block::{Domain, Receipt};
 
 use crate::{
     Chunking, Client, Error, Part, Result,
-    chunking::Cutter,
+    chunking::Chunker,
     get::fetch::{read, wanted},
     put::{Leaf, store_leaves},
     roots::ask_for,
     session::Session,
 };
 
-/// How far past a seam the cutters are given to meet, in mean leaves, at each try. After the last a cut is forced.
+/// How far past a seam each try looks for a cut that coincides, in mean leaf sizes. After the last try a cut is forced.
 const REACHES: [u64; 3] = [4, 12, 48];
-/// A longer stretch is taken as several, in mean leaves, which bounds the lists of leaves that are held.
+/// The longest stretch, in mean leaf sizes. A longer range is divided, which bounds the lists of leaves in memory.
 const LONGEST_STRETCH: u64 = 4096;
 const SEAMS_AT_ONCE: usize = 16;
 const POINTERS_AT_ONCE: usize = 64;
 
 impl Client {
-    /// Stores these bytes of these streams, one after another, as a tree for [`Client::change`] to retain under `key`.
+    /// Stores the concatenation of these ranges of these streams. Returns a receipt for [`Client::change`] to retain
+    /// under `key`.
     pub async fn splice(&self, key: &Key, mut stretches: Vec<(Root, Range<u64>)>) -> Result<Receipt> {
         stretches.iter_mut().for_each(|(root, range)| range.end = range.end.min(root.bytes));
         stretches.retain(|(_, range)| !range.is_empty());
@@ -42,7 +45,8 @@ impl Client {
                 return Ok(receipt);
             }
             match store_leaves(&session, key, false, spliced(&session, domain, &stretches)).await {
-                // A leaf is damaged, and is healed by being sent again. Or another program cut the stream.
+                // Either a leaf is damaged and must be sent again, or another program chunked the stream. Copy the data
+                // instead.
                 Err(error) if error.is_expired() || matches!(error, Error::NotAStream) => {}
                 outcome => return outcome,
             }
@@ -83,14 +87,16 @@ fn spliced<'a>(
     seams.try_buffered(SEAMS_AT_ONCE).boxed()
 }
 
+/// A byte range of a stored stream, with the leaves that hold it.
 #[derive(Default)]
 struct Stretch {
     range: Range<u64>,
-    /// The first and the last may reach beyond the range.
+    /// The first and the last leaf may extend beyond the range.
     leaves: Vec<Part>,
-    /// The leaves from here on might have ended elsewhere, had the cutter seen what will follow them now.
+    /// The leaves from this offset on must be chunked again, because their cuts depend on the data that follows the
+    /// range.
     unsure_from: u64,
-    /// Nothing will follow it, and nothing did.
+    /// This is the last stretch, and it ends where its original stream ended, so its last cuts stay valid.
     ends_all: bool,
 }
 
@@ -114,19 +120,20 @@ impl Stretch {
             }
         }
         leaves.sort_by_key(|leaf| leaf.offset);
-        let is_unsure = |leaf: &&Part| leaf.offset.saturating_add(chunking.sight(leaf.child.subtree.bytes)) > range.end;
+        let is_unsure =
+            |leaf: &&Part| leaf.offset.saturating_add(chunking.lookahead_bytes(leaf.child.subtree.bytes)) > range.end;
         let unsure = leaves.iter().find(is_unsure).filter(|_| !ends_all);
         Ok(Self { unsure_from: unsure.map_or(range.end, |leaf| leaf.offset.max(range.start)), range, leaves, ends_all })
     }
 
-    /// Whether the old leaves can be taken over from here.
+    /// Whether the old leaves can be reused from `offset` on.
     fn resumes_at(&self, offset: u64) -> bool {
         let is_a_cut = self.leaves.binary_search_by_key(&offset, |leaf| leaf.offset).is_ok();
         (self.range.start..=self.unsure_from).contains(&offset)
             && (is_a_cut || self.ends_all && offset == self.range.end)
     }
 
-    /// The first place where they can, or else where they become unsure.
+    /// The first offset from which the old leaves can be reused, or else `unsure_from`.
     fn first_cut(&self) -> u64 {
         self.leaves.iter().map(|leaf| leaf.offset).find(|&offset| self.resumes_at(offset)).unwrap_or(self.unsure_from)
     }
@@ -141,7 +148,8 @@ impl Stretch {
     }
 }
 
-/// The leaves from where those of `before` become unsure to where those of `after` do.
+/// Returns the leaves from `before.unsure_from` to `after.unsure_from`: the seam's new leaves, and then the reused
+/// ones.
 async fn join(session: &Session, domain: Domain, before: Arc<Stretch>, after: Arc<Stretch>) -> Result<Vec<Leaf>> {
     let (host, chunking) = (&session.client.host, session.client.options.chunking);
     let start = after.range.start;
@@ -157,7 +165,7 @@ async fn join(session: &Session, domain: Domain, before: Arc<Stretch>, after: Ar
     Ok(leaves)
 }
 
-/// The seam's new leaves, and where in `after` they end.
+/// Chunks a seam again. Returns its new leaves, and the offset in `after` at which they end.
 async fn recut(
     session: &Session,
     domain: Domain,
@@ -169,13 +177,13 @@ async fn recut(
     let reaches = REACHES.map(|leaves| end.min(start.saturating_add(leaves * chunking.mean_leaf_bytes() as u64)));
     let tail = before.read(session, domain, before.unsure_from..before.range.end);
     let (tail, head) = futures::future::try_join(tail, after.read(session, domain, start..reaches[0])).await?;
-    let (mut cutter, mut leaves, mut read_to) = (Cutter::new(chunking), Vec::new(), reaches[0]);
-    [tail.clone(), head].into_iter().for_each(|piece| cutter.push(piece, &mut leaves));
+    let (mut chunker, mut leaves, mut read_to) = (Chunker::new(chunking), Vec::new(), reaches[0]);
+    [tail.clone(), head].into_iter().for_each(|piece| chunker.push(piece, &mut leaves));
     for reach in reaches {
-        cutter.push(after.read(session, domain, read_to..reach).await?, &mut leaves);
+        chunker.push(after.read(session, domain, read_to..reach).await?, &mut leaves);
         read_to = reach;
         if after.ends_all && read_to == end {
-            cutter.finish(&mut leaves);
+            chunker.finish(&mut leaves);
         }
         let mut cut_bytes = 0;
         for (index, leaf) in leaves.iter().enumerate() {
@@ -188,11 +196,12 @@ async fn recut(
             }
         }
     }
-    // Data that repeats can keep two cutters apart for ever. The stream is as good, and only shares less.
+    // Repetitive data can keep two chunkers out of step for ever. A forced cut gives a valid stream that deduplicates
+    // less.
     let forced = after.first_cut();
     let head = after.read(session, domain, start..forced).await?;
-    let (mut cutter, mut leaves) = (Cutter::new(chunking), Vec::new());
-    [tail, head].into_iter().for_each(|piece| cutter.push(piece, &mut leaves));
-    cutter.finish(&mut leaves);
+    let (mut chunker, mut leaves) = (Chunker::new(chunking), Vec::new());
+    [tail, head].into_iter().for_each(|piece| chunker.push(piece, &mut leaves));
+    chunker.finish(&mut leaves);
     Ok((leaves, forced))
 }

@@ -1,4 +1,5 @@
-//! Finds the blocks that hold some bytes of a stored stream, so that a new stream can take them over unread.
+//! Finds the subtrees that hold given byte ranges of a stored stream, so that a new stream can reuse them without
+//! reading their data.
 
 use std::ops::Range;
 
@@ -15,9 +16,10 @@ use crate::{
 const POINTERS_AT_ONCE: usize = 256;
 
 impl Client {
-    /// The fewest parts that hold `ranges`, in order. Only a leaf may hold other bytes as well, and none is read.
+    /// Returns the fewest subtrees that hold `ranges`, in order. Only a leaf may extend beyond the ranges. Leaves are
+    /// not read, unless the whole stream is one leaf.
     ///
-    /// The ranges must be in order, with gaps between them.
+    /// The ranges must be sorted, with gaps between them.
     pub async fn subtrees_for_ranges(&self, root: &Root, ranges: &[Range<u64>]) -> Result<Vec<Part>> {
         let session = Session::new(self);
         let first_after = |offset| ranges.get(ranges.partition_point(|range| range.end <= offset));

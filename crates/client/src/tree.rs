@@ -1,4 +1,4 @@
-//! Pointer blocks: what their data says, and how a stream's tree grows out of its leaves.
+//! The format of a stream's pointer blocks, and the construction of its Merkle tree from its leaves.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use crate::{Chunking, Error, Result};
 
 /// Begins the data of every pointer block of a stream. The last byte is the format's version.
 const MAGIC: &[u8] = b"gvs\x01";
-/// A height, then a size.
+/// The size of a child's entry in a pointer block: its height (1 byte) and its size (8 bytes).
 const ENTRY_BYTES: usize = 1 + 8;
 
 /// A block as its parent describes it.
@@ -28,7 +28,7 @@ pub struct Part {
 }
 
 impl Part {
-    /// A root does not say how high its tree is.
+    /// The whole tree under `root`. A root does not record its tree's height, so the maximum is assumed.
     pub(crate) fn top(root: &Root) -> Self {
         let subtree = Subtree { height: MAX_HEIGHT, bytes: root.bytes };
         Self { offset: 0, child: Child { address: root.address, subtree } }
@@ -46,7 +46,7 @@ impl Part {
         self.offset.max(range.start) < self.range().end.min(range.end)
     }
 
-    /// Of a pointer block, given the block itself.
+    /// The children of this part, given its pointer block.
     pub(crate) fn children(&self, block: &Block) -> Result<Vec<Self>> {
         let mut end = self.offset;
         let place = |child: Child| {
@@ -56,7 +56,7 @@ impl Part {
         Ok(children_of(self.child, block)?.into_iter().map(place).collect())
     }
 
-    /// Of a leaf, given the block itself: those of its bytes that lie in `range` of the stream.
+    /// The bytes of this leaf that lie within `range` of the stream, given its block.
     pub(crate) fn data_within(&self, block: &Block, range: &Range<u64>) -> Result<Bytes> {
         let length = self.child.subtree.bytes;
         if !block.children.is_empty() || block.data.len() as u64 != length {
@@ -84,9 +84,9 @@ pub(crate) fn is_of_a_stream(block: &Block) -> bool {
     block.children.is_empty() || block.data.starts_with(MAGIC)
 }
 
-/// The children of a pointer block, if they add up to what was said of it.
+/// Parses a pointer block's children, and checks them against the height and size that `parent` declares.
 ///
-/// Anyone may have written it. Heights must fall and no child may be empty, so a walk always ends, and does a bounded
+/// The block may be hostile. Heights must decrease and no child may be empty, so a walk always ends, and does a bounded
 /// amount of work for each byte that it returns.
 fn children_of(parent: Child, block: &Block) -> Result<Vec<Child>> {
     let broken = |what| Error::Broken(format!("pointer block {} {what}", parent.address));
@@ -116,7 +116,7 @@ fn children_of(parent: Child, block: &Block) -> Result<Vec<Child>> {
     Ok(children)
 }
 
-/// A pointer block that has just been completed, and what its builder was given with each child.
+/// A pointer block that has just been completed, with the value that was pushed along with each child.
 pub(crate) struct Pointer<T> {
     pub itself: Child,
     pub data: Bytes,
@@ -130,8 +130,9 @@ pub(crate) struct Builder<T> {
     edge: Vec<Vec<(Child, T)>>,
 }
 
+/// The result of [`Builder::close`].
 pub(crate) enum Closing<T> {
-    /// Push it, and close again.
+    /// A pointer block was completed. Push it, and call `close` again.
     Pointer(Pointer<T>),
     Top(T),
     Empty,
@@ -142,7 +143,7 @@ impl<T> Builder<T> {
         Self { chunking, domain, edge: Vec::new() }
     }
 
-    /// If this completes a pointer block, that must be pushed next.
+    /// Adds a block. If that completes a pointer block, the caller must push the returned block next.
     pub fn push(&mut self, child: Child, companion: T) -> Option<Pointer<T>> {
         let height = usize::from(child.subtree.height);
         self.edge.resize_with(self.edge.len().max(height + 1), Vec::new);
@@ -150,18 +151,19 @@ impl<T> Builder<T> {
         self.chunking.ends_pointer(self.edge[height].len(), child.address).then(|| self.complete(height))
     }
 
-    /// The last leaf, unless it has a parent.
+    /// The address of the last leaf, if it has no parent yet.
     pub fn open_leaf(&self) -> Option<Address> {
         self.edge.first()?.last().map(|(leaf, _)| leaf.address)
     }
 
-    /// One step towards having no open block below `height`, so that one of that height may follow.
+    /// Completes the lowest unfinished pointer block under `height`. Call this until it returns `None` before pushing a
+    /// block of that height.
     pub fn close_below(&mut self, height: u8) -> Option<Pointer<T>> {
         let lowest = self.edge.iter().take(height.into()).position(|blocks| !blocks.is_empty())?;
         Some(self.complete(lowest))
     }
 
-    /// One step towards the top, once the last leaf has been pushed.
+    /// Takes one step in finishing the tree, once the last leaf has been pushed.
     pub fn close(&mut self) -> Closing<T> {
         let Some(lowest) = self.edge.iter().position(|blocks| !blocks.is_empty()) else { return Closing::Empty };
         if self.edge.iter().map(Vec::len).sum::<usize>() == 1

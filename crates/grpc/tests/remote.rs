@@ -275,7 +275,7 @@ async fn malformed_requests_are_invalid_and_do_no_harm() {
         ("Blocks/WriteRoot", Vec::new()),
         ("Blocks/LookUp", Vec::new()),
         ("Blocks/Read", vec![0xff; 20]),
-        ("Operator/AdminCommand", proto::Document { json: "[".repeat(10_000) }.encode_to_vec()),
+        ("Operator/Execute", proto::Document { json: "[".repeat(10_000) }.encode_to_vec()),
     ] {
         let body = Bytes::from([&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat());
         let request = hyper::Request::post(format!("http://{endpoint}/gridvault.v1.{call}"));

@@ -1,18 +1,20 @@
+//! The disk abstraction: a job queue for each disk, and the file operations that jobs may use.
+
 use std::{io, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Job, host::completion};
 
-/// One disk, which fails and stalls on its own.
+/// One disk. Each disk can fail or stall independently of the others.
 pub trait Disk: Send + Sync + 'static {
-    /// Where it is mounted, for messages.
+    /// The disk's path, for messages.
     fn label(&self) -> String;
 
-    /// Only for use inside a job.
+    /// The disk's files. Their operations block, so use them only inside a job.
     fn files(&self) -> Arc<dyn Files>;
 
-    /// Queues a job for this disk's own threads. Jobs may overtake each other, and run even if nobody waits for them.
+    /// Queues a job for this disk's own threads. Jobs may run in any order, and run even if nobody waits for them.
     fn submit(&self, job: Job);
 }
 
@@ -27,21 +29,22 @@ impl dyn Disk {
 
 /// Blocking access to a disk's files. Names are relative paths; folders come and go with the files in them.
 ///
-/// What has not been synced may be lost at a power cut: all of it, or any of its sectors, or the whole file if new.
+/// A power cut may lose data that has not been synced: all of it, any of its sectors, or the whole file if it is new.
 pub trait Files: Send + Sync {
-    /// Every file, with its length, in the order of their names.
+    /// Lists every file with its length, sorted by name.
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
 
-    /// Fewer bytes than asked for only at the end of the file.
+    /// Returns fewer than `length` bytes only at the end of the file.
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
-    /// Reads the start of a file from the device itself. A cache would go on answering for a device that has failed.
+    /// Reads the start of a file from the device itself, as a health check. A cache would keep answering for a failed
+    /// device.
     fn read_uncached(&self, name: &str) -> io::Result<()> {
         self.read(name, 0, 1).map(drop)
     }
 
-    /// Reads many stretches, which are in order within each file, in whatever way suits the disk. Each gets its outcome.
-    /// Returns how many reads it took, leaving out those that a cache answered.
+    /// Reads many byte ranges, in whatever way suits the disk, and sets the `outcome` of each. The ranges of a file
+    /// must be sorted by offset. Returns the number of device reads, which excludes cache hits.
     fn read_scattered(&self, files: &mut [(String, Vec<Stretch>)], _reach: Reach) -> usize {
         for (name, stretches) in files.iter_mut() {
             for Stretch { offset, buffer, outcome } in stretches {
@@ -58,13 +61,14 @@ pub trait Files: Send + Sync {
     /// Creates the file if need be.
     fn set_length(&self, name: &str, length: u64) -> io::Result<()>;
 
-    /// Makes the file's name, length and bytes durable. After a failure, a later success proves nothing.
+    /// Makes the file's name, length and bytes durable (fsync). After a failure, a later success does not prove
+    /// durability.
     fn sync(&self, name: &str) -> io::Result<()>;
 
-    /// Atomic, replaces `to`, and is durable on return.
+    /// Renames atomically, replacing `to`. The rename is durable on return.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
-    /// Makes a new file with the bytes of one that will never change again, if possible without copying them.
+    /// Hard-links `from` to `to`, or copies it where links are not supported. `from` must never change again.
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
         let mut offset = 0;
         while let piece @ [_, ..] = &self.read(from, offset, 1 << 20)?[..] {
@@ -74,17 +78,17 @@ pub trait Files: Send + Sync {
         Ok(())
     }
 
-    /// Durable on return. Removing what is not there is no error.
+    /// The removal is durable on return. Removing a missing file is not an error.
     fn remove(&self, name: &str) -> io::Result<()>;
 
     fn space(&self) -> io::Result<Space>;
 }
 
-/// A part of a file that is wanted.
+/// A byte range of a file to be read, with the buffer to read it into.
 pub struct Stretch<'a> {
     pub offset: u64,
     pub buffer: &'a mut [u8],
-    /// Once it has been read: how much of the buffer was filled, which is less than all only at the end of the file.
+    /// Set by the read: the number of bytes read, which is less than the buffer's length only at the end of the file.
     pub outcome: Option<io::Result<usize>>,
 }
 
@@ -94,14 +98,15 @@ impl Stretch<'_> {
     }
 }
 
+/// Whether a read should also prefetch the data around it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reach {
     Exact,
-    /// It is part of a restore, which is likely to come back for what lies around each stretch.
+    /// The read is part of a restore, which is likely to ask for the neighbouring data next.
     Around,
 }
 
-/// Of the file system, which may be shared with others.
+/// The size and free space of the disk's file system, which other programs may share.
 #[derive(Clone, Copy, Debug)]
 pub struct Space {
     pub total_bytes: u64,

@@ -1,19 +1,22 @@
+//! The process abstraction: spawning tasks, CPU-bound jobs, the wall clock and random numbers.
+
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
 use crate::Job;
 
-/// The process itself. Every task is spawned here, so that the simulator can freeze or kill them together.
+/// The services of the process itself. Every task is spawned here, so that the simulator can freeze or kill a process's
+/// tasks together.
 pub trait Host: Send + Sync + 'static {
     fn spawn_boxed(&self, task: BoxFuture<'static, ()>);
 
-    /// Queues work that keeps a core busy for long. It runs even if nobody waits for it.
+    /// Queues a CPU-bound job. It runs even if nobody waits for it.
     fn compute_boxed(&self, job: Job);
 
     /// Milliseconds since 1970. It may be wrong, and may jump.
     fn wall_clock_ms(&self) -> u64;
 
-    /// Good enough for secrets.
+    /// A cryptographically secure random number.
     fn random(&self) -> u64;
 
     fn usage(&self) -> ProcessUsage;
@@ -48,14 +51,15 @@ impl dyn Host {
     }
 }
 
-/// Carries the result of a task or a job to whoever waits for it. If the work panics, so does the waiter.
+/// A one-shot channel for the result of a task or a job. If the work panics, so does the task that waits for it.
 pub fn completion<T>() -> (Completion<T>, impl Future<Output = T>) {
     let (sender, receiver) = oneshot::channel();
     let outcome = async {
         match receiver.await {
             Ok(Some(value)) => value,
             Ok(None) => panic!("the work that this task was waiting for has panicked"),
-            // Otherwise work is dropped unfinished only when its process is ending, and the waiter is about to go too.
+            // Without a panic, work is dropped unfinished only when the process is ending, so the waiter is about to
+            // end too.
             Err(_) => std::future::pending().await,
         }
     };

@@ -1,7 +1,7 @@
-//! All that a node or a coordinator may touch outside itself: tasks, disks, the network and the registry.
+//! The I/O interfaces of a node or a coordinator: tasks, disks, the network and the registry.
 //!
-//! Each is a trait, filled once for real machines and once by the simulator. Timers are tokio's, which the simulator
-//! runs on virtual time. This crate knows nothing of blocks or chains.
+//! Each is a trait with two implementations: one for real machines, and one in the deterministic simulator. Timers are
+//! tokio's, which the simulator runs on virtual time. This crate knows nothing of blocks or chains.
 
 mod disk;
 mod host;
@@ -17,7 +17,7 @@ pub use network::{Endpoint, Lane, MAX_MESSAGE_BYTES, Network, Service, Unreachab
 pub use registry::{Registry, RegistryError, Revision};
 pub use version::OtherVersion;
 
-/// The world of one process.
+/// The host and the network of one process.
 #[derive(Clone)]
 pub struct Platform {
     pub host: Arc<dyn Host>,

@@ -1,3 +1,5 @@
+//! The network abstraction: remote procedure calls between the processes of a grid, in separate traffic classes.
+
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -9,38 +11,40 @@ pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 /// Where a process listens, as `host:port`.
 pub type Endpoint = String;
 
-/// Each lane has connections and limits of its own, so that bulk cannot delay a heartbeat. A handler waits only on
-/// lanes listed before its own, so a full lane cannot block the calls that would empty it.
+/// A traffic class. Each lane has its own connections and limits, so that bulk data cannot delay a heartbeat.
+///
+/// To avoid deadlock, a request's handler may wait only on lanes that are listed before its own. A full lane then
+/// cannot block the calls that would drain it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     /// Small and urgent: probes, fences, confirmations.
     Control,
-    /// Fragments and logs, read from a peer for someone who is waiting.
+    /// Foreground reads of fragments and logs from a peer.
     Read,
-    /// The same under the background budget.
+    /// Background reads from a peer, which are rate-limited by the budget.
     Copy,
-    /// From a leader to its peers.
+    /// Batches from a leader to its peers.
     Append,
-    /// From a gateway to a leader, with little in it.
+    /// Small requests from a gateway to a leader, such as queries.
     Ask,
-    /// From a gateway to a leader, with blocks.
+    /// Block writes from a gateway to a leader.
     Write,
-    /// What is bound for those two, to a neighbour that passes it on.
+    /// `Ask` and `Write` requests on their way to a relay.
     PassAsk,
     PassWrite,
-    /// Orders for repair, compaction and collection.
+    /// Requests for repair, compaction and garbage collection.
     Background,
 }
 
 /// Calls between the processes of a grid.
 #[async_trait]
 pub trait Network: Send + Sync + 'static {
-    /// Fails once the connection does, but may wait for ever on a frozen process: callers bring their own deadline.
-    /// Calls may overtake each other. One that fails or is dropped may still be handled, even much later.
+    /// Fails when the connection fails, but may wait for ever on a frozen process, so callers must set a timeout. Calls
+    /// may be reordered. A call that fails or is dropped may still be handled, even much later.
     async fn call(&self, to: &str, lane: Lane, request: Bytes) -> Result<Bytes, Unreachable>;
 }
 
-/// What answers calls. Each runs to its end in a task of its own, even if the caller has gone.
+/// The server side of [`Network`]. Each call runs to its end in a task of its own, even if the caller has gone.
 #[async_trait]
 pub trait Service: Send + Sync + 'static {
     async fn handle(self: Arc<Self>, request: Bytes) -> Bytes;

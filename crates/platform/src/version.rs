@@ -1,8 +1,8 @@
-//! Every format and protocol carries a version, and a mismatch is told in the same words everywhere.
+//! Version checks. Every format and protocol carries a version, and all report a mismatch with the same error.
 
 use std::io;
 
-/// Sound bytes of a version that this program does not know. They are never to be taken for damage, and mended.
+/// Intact data in a version that this program does not know. It must never be mistaken for corruption and repaired.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "{what} is version {found}, and this program knows only version {known}; {}",

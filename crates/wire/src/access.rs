@@ -1,4 +1,4 @@
-//! Tokens, the log of audit events, and the clocks that locks go by.
+//! Messages about tokens, the audit log, and the clocks that retention locks rely on.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +19,7 @@ requests! {
     106: ReadDomains => BTreeMap<String, Domain>, on Ask;
 }
 
-/// To the leader of the supernode that keeps the tokens, as are the next three.
+/// Creates a token. It is sent to the leader of the supernode that stores the tokens.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Issue {
     pub leader: Leader,
@@ -27,13 +27,15 @@ pub struct Issue {
     pub audit_event: AuditEvent,
 }
 
+/// Lists tokens. It is sent to the leader of the supernode that stores the tokens.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadTokens {
     pub leader: Leader,
-    /// `None` for all of them.
+    /// `None` for all tokens.
     pub name: Option<String>,
 }
 
+/// Lists domains by name. It is sent to the leader of the supernode that stores the tokens.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadDomains {
     pub leader: Leader,
@@ -41,26 +43,27 @@ pub struct ReadDomains {
     pub readable: Domain,
 }
 
+/// Adds events to the audit log. It is sent to the leader of the supernode that stores the tokens.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoreAuditEvents {
     pub leader: Leader,
     pub audit_events: Vec<AuditEvent>,
 }
 
-/// To any leader, for one page of its part of the log.
+/// Asks any leader for one page of its supernode's part of the audit log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadAuditEvents {
     pub leader: Leader,
     pub after: AuditEventId,
 }
 
-/// To any node, which answers once it has a map in which the token is revoked.
+/// Asks any node to reply once it has a map in which the token is revoked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitRevocation {
     pub grid: GridId,
     pub serial: Serial,
 }
 
-/// To any node, for its time in milliseconds since 1970.
+/// Asks any node for its wall clock, in milliseconds since 1970.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadClock;

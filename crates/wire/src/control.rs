@@ -1,4 +1,4 @@
-//! Between coordinators and nodes.
+//! Control-plane messages between coordinators and nodes: heartbeats, map updates, admin commands and fencing.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -29,70 +29,77 @@ requests! {
     13: ProbeNodes => BTreeMap<NodeId, NodeReport>, on Background;
 }
 
-/// To every coordinator, from a node that has not been probed lately. Those that stand by may ignore it.
+/// A node that has not been probed lately sends this to every coordinator. Standby coordinators may ignore it.
 ///
-/// The reply says why the active one cannot govern the node, if its registry is the reason.
+/// If the node rejects the active coordinator's registry, the reply says why.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Register(pub NodeReport);
 
-/// To every coordinator, from a gateway. Those that stand by answer `NotNow`.
+/// A gateway sends an admin command to every coordinator. Standby coordinators answer `NotNow`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit {
     pub command: AdminCommand,
-    /// Enters the map with the order, if that is obeyed.
+    /// If the command is accepted, this event is stored in the map together with it.
     pub audit_event: Option<Box<AuditEvent>>,
 }
 
-/// To every coordinator, from a node that shows the web page. Those that stand by answer `NotNow`.
+/// A node that serves the web page asks every coordinator for the history of the grid's metrics. Standby coordinators
+/// answer `NotNow`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadTrend(pub Span);
 
-/// To every coordinator, from a gateway that these nodes have not answered. Those that stand by answer `NotNow`.
+/// A gateway asks every coordinator to probe nodes that have not answered the gateway. Standby coordinators answer
+/// `NotNow`.
 ///
-/// The reply waits until each has answered a probe that was sent after this came, or is down and so left out.
+/// The reply comes once each of the nodes has answered a new probe, or is down. Nodes that are down are left out.
 ///
-/// Before data is called unavailable it also goes to a few nodes, each of which probes these itself.
+/// Before a gateway reports data as unavailable, it also sends this to a few other nodes, which probe for themselves.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProbeNodes(pub Vec<NodeId>);
 
-/// The heartbeat, which can also carry a whole map. It never waits for a disk.
+/// The coordinator's heartbeat, which can also carry a whole map. Its handler never waits for a disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Probe {
-    /// The name of the coordinator that governs, or `None` from whoever only wants the report.
+    /// The name of the active coordinator, or `None` if the sender only wants the node's report.
     pub coordinator: Option<String>,
-    /// Ignored unless it is of the node's grid, and descends from the one that it has (R8).
+    /// The node ignores this map unless it is of the node's grid and descends from the node's own map (R8).
     pub map: Option<Arc<Map>>,
-    /// From a coordinator: answers are late all over the grid, so wait so many times as long before blaming anyone.
+    /// From a coordinator: the factor by which to multiply timeouts, because replies are late all over the grid.
     pub slack: u8,
-    /// From a coordinator: nodes whose answers are overdue. The report is to say what is known of them.
+    /// From a coordinator: nodes whose replies are overdue. The report should say what the receiver has heard from
+    /// them.
     pub doubted: Vec<NodeId>,
-    /// From a coordinator.
+    /// From a coordinator: grid-wide facts for the status and for clients' errors, such as how long repair will wait.
     pub bulletin: Bulletin,
 }
 
-/// The changes of the map since one that the node is thought to have. The reply is the version that it then has.
+/// The changes to the map since the version that the node is thought to have. The reply is the node's version
+/// afterwards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Deltas(pub Vec<Arc<MapDelta>>);
 
-/// The newest map that a node has: for rebuilding a lost registry, and for a node that no coordinator reaches.
+/// Asks a node for its newest map. The sender is rebuilding a lost registry, or is a node that no coordinator reaches.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SavedMap {
-    /// Only if this node would take it. The default takes any.
+    /// The map is returned only if this acceptor would accept it. The default accepts any map.
     pub asker: Acceptor,
 }
 
-/// R8: a rebuild of the registry asks a node to promise that it takes no map from before this generation's.
+/// The first phase of a registry rebuild (R8): asks a node to promise that it will reject maps from before
+/// `generation`.
 ///
-/// The reply is the node's state until then. It has promised, durably, if that state knew only lower generations.
+/// The reply is the node's state before the request. If that state knew only lower generations, the node has durably
+/// promised.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prepare {
     pub generation: u64,
 }
 
-/// R5: has a disk durably refuse all further batches of a term. The reply is where its log ends.
+/// Fencing (R5): makes a disk durably refuse all further batches of a term. The reply is the position where its log
+/// ends.
 ///
-/// That may be short of the term's start, or in a void tail of an earlier term. Fails with `Fenced` if the disk has
-/// already joined a later term, and with `Disk` if it is asked again and cannot read its last batch.
+/// That position may lie before the term's start, or in the discarded tail of an earlier term. Fails with `Fenced` if
+/// the disk has already joined a later term, and with `Disk` if it is asked again and cannot read its last batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fence {
     pub holder: Holder,
@@ -100,14 +107,14 @@ pub struct Fence {
     pub term: Term,
 }
 
-/// R5: has a disk that is fenced for `term` make its log durably reach `end`, copying from the first of `sources`
-/// that has it. A log that already passes through `end` is left as it is.
+/// The step after fencing (R5): makes a disk that is fenced for `term` extend its log durably to `end`, by copying from
+/// the first of `sources` that has it. A log that already contains `end` is left as it is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Adopt {
     pub holder: Holder,
     pub prefix: Prefix,
     pub term: Term,
     pub end: Position,
-    /// With where they listen, since the receiver's map may be older.
+    /// Each source comes with its network address, since the receiver's map may be too old to have it.
     pub sources: Vec<(Holder, String)>,
 }

@@ -1,4 +1,4 @@
-//! To a supernode's leader. Replies come in the order of what was asked.
+//! Requests to a supernode's leader, mostly from gateways. A reply lists its results in the order of the request.
 
 use std::sync::Arc;
 
@@ -27,6 +27,7 @@ requests! {
     49: Announce => Vec<Answer>, on Ask;
 }
 
+/// The deduplication query: returns a receipt for each block that is stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Query {
     pub leader: Leader,
@@ -34,10 +35,11 @@ pub struct Query {
     pub addresses: Vec<Address>,
 }
 
-/// From a client that will write what is missing.
+/// A query from a client that will write the missing blocks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Announce(pub Query);
 
+/// Stores blocks. The reply comes once all 12 peers have them durably (R4).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
     pub leader: Leader,
@@ -45,7 +47,8 @@ pub struct Write {
     pub pace: Pace,
 }
 
-/// A block whose children's receipts the gateway has found genuine. Their age is left for the chain to judge.
+/// A block to be stored. The gateway has verified the signatures of its children's receipts. Whether those have expired
+/// is decided when the block's record is applied (R2).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Upload {
     pub address: Address,
@@ -61,13 +64,14 @@ pub struct Renew {
     pub receipts: Vec<Receipt>,
 }
 
-/// `None` in the reply is final: it is given only once 9 peers have confirmed the term (R7).
+/// Asks where blocks are stored. `None` in the reply is final: it is given only once a quorum of 9 peers has confirmed
+/// that the leader's term is current (R7).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Locate {
     pub leader: Leader,
     pub domain: Domain,
     pub addresses: Vec<Address>,
-    /// Confirm the term in any case, because the caller is about to call a block lost.
+    /// Confirm the term even if every block is found, because the caller is about to report a block as lost.
     pub confirm: bool,
 }
 
@@ -101,35 +105,40 @@ pub struct List {
     pub max_bytes: u32,
 }
 
-/// From a reader that got bad fragments from these slots' owners.
+/// A reader reports that it got corrupt fragments. Each entry of `files` is a container and the slot whose owner sent
+/// them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Suspect {
     pub leader: Leader,
     pub files: Vec<(ContainerId, u8)>,
 }
 
-/// A holder asks which of its files this supernode does not need (R11).
+/// A disk asks the leader which of its files it may delete. R11: no disk deletes a file without a leader's release.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskRelease {
     pub leader: Leader,
-    /// The term in the holder's map. A leader of any other refuses.
+    /// The term in the holder's map. A leader of any other term refuses.
     pub term: Term,
-    /// Of the holder's map. It asks again only when the map changes, so the answer must not come from an older one.
+    /// The version of the holder's map. The holder asks again only when its map changes, so the leader must not answer
+    /// from an older map.
     pub map_version: u64,
     pub holder: Holder,
     pub mount: Mount,
-    /// The chain that the files are kept under: the leader's, or an ancestor.
+    /// The prefix that the files are stored under: the leader's own, or an ancestor's from before a split.
     pub chain: Prefix,
     /// Each container, with the slot whose fragments the file has.
     pub files: Vec<(ContainerId, u8)>,
 }
 
+/// The reply to [`AskRelease`]: whether each of the files, and the log, may be deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release {
     pub files: Vec<bool>,
     pub log: bool,
-    /// Something is kept only until the leader has seen that the owners have it.
+    /// Some file is kept only until the leader has seen that the owners have its data, so the holder should ask again
+    /// soon.
     pub ask_again: bool,
-    /// Something is kept for a damaged block (R20). That may last hours, so the holder asks again with each new map.
+    /// Some file is kept because it may be a damaged block's last copy (R20). That may last hours, so the holder asks
+    /// again with each new map.
     pub keeps_last_copies: bool,
 }

@@ -1,4 +1,4 @@
-//! The messages between the processes of a grid, and how they are put on the wire.
+//! The internal RPC protocol: the messages between the nodes and coordinators of a grid, and their encoding.
 //!
 //! A request is a protocol version, a kind and a body. Each kind of request names its lane and its type of reply.
 

@@ -1,4 +1,5 @@
-//! To a disk, as the holder of a supernode's log and fragments.
+//! Requests to a peer, which is a disk that holds a supernode's log and fragments: replication, catch-up, reads and
+//! repair.
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -53,44 +54,46 @@ pub struct Shard {
 }
 
 impl Shard {
-    /// Of every holder of every slot, each slot's owner first.
+    /// The shard of every holder of every slot. Within a slot, the owner comes before the previous owners.
     pub fn all_of(supernode: &Supernode) -> impl Iterator<Item = Self> {
         let Supernode { prefix, term, .. } = *supernode;
         let slots = supernode.slots.iter().zip(0..);
         slots.flat_map(move |(holders, slot)| holders.holders().map(move |holder| Self { holder, prefix, term, slot }))
     }
 
-    /// Rather than a previous owner's.
+    /// Whether the shard's holder is the slot's current owner, rather than a previous owner.
     pub fn is_owners(&self, supernode: &Supernode) -> bool {
         supernode.slots.get(usize::from(self.slot)).is_some_and(|slot| slot.owner == self.holder)
     }
 }
 
-/// Has an owner make its log end exactly where the term starts, and take the term's batches from then on.
-/// It acts on its own saved map, never on the sender's word.
+/// Makes an owner join a term: it truncates or extends its log to end exactly where the term starts, and accepts the
+/// term's batches from then on. The owner goes by its own saved map, and never trusts the sender's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Join(pub Shard);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Joined {
     Done,
-    /// Ask again. For as long as this number moves, the peer is not stuck.
+    /// The peer is still copying the log, so ask again. It is making progress as long as `copied_bytes` changes.
     Copying {
         copied_bytes: u64,
     },
 }
 
-/// One batch, for one peer. The reply means that it is durable.
+/// Replicates one batch to one peer. The reply means that the batch is durable there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub shard: Shard,
-    /// A frame, which goes into the log as it is.
+    /// The batch's manifest as an encoded frame, which the peer appends to its log unchanged.
     pub manifest: Bytes,
     pub fragments: Option<Fragments>,
-    /// `Bulk` if other leaders are likely to send theirs just now: on the beat, or for the same write.
+    /// `Bulk` if other leaders are likely to send batches at the same moment, so that the disk can commit them as a
+    /// group.
     pub pace: Pace,
 }
 
+/// One peer's fragments of a batch, and where they go in a container.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fragments {
     pub container: ContainerId,
@@ -99,25 +102,28 @@ pub struct Fragments {
     pub bytes: Bytes,
 }
 
+/// A disk's free space, which it reports in reply to each [`Append`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Room {
-    /// What the next batch's new blocks may take of the disk, and 0 if that is full. Other records are still stored,
-    /// out of its reserve.
+    /// The space that the next batch's new blocks may use, or 0 if the disk is full. A full disk still stores other
+    /// records, in its reserve.
     pub spare_bytes: u64,
 }
 
-/// R7: succeeds if the disk has joined the term and has not been fenced.
+/// Asks whether the leader's term is still current (R7). Succeeds if the disk has joined the term and has not been
+/// fenced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Confirm(pub Shard);
 
+/// Makes a peer carry out one step of writing a checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Checkpointing(pub Shard, pub CheckpointStep);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CheckpointStep {
-    /// A piece of the run that the next checkpoint adds.
+    /// Writes a piece of the sorted run that the next checkpoint adds.
     Write { run: u64, offset: u64, bytes: Bytes },
-    /// Makes all its runs durable, and checks those that are new to the disk.
+    /// Makes all the checkpoint's runs durable, and verifies those that are new to the disk.
     Seal(Checkpoint),
     /// Drops the log up to the checkpoint, which all 12 peers have sealed (R3).
     Trim(Checkpoint),
@@ -133,16 +139,17 @@ pub struct Compare {
     pub mine: Vec<Position>,
 }
 
+/// The reply to [`Compare`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Comparison {
-    /// The log to copy from.
+    /// The prefix of the log to copy from.
     pub prefix: Prefix,
     pub base: Option<Checkpoint>,
-    /// The first of the sender's positions that this log passes through on its way to `end`.
+    /// The newest of the sender's positions that this log also contains on its way to `end`.
     pub shared: Option<Position>,
 }
 
-/// Some of the frames that follow `after`, none of them past `end`.
+/// Reads the next log frames after `after`. The reply may stop early, and never goes past `end`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadLog {
     pub holder: Holder,
@@ -151,21 +158,21 @@ pub struct ReadLog {
     pub end: Position,
 }
 
-/// Asks which checkpoints a disk has all the runs of: that of `prefix`, and those of its ancestors.
+/// Asks which complete checkpoints a disk has, for `prefix` and for its ancestors.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AskBases {
     pub holder: Holder,
     pub prefix: Prefix,
 }
 
-/// One piece of a checkpoint's run.
+/// Reads one piece of a checkpoint's run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRun {
     pub holder: Holder,
     pub prefix: Prefix,
     pub run: u64,
     pub offset: u64,
-    /// `None` if a term cannot open without it, and then no budget holds it back.
+    /// `None` if a term cannot open without this run. The read is then exempt from the background budget.
     pub urgency: Option<Urgency>,
 }
 
@@ -178,7 +185,7 @@ pub struct Find {
     pub addresses: Vec<Address>,
 }
 
-/// Fragments, unchecked, of any of the disk's supernodes.
+/// Reads fragments of any of the disk's supernodes. The disk does not verify them: the reader must.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadFragments {
     pub holder: Holder,
@@ -209,7 +216,7 @@ impl FragmentSpan {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FragmentsRead {
-    /// Of each span in `bytes`, or `None` where the disk has none.
+    /// Where each requested fragment is in `bytes`, or `None` if the disk does not have it.
     pub places: Vec<Option<Range<u32>>>,
     #[serde(deserialize_with = "gridvault_block::zero_copy::bytes")]
     pub bytes: Bytes,
@@ -225,33 +232,37 @@ impl FragmentsRead {
     }
 }
 
-/// The same, under the holder's budget (R13).
+/// Like [`ReadFragments`], but rate-limited by the holder's background budget (R13).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopyFragments(pub ReadFragments, pub Urgency);
 
+/// Asks a holder which container files it has, for the leader's survey.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TakeInventory(pub Shard);
 
-/// Has an owner make its file of a container hold these fragments, verified and durable.
+/// Makes an owner's file of a container hold the wanted fragments, verified and durable.
 ///
-/// It takes each from the cheapest source: its own disk, a previous owner, or nine other slots. This one request is
-/// scrubbing, repair, hand-back, migration, compaction and the second half of a split.
+/// The owner takes each fragment from the cheapest source: its own disk, a previous owner, or Reed-Solomon decoding
+/// from nine other slots. This one request implements scrubbing, repair, migration, compaction and the second half of a
+/// split.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fill {
     pub shard: Shard,
     pub container: ContainerId,
-    /// The least length of the file.
+    /// The minimum length of the file.
     pub length: u32,
     pub wanted: Vec<Wanted>,
     pub urgency: Urgency,
 }
 
+/// One fragment that a [`Fill`] must put at `offset`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Wanted {
     /// Where the fragment is now: in the same container, unless this is a rewrite.
     pub from: Location,
     pub offset: u32,
-    /// It may leave a hole. If any other is unreadable, the file stays as it was.
+    /// The block is damaged, so its fragment may be left as a hole. If any other fragment is unreadable, the file stays
+    /// as it was.
     pub damaged: bool,
 }
 
@@ -259,18 +270,18 @@ pub struct Wanted {
 pub struct Filled {
     /// Indexes of the wanted fragments for which fewer than 9 others could be found.
     pub unreadable: Vec<u32>,
-    /// The file was there, with bad fragments in it.
+    /// The file existed, and had corrupt fragments in it.
     pub was_rotten: bool,
     /// Some damaged block is among the unreadable only because an owner did not answer.
     pub in_doubt: bool,
-    /// Those that were asked for an unreadable block, and did not answer.
+    /// The holders that were asked for an unreadable block's fragments, and did not answer.
     pub silent: BTreeSet<Holder>,
     /// The previous owners of the owner's slot that have answered for every fragment that the owner still lacks.
     pub consulted: BTreeSet<Holder>,
 }
 
-/// Has an owner fetch what it lacks of its checkpoint, and read that and its log through. If they have rotted it drops
-/// them, and leaves the term.
+/// Makes an owner fetch any missing runs of its checkpoint, and verify the checkpoint and its log. If they are corrupt,
+/// the owner drops them and leaves the term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckLog(pub Shard);
 
@@ -278,10 +289,10 @@ pub struct CheckLog(pub Shard);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckDisk(pub Shard);
 
-/// Tells a holder that it has files which it would be allowed to delete, if it asked.
+/// Tells a holder that it has files which are no longer needed, so that it asks for their release and deletes them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sweep(pub Shard);
 
-/// Tells a node that is busy from one that is gone.
+/// A liveness check, which distinguishes a busy node from a dead one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ping;

@@ -1,8 +1,9 @@
-//! A collection round, between the coordinator and the leaders, and among the leaders.
+//! The messages of a garbage collection round, between the coordinator and the leaders, and among the leaders.
 //!
-//! A round is a list of levels. In each, every supernode applies what was sent to it in the level before, and works
-//! out what it sends in turn. All of that is a pure function of frozen state (R18), so any message may be repeated, by
-//! any coordinator, and a new leader replays its own part from what the others have kept.
+//! A round updates reference counts down the trees of blocks, one level at a time. In each level, every supernode
+//! applies the count changes that it was sent in the previous level, and computes the changes that it sends in turn.
+//! Those are a pure function of frozen state (R18). So any coordinator may repeat any message, and a new leader replays
+//! its own part from what the other leaders have kept.
 
 use gridvault_block::{Address, Epoch};
 pub use gridvault_protocol::round::Phase;
@@ -17,15 +18,16 @@ requests! {
     12: Pull => Pulled, on Copy;
 }
 
-/// A phase begins with a level that has no senders, and ends with one in which nobody sends.
+/// One level of a round. A phase begins with a level that has no senders, and ends with a level in which nobody sends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Level {
     pub phase: Phase,
-    /// Holds every supernode that sent this one something in the level before.
+    /// A region that includes every supernode that sent the receiver changes in the previous level.
     pub senders: Region,
 }
 
-/// Has a leader work through `levels`, as far as it has not yet. The reply holds all that it sends to in the last.
+/// Makes a leader compute those of `levels` that it has not computed yet. The reply is a region that includes every
+/// supernode that the leader sends changes to in the last level.
 ///
 /// The first step may be sent only once every supernode has entered `epoch`. `NotNow` means that some sender has a
 /// new leader, which has yet to be sent the step and replay its part.
@@ -36,20 +38,21 @@ pub struct Step {
     pub levels: Vec<Level>,
 }
 
-/// The same for the whole round, after which the leader makes its round result durable, unless it is already.
+/// A [`Step`] with all the round's levels, after which the leader makes its round result durable, if it has not
+/// already.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Conclude(pub Step);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conclusion {
-    /// True if the round had no audit.
+    /// Whether the audit agreed with the reference counts. Also true if the round had no audit.
     pub audit_agrees: bool,
 }
 
-/// Asks a node what some of its leaders sent, in one level, to the blocks under `prefix`.
+/// Asks a node for the count changes that some of its leaders sent, in one level, to the blocks under `prefix`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pull {
-    /// Each with the address from which its changes have yet to be pulled.
+    /// Each leader, with the address at which to resume pulling its changes.
     pub leaders: Vec<(Leader, Address)>,
     pub epoch: Epoch,
     pub level: u32,
@@ -58,8 +61,9 @@ pub struct Pull {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pulled {
-    /// Each block, and by how much its count changes.
+    /// Each block, and by how much its reference count changes.
     pub changes: Vec<(Address, u64)>,
-    /// Unless that was all: the index of the first leader that has more, and the address from which it has.
+    /// Where to resume if the reply is incomplete: the index of the first leader that has more changes, and the next
+    /// address.
     pub more: Option<(u32, Address)>,
 }

@@ -1,10 +1,12 @@
+//! Sending and serving requests: their encoding, version check, size limit, timeout and errors.
+
 use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_platform::{Lane, MAX_MESSAGE_BYTES, Network};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-/// Raised with every change to a message that an older process would misread.
+/// The version of the peer protocol. Raise it with every change to a message that an older process would misread.
 pub const VERSION: u8 = 5;
 
 pub trait Request: Serialize + DeserializeOwned + Send + Sync {
@@ -13,7 +15,7 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync {
     type Reply: Serialize + DeserializeOwned + Send;
 }
 
-/// Gives each request its kind, its lane and its reply.
+/// Implements [`Request`] for each line of the form `kind: Request => Reply, on Lane;`.
 macro_rules! requests {
     ($($kind:literal: $request:ty => $reply:ty, on $lane:ident;)*) => {$(
         impl $crate::Request for $request {
@@ -25,29 +27,29 @@ macro_rules! requests {
 }
 pub(crate) use requests;
 
-/// Why a request has no reply.
+/// Why a request failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Fault {
-    /// It may or may not have been handled.
+    /// The connection failed or timed out. The request may or may not have been handled.
     #[error("{0}")]
     Unreachable(String),
-    /// The receiver has promised to take no more of that term.
+    /// The receiver has been fenced: it has promised to accept nothing more from the sender's term.
     #[error("the term has ended")]
     Fenced,
     /// The receiver does not have that disk, that mount or that supernode.
     #[error("the request was sent by an old map")]
     Misdirected,
-    /// The receiver cannot do it now, and may later.
+    /// A temporary refusal. A later retry may succeed.
     #[error("{0}")]
     NotNow(String),
     #[error("the disk has failed: {0}")]
     Disk(String),
     #[error("the message is malformed: {0}")]
     Malformed(String),
-    /// For the client, on whose behalf the request was made.
+    /// An error to pass on to the client on whose behalf the request was made.
     #[error(transparent)]
     Refused(#[from] gridvault_api::Error),
-    /// R18: the counts are wrong, so the same step would fail again.
+    /// A garbage collection round found wrong reference counts (R18), so the same step would fail again.
     #[error("the round is aborted: {0}")]
     Aborted(String),
 }
@@ -118,15 +120,15 @@ impl Incoming {
     }
 }
 
-/// A reply that fits any request.
+/// Encodes an error reply, which is valid for any kind of request.
 pub fn reject(fault: Fault) -> Bytes {
     encode(&Err::<(), _>(fault)).unwrap_or_default()
 }
 
 fn encode(message: &impl Serialize) -> Result<Bytes, Fault> {
-    // Measured first, since growing a buffer of some megabytes would copy it several times.
+    // The message is measured first, since growing a buffer of some megabytes would copy it several times.
     let length = postcard::experimental::serialized_size(message).map_err(malformed)?;
-    // R19: its receiver would drop the connection, and with it every other call that is under way there.
+    // R19: the receiver of an oversized message would drop the connection, and every other call in flight on it.
     if length > MAX_MESSAGE_BYTES {
         return Err(Fault::Malformed(format!("it has {length} bytes, and the limit is {MAX_MESSAGE_BYTES}")));
     }

@@ -1,4 +1,4 @@
-//! Getting blocks from a gateway, and checking them against their addresses (R2).
+//! Fetching blocks from a gateway, and verifying them against their addresses (R2).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,13 +15,13 @@ use crate::{
     tree::{Part, not_as_described},
 };
 
-/// A wrong block is the fault of one gateway or of the way there, unless several agree.
+/// A corrupt block is blamed on the gateway or the network path, until this many replies have been corrupt.
 const MAX_WRONG_REPLIES: usize = 3;
 
-/// A block, and its size if that is known.
+/// The address of a block to read, and its expected size if that is known.
 ///
-/// One of another size is refused before it is decompressed, or a tree could fill the reader's memory by calling large
-/// blocks small.
+/// A block of another size is rejected before it is decompressed. Otherwise a hostile tree could exhaust the reader's
+/// memory by declaring large blocks to be small.
 pub(crate) type Wanted = (Address, Option<u64>);
 
 /// A parent gives the size of a leaf, but not that of a pointer block.
@@ -29,7 +29,7 @@ pub(crate) fn wanted<'a>(parts: impl IntoIterator<Item = &'a Part>) -> Vec<Wante
     parts.into_iter().map(|part| (part.child.address, part.is_leaf().then_some(part.child.subtree.bytes))).collect()
 }
 
-/// What a gateway has sent. Nothing comes out of it unchecked.
+/// The unverified blocks that a gateway has sent. They can be taken out only through [`Fetched::check`].
 pub(crate) struct Fetched {
     turn: Turn,
     blocks: BTreeMap<Address, StoredBlock>,
@@ -41,12 +41,12 @@ pub(crate) struct Checking {
     outcome: BoxFuture<'static, Result<Vec<Block>>>,
 }
 
-/// Reads and checks one block for each that is wanted.
+/// Fetches and verifies the wanted blocks, and returns them in order.
 pub(crate) async fn read(session: &Session, domain: Domain, wanted: &[Wanted]) -> Result<Vec<Block>> {
     fetch(session, wanted).await?.check(session, domain, wanted).or_read_again(session, domain, wanted).await
 }
 
-/// Asks for a repeated block once, and stops at the first reply with one of the wrong size.
+/// Fetches each distinct block once. Stops early at a reply that has a block of the wrong size.
 pub(crate) async fn fetch(session: &Session, wanted: &[Wanted]) -> Result<Fetched> {
     let mut seen = BTreeSet::new();
     let distinct: Vec<_> = wanted.iter().filter(|(address, _)| seen.insert(*address)).collect();
@@ -59,7 +59,7 @@ pub(crate) async fn fetch(session: &Session, wanted: &[Wanted]) -> Result<Fetche
         stored.truncate(addresses.len());
         let as_described = unread.iter().zip(&stored).all(|((_, bytes), block)| has_size(block, *bytes));
         if as_described {
-            shed_padding(&mut stored);
+            strip_padding(&mut stored);
         }
         fetched.blocks.extend(addresses.into_iter().zip(stored));
         if !as_described {
@@ -69,10 +69,12 @@ pub(crate) async fn fetch(session: &Session, wanted: &[Wanted]) -> Result<Fetche
     Ok(fetched)
 }
 
-/// Zstd lets one byte be compressed into a megabyte, so a batch of small leaves could weigh far more than the window.
-fn shed_padding(reply: &mut [StoredBlock]) {
+/// Decompresses a reply that has padded blocks. Zstd allows one byte to be padded to a megabyte, so a batch of small
+/// leaves could otherwise take far more memory than the window.
+fn strip_padding(reply: &mut [StoredBlock]) {
     if reply.iter().any(|block| block.compressed.bytes.len() > block.compressed.data_bytes as usize + 1024) {
-        // All are copied, since they share the reply's memory. One that does not decompress now fails its check later.
+        // Every block is copied, since they share the reply's memory. A block that does not decompress fails
+        // verification later.
         for StoredBlock { compressed, .. } in reply {
             let data = compressed.decompress().map(|data| Bytes::copy_from_slice(&data)).unwrap_or_default();
             (compressed.codec, compressed.bytes) = (Codec::Raw, data);
@@ -81,7 +83,7 @@ fn shed_padding(reply: &mut [StoredBlock]) {
 }
 
 impl Fetched {
-    /// Starts to check some of the blocks, on another core.
+    /// Starts to decompress and verify the `wanted` blocks, on another core.
     pub fn check(&self, session: &Session, domain: Domain, wanted: &[Wanted]) -> Checking {
         let stored: Vec<_> = wanted.iter().map(|wanted| (*wanted, self.blocks.get(&wanted.0).cloned())).collect();
         let (done, outcome) = completion();
@@ -91,7 +93,7 @@ impl Fetched {
 }
 
 impl Checking {
-    /// The blocks, from other gateways if this one's were wrong.
+    /// Waits for the verified blocks. If any is corrupt, fails over to another gateway and fetches them again.
     pub async fn or_read_again(mut self, session: &Session, domain: Domain, wanted: &[Wanted]) -> Result<Vec<Block>> {
         let mut wrong_replies = 0;
         loop {
@@ -124,7 +126,7 @@ async fn read_some(session: &Session, addresses: &[Address]) -> Result<Vec<Store
     })
 }
 
-/// A block that is repeated is decompressed once.
+/// Decompresses and verifies blocks. A repeated block is decompressed only once.
 fn check(domain: Domain, stored: Vec<(Wanted, Option<StoredBlock>)>) -> Result<Vec<Block>> {
     let mut checked = BTreeMap::<Address, Block>::new();
     let check = |((address, bytes), block): (Wanted, Option<StoredBlock>)| {
@@ -159,7 +161,7 @@ mod tests {
             children: Vec::new(),
             compressed: Compressed { bytes: frames.concat().into(), ..compressed },
         }];
-        shed_padding(&mut reply);
+        strip_padding(&mut reply);
         let [stored] = reply;
         assert_eq!(stored.compressed.bytes.len(), 100);
         assert!(stored.verify(Domain::SHARED, block.address(Domain::SHARED)).is_ok());

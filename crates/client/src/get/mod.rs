@@ -23,31 +23,32 @@ use crate::{
     tree::{Part, is_of_a_stream},
 };
 
-/// Batches that are on their way, or being decompressed. Each has this share of the window, and is compressed.
+/// How many batches are being fetched or decompressed at once. They divide the window equally.
 const BATCHES: usize = 3;
 const MAX_LEAVES_IN_BATCH: usize = 2048;
-/// The jobs of decompressing that a batch is cut into, and how many of them run ahead of the reader.
+/// How many decompression jobs a batch is divided into, and how many jobs may run ahead of the reader.
 const JOBS: usize = 8;
-/// One gateway passes on a GB a second for each of its threads, so a long restore takes turns at several. It is long if
-/// it is this many windows, beside which their connections cost little.
+/// A restore of at least this many windows spreads its batches over [`GATEWAYS`] gateways, because one gateway passes
+/// on only about 1 GB/s for each of its threads. For a shorter restore the extra connections are not worth their cost.
 const LONG_WINDOWS: u64 = 12;
 const GATEWAYS: usize = 3;
-/// Neighbouring pointer blocks that are read together.
+/// How many neighbouring pointer blocks are read in one request.
 const POINTERS_AHEAD: usize = 64;
 
 /// The outcome of a task that is already running.
-type Coming<T> = BoxFuture<'static, Result<T>>;
+type PendingResult<T> = BoxFuture<'static, Result<T>>;
 
-/// Part of a stream, in order. Every byte has been checked against the root. Dropping it stops the read-ahead.
+/// A byte range of a stream, delivered in order. Every byte has been verified against the root. Dropping it stops the
+/// read-ahead.
 pub struct Download {
-    jobs: mpsc::Receiver<Coming<Vec<Bytes>>>,
-    awaited: Option<Coming<Vec<Bytes>>>,
+    jobs: mpsc::Receiver<PendingResult<Vec<Bytes>>>,
+    awaited: Option<PendingResult<Vec<Bytes>>>,
     ready: std::vec::IntoIter<Bytes>,
     left_bytes: u64,
 }
 
 impl Client {
-    /// Starts to read those bytes of `range` that the stream has.
+    /// Starts to read `range` of the stream. The range is clipped to the stream's length.
     pub fn get(&self, root: &Root, range: Range<u64>) -> Download {
         let range = range.start.min(root.bytes)..range.end.min(root.bytes);
         let left_bytes = range.end.saturating_sub(range.start);
@@ -73,13 +74,13 @@ impl Client {
 }
 
 impl Download {
-    /// `None` only once the whole range has been returned. Safe to cancel.
+    /// Returns the next bytes, or `None` once the whole range has been returned. Safe to cancel.
     pub async fn next(&mut self) -> Result<Option<Bytes>> {
         self.wait().await?;
         Ok(self.ready.next().inspect(|bytes| self.left_bytes = self.left_bytes.saturating_sub(bytes.len() as u64)))
     }
 
-    /// The same for a megabyte or so at a time, which is one system call for a reader who writes it out.
+    /// Like [`Self::next`], but returns about a megabyte at a time, which the caller can write with one system call.
     pub async fn next_pieces(&mut self) -> Result<Option<Vec<Bytes>>> {
         self.wait().await?;
         let pieces: Vec<_> = std::mem::take(&mut self.ready).collect();
@@ -87,7 +88,7 @@ impl Download {
         Ok(Some(pieces).filter(|pieces| !pieces.is_empty()))
     }
 
-    /// All that is left, in memory.
+    /// Reads the rest of the range into memory.
     pub async fn read_to_end(mut self) -> Result<Vec<u8>> {
         let mut all = Vec::new();
         while let Some(bytes) = self.next().await? {
@@ -96,7 +97,7 @@ impl Download {
         Ok(all)
     }
 
-    /// Until something is ready, or nothing is left.
+    /// Waits until some bytes are ready, or the range is finished.
     async fn wait(&mut self) -> Result<()> {
         while self.left_bytes > 0 && self.ready.len() == 0 {
             if self.awaited.is_none() {
@@ -104,7 +105,8 @@ impl Download {
             }
             let outcome = self.awaited.as_mut().ok_or_else(cut_short)?.await;
             self.awaited = None;
-            // What follows a failure must not be mistaken for what failed.
+            // After an error the channel is closed, so that later bytes cannot be returned in place of the missing
+            // ones.
             self.ready = outcome.inspect_err(|_| self.jobs = mpsc::channel(1).1)?.into_iter();
         }
         Ok(())
@@ -120,22 +122,22 @@ struct Restore {
     range: Range<u64>,
 }
 
-/// Leaves in order, what a gateway has sent for them, and the session in which it did.
+/// A batch's leaves in order, the blocks that a gateway has sent for them, and the session that fetched them.
 type Batch = (Vec<Part>, Fetched, Arc<Session>);
 
-/// A block that the walk has yet to come to.
-struct Ahead {
+/// A block that the tree walk has yet to visit.
+struct Unvisited {
     part: Part,
-    /// If it is a pointer block that has been read.
+    /// Set if the block is a pointer block that has already been read.
     children: Option<Vec<Part>>,
 }
 
 impl Restore {
-    async fn run(&self, domain: Domain, top: Part, jobs: &mpsc::Sender<Coming<Vec<Bytes>>>) -> Result<()> {
+    async fn run(&self, domain: Domain, top: Part, jobs: &mpsc::Sender<PendingResult<Vec<Bytes>>>) -> Result<()> {
         if self.range.is_empty() {
             return Ok(());
         }
-        // For the gateways that it names.
+        // The first call also discovers the grid's other gateways.
         self.session.domain().await?;
         let block = read(&self.session, domain, &wanted([&top])).await?.swap_remove(0);
         if !is_of_a_stream(&block) {
@@ -147,11 +149,11 @@ impl Restore {
             return Ok(());
         }
 
-        let top = Ahead { part: top, children: Some(top.children(&block)?) };
+        let top = Unvisited { part: top, children: Some(top.children(&block)?) };
         let (batches, fetched) = mpsc::channel(BATCHES - 1);
         let walking = async move {
             if let Err(error) = self.walk(domain, top, &batches).await {
-                // In its turn, so that the reader still gets all that lies before it.
+                // The error is queued like a batch, so that the reader still gets all the data before it.
                 drop(batches.send(async { Err(error) }.boxed()).await);
             }
             Ok(())
@@ -163,23 +165,24 @@ impl Restore {
         (self.session.client.options.window_bytes / BATCHES) as u64
     }
 
-    /// Those that take turns at the batches.
+    /// The sessions that fetch the batches in rotation, each from a different gateway.
     fn sessions(&self) -> Vec<Arc<Session>> {
         let is_long =
             self.range.end - self.range.start >= LONG_WINDOWS * self.session.client.options.window_bytes as u64;
-        let others = (1..GATEWAYS).filter(|_| is_long).filter_map(|steps| self.session.beside(steps));
+        let others = (1..GATEWAYS).filter(|_| is_long).filter_map(|steps| self.session.rotated(steps));
         [self.session.clone()].into_iter().chain(others.map(Arc::new)).collect()
     }
 
-    async fn walk(&self, domain: Domain, top: Ahead, batches: &mpsc::Sender<Coming<Batch>>) -> Result<()> {
+    /// Walks the tree depth first, and starts a fetch for each batch of leaves.
+    async fn walk(&self, domain: Domain, top: Unvisited, batches: &mpsc::Sender<PendingResult<Batch>>) -> Result<()> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         let mut sessions = self.sessions();
-        // What is still to be visited, the next on top.
+        // The blocks still to be visited. The next is on top.
         let mut stack = vec![top];
         while let Some(next) = stack.pop() {
             if let Some(children) = next.children {
                 let within = children.into_iter().filter(|child| child.overlaps(&self.range));
-                stack.extend(within.rev().map(|part| Ahead { part, children: None }));
+                stack.extend(within.rev().map(|part| Unvisited { part, children: None }));
             } else if !next.part.is_leaf() {
                 stack.push(next);
                 self.read_pointers(domain, &mut stack).await?;
@@ -187,10 +190,10 @@ impl Restore {
                 bytes += next.part.child.subtree.bytes;
                 batch.push(next.part);
                 if bytes >= self.batch_bytes() || batch.len() == MAX_LEAVES_IN_BATCH || stack.is_empty() {
-                    let Ok(room) = batches.reserve().await else { break };
+                    let Ok(permit) = batches.reserve().await else { break };
                     let (session, leaves) = (sessions[0].clone(), std::mem::take(&mut batch));
                     sessions.rotate_left(1);
-                    room.send(self.start(async move {
+                    permit.send(self.start(async move {
                         let fetched = fetch(&session, &wanted(&leaves)).await?;
                         Ok((leaves, fetched, session))
                     }));
@@ -202,7 +205,7 @@ impl Restore {
     }
 
     /// Reads the pointer block on top of the stack, and those that come right after it.
-    async fn read_pointers(&self, domain: Domain, stack: &mut [Ahead]) -> Result<()> {
+    async fn read_pointers(&self, domain: Domain, stack: &mut [Unvisited]) -> Result<()> {
         let unread = stack.iter_mut().rev().take_while(|next| !next.part.is_leaf() && next.children.is_none());
         let pointers: Vec<_> = unread.take(POINTERS_AHEAD).collect();
         let wanted = wanted(pointers.iter().map(|pointer| &pointer.part));
@@ -215,14 +218,14 @@ impl Restore {
     async fn decompress(
         &self,
         domain: Domain,
-        mut batches: mpsc::Receiver<Coming<Batch>>,
-        jobs: &mpsc::Sender<Coming<Vec<Bytes>>>,
+        mut batches: mpsc::Receiver<PendingResult<Batch>>,
+        jobs: &mpsc::Sender<PendingResult<Vec<Bytes>>>,
     ) -> Result<()> {
         while let Some(batch) = batches.recv().await {
             let (leaves, fetched, session) = batch.await?;
             let mut leaves = leaves.into_iter().peekable();
             while leaves.peek().is_some() {
-                let Ok(room) = jobs.reserve().await else { return Ok(()) };
+                let Ok(permit) = jobs.reserve().await else { return Ok(()) };
                 let (mut job, mut bytes) = (Vec::new(), 0);
                 while let Some(leaf) = leaves.next_if(|_| bytes <= self.batch_bytes() / JOBS as u64) {
                     bytes += leaf.child.subtree.bytes;
@@ -230,7 +233,7 @@ impl Restore {
                 }
                 let (session, range, wanted) = (session.clone(), self.range.clone(), wanted(&job));
                 let checking = fetched.check(&session, domain, &wanted);
-                room.send(Box::pin(async move {
+                permit.send(Box::pin(async move {
                     let blocks = checking.or_read_again(&session, domain, &wanted).await?;
                     job.iter().zip(&blocks).map(|(leaf, block)| leaf.data_within(block, &range)).collect()
                 }));
@@ -239,8 +242,8 @@ impl Restore {
         Ok(())
     }
 
-    /// Runs `work` in a task of its own, for as long as its outcome is wanted.
-    fn start<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> Coming<T> {
+    /// Runs `work` in a task of its own, which is cancelled if the returned future is dropped.
+    fn start<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> PendingResult<T> {
         let (mut finish, finished) = oneshot::channel();
         self.session.client.host.spawn(async move {
             tokio::select! {

@@ -1,3 +1,5 @@
+//! Verifying a backup by reading all its blocks.
+
 use std::collections::BTreeSet;
 
 use gridvault_api::Root;
@@ -15,7 +17,7 @@ impl Client {
             match download.next().await {
                 Ok(Some(bytes)) => progress.done.add(bytes.len() as u64),
                 Ok(None) if root.bytes > 0 => return Ok(()),
-                // To return no bytes, a download reads no block.
+                // The download of an empty stream reads no block, so it has verified nothing.
                 Ok(None) | Err(Error::NotAStream) => return self.verify_any_tree(root, progress).await,
                 Err(error) => return Err(error),
             }
@@ -26,7 +28,8 @@ impl Client {
         let session = Session::new(self);
         let domain = root.domain;
         let mut unread = vec![(root.address, None)];
-        // A few pointer blocks that share their children can make more paths than could ever be walked.
+        // Each pointer block is visited once: a few that share their children can form more paths than could ever be
+        // walked.
         let mut pointers = BTreeSet::new();
         while !unread.is_empty() {
             let wanted = unread.split_off(unread.len().saturating_sub(BLOCKS_AT_ONCE));

@@ -1,8 +1,9 @@
-//! Turns a source into hashed leaves, on as many cores as it can feed.
+//! Chunks and hashes a source into leaves, on several cores.
 //!
-//! Each cut depends on the one before, but cutting is quick. So a job reads and cuts its portion, starts the next job,
-//! and then hashes what is still in its core's cache. No thread ever waits for another. Reading takes longer than
-//! cutting, so where a source can be read at any place, a job does that before its turn has come.
+//! Chunking is sequential, because each cut depends on the previous cut, but it is fast. So a job reads and chunks its
+//! portion, passes the chunker to the next job, and then hashes the data while it is still in its core's cache. No
+//! thread ever blocks on another. Reading takes longer than chunking, so if the source is seekable, a job reads before
+//! its turn.
 
 use std::{
     collections::BTreeMap,
@@ -19,12 +20,12 @@ use gridvault_platform::{Completion, Host, completion};
 use parking_lot::Mutex;
 
 use super::source::{Fetch, Piece, Portion, Source};
-use crate::{Client, Options, Result, chunking::Cutter, tree::Child};
+use crate::{Client, Options, Result, chunking::Chunker, tree::Child};
 
-/// Enough cores to hash as fast as one can read.
+/// Enough concurrent jobs to hash as fast as one core can read.
 const MAX_JOBS: usize = 3;
 
-/// A leaf and its data, or else a subtree that is already stored.
+/// A leaf with its data, or a subtree that is already stored, which has no data here.
 pub(crate) struct Leaf {
     pub child: Child,
     pub data: Option<Bytes>,
@@ -37,28 +38,30 @@ impl Leaf {
     }
 }
 
-/// The leaves of `first` and of all that follows it in `source`, in order.
+/// Returns the leaves of the portion `first` and of the rest of `source`, in order.
 pub(super) fn leaves<'a>(
     client: &'a Client,
     domain: Domain,
     first: Portion,
     source: &'a mut Source<'_>,
 ) -> impl Stream<Item = Result<Vec<Leaf>>> + Send + 'a {
-    let turns = Turns { idle: Some(Cutter::new(client.options.chunking)), next: 0, waiting: BTreeMap::new() };
-    let line = Arc::new(Line { host: client.host.clone(), domain, turns: Mutex::new(turns), has_ended: false.into() });
-    let jobs = stream::unfold((line, 0, Some(first), source), move |(line, number, first, source)| async move {
-        let reads_ahead = first.is_none() && matches!(source, Source::Seekable { .. });
-        let fetch: Fetch = match first {
-            Some(first) => Box::new(|| Ok(first)),
-            None => source.next().await?,
-        };
-        let (finish, finished) = completion();
-        match reads_ahead {
-            true => line.read_and_join(number, Turn { fetch, finish }),
-            false => line.join(number, Turn { fetch, finish }),
-        }
-        Some((finished, (line, number + 1, None, source)))
-    });
+    let queue = JobQueue { idle: Some(Chunker::new(client.options.chunking)), next: 0, waiting: BTreeMap::new() };
+    let pipeline =
+        Arc::new(Pipeline { host: client.host.clone(), domain, queue: Mutex::new(queue), has_ended: false.into() });
+    let jobs =
+        stream::unfold((pipeline, 0, Some(first), source), move |(pipeline, number, first, source)| async move {
+            let reads_ahead = first.is_none() && matches!(source, Source::Seekable { .. });
+            let fetch: Fetch = match first {
+                Some(first) => Box::new(|| Ok(first)),
+                None => source.next().await?,
+            };
+            let (finish, finished) = completion();
+            match reads_ahead {
+                true => pipeline.read_and_join(number, Job { fetch, finish }),
+                false => pipeline.join(number, Job { fetch, finish }),
+            }
+            Some((finished, (pipeline, number + 1, None, source)))
+        });
     jobs.buffered((client.options.window_bytes / 3 / client.options.job_bytes()).clamp(1, MAX_JOBS))
 }
 
@@ -75,87 +78,90 @@ impl Options {
     }
 }
 
-/// The jobs of one stream, in line for its cutter.
-struct Line {
+/// The jobs of one stream, which take turns to use its chunker.
+struct Pipeline {
     host: Arc<dyn Host>,
     domain: Domain,
-    turns: Mutex<Turns>,
-    /// A file that grows may have more past the place where it was seen to end, and that would leave a gap.
+    queue: Mutex<JobQueue>,
+    /// Once one portion has reached the end, later portions are ignored. A growing file may have data there, after a
+    /// gap.
     has_ended: AtomicBool,
 }
 
-struct Turns {
-    /// Here only while the job whose turn it is has not joined.
-    idle: Option<Cutter>,
+struct JobQueue {
+    /// The chunker, while no job is using it.
+    idle: Option<Chunker>,
+    /// The number of the job whose turn is next.
     next: u64,
-    waiting: BTreeMap<u64, Turn>,
+    waiting: BTreeMap<u64, Job>,
 }
 
-impl Turns {
-    fn begin(&mut self) -> Option<(Turn, Cutter)> {
-        let cutter = self.idle.take_if(|_| self.waiting.contains_key(&self.next))?;
-        let turn = self.waiting.remove(&self.next)?;
+impl JobQueue {
+    fn begin(&mut self) -> Option<(Job, Chunker)> {
+        let chunker = self.idle.take_if(|_| self.waiting.contains_key(&self.next))?;
+        let job = self.waiting.remove(&self.next)?;
         self.next += 1;
-        Some((turn, cutter))
+        Some((job, chunker))
     }
 }
 
-struct Turn {
+struct Job {
     fetch: Fetch,
     finish: Completion<Result<Vec<Leaf>>>,
 }
 
-impl Line {
-    fn join(self: &Arc<Self>, number: u64, turn: Turn) {
-        self.start(self.change(|turns| drop(turns.waiting.insert(number, turn))));
+impl Pipeline {
+    fn join(self: &Arc<Self>, number: u64, job: Job) {
+        self.start(self.change(|queue| drop(queue.waiting.insert(number, job))));
     }
 
-    /// Its turn has usually come by the time that it has read, and then it goes on with the same core.
-    fn read_and_join(self: &Arc<Self>, number: u64, Turn { fetch, finish }: Turn) {
-        let line = self.clone();
+    /// Reads a job's portion, and then queues the job. Its turn has usually come by then, so it continues on the same
+    /// core.
+    fn read_and_join(self: &Arc<Self>, number: u64, Job { fetch, finish }: Job) {
+        let pipeline = self.clone();
         self.host.compute_boxed(Box::new(move || {
             let portion = fetch();
-            let turn = Turn { fetch: Box::new(|| portion), finish };
-            if let Some((turn, cutter)) = line.change(|turns| drop(turns.waiting.insert(number, turn))) {
-                line.take(turn, cutter);
+            let job = Job { fetch: Box::new(|| portion), finish };
+            if let Some((job, chunker)) = pipeline.change(|queue| drop(queue.waiting.insert(number, job))) {
+                pipeline.take(job, chunker);
             }
         }));
     }
 
-    /// Returns the turn that can begin because of it.
-    fn change(&self, change: impl FnOnce(&mut Turns)) -> Option<(Turn, Cutter)> {
-        let mut turns = self.turns.lock();
-        change(&mut turns);
-        turns.begin()
+    /// Applies `change` to the queue, and returns the job that can start as a result, if any.
+    fn change(&self, change: impl FnOnce(&mut JobQueue)) -> Option<(Job, Chunker)> {
+        let mut queue = self.queue.lock();
+        change(&mut queue);
+        queue.begin()
     }
 
-    fn start(self: &Arc<Self>, turn: Option<(Turn, Cutter)>) {
-        if let Some((turn, cutter)) = turn {
-            let line = self.clone();
-            self.host.compute_boxed(Box::new(move || line.take(turn, cutter)));
+    fn start(self: &Arc<Self>, job: Option<(Job, Chunker)>) {
+        if let Some((job, chunker)) = job {
+            let pipeline = self.clone();
+            self.host.compute_boxed(Box::new(move || pipeline.take(job, chunker)));
         }
     }
 
-    fn take(self: &Arc<Self>, Turn { fetch, finish }: Turn, mut cutter: Cutter) {
+    fn take(self: &Arc<Self>, Job { fetch, finish }: Job, mut chunker: Chunker) {
         if !finish.is_awaited() {
             return;
         }
         let cut = fetch().map(|portion| match self.has_ended.fetch_or(portion.is_last, Relaxed) {
             true => Vec::new(),
-            false => cut(&mut cutter, portion),
+            false => cut(&mut chunker, portion),
         });
-        self.start(self.change(|turns| turns.idle = Some(cutter)));
+        self.start(self.change(|queue| queue.idle = Some(chunker)));
         finish.send(cut.map(|cut| hash(self.domain, cut)));
     }
 }
 
-/// Returns pieces of which each is one leaf, or is stored.
-fn cut(cutter: &mut Cutter, portion: Portion) -> Vec<Piece> {
+/// Chunks a portion. Each returned piece is one leaf, or a subtree that is already stored.
+fn cut(chunker: &mut Chunker, portion: Portion) -> Vec<Piece> {
     let (mut cut, mut leaves) = (Vec::new(), Vec::new());
     for piece in portion.pieces {
         match &piece {
-            Piece::Data(data) => cutter.push(data.clone(), &mut leaves),
-            Piece::Cut | Piece::Stored(_) => cutter.finish(&mut leaves),
+            Piece::Data(data) => chunker.push(data.clone(), &mut leaves),
+            Piece::Cut | Piece::Stored(_) => chunker.finish(&mut leaves),
             Piece::Omission => {}
         }
         cut.extend(leaves.drain(..).map(Piece::Data));

@@ -1,23 +1,25 @@
-//! A backup: cut, hash, ask, send, and retain, all at once and in bounded memory.
+//! The backup pipeline: chunk, hash, deduplicate, compress and write a stream. The stages run concurrently, in bounded
+//! memory.
 //!
 //! A block passes through the files in this order:
 //!
-//! 1. `source` reads a portion of the stream, and `leaves` cuts and hashes it.
-//! 2. `tree_builder` puts pointer blocks over the leaves, and hands them on in waves.
-//! 3. `upload` asks the grid for a wave's blocks, and posts those that are missing.
-//! 4. `outbox` gathers them until they are worth a write, and `delivery` compresses and sends that.
-//! 5. `ledger` holds each receipt until the block's parent is stored, and `keeper` renews it meanwhile.
+//! 1. `source` reads a portion of the stream, and `leaves` chunks and hashes it.
+//! 2. `tree_builder` builds pointer blocks over the leaves, and passes them on in groups called waves.
+//! 3. `upload` asks the grid which of a wave's blocks it already has, and queues the missing blocks.
+//! 4. `write_queue` collects those until they are worth a write, and `writer` compresses and sends them.
+//! 5. `receipt_table` holds each block's receipt until its parent is stored, and `renewal` keeps the receipt valid.
 //!
-//! This file runs them together, and then writes the root.
+//! This file runs the stages together, and then writes the root, which commits the backup. The window
+//! (`Options::window_bytes`) provides backpressure: reading stops while that much data is in flight.
 
-mod delivery;
-mod keeper;
 mod leaves;
-mod ledger;
-mod outbox;
+mod receipt_table;
+mod renewal;
 mod source;
 mod tree_builder;
 mod upload;
+mod write_queue;
+mod writer;
 
 use std::{
     io,
@@ -37,8 +39,8 @@ use gridvault_block::{Domain, Origin, Receipt};
 use tokio::{sync::mpsc, time::sleep};
 
 use self::{
-    keeper::keep,
     leaves::leaves,
+    renewal::keep_receipts_valid,
     source::{Input, Portion, Seekable, Source},
     tree_builder::TreeBuilder,
     upload::{Pending, Upload},
@@ -56,11 +58,11 @@ pub struct PutOptions {
     pub replace: bool,
     /// Fail if the stream is empty and the key's newest version is not, which most often means that its source failed.
     pub refuse_empty: bool,
-    /// Until then nobody can delete the new version.
+    /// A retention lock: nobody can delete the new version before this time.
     pub lock: Option<Until>,
-    /// The caller's own, returned with the root.
+    /// Opaque bytes that are stored and returned with the root.
     pub metadata: Bytes,
-    /// Use a new one for each put.
+    /// The counters that the put updates. Do not share them between puts.
     pub progress: Arc<Progress>,
 }
 
@@ -78,9 +80,10 @@ pub struct Stored {
 }
 
 impl Client {
-    /// Stores `source` as a new version of `key`. Its pieces are not copied, and are best a MiB or more each.
+    /// Stores `source` as a new version of `key`. The source's buffers are not copied, and should be at least 1 MiB
+    /// each.
     ///
-    /// Dropping the future abandons the backup, and the grid collects what was sent.
+    /// Dropping the future abandons the backup. Garbage collection later removes the blocks that were sent.
     pub async fn put(
         &self,
         key: &Key,
@@ -90,7 +93,7 @@ impl Client {
         self.put_pieces(key, source.map_ok(Piece::Data), options).await
     }
 
-    /// The same for a source that says where to cut, or takes over parts of other streams.
+    /// Like [`Self::put`], for a source that forces cuts or reuses parts of stored streams.
     pub async fn put_pieces(
         &self,
         key: &Key,
@@ -101,8 +104,8 @@ impl Client {
         self.put_from(key, Source::Stream(input), options).await
     }
 
-    /// The same for a source that blocks or computes, such as a pipe. It is advanced inside the host's compute jobs,
-    /// one at a time, so each byte is cut and hashed by the core that has just read it.
+    /// Like [`Self::put`], for a source that blocks or computes, such as a pipe. The source is read inside the host's
+    /// compute jobs, one job at a time, so each byte is chunked and hashed by the core that has just read it.
     pub async fn put_blocking(
         &self,
         key: &Key,
@@ -114,8 +117,8 @@ impl Client {
         self.put_from(key, Source::blocking(input), options).await
     }
 
-    /// The same for a file, of which several cores read at once. `read` is given an offset and a length, and returns
-    /// less only at the end.
+    /// Like [`Self::put`], for a file that several cores can read at once. `read` takes an offset and a length, and may
+    /// return fewer bytes only at the end of the file.
     pub async fn put_seekable(
         &self,
         key: &Key,
@@ -147,9 +150,10 @@ impl Client {
         })
     }
 
-    /// A put without its root, for a caller who learns what the root is to say only at the end of the stream.
+    /// Stores a stream without writing a root, for a caller that knows the root's metadata only at the end of the
+    /// stream.
     ///
-    /// Nothing renews the receipt, so hand it to [`Client::change`] at once. `key` only guides where blocks are laid.
+    /// Nothing renews the returned receipt, so pass it to [`Client::change`] at once. `key` is only a locality hint.
     pub async fn store(&self, key: &Key, source: impl Stream<Item = io::Result<Bytes>> + Send) -> Result<Receipt> {
         let session = Session::new(self);
         let domain = session.domain().await?;
@@ -181,7 +185,8 @@ struct Put<'a> {
 }
 
 impl Put<'_> {
-    /// A backup that is all at hand can start again if its receipts expire.
+    /// Stores a stream that fits in one portion. All its data is in memory, so it can start again if its receipts
+    /// expire.
     async fn small(&self, all: Portion, input: &mut Source<'_>) -> Result<Root> {
         for _ in 0..MAX_TRIES {
             match self.run(all.clone(), input).await {
@@ -201,7 +206,8 @@ impl Put<'_> {
             top = store_tree(&upload, self.domain, self.key, leaves(&session.client, self.domain, first, input)) => top?,
             error = &mut keeping => return Err(error),
         };
-        // A root request that is under way is never cut short, or its fate would be unknown.
+        // From here a renewal error must not cancel the root request, because the request's outcome would then be
+        // unknown.
         let keeping = async {
             keeping.await;
             std::future::pending().await
@@ -213,30 +219,32 @@ impl Put<'_> {
         }
     }
 
+    /// Writes the retention root for the tree under `top`.
     async fn retain(&self, upload: &Upload<'_>, top: &Pending) -> Result<Root> {
-        let mut receipt = upload.settle(top).await?;
+        let mut receipt = upload.top_receipt(top).await?;
         let lock = self.options.lock.map(|until| Lock { version: None, until });
         let (metadata, delete) = (self.metadata()?, self.older_versions(receipt.subtree.bytes).await?);
         for _ in 0..MAX_TRIES {
             self.session.client.gateways.saw_epoch(receipt.epoch);
             let change = || {
-                receipt = top.need.state().receipt().unwrap_or(receipt);
+                receipt = top.block_ref.state().receipt().unwrap_or(receipt);
                 let retain = Some(Retention { receipt, metadata: metadata.clone() });
                 Change { retain, delete, lock, ..Change::default() }
             };
             match roots::write(self.session, self.key, change).await {
                 Ok(Some(root)) => return Ok(root),
                 Ok(None) => return Err(Error::InDoubt(api::Error::Unavailable("the grid named no version".into()))),
-                // No attempt can have landed, so a new request cannot make a second version.
-                Err(error) if error.is_expired() => upload.ledger.discard(&[receipt]),
+                // No attempt can have taken effect, so a new request cannot create a second version.
+                Err(error) if error.is_expired() => upload.receipt_table.discard(&[receipt]),
                 Err(error) => return Err(error),
             }
-            receipt = upload.settle(top).await?;
+            receipt = upload.top_receipt(top).await?;
         }
         Err(Error::EXPIRED)
     }
 
-    /// Call it once the stream has ended, since only then is it known to be complete.
+    /// The root's metadata. Call this after the stream has ended, since only then is it known whether anything was
+    /// omitted.
     fn metadata(&self) -> Result<Bytes> {
         let PutOptions { metadata, progress, replace, .. } = self.options;
         match (progress.has_omissions.load(Relaxed), replace) {
@@ -246,7 +254,8 @@ impl Put<'_> {
         }
     }
 
-    /// The versions that a stream of this size deletes, unless it may not be stored on top of them at all.
+    /// The versions that this put replaces. Fails if an empty stream would follow a non-empty version and
+    /// `refuse_empty` is set.
     async fn older_versions(&self, bytes: u64) -> Result<Option<Deletion>> {
         let (replace, is_suspect) = (self.options.replace, self.options.refuse_empty && bytes == 0);
         let newest = if replace || is_suspect { roots::newest_own(self.session, self.key).await? } else { None };
@@ -264,7 +273,7 @@ fn invalid(why: impl Into<String>) -> Error {
     Error::Refused(api::Error::Invalid(why.into()))
 }
 
-/// Stores a tree that has no root yet.
+/// Stores the tree over `leaves` without writing a root, and returns the receipt of its top block.
 pub(crate) async fn store_leaves(
     session: &Session,
     key: &Key,
@@ -273,7 +282,7 @@ pub(crate) async fn store_leaves(
 ) -> Result<Receipt> {
     let (domain, progress) = (session.domain().await?, Progress::default());
     let upload = Upload::new(session, &progress, is_small);
-    let storing = async { upload.settle(&store_tree(&upload, domain, key, leaves).await?).await };
+    let storing = async { upload.top_receipt(&store_tree(&upload, domain, key, leaves).await?).await };
     tokio::select! {
         biased;
         receipt = storing => receipt,
@@ -283,13 +292,13 @@ pub(crate) async fn store_leaves(
 
 async fn keep_alive(upload: &Upload<'_>) -> Error {
     if upload.is_small {
-        // Nearly all are over by then, and have saved the call.
+        // Nearly all small backups finish within this time, and so never make the call.
         sleep(POSTPONE_EVERY).await;
     }
-    keep(&upload.session.client, &upload.ledger).await
+    keep_receipts_valid(&upload.session.client, &upload.receipt_table).await
 }
 
-/// Returns the top of the tree once all that lies under it is stored.
+/// Returns the top block of the tree once every block under it is stored.
 async fn store_tree<'u>(
     upload: &'u Upload<'u>,
     domain: Domain,
@@ -298,20 +307,21 @@ async fn store_tree<'u>(
 ) -> Result<Pending> {
     let (waves, mut to_store) = mpsc::unbounded_channel();
     let mut tree_builder = TreeBuilder::new(upload, domain, Origin::of_stream(key.address()), waves);
-    let growing = async move {
+    let building = async move {
         tree_builder.push_leaves(leaves).await?;
         Ok(tree_builder.close().await)
     };
     let waves = stream::poll_fn(|context| to_store.poll_recv(context)).map(Ok);
-    // In this order, room that a wave has made is taken before the outbox would hurry for the lack of it.
+    // The polling order matters: the tree builder must take window space that a wave has freed before the write queue
+    // would flush for lack of space.
     let storing = async {
         tokio::select! {
             biased;
-            error = upload.keep_delivering() => Err(error),
+            error = upload.run_writer() => Err(error),
             stored = waves.try_for_each_concurrent(None, |wave| upload.store(wave)) => stored,
         }
     };
-    // Behind a box, since rustc cannot otherwise prove that a put is `Send`.
-    let both: BoxFuture<'_, _> = Box::pin(try_join(growing, storing));
+    // The future is boxed because rustc cannot otherwise prove that a put is `Send`.
+    let both: BoxFuture<'_, _> = Box::pin(try_join(building, storing));
     both.await.map(|(top, ())| top)
 }

@@ -1,4 +1,5 @@
-//! Where a stream's bytes come from, one job's portion at a time.
+//! The input of a backup. A stream, a blocking reader or a seekable file is read in portions, one for each chunking
+//! job.
 
 use std::{
     io,
@@ -22,7 +23,8 @@ pub enum Piece {
     Data(Bytes),
     /// Ends a leaf here, so that what follows is cut as if it began the stream.
     Cut,
-    /// Part of a stream that the grid has, as [`Client::subtrees_for_ranges`] finds it. If it has gone, the put fails as expired.
+    /// A stored subtree to reuse, as [`Client::subtrees_for_ranges`] finds it. If the grid no longer has it, the put
+    /// fails as expired.
     Stored(Child),
     /// Says that the source had to leave something out. The version is then marked as [incomplete], and may replace
     /// no other.
@@ -31,19 +33,20 @@ pub enum Piece {
     Omission,
 }
 
-/// Towards the size of a job, a piece without data counts as this much.
+/// A piece without data counts as this many bytes towards the size of a job.
 const MARK_BYTES: usize = 1 << 10;
 
 pub(super) enum Source<'a> {
-    /// Read by the put itself.
+    /// An asynchronous stream, which the put's own task reads.
     Stream(Input<'a>),
-    /// Read by each job in turn, straight into the cache of the core that cuts and hashes it. It is never pending.
+    /// A blocking reader. Each job reads it in turn, into the cache of the core that chunks and hashes the data. Its
+    /// stream never returns `Pending`.
     Blocking { input: Arc<Mutex<Input<'static>>>, has_ended: Arc<AtomicBool> },
-    /// Read by several jobs at once.
+    /// A file, which several jobs read at once.
     Seekable { file: Arc<Seekable>, offset: u64 },
 }
 
-/// Gives a job its portion.
+/// A function that a job calls to get its portion.
 pub(super) type Fetch = Box<dyn FnOnce() -> Result<Portion> + Send>;
 
 impl Source<'_> {
@@ -59,7 +62,7 @@ impl Source<'_> {
         }
     }
 
-    /// The end of a source that jobs read is seen late, so a few empty portions may follow its last.
+    /// If jobs do the reading, the end of the source is noticed late, so a few empty portions may follow the last.
     pub async fn next(&mut self) -> Option<Fetch> {
         match self {
             Self::Stream(input) if !input.has_ended => {
@@ -81,7 +84,7 @@ pub(super) struct Seekable {
 }
 
 impl Seekable {
-    /// For the portion at `offset`, which is moved on to the next.
+    /// Returns a function that reads the portion at `offset`, and advances `offset` to the next portion.
     fn fetch(self: &Arc<Self>, offset: &mut u64) -> Fetch {
         let (file, start) = (self.clone(), *offset);
         *offset += self.options.job_bytes() as u64;
@@ -117,7 +120,7 @@ fn fetch_in_job(input: &Arc<Mutex<Input<'static>>>, has_ended: &Arc<AtomicBool>)
     })
 }
 
-/// Pieces of any size, taken one job's worth at a time.
+/// Regroups a stream of pieces of any size into portions of about one job's size.
 pub(super) struct Input<'a> {
     source: Pin<Box<dyn Stream<Item = io::Result<Piece>> + Send + 'a>>,
     /// What is left of a piece that was too large for one job.
@@ -127,6 +130,7 @@ pub(super) struct Input<'a> {
     progress: Arc<Progress>,
 }
 
+/// The input of one chunking job.
 #[derive(Clone)]
 pub(super) struct Portion {
     pub pieces: Vec<Piece>,

@@ -1,6 +1,7 @@
-//! Grows a stream's tree, which needs no word from the grid, and hands its pointer blocks over in waves.
+//! Builds a stream's Merkle tree, which needs no call to the grid, and passes its pointer blocks to `upload` in waves.
 //!
-//! A call costs the grid about as much for one address as for a hundred, so a wave is as large as the window allows.
+//! A wave is a group of pointer blocks that are queried together. A call costs the grid about as much for one address
+//! as for a hundred, so a wave is as large as the window allows.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -14,17 +15,17 @@ use tokio::{
 
 use super::{
     leaves::Leaf,
-    outbox::PERMIT_BYTES,
     upload::{Parent, Pending, Upload, Wave},
+    write_queue::PERMIT_BYTES,
 };
 use crate::{
     Result,
     tree::{Builder, Closing, Pointer},
 };
 
-/// One wave is gathered while the one before is asked for, and what was missing is on its way.
+/// The window holds three waves: one being filled, one being queried, and one whose missing blocks are being written.
 const WAVES_IN_WINDOW: usize = 3;
-/// So long may a slow source take to fill a wave.
+/// The longest that a wave waits for a slow source to fill it.
 const LINGER: Duration = Duration::from_millis(250);
 
 pub(super) struct TreeBuilder<'a> {
@@ -32,14 +33,14 @@ pub(super) struct TreeBuilder<'a> {
     domain: Domain,
     builder: Builder<Pending>,
     start: Origin,
-    /// Of the next leaf.
+    /// The offset of the next leaf in the stream.
     offset: u64,
     window: Arc<Semaphore>,
     window_permits: usize,
     wave: Vec<Parent>,
-    /// When `wave` goes, however small it is.
+    /// When `wave` is sent even if it is not full.
     due: Option<Instant>,
-    /// The window bounds it.
+    /// The window limits how much this channel can hold.
     waves: mpsc::UnboundedSender<Wave<'a>>,
 }
 
@@ -81,7 +82,7 @@ impl<'a> TreeBuilder<'a> {
     }
 
     async fn push_leaf(&mut self, Leaf { child, data }: Leaf) {
-        // One copy serves a whole run.
+        // In a run of identical leaves, only the first keeps its data.
         let data = data.filter(|_| self.builder.open_leaf() != Some(child.address));
         while let Some(pointer) = self.builder.close_below(child.subtree.height) {
             self.hand_over(Some(pointer)).await;
@@ -91,19 +92,20 @@ impl<'a> TreeBuilder<'a> {
         }
         let origin = self.start.after(self.offset);
         self.offset += child.subtree.bytes;
-        let completed =
-            self.builder.push(child, Pending { need: self.upload.ledger.need(child.address), data, origin });
+        let completed = self
+            .builder
+            .push(child, Pending { block_ref: self.upload.receipt_table.block_ref(child.address), data, origin });
         self.hand_over(completed).await;
     }
 
-    /// Returns the top of the tree, once all that lies under it has been handed over.
+    /// Finishes the tree, and returns its top block once every block under it has been passed on.
     pub async fn close(mut self) -> Pending {
         loop {
             match self.builder.close() {
                 Closing::Pointer(pointer) => self.hand_over(Some(pointer)).await,
                 Closing::Top(top) => {
                     self.send_wave();
-                    self.upload.outbox.hurry(true);
+                    self.upload.write_queue.set_flushing(true);
                     return top;
                 }
                 Closing::Empty => self.push_leaf(Leaf::new(self.domain, Bytes::new())).await,
@@ -111,18 +113,19 @@ impl<'a> TreeBuilder<'a> {
         }
     }
 
+    /// Adds a completed pointer block to the wave, and then any ancestors that it completes in turn.
     async fn hand_over(&mut self, mut completed: Option<Pointer<Pending>>) {
-        let ledger = &self.upload.ledger;
+        let receipt_table = &self.upload.receipt_table;
         while let Some(Pointer { itself, data, children }) = completed {
             let leaf_bytes = if itself.subtree.height == 1 { itself.subtree.bytes } else { 0 };
-            let need = ledger.need(itself.address);
+            let block_ref = receipt_table.block_ref(itself.address);
             let origin = children.first().map_or(self.start, |child| child.origin);
-            let pending = Pending { need: ledger.need(itself.address), data: None, origin };
-            if need.undertake() {
-                // A leaf that is at hand may pin the whole piece of the source that it was cut from.
+            let pending = Pending { block_ref: receipt_table.block_ref(itself.address), data: None, origin };
+            if block_ref.claim() {
+                // A leaf whose data is in memory may pin the whole source buffer that it was cut from.
                 let pinned = if children.iter().any(|child| child.data.is_some()) { leaf_bytes as usize } else { 0 };
                 let share = self.take_share(pinned / PERMIT_BYTES + children.len()).await;
-                self.add_to_wave(Parent { need, data, children, origin, leaf_bytes, share });
+                self.add_to_wave(Parent { block_ref, data, children, origin, leaf_bytes, share });
             } else {
                 self.upload.progress.done.add(leaf_bytes);
             }
@@ -130,18 +133,19 @@ impl<'a> TreeBuilder<'a> {
         }
     }
 
+    /// Takes space in the window, and waits if it is full. This is the backpressure on reading.
     async fn take_share(&mut self, permits: usize) -> OwnedSemaphorePermit {
         let permits = permits.min(self.window_permits) as u32;
         if let Ok(share) = self.window.clone().try_acquire_many_owned(permits) {
             return share;
         }
-        // What waits for more to come would wait in vain.
+        // No more blocks will come until space is freed, so whatever is waiting for more must be sent now.
         if self.wave_permits() + permits as usize > self.window_permits {
             self.send_wave();
         }
-        self.upload.outbox.hurry(true);
+        self.upload.write_queue.set_flushing(true);
         let share = self.window.clone().acquire_many_owned(permits).await;
-        self.upload.outbox.hurry(false);
+        self.upload.write_queue.set_flushing(false);
         share.expect("the window is never closed")
     }
 
@@ -159,8 +163,9 @@ impl<'a> TreeBuilder<'a> {
 
     fn send_wave(&mut self) {
         if self.due.take().is_some() {
-            let wave = Wave { parents: std::mem::take(&mut self.wave), awaited: self.upload.outbox.await_more() };
-            // The receiver goes only with the whole backup.
+            let wave =
+                Wave { parents: std::mem::take(&mut self.wave), in_flight: self.upload.write_queue.begin_wave() };
+            // The receiver is dropped only when the whole backup ends.
             drop(self.waves.send(wave));
         }
     }

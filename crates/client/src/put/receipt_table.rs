@@ -1,7 +1,8 @@
-//! The receipts that one backup holds, and the blocks that it is about to get receipts for.
+//! The receipts that one backup holds, and the blocks that it is still getting receipts for.
 //!
-//! A block is in the ledger from when it is cut until its parent is stored. So the ledger stays small, it is exactly
-//! what must be renewed (R14), and a block that repeats is either found here or is by then a hit.
+//! A block is in this table from when it is cut until its parent is stored. So the table stays small, and holds exactly
+//! the receipts that must be renewed (R14). It also deduplicates within the stream: a repeated block is either still in
+//! the table, or already stored in the grid.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -10,37 +11,39 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, futures::Notified};
 
 #[derive(Default)]
-pub(super) struct Ledger {
+pub(super) struct ReceiptTable {
     entries: Mutex<BTreeMap<Address, Entry>>,
     recorded: Notify,
 }
 
 struct Entry {
-    needs: usize,
+    /// The number of [`BlockRef`]s to the block. The entry is removed when the last is dropped.
+    references: usize,
     state: State,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum State {
+    /// The block has no valid receipt, and no task is getting one.
     Unknown,
-    /// Some part of the backup has taken it upon itself to get the receipt.
-    Undertaken,
+    /// Some task of the backup is responsible for getting the receipt. See [`BlockRef::claim`].
+    Claimed,
     Stored(Receipt),
 }
 
-/// Keeps a block in the ledger.
-pub(super) struct Need {
-    ledger: Arc<Ledger>,
+/// A counted reference that keeps a block in the table.
+pub(super) struct BlockRef {
+    receipt_table: Arc<ReceiptTable>,
     pub address: Address,
 }
 
-impl Ledger {
-    pub fn need(self: &Arc<Self>, address: Address) -> Need {
-        self.entries.lock().entry(address).or_insert(Entry { needs: 0, state: State::Unknown }).needs += 1;
-        Need { ledger: self.clone(), address }
+impl ReceiptTable {
+    pub fn block_ref(self: &Arc<Self>, address: Address) -> BlockRef {
+        self.entries.lock().entry(address).or_insert(Entry { references: 0, state: State::Unknown }).references += 1;
+        BlockRef { receipt_table: self.clone(), address }
     }
 
-    /// Keeps those that are needed and newer than what it has.
+    /// Stores each receipt whose block is in the table, unless the table has one that is at least as new.
     pub fn record(&self, receipts: impl IntoIterator<Item = Receipt>) {
         let mut entries = self.entries.lock();
         for receipt in receipts {
@@ -54,7 +57,7 @@ impl Ledger {
         self.recorded.notify_waiters();
     }
 
-    /// Completes at the next [`Ledger::record`], even if that comes before it is awaited.
+    /// Completes at the next [`ReceiptTable::record`], even if that happens before the future is awaited.
     pub fn next_record(&self) -> Notified<'_> {
         self.recorded.notified()
     }
@@ -71,16 +74,16 @@ impl Ledger {
         }
     }
 
-    /// Replaces those that have been renewed.
-    pub fn freshen(&self, receipts: &mut [Receipt]) {
+    /// Replaces each of `receipts` with the table's current receipt for the same block, if it has one.
+    pub fn refresh(&self, receipts: &mut [Receipt]) {
         let entries = self.entries.lock();
         for receipt in receipts {
             *receipt = entries.get(&receipt.address).and_then(|entry| entry.state.receipt()).unwrap_or(*receipt);
         }
     }
 
-    pub fn is_undertaken(&self, address: &Address) -> bool {
-        self.entries.lock().get(address).is_some_and(|entry| entry.state == State::Undertaken)
+    pub fn is_claimed(&self, address: &Address) -> bool {
+        self.entries.lock().get(address).is_some_and(|entry| entry.state == State::Claimed)
     }
 
     pub fn oldest(&self) -> Option<Epoch> {
@@ -97,40 +100,41 @@ impl State {
     pub fn receipt(self) -> Option<Receipt> {
         match self {
             Self::Stored(receipt) => Some(receipt),
-            Self::Unknown | Self::Undertaken => None,
+            Self::Unknown | Self::Claimed => None,
         }
     }
 }
 
-impl Need {
+impl BlockRef {
     pub fn state(&self) -> State {
-        self.ledger.entries.lock().get(&self.address).map_or(State::Unknown, |entry| entry.state)
+        self.receipt_table.entries.lock().get(&self.address).map_or(State::Unknown, |entry| entry.state)
     }
 
-    pub async fn while_undertaken(&self) {
+    pub async fn wait_while_claimed(&self) {
         loop {
-            let recorded = self.ledger.next_record();
-            if self.state() != State::Undertaken {
+            let recorded = self.receipt_table.next_record();
+            if self.state() != State::Claimed {
                 return;
             }
             recorded.await;
         }
     }
 
-    /// If this is true, the caller must get the block's receipt or fail the backup: others will wait for it.
-    pub fn undertake(&self) -> bool {
-        let mut entries = self.ledger.entries.lock();
+    /// Claims a block whose state is unknown. If this returns true, the caller must get the block's receipt or fail the
+    /// backup, because other tasks will wait for it.
+    pub fn claim(&self) -> bool {
+        let mut entries = self.receipt_table.entries.lock();
         let unknown = entries.get_mut(&self.address).filter(|entry| entry.state == State::Unknown);
-        unknown.map(|entry| entry.state = State::Undertaken).is_some()
+        unknown.map(|entry| entry.state = State::Claimed).is_some()
     }
 }
 
-impl Drop for Need {
+impl Drop for BlockRef {
     fn drop(&mut self) {
-        let mut entries = self.ledger.entries.lock();
+        let mut entries = self.receipt_table.entries.lock();
         if let Some(entry) = entries.get_mut(&self.address) {
-            entry.needs -= 1;
-            if entry.needs == 0 {
+            entry.references -= 1;
+            if entry.references == 0 {
                 entries.remove(&self.address);
             }
         }

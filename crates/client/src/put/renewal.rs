@@ -1,0 +1,84 @@
+//! Keeps a running backup's receipts from expiring, so that garbage collection cannot remove its blocks before it has a
+//! root.
+//!
+//! A receipt is valid in its own epoch and the next (R14). This task asks the grid to postpone the expiry, and renews
+//! old receipts, even while the backup's input or writes are stalled.
+
+use gridvault_api::MAX_ADDRESSES;
+use gridvault_block::{Epoch, Receipt};
+use tokio::{sync::Notify, time::sleep};
+
+use super::receipt_table::ReceiptTable;
+use crate::{
+    Client, Error, Result,
+    session::{POSTPONE_EVERY, Session, check_answer_count},
+};
+
+/// Runs for the whole backup. Returns only if the backup can no longer succeed.
+pub(super) async fn keep_receipts_valid(client: &Client, receipt_table: &ReceiptTable) -> Error {
+    // Renewal has a session of its own, so that its successful calls do not reset the backup's progress timeout.
+    let session = Session::new(client);
+    let postponed = Notify::new();
+    let postponing = async {
+        loop {
+            let recorded = receipt_table.next_record();
+            match receipt_table.oldest() {
+                Some(oldest) => {
+                    if let Err(revoked) = session.postpone(oldest).await {
+                        return revoked;
+                    }
+                    postponed.notify_one();
+                    sleep(POSTPONE_EVERY).await;
+                }
+                None => recorded.await,
+            }
+        }
+    };
+    // Renewing runs concurrently with postponing, because postponing matters most when a renewal is slow.
+    let renewing = async {
+        loop {
+            postponed.notified().await;
+            match renew_all(&session, receipt_table).await {
+                Ok(()) | Err(Error::TimedOut(_)) => {}
+                Err(error) => return error,
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        error = renewing => error,
+        error = postponing => error,
+    }
+}
+
+async fn renew_all(session: &Session, receipt_table: &ReceiptTable) -> Result<()> {
+    let mut old = receipt_table.older_than(session.client.gateways.epoch());
+    // One expired receipt fails a whole request, so each request has the receipts of one epoch only.
+    old.sort_by_key(|receipt| receipt.epoch);
+    let requests = old.chunk_by(|a, b| a.epoch == b.epoch).flat_map(|same| same.chunks(MAX_ADDRESSES));
+    for receipts in requests.collect::<Vec<_>>() {
+        match session.call(|gateway| async move { gateway.renew(receipts.to_vec()).await }).await {
+            Ok(renewed) => receipt_table.record(renewed),
+            Err(error) if error.is_expired() => query_again(session, receipt_table, receipts).await?,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// Queries for the blocks of expired receipts. A block outlives its receipt for a while, and indefinitely if another
+/// backup shares it.
+async fn query_again(session: &Session, receipt_table: &ReceiptTable, expired: &[Receipt]) -> Result<()> {
+    let addresses = || expired.iter().map(|receipt| receipt.address).collect();
+    let query =
+        session.call(|gateway| async move { check_answer_count(expired.len(), gateway.query(addresses()).await?) });
+    receipt_table.record(query.await?.into_iter().flatten());
+    // A missing leaf's data may still be in memory, so the task that needs it decides. The data under a missing pointer
+    // block is long gone, so the backup fails now rather than after reading the rest of the stream.
+    let gone = receipt_table.older_than(expired.first().map_or(Epoch::default(), |receipt| receipt.epoch.next()));
+    if gone.iter().any(|receipt| receipt.subtree.height > 0 && expired.contains(receipt)) {
+        return Err(Error::EXPIRED);
+    }
+    receipt_table.discard(expired);
+    Ok(())
+}
