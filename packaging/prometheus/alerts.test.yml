@@ -208,4 +208,4 @@ tests:
         exp_alerts:
           - exp_labels: { job: g, severity: warning }
             exp_annotations:
-              summary: No epoch has ended for a day, so no space is being freed.
+              summary: Garbage collection has not advanced for a day, so no space is being freed.

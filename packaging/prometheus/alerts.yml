@@ -44,7 +44,7 @@ groups:
   - name: gridvault-machines
     rules:
       - alert: GridvaultNoCoordinator
-        # Without one, the rules on the grid as a whole see nothing. So this one must not depend on it.
+        # The gridvault_grid_* series vanish without an active coordinator, so this rule must not depend on them.
         expr: count by (job) (gridvault_ready) unless on (job) gridvault_coordinator_active == 1
         for: 2m
         labels: { severity: critical }
@@ -89,7 +89,7 @@ groups:
           summary: A disk of {{ $labels.node }} has failed or is missing.
 
       - alert: GridvaultDiskMissing
-        # The grid stops missing a disk once its data has been rebuilt. Its node does not.
+        # The grid stops reporting a disk as failed once its data has been rebuilt, but its node still reports it.
         expr: gridvault_node_missing_disks > 0
         for: 15m
         labels: { severity: warning }
@@ -129,8 +129,8 @@ groups:
           summary: More than one write fails for every ten that succeed.
 
       - alert: GridvaultCollectionStalled
-        # For the usual epoch of four hours.
+        # Assumes the default epoch_every of four hours.
         expr: max by (job) (gridvault_grid_epoch) == max by (job) (gridvault_grid_epoch offset 1d)
         labels: { severity: warning }
         annotations:
-          summary: No epoch has ended for a day, so no space is being freed.
+          summary: Garbage collection has not advanced for a day, so no space is being freed.

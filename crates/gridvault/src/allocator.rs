@@ -1,8 +1,8 @@
-//! Sets glibc's allocator up for streams of large buffers. Call these before any thread is started.
+//! Tunes glibc's allocator for streams of large buffers. Call the tuning functions before any thread is started.
 //!
 //! By default each thread has an arena that grows to its own peak, and freed memory goes back to the kernel only to be
-//! faulted in again. A put of incompressible data to a slow grid peaked at 136 MiB that way and 96 MiB this way, and
-//! used half the system time. A node takes new data for about 6% less CPU.
+//! faulted in again. A put of incompressible data to a slow grid peaked at 136 MiB with the defaults, and at 96 MiB
+//! with half the system time when tuned. A tuned node ingests new data with about 6% less CPU.
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,9 +16,10 @@ pub fn tune_for_streaming() {
     glibc::keep_freed_memory(64 << 20, 1);
 }
 
-/// For a `get`, which fills some 50 MiB once. To fault that in a page at a time is a sixth of the work of a short one.
+/// Backs the heap with huge pages, for `get`. It fills some 50 MiB once, and faulting that in page by page is a sixth
+/// of the work of a short restore.
 ///
-/// Call it after [`tune_for_streaming`], which sends large buffers and all threads to the heap that this prepares.
+/// Call this after [`tune_for_streaming`], which makes all threads and large buffers use that heap.
 pub fn use_huge_pages() {
     glibc::begin_with_huge_pages(64 << 20);
 }
@@ -28,6 +29,7 @@ pub fn tune_for_serving(threads: usize) {
     glibc::keep_freed_memory(256 << 20, threads);
 }
 
+/// Returns freed memory to the kernel whenever the process becomes idle.
 pub async fn give_back_when_idle(host: Arc<dyn Host>) {
     let (mut cpu_ms, mut worked) = (0, true);
     loop {
@@ -37,7 +39,7 @@ pub async fn give_back_when_idle(host: Arc<dyn Host>) {
         if is_idle && worked {
             host.compute_boxed(Box::new(glibc::give_back));
         }
-        // Even an idle node does a little, so look again now and then.
+        // Even an idle node allocates a little, so trim again after each 100 ms of CPU time.
         worked = !is_idle || cpu_ms / 100 != before / 100;
     }
 }
@@ -60,7 +62,7 @@ mod glibc {
         let end_of_heap = || unsafe { sbrk(0) };
         let start = end_of_heap();
         set(M_TOP_PAD, bytes);
-        // More than the heap has, so that it grows by its padding.
+        // Allocate more than the heap has free, so that it grows by the padding.
         drop(std::hint::black_box(Vec::<u8>::with_capacity(1 << 20)));
         let growth = end_of_heap().addr().saturating_sub(start.addr());
         // SAFETY: this advice changes no byte and no mapping, whatever the range. If it fails, small pages are used.

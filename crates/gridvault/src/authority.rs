@@ -1,4 +1,4 @@
-//! `gridvault authority`: the certificates of a grid. None of this needs a grid that runs.
+//! `gridvault authority`: the grid's certificate authority, and credentials for its machines. Works offline.
 
 use std::path::{Path, PathBuf};
 
@@ -12,27 +12,27 @@ use crate::{commands::console::note, connect, daemon::node::GATEWAY_LISTEN};
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Make a new grid's authority, and the configuration of its first administrator. Keep both off the nodes
+    /// Create a new grid's certificate authority and its first administrator's configuration. Keep both off the nodes
     Create {
-        /// Where to keep it
+        /// The folder in which to keep the authority
         folder: PathBuf,
         /// Where a node will listen for clients, to go into FOLDER/client.toml. Name at least four
         #[arg(long = "gateway", value_name = "HOST:PORT", value_delimiter = ',', default_value = GATEWAY_LISTEN)]
         gateways: Vec<String>,
     },
-    /// Make the credentials of one machine, for its node, its coordinator, or its member of etcd
+    /// Issue the credentials of one machine, for its node, its coordinator or its etcd member
     Issue {
         /// The authority's folder
         folder: PathBuf,
         /// The machine's name
         name: String,
-        /// Another name or address by which browsers, etcd or clients of S3 reach it; may be repeated
+        /// Another name or address by which browsers, etcd or S3 clients reach the machine; may be repeated
         #[arg(long = "host", value_name = "HOST", value_delimiter = ',')]
         hosts: Vec<String>,
-        /// For etcd, which does not get the key that signs tokens
+        /// Issue credentials for etcd, which leave out the key that signs tokens
         #[arg(long)]
         etcd: bool,
-        /// The folder to fill [default: ./NAME]
+        /// The folder to write the credentials to [default: ./NAME]
         #[arg(long, value_name = "FOLDER")]
         out: Option<PathBuf>,
     },

@@ -1,4 +1,4 @@
-//! `gridvault bench`: the flags and the output of the workloads. See `docs/benchmarks.md`.
+//! `gridvault bench`: the flags and the output of the benchmark workloads. See `docs/benchmarks.md`.
 
 use std::{
     io::{self, Write},
@@ -38,7 +38,7 @@ pub enum BenchCommand {
     /// Restore and compare every backup that is left of an earlier run
     #[command(mut_arg("seed", |seed| seed.required(true)))]
     Check {
-        /// Fail unless there are exactly so many
+        /// Fail unless there are exactly this many backups
         #[arg(long, value_name = "N")]
         expect: Option<usize>,
         #[command(flatten)]
@@ -62,25 +62,25 @@ pub enum BenchCommand {
 
 #[derive(Args)]
 pub struct RunArgs {
-    /// Clients at once, in all shards together
+    /// Concurrent clients, in all shards together
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     clients: Option<u64>,
-    /// Of all streams of one night together
+    /// Total size of one night's streams
     #[arg(long, value_parser = parse_size)]
     size: Option<u64>,
-    /// Nights, the first included
+    /// Number of nights, including the first
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     nights: Option<u32>,
-    /// Go on with an earlier run that had the same seed, clients and size
+    /// Continue an earlier run that had the same seed, clients and size, from this night
     #[arg(long, value_name = "N", default_value_t = 0, requires = "seed")]
     from_night: u32,
     /// Versions of each key to keep
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..).map(|keep| keep as usize))]
     keep: Option<usize>,
-    /// Decides all data [default: a new one]
+    /// The seed from which all data is generated [default: random]
     #[arg(long)]
     seed: Option<u64>,
-    /// Begin new nights for this long, whatever their number; for `small`, the length of each phase
+    /// Keep starting new nights for this long, instead of --nights; for `small`, the length of each phase
     #[arg(long, value_parser = parse_duration, conflicts_with = "nights")]
     duration: Option<Duration>,
     /// For `small`: backups a second in the second phase [default: half of the top rate]
@@ -89,13 +89,13 @@ pub struct RunArgs {
     /// This machine's part of a run on several, such as 0/4; shard 0 reports for all
     #[arg(long, value_name = "I/N", default_value = "0/1", requires = "seed")]
     shard: Shard,
-    /// Backups to restore and compare, beside the largest
+    /// Backups to restore and compare, in addition to the largest
     #[arg(long, value_name = "N", default_value_t = 8)]
     sample: usize,
-    /// For the data that this machine's clients have in flight
+    /// Memory for the data that this machine's clients have in flight
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "4GiB")]
     memory: u64,
-    /// Do not measure the grid, which asks every node. For all but one of many benches that run side by side
+    /// Do not measure the grid's resource use, which polls every node. For all but one of several concurrent runs
     #[arg(long)]
     unmetered: bool,
     /// Collect garbage after the last night
@@ -118,16 +118,16 @@ pub struct StreamArgs {
     seed: u64,
     #[arg(long, value_name = "N", default_value_t = 0)]
     client: u64,
-    /// The first is 0
+    /// Which night; the first is 0
     #[arg(long, value_name = "N", default_value_t = 0)]
     night: u32,
-    /// On the first night
+    /// The stream's size on the first night
     #[arg(long, value_parser = parse_size)]
     size: u64,
     /// Begin with the system image that clients share
     #[arg(long)]
     image: bool,
-    /// Only print its length
+    /// Print only the stream's length
     #[arg(long)]
     length: bool,
 }
@@ -142,7 +142,7 @@ impl BenchCommand {
             Self::FirstNight(run) => run.perform(grid, Workload::FirstNight),
             Self::Night(run) => run.perform(grid, Workload::Night),
             Self::OneStream(run) => {
-                // As in `put`. Many clients in one process would contend for its single arena.
+                // Tune as `put` does. The other workloads do not, since many clients would contend for the one arena.
                 crate::allocator::tune_for_streaming();
                 run.perform(grid, Workload::OneStream)
             }
@@ -167,7 +167,7 @@ impl RunArgs {
             Workload::Restore => (8, 2 * GIB, 30, 7),
         };
         Settings {
-            // 48 bits, which every reader of JSON keeps exactly.
+            // 48 bits, so that every JSON parser keeps the seed exactly.
             seed: self.seed.unwrap_or_else(|| rand::random::<u64>() >> 16),
             shard: self.shard,
             clients: self.clients.unwrap_or(clients),
@@ -215,7 +215,7 @@ impl RunArgs {
                 traffic: Arc::default(),
             });
             let on_phase = move |phase| {
-                // Nobody listening is no reason to stop a run.
+                // A closed output is no reason to stop the run.
                 drop(say(format!("{phase}")));
                 let _ = ended.send(phase);
             };

@@ -1,4 +1,4 @@
-//! How a command finds its grid.
+//! Reads the client's configuration, and connects a command to its grid.
 
 use std::{
     collections::BTreeSet,
@@ -35,7 +35,7 @@ impl GridArgs {
         self.timeout.unwrap_or(Options::default().timeout)
     }
 
-    /// Call it once: the file may be a pipe, which keeps a token off the disk.
+    /// Reads the configuration. Call this only once: the file may be a pipe, which keeps a token off the disk.
     pub fn config(&self) -> anyhow::Result<ClientConfig> {
         let (path, advice) = match &self.config {
             Some(path) => (path.clone(), ""),
@@ -56,7 +56,7 @@ impl GridArgs {
         self.connect(config, |pass| pass, traffic)
     }
 
-    /// The same for a client that acts in one domain alone.
+    /// Like [`Self::client_with`], for a client that acts in one domain only.
     pub fn client_within(
         &self,
         config: &ClientConfig,
@@ -91,14 +91,14 @@ pub fn connector(pass: Pass, traffic: Arc<Traffic>) -> impl Fn(&str) -> gridvaul
     move |to| Ok(Arc::new(Remote::new(to, &pass, traffic.clone())?))
 }
 
-/// A warning, if the failures that the grid survives could leave a client with none of these gateways.
+/// A warning if so few gateways are named that three node failures could take them all down.
 ///
-/// It blocks while it resolves names. One name may stand for many nodes.
+/// This blocks while it resolves DNS names, since one name may stand for many nodes.
 pub fn too_few(gateways: &[String]) -> Option<String> {
     const ENOUGH: usize = SLOTS - QUORUM + 1;
     let nodes_behind = |gateway: &String| {
         let addresses: BTreeSet<_> = gateway.to_socket_addrs().into_iter().flatten().collect();
-        // One machine may have an address of each family.
+        // One machine may have both an IPv4 and an IPv6 address.
         let (v4, v6): (Vec<_>, Vec<_>) = addresses.into_iter().partition(SocketAddr::is_ipv4);
         v4.len().max(v6.len()).max(1)
     };

@@ -1,4 +1,4 @@
-//! How an error becomes a message and an exit code. Scripts rely on the codes.
+//! Turns an error into a message and an exit code. Scripts rely on the codes.
 
 use std::{io::Write, process::ExitCode};
 
@@ -13,7 +13,7 @@ Exit codes:
   75  The grid could not serve it in time; try again
   77  Not allowed";
 
-/// The code is decided by the first of the grid's errors among the causes.
+/// Prints the error, and returns the exit code of the first grid error among its causes.
 pub fn report(error: &anyhow::Error, as_event: bool) -> ExitCode {
     if as_event {
         tracing::error!("{error:#}");

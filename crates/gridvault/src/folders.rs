@@ -1,3 +1,5 @@
+//! The default folder of the local grid.
+
 use std::{env, path::PathBuf};
 
 use anyhow::Context;

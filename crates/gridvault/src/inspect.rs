@@ -1,4 +1,4 @@
-//! `gridvault inspect`: what is really on the disks.
+//! `gridvault inspect`: an offline check that counts each block's fragments on the disks of a stopped grid.
 
 use std::path::PathBuf;
 

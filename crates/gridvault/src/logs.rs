@@ -35,13 +35,15 @@ impl LogArgs {
         }
     }
 
-    /// Whether even the error that ends the process must be an event, or whatever reads the log would choke on it.
+    /// Whether the log is JSON. If so, even the final error must be logged as an event, or a log parser would fail on
+    /// it.
     pub fn is_structured(&self) -> bool {
         self.log_format == Format::Json
     }
 }
 
-/// systemd names the journal's stream by device and inode. The variable alone proves nothing, since children inherit it.
+/// Whether `JOURNAL_STREAM`, a device and an inode, names our stderr. That it is set proves nothing, since child
+/// processes inherit it.
 fn is_stderr(stream: &str) -> bool {
     nix::sys::stat::fstat(stderr()).is_ok_and(|own| stream == format!("{}:{}", own.st_dev, own.st_ino))
 }

@@ -1,6 +1,7 @@
-//! The `gridvault` command. Each group of commands is a module; results go to stdout and all else to stderr.
+//! The `gridvault` command: the client, the admin tool and the daemons. Each group of commands is a module. Results go
+//! to stdout, and all else to stderr.
 
-// They panic if the stream is closed or full. `commands::console` does not.
+// `println!` and `eprintln!` panic if the stream is closed or full. Use `commands::console`, which does not.
 #![warn(clippy::print_stdout, clippy::print_stderr)]
 
 mod allocator;
@@ -42,7 +43,7 @@ enum Command {
     /// Run or manage a storage node
     #[command(subcommand)]
     Node(NodeCommand),
-    /// Measure a running grid
+    /// Benchmark a running grid
     #[command(subcommand)]
     Bench(bench::BenchCommand),
     /// Run a coordinator, or rebuild its registry
@@ -51,12 +52,12 @@ enum Command {
     /// Run an S3 endpoint, or print credentials for one
     #[command(subcommand)]
     S3(daemon::s3::Command),
-    /// Make a grid's authority, and credentials for its machines
+    /// Create a grid's certificate authority, and issue credentials to its machines
     #[command(subcommand)]
     Authority(authority::Command),
     /// Run a whole grid on this machine
     Local(local::Args),
-    /// Count every block's fragments on the disks of a stopped grid, and print the fragment count as JSON
+    /// Count every block's fragments on the disks of a stopped grid, and print the result as JSON
     Inspect(inspect::Args),
     #[command(flatten)]
     Manual(manual::Command),
@@ -76,7 +77,7 @@ impl Command {
             Self::Bench(command) => command.run(grid),
             Self::Client(command) => {
                 allocator::tune_for_streaming();
-                // A stream's work is in its jobs. More threads for the rest would only wake one another.
+                // A stream's heavy work runs on its own threads. More runtime threads would only wake one another.
                 use commands::Command::{Backup, Get, Put};
                 if matches!(command, Get(_)) {
                     allocator::use_huge_pages();
@@ -98,11 +99,11 @@ impl Command {
         }
     }
 
-    /// Daemons tell what they do. Other commands keep stderr for their progress and for what goes wrong.
+    /// The default log level. Daemons log what they do; other commands keep stderr for progress and errors.
     fn log_level(&self) -> &'static str {
         match self {
             Self::Node(NodeCommand::Run(_)) | Self::Coordinator(_) => "info",
-            // It would log every 404 as an error.
+            // The `s3s` library would log every 404 as an error.
             Self::S3(_) => "info,s3s=off",
             _ => "warn",
         }
@@ -115,7 +116,7 @@ fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result
 }
 
 fn block_on_with(mut runtime: Builder, command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    // Or it would wait for ever for the work that was lost. The code is Rust's own.
+    // Exit on a panic, or the command would wait for ever for the lost task. 101 is Rust's exit code for a panic.
     end_on_panic(|| std::process::exit(101));
     let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(command);
@@ -124,7 +125,7 @@ fn block_on_with(mut runtime: Builder, command: impl Future<Output = anyhow::Res
     outcome
 }
 
-/// Left alone, a panic ends only its own task or thread.
+/// Makes any panic end the process. By default a panic ends only its own task or thread.
 fn end_on_panic(end: fn() -> !) {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -137,7 +138,7 @@ fn main() -> ExitCode {
     let Cli { command, grid, logs } = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(usage) if usage.use_stderr() => usage.exit(),
-        // Help is a result like any other, and `exit` would pass over a failure to write it.
+        // Print help like any other result, because clap's `exit` would ignore a failure to write it.
         Err(help) => {
             return match stdio::stdout().and_then(|_| help.print()) {
                 Err(error) if error.kind() != ErrorKind::BrokenPipe => exit::report(&error.into(), false),

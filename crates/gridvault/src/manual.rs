@@ -13,7 +13,7 @@ const SECTIONS: &str = include_str!("manual.roff");
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Print a script with which a shell completes these commands
+    /// Print a shell completion script
     Completions { shell: Shell },
     /// Write a manual page for each command into a folder
     #[command(hide = true)]
@@ -24,7 +24,7 @@ impl Command {
     pub fn run(self, mut commands: clap::Command) -> anyhow::Result<()> {
         match self {
             Self::Completions { shell } => {
-                // Not straight to stdout, since a failed write would be a panic.
+                // Buffer the script, because clap panics if a write fails.
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut commands, "gridvault", &mut script);
                 Ok(crate::stdio::stdout()?.write_all(&script)?)
@@ -36,7 +36,7 @@ impl Command {
     }
 }
 
-/// The first page has sections of its own, which `--help` has no room for.
+/// Writes a page for each command. The top page gets extra sections, from `manual.roff`.
 fn write_manual(commands: clap::Command, folder: &Path) -> io::Result<()> {
     clap_mangen::generate_to(commands.clone(), folder)?;
     let first = clap_mangen::Man::new(commands.disable_help_subcommand(true));

@@ -11,14 +11,14 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-/// For descriptors 0 and 1.
+/// Whether stdin and stdout, in that order, were closed when the process started.
 static WAS_CLOSED: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
 
 pub fn stdin() -> io::Result<File> {
     duplicate(io::stdin().as_fd(), "stdin")
 }
 
-/// It has no buffer.
+/// Standard output, unbuffered.
 pub fn stdout() -> io::Result<File> {
     duplicate(io::stdout().as_fd(), "stdout")
 }
@@ -42,8 +42,8 @@ mod before_main {
     #[unsafe(link_section = ".init_array")]
     static NOTE_CLOSED: extern "C" fn() = note_closed;
 
-    /// Also fills each gap with a socket that is connected to nothing. Unlike `/dev/null` that cannot be read, written,
-    /// or opened again by a name such as `/dev/stdin`, and a child finds the descriptor closed as we did.
+    /// Records which descriptors are closed, and fills each gap with an unconnected socket. Unlike `/dev/null`, that
+    /// cannot be read, written or reopened as `/dev/stdin`, and a child process finds the descriptor closed too.
     extern "C" fn note_closed() {
         for (descriptor, was_closed) in (0..).zip(&WAS_CLOSED) {
             // SAFETY: it takes no pointers, and changes nothing.

@@ -11,7 +11,8 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     text.parse().map(|ByteSize(bytes)| bytes).map_err(|_| "expected a size such as 64MiB".into())
 }
 
-/// `m` is minutes. `M` would be months, and is refused: nobody can shorten a lock that a slip of the shift key has set.
+/// Parses a duration, in which `m` is minutes. `M` would be months, and is refused: a slip of the shift key could set a
+/// lock that nobody can shorten.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
     if units(text).any(|unit| unit == "M") {
         return Err("M could mean minutes or months; write it out, as in 6min or 6months".into());
@@ -19,7 +20,7 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
     humantime::parse_duration(text).map_err(|error| format!("{error}; expected a duration such as 10s"))
 }
 
-/// The same for how long a lock lasts, where whoever writes `6m` may well mean months, and would be left unprotected.
+/// Parses the duration of a lock, and warns about `6m`: its writer may well mean months, and would be left unprotected.
 pub fn parse_lock_duration(text: &str) -> Result<Duration, String> {
     let duration = parse_duration(text)?;
     if units(text).eq(["m"]) {
@@ -32,7 +33,7 @@ fn units(duration: &str) -> impl Iterator<Item = &str> {
     duration.split(|c: char| !c.is_alphabetic()).filter(|unit| !unit.is_empty())
 }
 
-/// A size that a file keeps exactly. It may be written there as text or as a number of bytes.
+/// A size in a configuration file. It is read as text or as a number of bytes, and written as the exact number.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 pub struct Size(ByteSize);
 
@@ -59,7 +60,7 @@ impl Serialize for Size {
     }
 }
 
-/// A duration that a file keeps as text.
+/// A duration in a configuration file, where it is written as text.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Span(Duration);

@@ -1,4 +1,4 @@
-// Holds the token, asks the grid every few seconds, and has the sections drawn.
+// The page's entry point: keeps the token, polls the grid every few seconds, and draws the sections.
 
 import { showNodes } from './nodes.js';
 import { byId, show, spotlight } from './parts.js';
@@ -28,11 +28,11 @@ async function refresh() {
   const question = ++asked;
   const [status, trend] = await Promise.allSettled([ask('api/status'), ask(`api/trend/${span}`)]);
   if (question !== asked) return;
-  if (status.reason instanceof Refusal) return showDoor(sessionStorage.token && status.reason.message);
+  if (status.reason instanceof Refusal) return showSignIn(sessionStorage.token && status.reason.message);
   if (status.value) latest = { status: status.value, trend: trend.value, at: new Date() };
-  // A large grid's status costs more, and changes less at a glance.
+  // Poll a large grid less often, because its status costs more.
   timer = setTimeout(() => document.hidden || refresh(), 2000 + 8 * (latest?.status.nodes.length ?? 0));
-  [byId('door').hidden, byId('leave').hidden] = [true, !sessionStorage.token];
+  [byId('sign-in').hidden, byId('leave').hidden] = [true, !sessionStorage.token];
   draw();
   showTrouble(status.reason);
 }
@@ -48,7 +48,7 @@ function draw() {
   showPlots(latest.trend);
 }
 
-// A page that has lost its grid must not go on looking healthy.
+// Shows that the status is stale, so that a page that has lost contact does not go on looking healthy.
 function showTrouble(error) {
   byId('trouble').hidden = !error;
   main.classList.toggle('stale', Boolean(error));
@@ -57,10 +57,10 @@ function showTrouble(error) {
   show('trouble', `No status from ${location.host}: ${error.message}. Every node serves this page, so try another.`);
 }
 
-function showDoor(refusal) {
+function showSignIn(refusal) {
   delete sessionStorage.token;
   [latest, asked, document.title] = [undefined, asked + 1, 'Gridvault'];
-  [main.hidden, byId('trouble').hidden, byId('leave').hidden, byId('door').hidden] = [true, true, true, false];
+  [main.hidden, byId('trouble').hidden, byId('leave').hidden, byId('sign-in').hidden] = [true, true, true, false];
   clearTimeout(timer);
   show('source');
   show('refusal', refusal);
@@ -74,7 +74,7 @@ function enter(token) {
   refresh();
 }
 
-// A link may carry the token after `#token=`, which a browser never sends. It is taken out of the address at once.
+// A link may carry the token after `#token=`, which a browser never sends. It is removed from the address bar at once.
 function start() {
   const [, token] = location.hash.split('#token=');
   history.replaceState(null, '', location.pathname);
@@ -87,8 +87,8 @@ function pointAway() {
   spotlight('.dimmed');
 }
 
-byId('door').onsubmit = event => { event.preventDefault(); enter(byId('token').value); };
-byId('leave').onclick = () => showDoor('');
+byId('sign-in').onsubmit = event => { event.preventDefault(); enter(byId('token').value); };
+byId('leave').onclick = () => showSignIn('');
 byId('search').oninput = () => showNodes(latest.status);
 byId('spans').onclick = ({ target }) => { span = target.value ?? span; refresh(); };
 document.addEventListener('visibilitychange', () => document.hidden || refresh());

@@ -1,4 +1,4 @@
-// The nodes: a tile each in a small grid. In a large one, a dot each, and a table of those that matter most.
+// The nodes section. A small grid shows a tile for each node; a large grid shows dots, and a table of the most urgent.
 
 import {
   NEARLY_FULL, bar, byId, count, fact, fullness, html, legend, number, percent, show, size, spotlight, tip,
@@ -10,7 +10,7 @@ const MAX_ROWS_FOUND = 100;
 // A larger rack gets the whole width of the page.
 const MAX_DOTS_IN_A_COLUMN = 100;
 
-// The first that is true of a node is its state. They are in the order of their urgency.
+// Node states, the most urgent first. A node is in the first state whose test it passes.
 const STATES = [
   ['down', 'bad', node => !node.up && !node.drained],
   ['disk failed', 'warn', node => node.failed_disks > 0],
@@ -64,7 +64,7 @@ function racks(nodes, pointable) {
     html('p', { class: 'faint' }, name), html('div', { class: 'dots' }, members.get(name).map(dot)));
   return [
     html('div', { class: 'racks' }, [...members.keys()].sort(inOrder).map(rack)),
-    legend([['data', 'Up: the stronger, the fuller'], ['work', 'Draining'], ['warn', 'Disk failed, or nearly full'], ['bad', 'Down']]),
+    legend([['data', 'Up (stronger colour is fuller)'], ['work', 'Draining'], ['warn', 'Disk failed, or nearly full'], ['bad', 'Down']]),
   ];
 }
 

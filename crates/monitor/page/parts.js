@@ -1,4 +1,4 @@
-// What all sections are built from. Text only ever enters the page as text, never as markup.
+// Helpers that all sections share. Text enters the page only as text, never as markup, which prevents script injection.
 
 export const byId = id => document.getElementById(id);
 
@@ -27,7 +27,7 @@ export const fact = (name, value) => html('div', { class: 'fact' }, html('span',
 export const legend = entries =>
   html('div', { class: 'legend' }, entries.map(([tone, name]) => html('span', { class: tone }, name)));
 
-// The attributes that give an element a tooltip. `title` and `facts` are asked for only when it is pointed at.
+// The attributes that give an element a tooltip. `title` and `facts` are called only on hover.
 export const tip = (title, facts, onPoint = () => {}) => ({
   onpointermove(event) {
     event.stopPropagation();
@@ -68,6 +68,6 @@ export function duration(seconds) {
   return count(Math.round(seconds / length), unit);
 }
 
-// Where the alerts on space begin. A disk keeps up to an eighth of itself in reserve.
+// The fullness at which alerts on space begin. A disk keeps up to an eighth of its capacity in reserve.
 export const NEARLY_FULL = 0.8;
 export const fullness = node => (node.capacity_bytes ? node.used_bytes / node.capacity_bytes : 0);

@@ -1,11 +1,11 @@
-// Plots of the grid's recent past. A point stands for the time since the point before it.
+// Plots of recent throughput, latency and repair. Each point covers the time since the point before it.
 
 import { html, largest, legend, millis, show, size, svg, tip } from './parts.js';
 
 const [HEIGHT, LEFT, TOP, BOTTOM] = [132, 62, 8, 18];
 const rate = bytes => `${size(bytes)}/s`;
 
-// Series are drawn in this order, so an area must not hide one that comes before it.
+// Series are drawn in this order, so an area must not hide a series that is listed before it.
 const PLOTS = [
   {
     title: 'Ingest and restores', format: rate, step: 1024, least: 2 ** 20,
@@ -25,12 +25,12 @@ const PLOTS = [
   },
   {
     title: 'Still to rebuild or move', format: size, step: 1024, least: 2 ** 20,
-    series: [['Fragments that their owners lack', 'area work', point => point.pending_bytes]],
+    series: [['Fragments to rebuild or move', 'area work', point => point.pending_bytes]],
   },
 ];
 
 export function showPlots(trend) {
-  if (!trend) return show('plots', html('p', { class: 'faint' }, 'The past is kept by the active coordinator, and none answers.'));
+  if (!trend) return show('plots', html('p', { class: 'faint' }, 'History is kept by the active coordinator, and none answers.'));
   const frames = PLOTS.map(({ title, series }) =>
     html('div', {}, html('h3', {}, title), legend(series.map(([name, kind]) => [kind.split(' ')[1], name]))));
   show('plots', frames);
@@ -46,7 +46,7 @@ function ceiling(value, step) {
 
 function draw({ series, format, step, least }, trend, width) {
   const points = trend.points.filter(point => point.age < trend.seconds);
-  // A short past is stretched over the whole plot.
+  // A short history is stretched over the whole plot.
   const seconds = Math.min(trend.seconds, largest([120, ...points.map(point => point.age + point.seconds)]));
   const top = ceiling(largest([least, ...series.flatMap(([, , read]) => points.map(point => read(point) ?? 0))]), step);
   const x = age => Math.max(LEFT, width - (width - LEFT) * age / seconds);

@@ -1,4 +1,4 @@
-// The top of the page: is the data safe, is there room, and what is the grid busy with.
+// The summary at the top of the page: health, capacity, savings, repair and garbage collection.
 
 import {
   NEARLY_FULL, bar, byId, count, duration, fact, fullness, html, largest, number, percent, rounded, show, size, sum,
@@ -16,7 +16,7 @@ const OBSTACLES = {
   fragments: 'too few fragments are on nodes that are up',
   nodes: `fewer than ${SLOTS} nodes are up and can take data. Start or add some`,
   network: 'nodes that are up do not reach each other',
-  room: 'the disks lack the room. Add nodes, or remove old backups and run `gridvault gc`',
+  room: 'the disks lack free space. Add nodes, or remove old backups and run `gridvault gc`',
   coordinator: 'no coordinator is active',
 };
 
@@ -31,7 +31,7 @@ export function showSummary(status) {
   showCollection(status);
 }
 
-const UNGOVERNED = ['warn', 'Not governed', 'Every block has all its fragments, but no failure would be made good.'];
+const UNGOVERNED = ['warn', 'Not governed', 'Every block has all its fragments, but there would be no failover or repair.'];
 
 // What needs doing, the most urgent first. Commands stand between backticks.
 function advice(status) {
@@ -48,9 +48,9 @@ function advice(status) {
     status.lost_blocks && `${count(status.lost_blocks, 'block')} out of reach. \`gridvault verify\` names the backups.`,
     status.doubtful_blocks && `${count(status.doubtful_blocks, 'block')} cannot be checked. Look at the network.`,
     status.nodes.length < SLOTS && `Writes need ${SLOTS} nodes, and fewer are left. Add new ones.`,
-    status.collection.audit_failed && 'An audit disagreed with the counts, so nothing is deleted. Keep the logs.',
+    status.collection.audit_failed && 'An audit disagreed with the reference counts, so nothing is deleted. Keep the logs.',
     !status.coordinator && !status.ungoverned &&
-      'No coordinator is active, so failover and collection wait. Start one.',
+      'No coordinator is active, so failover and garbage collection wait. Start one.',
     down.length && `${count(down.length, 'node')} down (${some(down)}). Start ${down.length > 1 ? 'them' : 'it'} again.`,
     status.obstacle && `Repair cannot finish: ${OBSTACLES[status.obstacle]}.`,
     failing.length && `${count(failing.length, 'node')} with a missing or failed disk (${some(failing)}). ${forDisks}`,
@@ -104,7 +104,7 @@ function showSavings({ logical_bytes: logical, compressed_bytes: compressed, sto
   const step = (name, bytes, tone) => [fact(name, size(bytes)), bar(bytes / Math.max(logical, compressed, stored), tone)];
   show('savings', heading('Savings'),
     logical && compressed ? figure(`${rounded(logical / compressed)}×`, 'smaller before erasure coding') : figure('–', 'no backups yet'),
-    step('Backups', logical, 'pale'), step('Deduplicated, compressed', compressed, 'data'), step('On disk, coded 9 + 3', stored, 'data'));
+    step('Backups', logical, 'pale'), step('Deduplicated, compressed', compressed, 'data'), step('On disk, erasure-coded', stored, 'data'));
 }
 
 function showRepair(status) {
@@ -119,20 +119,20 @@ function showRepair(status) {
       : left ? figure(size(left), `left${time}`) : figure(status.settled ? 'Settled' : 'Under way', ''),
     bar(atRest / supernodes.length, status.settled ? 'good' : 'work'),
     status.repair_wait_seconds ? fact('Waits for nodes to return', duration(status.repair_wait_seconds)) : [],
-    fact('Supernodes at rest', `${number(atRest)} of ${number(supernodes.length)}`),
-    fact('Slots to fill', both(moving, planned.moves)),
+    fact('Settled supernodes', `${number(atRest)} of ${number(supernodes.length)}`),
+    fact('Slots to move or rebuild', both(moving, planned.moves)),
     fact('Splits', both(splitting.length, planned.splits)),
-    fact('Budget of a node', `${size(status.budget_bytes_per_second)}/s`));
+    fact('Rate limit per node', `${size(status.budget_bytes_per_second)}/s`));
 }
 
 function showCollection({ collection, epoch, supernodes }) {
   const share = collection.round_results / supernodes.length;
-  const audit = collection.audited ? `agreed in epoch ${collection.audited}` : 'none yet';
-  show('collection', heading('Collection'),
+  const audit = collection.audited ? `passed in round ${collection.audited}` : 'none yet';
+  show('collection', heading('Garbage collection'),
     figure(size(collection.condemned_bytes + collection.garbage_bytes), 'to be freed'),
     bar(share, share === 1 ? 'good' : 'work'),
-    fact(`Round of epoch ${number(epoch)}`, `${number(collection.round_results)} of ${count(supernodes.length, 'round_result')}`),
-    fact('Condemned', size(collection.condemned_bytes)),
+    fact(`Round ${number(epoch)} done on`, `${number(collection.round_results)} of ${count(supernodes.length, 'supernode')}`),
+    fact('Unreferenced, in grace period', size(collection.condemned_bytes)),
     fact('Awaiting compaction', size(collection.garbage_bytes)),
-    fact('Audit', collection.audit_failed ? html('b', { class: 'bad' }, 'disagreed') : audit));
+    fact('Reference count audit', collection.audit_failed ? html('b', { class: 'bad' }, 'failed') : audit));
 }

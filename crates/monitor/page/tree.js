@@ -5,7 +5,7 @@ import { byId, count, html, largest, legend, number, show, size, spotlight, svg,
 const [BRANCHES_HEIGHT, LEAVES_HEIGHT] = [92, 40];
 // A fork whose subtree is narrower than this is left to be found by zooming.
 const NARROWEST_FORK = 9;
-const STATES = [['data', 'At rest'], ['work', 'Splitting or moving'], ['warn', 'Degraded'], ['bad', 'Unavailable']];
+const STATES = [['data', 'Settled'], ['work', 'Splitting or moving'], ['warn', 'Degraded'], ['bad', 'Unavailable']];
 
 let root = '';
 

@@ -1,4 +1,5 @@
-//! What a daemon shows over HTTP. All of it is read-only, and none of it does any work until somebody asks.
+//! The monitoring port of a daemon: health checks, Prometheus metrics and the web page, over HTTP. All of it is
+//! read-only, and does no work until a request arrives.
 //!
 //! | Path | Token | What it is |
 //! |---|---|---|
@@ -8,7 +9,7 @@
 //! | `/metrics` | yes | For Prometheus |
 //! | `/api/status`, `/api/trend/SPAN` | yes | The page's data, as JSON |
 //!
-//! The one port speaks both HTTPS and HTTP, but takes a token over HTTP only from this machine.
+//! The port speaks both HTTPS and HTTP, but accepts a token over plain HTTP only from the same machine.
 
 mod metrics;
 mod plot;
@@ -24,10 +25,11 @@ use gridvault_protocol::{
 
 pub use crate::server::serve;
 
-/// The daemon that is being watched.
+/// The daemon that is being monitored.
 #[async_trait]
 pub trait Subject: Send + Sync + 'static {
-    /// Fails with the reason for which it cannot do its job. Anybody may read that.
+    /// Fails with the reason why the daemon is not ready. The reason is shown without a token, so it must hold no
+    /// secret.
     fn readiness(&self) -> Result<(), &'static str>;
 
     /// Fails with `Denied` unless the bearer of this token may watch the grid.
@@ -37,21 +39,21 @@ pub trait Subject: Send + Sync + 'static {
 
     async fn status(&self) -> Result<Status>;
 
-    /// The grid's recent past, oldest first.
+    /// Samples of the grid's recent history, oldest first.
     async fn recall(&self, span: Span) -> Result<Vec<Sample>>;
 }
 
 /// What a daemon's metrics are made from.
 #[derive(Debug)]
 pub enum Readings {
-    /// A node speaks only of itself.
+    /// A node reports only on itself.
     Node {
         report: Box<NodeReport>,
         missing_disks: usize,
     },
-    /// The active coordinator speaks for the whole grid, so that each of its figures is one series.
+    /// The active coordinator reports on the whole grid, so each grid-wide figure is a single series.
     Active(Box<Status>),
     StandingBy,
-    /// It has the lease, and a registry that it cannot govern by.
+    /// A coordinator that has the lease, but whose registry is empty, outdated or another grid's.
     Ungoverned,
 }

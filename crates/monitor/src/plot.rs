@@ -12,7 +12,7 @@ pub struct Plot {
 /// What happened between two samples.
 #[derive(Serialize)]
 struct Point {
-    /// How many seconds before the newest sample it ended, and how many it lasted.
+    /// How many seconds before the newest sample the interval ended. `seconds` is its length.
     age: f64,
     seconds: f64,
     /// In bytes a second, before compression.

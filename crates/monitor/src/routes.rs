@@ -1,4 +1,4 @@
-//! Each path, who may have it, and what it answers.
+//! The monitoring port's HTTP routes, and which of them need a token.
 
 use std::{sync::Arc, time::Duration};
 
@@ -20,9 +20,9 @@ const TEXT: &str = "text/plain; charset=utf-8";
 const JSON: &str = "application/json";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-/// The browser itself sees to it that the page loads nothing from elsewhere, and sends nothing there.
+/// A content security policy, so that the page can neither load from nor send to any other origin.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-/// However many watch, the grid is asked for its status no more often than this.
+/// How long a status is cached, so that many viewers do not multiply the load on the grid.
 const STATUS_LASTS: Duration = Duration::from_secs(1);
 
 const FILES: [(&str, &str, &str); 9] = [
@@ -60,7 +60,7 @@ impl Routes {
         Self { subject, status: Mutex::default() }
     }
 
-    /// `is_exposed` if anybody on the way could read the connection.
+    /// Answers one request. `is_exposed` means that the connection is unencrypted and comes from another machine.
     pub async fn answer(&self, request: &Parts, is_exposed: bool) -> Response<Full<Bytes>> {
         let (code, (kind, body)) = match self.route(request, is_exposed).await {
             Ok(found) => (StatusCode::OK, found),
@@ -91,7 +91,7 @@ impl Routes {
                 self.subject.readiness().map_err(|why| Refusal(StatusCode::SERVICE_UNAVAILABLE, why.into()))?;
                 return Ok((TEXT, "ready\n".into()));
             }
-            // The page too, or it would ask for a token and send it in the clear.
+            // Refuse even the page's files, or the page would ask for a token and send it in the clear.
             _ if is_exposed => return Err(Refusal(StatusCode::FORBIDDEN, "use https:// from another machine".into())),
             _ => {}
         }

@@ -1,5 +1,5 @@
-//! Connections. Anybody may open one, so each serves a single request and never leaves the handshake limiter, which
-//! bounds their number and their time.
+//! Accepts connections to the monitoring port. Anybody may connect, so each connection serves a single request and
+//! stays under the handshake limiter, which bounds the number and the lifetime of connections.
 
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
@@ -15,10 +15,10 @@ use tokio::{
 use crate::{Subject, routes::Routes};
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
-/// With which every TLS connection begins, and no HTTP request.
+/// The first byte of every TLS connection, and of no HTTP request.
 const TLS_HANDSHAKE: u8 = 0x16;
 
-/// Answers until it is dropped, which ends its connections too.
+/// Serves until the future is dropped, which closes its connections too.
 pub async fn serve(listener: TcpListener, tls: Acceptor, subject: Arc<dyn Subject>) -> Infallible {
     let (routes, handshake_limiter, mut connections) =
         (Arc::new(Routes::new(subject)), HandshakeLimiter::default(), JoinSet::new());
@@ -34,7 +34,7 @@ pub async fn serve(listener: TcpListener, tls: Acceptor, subject: Arc<dyn Subjec
                 });
             }
             Err(error) => {
-                // Most likely out of file descriptors, which passes.
+                // Most likely the process is out of file descriptors, which is temporary.
                 tracing::warn!(%error, "cannot accept a connection for monitoring");
                 sleep(Duration::from_millis(100)).await;
             }

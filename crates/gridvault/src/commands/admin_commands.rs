@@ -1,4 +1,5 @@
-//! Commands that give the grid an order. It is carried out even if the command is interrupted.
+//! Admin commands: `gc`, `budget`, and `node drain`, `forget`, `roll` and `preview`. Once the grid has accepted an
+//! admin command, it carries it out even if this process is interrupted.
 
 use anyhow::{Context, ensure};
 use gridvault_api::{AdminCommand, AdminReply, ForgetCost, Planned, Status};
@@ -17,15 +18,15 @@ pub struct GcArgs {
 pub async fn gc(client: &Client, args: GcArgs) -> anyhow::Result<()> {
     let before = client.status().await?;
     let admin_reply =
-        client.execute(AdminCommand::Collect { audit: args.audit }).await.context("cannot start a collection")?;
+        client.execute(AdminCommand::Collect { audit: args.audit }).await.context("cannot start garbage collection")?;
     let spinner = console::spinner();
     let waiting = client.wait_unless(&admin_reply, |status| {
         let Status { epoch, collection, .. } = status;
         let waiting = size(collection.condemned_bytes + collection.garbage_bytes);
-        spinner.set_message(format!("collecting: epoch {epoch}, {waiting} waiting to be freed"));
+        spinner.set_message(format!("collecting garbage: round {epoch}, {waiting} waiting to be freed"));
         collection.audit_failed && matches!(admin_reply, AdminReply::Collected { epoch: last } if *epoch > last)
     });
-    let after = waiting.await.context("the collection has not finished")?;
+    let after = waiting.await.context("garbage collection has not finished")?;
     drop(spinner);
     ensure!(
         !after.collection.audit_failed,
@@ -34,13 +35,13 @@ pub async fn gc(client: &Client, args: GcArgs) -> anyhow::Result<()> {
     );
     let (freed, left) = (size(before.stored_bytes.saturating_sub(after.stored_bytes)), size(after.stored_bytes));
     let audited = if args.audit { ", and the audit agrees" } else { "" };
-    note(format_args!("Collected{audited}: freed {freed}; {} blocks take {left}", after.blocks));
+    note(format_args!("Collected garbage{audited}: freed {freed}; {} blocks take {left}", after.blocks));
     Ok(())
 }
 
 #[derive(clap::Args)]
 pub struct BudgetArgs {
-    /// Bytes a second for each node, such as 50MiB [default: show the present budget]
+    /// Bytes a second for each node, such as 50MiB [default: show the current limit]
     #[arg(value_parser = parse_rate)]
     rate: Option<u64>,
 }
@@ -65,27 +66,27 @@ pub async fn budget(client: &Client, args: BudgetArgs) -> anyhow::Result<()> {
 
 #[derive(clap::Subcommand)]
 pub enum NodeAdmin {
-    /// Move everything off a live node, and return once it can be switched off
+    /// Move all data off a live node, and return once the node can be switched off
     Drain {
         name: String,
-        /// Return as soon as the draining has begun
+        /// Return as soon as draining has begun
         #[arg(long)]
         no_wait: bool,
     },
-    /// Give up a dead node, or the failed disks of a live one, and rebuild what they held elsewhere
+    /// Give up a dead node, or the failed disks of a live node, and rebuild their data elsewhere
     ///
     /// Nothing on those disks is deleted. If they come back, in any node, the grid uses what they hold.
     Forget {
         name: String,
-        /// Go ahead even if the nodes that are up have too few fragments of some blocks to rebuild them
+        /// Go ahead even if some blocks have too few fragments on live nodes to be rebuilt
         #[arg(long)]
         accept_data_loss: bool,
     },
-    /// Restart nodes one at a time, each only once the grid is whole again
+    /// Rolling restart: restart nodes one at a time, and wait for the grid to be healthy after each
     Roll(super::roll::Args),
     /// Show what adding or draining nodes would move, and change nothing
     Preview {
-        /// How many nodes would join, like the present ones and spread over the same racks
+        /// How many nodes would join. They are assumed to be like the current nodes, and in the same racks
         #[arg(long, default_value_t = 0, value_name = "N")]
         add: u32,
         /// A node that would be drained; may be repeated
@@ -122,7 +123,7 @@ impl NodeAdmin {
                 print(format_args!("The fullest disk would then be {}% full.", preview.fullest_percent))?;
                 ensure!(
                     preview.stranded_slots == 0,
-                    "{} would find no room; add nodes first",
+                    "{} would not fit on the remaining nodes; add nodes first",
                     count(preview.stranded_slots as usize, "slot")
                 );
             }
@@ -143,7 +144,7 @@ async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow
     let what = if is_up { format!("the failed disks of {name}") } else { name };
     let supernodes = |number: u32| count(number as usize, "supernode");
     match cost {
-        ForgetCost { supernodes: 0, .. } => note(format_args!("Gave up {what}. No data is lost by that.")),
+        ForgetCost { supernodes: 0, .. } => note(format_args!("Gave up {what}. No data is lost.")),
         ForgetCost { unreadable_supernodes: 0, fewest_fragments, .. } => note(format_args!(
             "Gave up {what}. Every block still has {fewest_fragments} or more of its 12 fragments, and needs 9. \
              `gridvault status --wait 1h` returns once the rest are rebuilt, in {}.",
@@ -151,21 +152,23 @@ async fn forget(client: &Client, name: String, accept_data_loss: bool) -> anyhow
         )),
         ForgetCost { unreadable_supernodes, .. } => note(format_args!(
             "Gave up {what}. Some blocks of {} cannot be read; `gridvault verify` names the backups affected. \
-             Keep the disks: if they ever work again, in any node, the grid mends those blocks from them.",
+             Keep the disks: if they ever work again, in any node, the grid repairs those blocks from them.",
             supernodes(unreadable_supernodes)
         )),
     }
-    // R6: that such blocks were never acknowledged is a guess, which must not lead anybody to wipe a disk.
+    // R6: unconfirmed blocks were probably never acknowledged, but that is a guess. Warn, so that nobody wipes a disk
+    // on the strength of it.
     if cost.unreadable_supernodes == 0 && status.is_some_and(|status| status.unconfirmed_blocks > 0) {
         note(format_args!(
-            "That leaves out some blocks of an interrupted write, which cannot be read. Keep the disks until \
+            "Some blocks of an interrupted write cannot be read, however. Keep the disks until \
              `gridvault verify` has shown that no backup needs them."
         ));
     }
     Ok(())
 }
 
-/// Exit code 3 is for keys and versions, not for the names of nodes or tokens.
+/// Executes an admin command that names a node or a token. An unknown name exits with 1, because exit code 3 is
+/// reserved for keys and versions.
 pub(super) async fn execute_by_name(client: &Client, command: AdminCommand) -> anyhow::Result<AdminReply> {
     client
         .execute(command)

@@ -1,3 +1,5 @@
+//! `gridvault backup`: stores a directory as a new version of a key.
+
 use std::{fs, path::PathBuf, sync::Arc, time::Instant};
 
 use anyhow::{Context, ensure};
@@ -6,12 +8,12 @@ use gridvault_directory::{BackedUp, BackupOptions, Exclusions, Problem};
 
 use super::{
     console::{self, count, named, note, size},
-    put::{Terms, lock, print_summary, show, summary},
+    put::{RetentionArgs, lock, print_summary, show, summary},
     target::{DomainArg, Scope},
 };
 use crate::{connect::GridArgs, local::OwnFolder};
 
-/// A full disk has something to say of every file.
+/// Limits the output when every file has an error, as on a full disk.
 const MAX_PROBLEMS_SHOWN: usize = 1000;
 
 #[derive(clap::Args)]
@@ -23,7 +25,7 @@ pub struct Args {
     /// Leave out what matches, as in .gitignore: `*.o`, `/build`, `cache/`, `!keep.o`
     #[arg(long, value_name = "PATTERN")]
     exclude: Vec<String>,
-    /// The same, with one pattern on each line
+    /// Read patterns for --exclude from this file, one on each line
     #[arg(long, value_name = "FILE", alias = "exclude-file")]
     exclude_from: Vec<PathBuf>,
     /// Do not enter other file systems
@@ -33,8 +35,8 @@ pub struct Args {
     #[arg(long)]
     read_all: bool,
     #[command(flatten)]
-    terms: Terms,
-    /// Print what `put` does, and files, read_files, read_bytes, failed_files and incomplete, as JSON
+    retention: RetentionArgs,
+    /// Print a JSON summary: the fields of `put --json`, and files, read_files, read_bytes, failed_files and incomplete
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -43,7 +45,7 @@ pub struct Args {
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let Scope { config, client, traffic, .. } = args.domain.connect(grid).await?;
-    let put = args.terms.options(&config, &args.key)?;
+    let put = args.retention.options(&config, &args.key)?;
     let progress = put.progress.clone();
     let options = BackupOptions {
         put,
@@ -104,7 +106,7 @@ pub fn report_missing(missing: &[Problem]) {
     }
 }
 
-/// Returns how many of them are losses.
+/// Prints errors and then warnings. Returns the number of errors, each of which is a file that was not copied.
 pub fn report(problems: &[Problem]) -> usize {
     let (losses, warnings): (Vec<_>, Vec<_>) = problems.iter().partition(|problem| problem.is_loss);
     for problem in losses.iter().chain(&warnings).take(MAX_PROBLEMS_SHOWN) {

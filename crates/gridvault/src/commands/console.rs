@@ -1,4 +1,4 @@
-//! Results for stdout; bars and summaries for stderr.
+//! Terminal output for the commands: results on stdout, and progress bars and summaries on stderr.
 
 use std::{
     fmt::Display,
@@ -17,7 +17,7 @@ use crate::stdio;
 
 const REDRAW_EVERY: Duration = Duration::from_millis(100);
 
-/// Prints a line of the result. False if its reader has seen enough, as `head` does, which is no error.
+/// Prints a line of the result. Returns false if the reader has closed the pipe, as `head` does, which is no error.
 pub fn print(line: impl Display) -> anyhow::Result<bool> {
     static STDOUT: LazyLock<io::Result<File>> = LazyLock::new(stdio::stdout);
     let mut stdout = STDOUT.as_ref().context("cannot write to stdout")?;
@@ -28,7 +28,7 @@ pub fn print(line: impl Display) -> anyhow::Result<bool> {
     }
 }
 
-/// If stdout is a file, closes it to all but its owner, before a secret goes into it.
+/// If stdout is a file, makes it readable by its owner only. Call this before printing a secret.
 pub fn keep_stdout_private() {
     use std::os::unix::fs::PermissionsExt;
     if let Ok(file) = stdio::stdout()
@@ -39,16 +39,16 @@ pub fn keep_stdout_private() {
     }
 }
 
-/// Tells the user something that is not the result. If stderr is gone, so be it.
+/// Prints a line that is not part of the result to stderr. A failure to write is ignored.
 pub fn note(line: impl Display) {
     let _ = writeln!(io::stderr(), "{line}");
 }
 
-/// Says what the command is waiting for, once that has lasted a few seconds, and then less and less often.
+/// Says what the command is waiting for: first after a few seconds, and then less and less often.
 pub fn waiting(why: &dyn Display, waited: Duration) {
     const FIRST_AFTER: Duration = Duration::from_secs(3);
     const LONGEST_GAP: Duration = Duration::from_secs(60);
-    // One for the process, since many calls of a command wait at once.
+    // Shared by the whole process, because many requests of one command may be waiting at once.
     static LAST_SAID: Mutex<Option<Instant>> = Mutex::new(None);
     let Ok(mut last_said) = LAST_SAID.lock() else { return };
     let gap = (waited / 2).clamp(FIRST_AFTER, LONGEST_GAP);
@@ -74,7 +74,8 @@ pub fn count(number: usize, thing: &str) -> String {
     format!("{number} {thing}{}", if number == 1 { "" } else { "s" })
 }
 
-/// Anyone may have chosen a key, so it must not be able to drive the terminal or to pose as a second line.
+/// Escapes control characters. Any client may have chosen the key, so it must not be able to control the terminal or to
+/// look like a second line.
 pub fn shown(key: &Key) -> String {
     let shown = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.to_string() };
     key.as_str().chars().map(shown).collect()
@@ -84,7 +85,7 @@ pub fn named(root: &Root) -> String {
     format!("{} version {}{}", shown(&root.key), root.version, if root.is_incomplete() { " (incomplete)" } else { "" })
 }
 
-/// Drawn only on a terminal, and wiped when dropped.
+/// A progress bar. It is drawn only on a terminal, and is erased when dropped.
 pub fn bar(total_bytes: Option<u64>) -> ProgressBar {
     match total_bytes {
         Some(total) => {
@@ -128,7 +129,8 @@ pub fn table(rows: &[Vec<String>], numeric: &[usize]) -> String {
     rows.iter().map(line).collect::<Vec<_>>().join("\n")
 }
 
-/// A pipe of the usual 64 KiB spends its time waking its two ends. Anything else refuses, which is fine.
+/// Enlarges a pipe's buffer, because at the default 64 KiB the time goes into waking the reader and the writer. Returns
+/// false if `file` is not a pipe, or cannot be enlarged.
 pub fn widen_pipe(file: &File) -> bool {
     #[cfg(target_os = "linux")]
     return nix::fcntl::fcntl(file, nix::fcntl::FcntlArg::F_SETPIPE_SZ(1 << 20)).is_ok();

@@ -1,3 +1,5 @@
+//! `gridvault expire`: deletes the versions that a retention policy does not keep.
+
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_api::{Deletion, Root, is_under, rfc3339};
@@ -14,25 +16,26 @@ const DELETED_AT_ONCE: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only this key and those under it: web1 reaches web1/etc but not web10, and web1- all that begin so. "" for all
+    /// Only this key and the keys under it: web1 matches web1/etc but not web10, web1- matches every key that starts
+    /// with web1-, and "" matches all
     prefix: String,
     #[command(flatten)]
     keep: Keep,
-    /// Judge all the keys as one series, as when each night has a key of its own [default: each key by itself]
+    /// Apply the policy to all the keys as one series, as when each night has its own key [default: to each key]
     #[arg(long)]
     together: bool,
     /// Show what would be deleted, and delete nothing
     #[arg(long, short = 'n')]
     dry_run: bool,
-    /// One object a line, with key, version, domain, time, keep, reasons and incomplete
+    /// Print one JSON object a line, with key, version, domain, time, keep, reasons and incomplete
     #[arg(long)]
     json: bool,
     #[command(flatten)]
     domain: DomainArg,
 }
 
-/// A version stays if any rule keeps it. An incomplete one never takes the place of a complete one. Nor does a delete
-/// marker, or with --together an empty one.
+/// A version is kept if any rule keeps it. A complete version is never displaced by an incomplete version, by a delete
+/// marker or, with --together, by an empty version.
 #[derive(clap::Args)]
 #[group(required = true)]
 struct Keep {
@@ -42,10 +45,10 @@ struct Keep {
     /// Keep the newest version of each of the last N days (UTC) that have one
     #[arg(long, value_name = "N")]
     keep_daily: Option<usize>,
-    /// The same for weeks, which begin on Monday
+    /// Keep the newest version of each of the last N weeks that have one. Weeks begin on Monday
     #[arg(long, value_name = "N")]
     keep_weekly: Option<usize>,
-    /// The same for months
+    /// Keep the newest version of each of the last N months that have one
     #[arg(long, value_name = "N")]
     keep_monthly: Option<usize>,
 }
@@ -67,14 +70,14 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     if args.together {
         roots.sort_by_key(|root| root.time_ms);
     }
-    // Or one domain's versions would push out another's, which it cannot even see.
+    // Each domain is a separate series. Otherwise one domain's versions could displace those of another.
     roots.sort_by_key(|root| root.domain);
     let now_ms = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let (mut expired, mut domains) = (Vec::new(), scope.domain_names());
     for series in roots.chunk_by(|a, b| a.domain == b.domain && (args.together || a.key == b.key)) {
         for (root, mut reasons) in series.iter().zip(policy.reasons(series)) {
             reasons.extend(root.is_locked(now_ms).then_some("locked"));
-            print(verdict(root, &reasons, &mut domains, args.json).await?)?;
+            print(decision_line(root, &reasons, &mut domains, args.json).await?)?;
             if reasons.is_empty() {
                 expired.push(root);
             }
@@ -92,12 +95,12 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     };
     stream::iter(expired).map(Ok).try_for_each_concurrent(DELETED_AT_ONCE, delete).await?;
     note(format_args!(
-        "Deleted {deleted} and kept {kept}. Collection will free the space; `gridvault gc` does so now."
+        "Deleted {deleted} and kept {kept}. Garbage collection will free the space; `gridvault gc` does so now."
     ));
     Ok(())
 }
 
-async fn verdict(
+async fn decision_line(
     root: &Root,
     reasons: &[&str],
     domains: &mut DomainNames<'_>,

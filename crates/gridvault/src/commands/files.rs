@@ -1,3 +1,5 @@
+//! `gridvault files`: lists the files in a backup of a directory.
+
 use std::{fmt::Write, os::unix::ffi::OsStrExt, path::PathBuf};
 
 use anyhow::Context;
@@ -22,8 +24,8 @@ pub struct Args {
     /// This version rather than the newest
     #[arg(long, value_name = "V", value_parser = parse_version)]
     version: Option<Version>,
-    /// One object a line, with path, type, bytes, mode, user, group, time (RFC 3339) and target. What the backup could
-    /// not read has the type `missing`, and only path and error besides
+    /// Print one JSON object a line, with path, type, bytes, mode, user, group, time (RFC 3339) and target. A file that
+    /// the backup could not read has only path, error and the type `missing`
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -88,7 +90,8 @@ fn line(path: &str, entry: &Entry, as_json: bool) -> String {
     format!("{letter} {mode:04o} {user:>5} {group:>5} {bytes:>12}  {time}  {path}{target}")
 }
 
-/// A name may be any bytes, and must not be able to drive the terminal or to pose as another.
+/// Escapes a file name. It may hold any bytes, and must not be able to control the terminal or to look like another
+/// name.
 fn shown(name: &[u8]) -> String {
     let mut shown = String::new();
     for chunk in name.utf8_chunks() {

@@ -1,3 +1,5 @@
+//! `gridvault get`: restores a backup, or a byte range of it, to a file or to stdout.
+
 use std::{
     fs::{self, File, Permissions},
     io::{self, IoSlice, Write},
@@ -26,7 +28,8 @@ use super::{
 };
 use crate::{connect::GridArgs, stdio};
 
-/// Even if stdout is a file, others may be writing to it before and after, so it must not be replaced.
+/// These paths are written in place. Even if stdout is a file, other programs may write to it before and after us, so
+/// it must not be replaced.
 const NAMES_OF_STDOUT: [&str; 3] = ["-", "/dev/stdout", "/dev/fd/1"];
 const FLUSH_EVERY_BYTES: u64 = 16 << 20;
 
@@ -74,12 +77,12 @@ async fn to_file(download: Download, bytes: u64, path: &Path) -> anyhow::Result<
     let cannot_write = || format!("cannot write {}", path.display());
     let old = fs::metadata(path).ok();
     if old.as_ref().is_some_and(|old| !old.is_file()) {
-        // A device or a pipe is there to be written to, not to be replaced.
+        // A device or a pipe is written in place, and not replaced.
         let file = File::options().write(true).open(path).with_context(cannot_write)?;
         return copy(download, bytes, file, false).await.map(drop);
     }
     ensure!(!path.as_os_str().as_bytes().ends_with(b"/"), "{} names a directory, and not a file", path.display());
-    // Through a link, to the file that it names.
+    // If the path is a symbolic link, replace the file that it points to.
     let target = if old.is_some() { fs::canonicalize(path) } else { std::path::absolute(path) };
     let target = target.with_context(cannot_write)?;
     let folder = target.parent().with_context(cannot_write)?;
@@ -91,13 +94,13 @@ async fn to_file(download: Download, bytes: u64, path: &Path) -> anyhow::Result<
         _ = interrupt.recv() => bail!("interrupted"),
         _ = terminate.recv() => bail!("terminated"),
     };
-    // Synced first, or a power cut could leave the name without the bytes.
+    // Sync before the rename, or a power cut could leave the new name without its data.
     file.sync_all().with_context(cannot_write)?;
     partial.persist(&target).map_err(io::Error::from).with_context(cannot_write)
 }
 
 fn partial_file(folder: &Path, permissions: Option<Permissions>) -> io::Result<(File, TempPath)> {
-    // Without the set-id bits, or the backup's bytes would come to run as whoever restored them.
+    // Drop the setuid and setgid bits, or the backup's content could run as the user who restored it.
     let permissions = Permissions::from_mode(permissions.map_or(0o666, |old| old.mode() & 0o777));
     let mut builder = tempfile::Builder::new();
     Ok(builder.prefix(".gridvault-").suffix(".partial").permissions(permissions).tempfile_in(folder)?.into_parts())
@@ -121,7 +124,7 @@ async fn copy(mut download: Download, bytes: u64, mut file: File, will_sync: boo
     copying.await?
 }
 
-/// Returns their length.
+/// Writes all the pieces, and returns their total length.
 fn write_all(file: &mut File, pieces: &[Bytes]) -> io::Result<u64> {
     let mut slices: Vec<_> = pieces.iter().filter(|piece| !piece.is_empty()).map(|piece| IoSlice::new(piece)).collect();
     let mut unwritten = &mut slices[..];
@@ -136,7 +139,8 @@ fn write_all(file: &mut File, pieces: &[Bytes]) -> io::Result<u64> {
     Ok(pieces.iter().map(|piece| piece.len() as u64).sum())
 }
 
-/// So that the disk works alongside the restore, and not after it. Only advice: the sync meets any failure.
+/// Starts writeback early, so that the disk works during the restore and not only at the final sync. Errors are ignored
+/// here, because that sync reports them.
 fn start_flushing(file: &File, range: Range<u64>) {
     let (start, length) = (range.start as i64, (range.end - range.start) as i64);
     let _ = posix_fadvise(file, start, length, PosixFadviseAdvice::POSIX_FADV_DONTNEED);

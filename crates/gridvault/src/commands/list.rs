@@ -1,3 +1,5 @@
+//! `gridvault ls`: lists keys and their versions.
+
 use std::pin::pin;
 
 use futures::TryStreamExt;
@@ -12,12 +14,12 @@ use crate::connect::GridArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only keys that begin with this
+    /// Only keys that start with this prefix
     prefix: Option<String>,
-    /// Every live version of each key, not just the newest
+    /// List every live version of each key, not just the newest
     #[arg(long)]
     versions: bool,
-    /// One object a line, with key, version, bytes, time (RFC 3339), address, locked_until, token, domain,
+    /// Print one JSON object a line, with key, version, bytes, time (RFC 3339), address, locked_until, token, domain,
     /// delete_marker and incomplete
     #[arg(long)]
     json: bool,

@@ -1,3 +1,5 @@
+//! `gridvault lock`: makes a version undeletable for a time (a retention lock).
+
 use std::time::Duration;
 
 use anyhow::Context;
@@ -13,7 +15,7 @@ use crate::{connect::GridArgs, units::parse_lock_duration};
 pub struct Args {
     /// The backup's name
     key: Key,
-    /// How long from now nobody, an administrator included, can delete it
+    /// For this long from now, nobody can delete the version, not even an administrator
     #[arg(long = "for", value_name = "DURATION", value_parser = parse_lock_duration)]
     length: Duration,
     /// Which version [default: the newest]

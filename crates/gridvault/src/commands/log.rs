@@ -1,4 +1,4 @@
-//! `gridvault log`: who deleted what, and who gave which order.
+//! `gridvault log`: prints the audit log of deletions, locks and admin commands.
 
 use std::time::{Duration, SystemTime};
 
@@ -14,13 +14,13 @@ use crate::{connect::GridArgs, units::parse_duration};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only what happened within this long
+    /// Only events from the last DURATION
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     since: Option<Duration>,
     /// Only what this token did
     #[arg(long, value_name = "NAME")]
     by: Option<String>,
-    /// One object a line, with time, by, serial and act
+    /// Print one JSON object a line, with time, by, serial and act
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -48,7 +48,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
             let (time, whose) = (rfc3339(id.time_ms), domains.suffix(act.domain().unwrap_or_default()).await?);
             let line = match args.json {
                 true => json!({"time": time, "by": by, "serial": serial, "act": act}).to_string(),
-                false => format!("{time}  {by:16}  {}{whose}", told(act)),
+                false => format!("{time}  {by:16}  {}{whose}", describe(act)),
             };
             if !print(line)? {
                 return Ok(());
@@ -57,7 +57,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn told(act: &Act) -> String {
+fn describe(act: &Act) -> String {
     match act {
         Act::Deleted { key, last, versions: 1, bytes, .. } => {
             format!("deleted {} version {last} ({})", shown(key), size(*bytes))
@@ -77,6 +77,6 @@ fn told(act: &Act) -> String {
         Act::Annotated { key, version, .. } => format!("changed the annotation of {} version {version}", shown(key)),
         Act::Ordered(AdminCommand::CreateToken(token)) => format!("created the {} token {}", token.role, token.name),
         Act::Ordered(AdminCommand::RevokeToken { name, .. }) => format!("revoked the token {}", name.escape_debug()),
-        Act::Ordered(command) => format!("ordered {}", json!(command)),
+        Act::Ordered(command) => format!("ran the admin command {}", json!(command)),
     }
 }

@@ -1,4 +1,4 @@
-//! The commands that are clients of a grid.
+//! The commands that act as clients of a running grid, one module each.
 
 pub mod admin_commands;
 mod backup;
@@ -39,24 +39,24 @@ pub enum Command {
     Ls(list::Args),
     /// Delete all versions of a key so far, or one of them
     Rm(remove::Args),
-    /// Keep a version from being deleted, or keep it so for longer
+    /// Protect a version from deletion for a time, or extend that time
     Lock(lock::Args),
-    /// Lift a version's hold, such as S3's legal hold or governance mode. A lock stays
+    /// Lift the hold on a version, such as S3's legal hold or governance mode. A lock cannot be lifted
     Release(release::Args),
     /// Delete the versions that a retention policy does not keep
     Expire(expire::Args),
-    /// Read and check one backup, or scrub the whole grid
+    /// Read and check one backup, or scrub the whole grid for corrupt fragments
     Verify(verify::Args),
     /// Show the grid's health, space and nodes
     Status(status::Args),
-    /// Free the space of all that has been deleted
+    /// Run garbage collection now, to free the space of deleted backups
     Gc(admin_commands::GcArgs),
-    /// Show or set how fast each node may repair, move and scrub
+    /// Show or set each node's rate limit for background work: repair, rebalancing and scrubbing
     Budget(admin_commands::BudgetArgs),
-    /// Make, list and revoke the tokens that let clients in
+    /// Create, list and revoke clients' access tokens
     #[command(subcommand)]
     Token(token::Command),
-    /// Show who has deleted what, and who has given which order
+    /// Show the audit log: who deleted what, and who ran which admin command
     Log(log::Args),
 }
 

@@ -1,7 +1,7 @@
-//! Drains a pipe without holding its writer up.
+//! Reads a pipe on a dedicated thread, so that the pipe's writer is not held up.
 //!
-//! A fast writer fills even a wide pipe in half a millisecond, which is less than one job of a put takes to cut its
-//! portion and wake the next. So a pipe has a thread that does nothing but read it.
+//! A fast writer fills even an enlarged pipe in half a millisecond. That is less than one job of a `put` takes to chunk
+//! its portion and wake the next job.
 
 use std::{
     fs::File,
@@ -18,41 +18,44 @@ use nix::{
 };
 
 const PIECES_AHEAD: usize = 1;
-/// Half of the pipe, so that the writer has the other half to fill meanwhile.
-const MAX_LENT_BYTES: usize = 512 << 10;
+/// The most that one read takes: half of the pipe, so that the writer can fill the other half meanwhile.
+const MAX_TEE_BYTES: usize = 512 << 10;
 const PAUSE: Duration = Duration::from_micros(100);
 
-/// The pipe must have been widened.
+/// Reads `pipe` in pieces of up to `most_bytes`. The caller must have enlarged it with `console::widen_pipe`.
 pub fn pieces(pipe: File, most_bytes: usize) -> io::Result<impl Iterator<Item = io::Result<Bytes>> + Send> {
     let (sender, receiver) = sync_channel(PIECES_AHEAD);
-    let pieces = gridvault_os::pieces(Lent::new(pipe)?, most_bytes);
-    // The end is sent too, so that the thread's own end cannot pass for it.
+    let pieces = gridvault_os::pieces(TeeReader::new(pipe)?, most_bytes);
+    // The end of the input is sent as a message too, so that the death of the thread cannot be mistaken for it.
     let mut messages = pieces.map(Some).chain([None]);
     thread::Builder::new().name("pipe".into()).spawn(move || messages.try_for_each(|message| sender.send(message)))?;
     Ok(std::iter::from_fn(move || receiver.recv().unwrap_or_else(|error| Some(Err(io::Error::other(error))))).fuse())
 }
 
-/// The kernel holds a pipe's lock while it copies, so its two ends would take turns, and spin meanwhile. This lends the
-/// pages to a pipe of our own, copies from that, and only then takes them out of the writer's. Moving them would be
-/// simpler, but a writer that uses `vmsplice` may fill its pages again as soon as they have left.
-struct Lent {
+/// Reads a pipe without holding its lock during the copy.
+///
+/// The kernel holds a pipe's lock while it copies, so reader and writer would take turns, and spin meanwhile. This
+/// reader uses `tee` to share the pages with a private pipe, copies from there, and only then discards them from the
+/// writer's pipe. Moving the pages would be simpler, but a writer that uses `vmsplice` may reuse them as soon as they
+/// have left its pipe.
+struct TeeReader {
     pipe: File,
     own: (PipeReader, PipeWriter),
     null: File,
 }
 
-impl Lent {
+impl TeeReader {
     fn new(pipe: File) -> io::Result<Self> {
         let own = io::pipe()?;
-        // A narrow one only takes less at a time.
-        let _ = fcntl(&own.0, FcntlArg::F_SETPIPE_SZ(2 * MAX_LENT_BYTES as i32));
+        // If this fails, each read just takes less.
+        let _ = fcntl(&own.0, FcntlArg::F_SETPIPE_SZ(2 * MAX_TEE_BYTES as i32));
         Ok(Self { pipe, own, null: File::options().write(true).open("/dev/null")? })
     }
 }
 
-impl Read for Lent {
+impl Read for TeeReader {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        let bytes = tee(&self.pipe, &self.own.1, into.len().min(MAX_LENT_BYTES), SpliceFFlags::empty())?;
+        let bytes = tee(&self.pipe, &self.own.1, into.len().min(MAX_TEE_BYTES), SpliceFFlags::empty())?;
         self.own.0.read_exact(&mut into[..bytes])?;
         let mut left = bytes;
         while left > 0 {
@@ -63,8 +66,9 @@ impl Read for Lent {
                 Err(errno) => return Err(errno.into()),
             }
         }
-        // `tar` and `pg_dump` write a few KiB at a time, and would have to wake us for each.
-        if (1..into.len().min(MAX_LENT_BYTES / 2)).contains(&bytes) {
+        // After a short read, let data accumulate. `tar` and `pg_dump` write a few KiB at a time, and would otherwise
+        // have to wake this thread for each write.
+        if (1..into.len().min(MAX_TEE_BYTES / 2)).contains(&bytes) {
             thread::sleep(PAUSE);
         }
         Ok(bytes)

@@ -1,6 +1,7 @@
-//! The command of `put KEY -- COMMAND`, whose output is a backup only if the command succeeds.
+//! Runs the command of `put KEY -- COMMAND`, whose output becomes a backup only if the command succeeds.
 //!
-//! No signal is caught. One that ends this process, such as Ctrl-C, leaves no root behind, and ends the command too.
+//! No signal is caught. A signal that ends this process, such as Ctrl-C, leaves no root behind and ends the command
+//! too.
 
 use std::{
     ffi::OsString,
@@ -18,8 +19,8 @@ pub struct Producer {
 }
 
 impl Producer {
-    /// Also returns the command's stdout. Its stdin and stderr are ours. Call it on the main thread: the command is
-    /// ended when the calling thread is.
+    /// Starts the command, and returns its stdout too. It inherits our stdin and stderr. Call this on the main thread,
+    /// because the command is terminated when the calling thread ends.
     pub fn start(program: &OsString, arguments: &[OsString]) -> anyhow::Result<(File, Self)> {
         let (name, (output, writer)) = (program.display().to_string(), io::pipe()?);
         let mut command = Command::new(program);
@@ -39,7 +40,8 @@ impl Producer {
     }
 }
 
-/// Or a dump that nobody reads would keep its locks until it next wrote something.
+/// Has the kernel send SIGTERM to the command when this thread ends. Otherwise a database dump that nobody reads would
+/// keep its locks until its next write.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 fn end_with_this_thread(command: &mut Command) {

@@ -1,3 +1,5 @@
+//! `gridvault put`: stores a file, stdin or a command's output as a new version of a key.
+
 use std::{
     ffi::OsString,
     fs::File,
@@ -29,11 +31,11 @@ pub struct Args {
     key: Key,
     /// What to store [default: stdin]
     file: Option<PathBuf>,
-    /// Run this, and store its output only if it exits 0. Prefer it to a pipe, which cannot tell that its writer failed
+    /// Run this command, and store its output only if it exits 0. Safer than a pipe, which hides its writer's failure
     #[arg(last = true, conflicts_with = "file")]
     command: Vec<OsString>,
     #[command(flatten)]
-    terms: Terms,
+    retention: RetentionArgs,
     /// Print key, version, address, bytes, new_bytes and sent_bytes as JSON
     #[arg(long)]
     json: bool,
@@ -43,11 +45,11 @@ pub struct Args {
 
 /// Whether and how the new version is retained.
 #[derive(clap::Args)]
-pub struct Terms {
+pub struct RetentionArgs {
     /// Delete the key's older versions in the same step
     #[arg(long)]
     replace: bool,
-    /// Until then nobody, an administrator included, can delete this version
+    /// For this long, nobody can delete this version, not even an administrator
     #[arg(long, value_name = "DURATION", value_parser = crate::units::parse_lock_duration)]
     lock_for: Option<Duration>,
     /// Store even an empty directory, or empty input on top of a version that is not empty
@@ -55,7 +57,7 @@ pub struct Terms {
     allow_empty: bool,
 }
 
-impl Terms {
+impl RetentionArgs {
     pub fn options(&self, config: &ClientConfig, key: &Key) -> anyhow::Result<PutOptions> {
         // The grid would refuse too, but only after the whole backup had been sent.
         if let Some(grant) = config.grant() {
@@ -73,7 +75,7 @@ impl Terms {
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let Scope { config, client, traffic, .. } = args.domain.connect(grid).await?;
-    let options = args.terms.options(&config, &args.key)?;
+    let options = args.retention.options(&config, &args.key)?;
     let (file, producer) = match args.command.split_first() {
         Some((program, arguments)) => Producer::start(program, arguments).map(|(output, it)| (output, Some(it)))?,
         None => (open(args.file.as_deref())?, None),
@@ -121,7 +123,7 @@ async fn put(
         if piece.len() < bytes { opened.check_size().map(|()| piece) } else { Ok(piece) }
     };
     let stored = client.put_seekable(key, read, options).await?;
-    // Whoever reads the same stdin next must find it used up.
+    // Positioned reads have not moved the offset. Move it, for whichever program reads the same stdin next.
     drop((&file).seek(SeekFrom::Start(start + stored.bytes)));
     Ok(stored)
 }
@@ -138,7 +140,8 @@ impl Opened {
         Ok(Self { file: file.try_clone()?, bytes: if about.is_file() { about.len() } else { 0 } })
     }
 
-    /// Call it at the end of the input. A file ends early if, say, the next dump has begun to overwrite it.
+    /// Fails if the file has shrunk, as when the next dump has begun to overwrite it. Call this at the end of the
+    /// input.
     fn check_size(&self) -> io::Result<()> {
         match self.file.metadata()?.len() < self.bytes {
             true => Err(io::Error::other("the file has shrunk while it was read, so nothing is stored or deleted")),
@@ -147,7 +150,7 @@ impl Opened {
     }
 }
 
-/// Where a disk, or a file that is worth several cores, has been read to.
+/// The current offset, if the input is a block device or a file that is large enough to be read by several cores.
 fn start_if_large(mut file: &File) -> Option<u64> {
     let about = file.metadata().ok()?;
     let is_large = about.file_type().is_block_device() || (about.is_file() && about.len() >= LARGE_BYTES);
@@ -159,7 +162,7 @@ pub fn show(bar: &ProgressBar, progress: &Progress) {
     bar.set_message(format!("({} new)", size(progress.new_bytes())));
 }
 
-/// The end of the line that says what was stored.
+/// The suffix of the "Stored" line that says how long the version is locked. Empty if it is not locked.
 pub fn lock(root: &Root) -> String {
     if root.locked_until_ms > 0 { format!("; locked until {}", root.lock_ends()) } else { String::new() }
 }

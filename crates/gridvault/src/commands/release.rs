@@ -1,3 +1,5 @@
+//! `gridvault release`: lifts the hold on a version, so that it can be deleted unless it is also locked.
+
 use anyhow::Context;
 use gridvault_api::{Amendment, Key, Version};
 use gridvault_client::Change;

@@ -1,3 +1,5 @@
+//! `gridvault rm`: deletes one version of a key, or all versions so far.
+
 use anyhow::Context;
 use gridvault_api::{Deletion, Key, Version};
 

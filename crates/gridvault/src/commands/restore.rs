@@ -1,3 +1,5 @@
+//! `gridvault restore`: restores a backup of a directory, or one path in it.
+
 use std::{
     path::PathBuf,
     sync::{

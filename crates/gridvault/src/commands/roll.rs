@@ -1,4 +1,4 @@
-//! `gridvault node roll`: restarting every node, one at a time, each only while all twelve fragments are there.
+//! `gridvault node roll`: a rolling restart. Each node is restarted only while every block has all 12 fragments.
 
 use std::{ffi::OsString, process::Command, time::Duration};
 
@@ -15,10 +15,10 @@ pub struct Args {
     /// The nodes to restart, in this order [default: all that are up]
     #[arg(value_name = "NAME")]
     names: Vec<String>,
-    /// How long to wait for the grid to be whole again, before each node and after the last
+    /// How long to wait for the grid to be healthy, before each node and after the last
     #[arg(long, default_value = "1h", value_parser = parse_duration, value_name = "DURATION")]
     wait: Duration,
-    /// What restarts one node, with {} for its name, such as: ssh {} systemctl restart gridvault-node
+    /// The command that restarts one node, with {} for its name, such as: ssh {} systemctl restart gridvault-node
     #[arg(last = true, required = true, value_name = "COMMAND")]
     command: Vec<String>,
 }
@@ -44,7 +44,8 @@ pub async fn run(client: &Client, Args { mut names, wait, command }: Args) -> an
     Ok(())
 }
 
-/// A node that is back must also have had its slots handed back, or its stand-ins would be the next to go.
+/// Waits until the grid is healthy and no slot is moving. A restarted node must have its slots back first, or the next
+/// restart could take down its stand-ins.
 async fn until_whole(client: &Client, restarted: Option<&str>, timeout: Duration) -> anyhow::Result<()> {
     let is_whole = |status: &Status| {
         status.health == Health::Healthy
@@ -53,7 +54,10 @@ async fn until_whole(client: &Client, restarted: Option<&str>, timeout: Duration
     };
     let began = Instant::now();
     while !is_whole(&client.status().await?) {
-        ensure!(began.elapsed() < timeout, Error::Unavailable("the grid is not whole; see `gridvault status`".into()));
+        ensure!(
+            began.elapsed() < timeout,
+            Error::Unavailable("the grid has not recovered; see `gridvault status`".into())
+        );
         sleep(Duration::from_millis(200)).await;
     }
     Ok(())

@@ -1,3 +1,5 @@
+//! `gridvault status`: the grid's health, space, garbage collection and nodes, with advice on what to do next.
+
 use std::{sync::Arc, time::Duration};
 
 use gridvault_api::{Error, Health, NodeStatus, Status, SupernodeStatus};
@@ -11,13 +13,14 @@ use crate::{
     units::parse_duration,
 };
 
-/// In a larger grid, only those that need attention are shown.
+/// The most rows in a table. A grid with more nodes shows only those that need attention.
 const MAX_ROWS: usize = 32;
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// However short the wait, the grid gets this long to answer.
+/// The grid gets at least this long to answer, however short `--wait` is.
 const SHORTEST_TIMEOUT: Duration = Duration::from_secs(4);
-/// Unless `--wait` or `--timeout` asks for more: that no gateway answers is itself the news.
+/// How long to try if no gateway answers, unless `--wait` or `--timeout` asks for more. It is short, because the
+/// operator wants to know that at once.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -42,7 +45,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         None => client.with_options(Options { unreachable_timeout, ..client.options() }).status().await?,
     };
     print(if args.json { serde_json::to_string(&status)? } else { render(&status, args.all) })?;
-    // Without `discover`, the one address is a load balancer's.
+    // With `discover` off, the single address belongs to a load balancer, and needs no warning.
     if !args.json
         && config.discover
         && let Some(warning) = connect::too_few(&config.gateways)
@@ -50,7 +53,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         console::note(format_args!("\nIn this client's configuration, {warning}"));
     }
     if args.wait.is_some() && !is_at_rest(&status) {
-        return Err(Error::Unavailable(format!("the grid is still {}", unrest(&status))).into());
+        return Err(Error::Unavailable(format!("the grid is still {}", why_unsettled(&status))).into());
     }
     Ok(())
 }
@@ -59,7 +62,7 @@ fn is_at_rest(status: &Status) -> bool {
     status.health == Health::Healthy && status.settled
 }
 
-/// The first status at rest, or the last before the limit.
+/// Polls until the grid is healthy and settled, or until `limit` has passed. Returns the last status.
 async fn wait(client: &Client, limit: Duration) -> gridvault_client::Result<Status> {
     let (started, spinner) = (Instant::now(), console::spinner());
     let left = || limit.saturating_sub(started.elapsed());
@@ -71,8 +74,8 @@ async fn wait(client: &Client, limit: Duration) -> gridvault_client::Result<Stat
             return Ok(status);
         }
         match spinner.is_hidden() {
-            true => console::waiting(&format_args!("it is {}", unrest(&status)), started.elapsed()),
-            false => spinner.set_message(unrest(&status)),
+            true => console::waiting(&format_args!("it is {}", why_unsettled(&status)), started.elapsed()),
+            false => spinner.set_message(why_unsettled(&status)),
         }
         sleep(pause.min(left())).await;
         pause = LONGEST_PAUSE.min(pause * 5 / 4);
@@ -98,7 +101,7 @@ fn headline(status: &Status) -> String {
 }
 
 /// Why a wait for a healthy, settled grid is not over.
-fn unrest(status: &Status) -> String {
+fn why_unsettled(status: &Status) -> String {
     headline(status) + &delay(status).map(|why| format!("; repair {why}")).unwrap_or_default()
 }
 
@@ -133,20 +136,24 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
     let [may_lose, hosts, racks] = [(margin.nodes, "node"), (margin.hosts, "host"), (margin.racks, "rack")]
         .map(|(number, thing)| count(number as usize, thing));
     let supernodes = count(status.supernodes.len(), "supernode");
+    let blocks = count(status.blocks as usize, "block");
     let coordinator = status.coordinator.as_deref().unwrap_or("none");
     let waiting = size(collection.condemned_bytes + collection.garbage_bytes);
-    let round = format!("{} of {} round results", collection.round_results, status.supernodes.len());
+    let round = match collection.round_results as usize {
+        done if done == status.supernodes.len() => format!("round {} has finished", status.epoch),
+        done => format!("round {} has finished on {done} of {supernodes}", status.epoch),
+    };
     let mut rows = vec![
         ("Health", headline(status)),
         ("May lose", format!("{may_lose}, {hosts} or {racks}")),
         ("Nodes", format!("{} of {} up; {supernodes}; coordinator: {coordinator}", up().count(), nodes.len())),
-        ("Backups", format!("{logical}, in {} blocks of {compressed}, coded into {stored}", status.blocks)),
+        ("Backups", format!("{logical}; {compressed} deduplicated and compressed ({blocks}); {stored} on disk")),
         (
             "Space",
             format!("{} of {} ({}%; fullest node {fullest}%)", size(used), size(capacity), percent(used, capacity)),
         ),
-        ("Collection", format!("epoch {}, {round}; {waiting} waiting to be freed", status.epoch)),
-        ("Budget", format!("{}/s a node for background work", size(status.budget_bytes_per_second))),
+        ("Garbage", format!("{waiting} waiting to be freed; garbage collection {round}")),
+        ("Budget", format!("{}/s a node for repair, rebalancing and scrubbing", size(status.budget_bytes_per_second))),
     ];
     let splitting = status.supernodes.iter().filter(|one| one.splitting).count() + status.planned.splits as usize;
     let moving = status.supernodes.iter().map(|one| one.moving_slots).sum::<u32>() + status.planned.moves;
@@ -169,7 +176,7 @@ fn summary(status: &Status) -> Vec<Vec<String>> {
     rows.into_iter().map(|(name, value)| vec![name.to_owned(), value]).collect()
 }
 
-/// Why repair is not going on.
+/// Why repair is not running, if it is blocked or waiting.
 fn delay(status: &Status) -> Option<String> {
     match (status.obstacle, status.repair_wait_seconds) {
         (Some(obstacle), _) => Some(format!("cannot finish: {obstacle}")),
@@ -231,7 +238,7 @@ fn supernode_row(supernode: &SupernodeStatus) -> Vec<String> {
     ]
 }
 
-/// The one thing that most needs doing.
+/// The most urgent thing for the operator to do, if there is any.
 fn advice(status: &Status) -> Option<&'static str> {
     let is_missed = |node: &NodeStatus| !node.up && !node.drained;
     let has_failed_disks = status.nodes.iter().any(|node| node.failed_disks > 0);
@@ -242,7 +249,7 @@ fn advice(status: &Status) -> Option<&'static str> {
          their folders to drives that work, and start any node that is down. Wipe nothing."
     } else if !status.nodes.iter().any(is_missed) && status.lost_blocks > 0 {
         "Some blocks are lost; `gridvault verify` names the backups affected. Any old disk that comes back is used to \
-         mend them, and so is a new backup of the same data."
+         repair them, and so is a new backup of the same data."
     } else if status.lost_blocks > 0 || status.health == Health::Unavailable {
         "Some data cannot be read. Bring back the nodes that are down; `gridvault verify` names the backups affected."
     } else if status.doubtful_blocks > 0 {
@@ -250,11 +257,11 @@ fn advice(status: &Status) -> Option<&'static str> {
     } else if status.collection.audit_failed {
         "An audit disagreed with the reference counts, so no block is being deleted. Keep the nodes' logs."
     } else if status.coordinator.is_none() && status.ungoverned.is_none() {
-        "No coordinator is active. Backups go on, but failover, repair and collection wait until one is started."
+        "No coordinator is active. Backups go on, but failover, repair and garbage collection wait until one is started."
     } else if status.nodes.iter().any(is_missed) {
         "Start the nodes that are down. One that is gone for good can be given up with `gridvault node forget NAME`."
     } else if has_failed_disks {
-        "Some disks are missing or have failed, and their nodes' logs say why. Mend or replace them, and restart those \
+        "Some disks are missing or have failed, and their nodes' logs say why. Fix or replace them, and restart those \
          nodes."
     } else {
         return None;

@@ -1,4 +1,4 @@
-//! Which backup a command means: its domain and its version.
+//! Resolves which backup a command refers to: the `--domain` and `--version` options.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -12,15 +12,15 @@ use crate::connect::GridArgs;
 
 #[derive(clap::Args)]
 pub struct DomainArg {
-    /// For administrators: act in this domain alone. Tokens that were given none are in `default`
+    /// For administrators: act in this domain only. Tokens created without a domain are in `default`
     #[arg(long, value_name = "D")]
     domain: Option<String>,
 }
 
-/// A command's way into the grid.
+/// A command's connection to the grid, and the domain in which it acts.
 pub struct Scope {
     pub config: ClientConfig,
-    /// Acts in the domain that was named, if one was.
+    /// Acts in the domain of `--domain`, if that was given.
     pub client: Client,
     /// Has all the rights of the token, whichever domain was named.
     pub unconfined: Client,
@@ -39,7 +39,7 @@ impl DomainArg {
         let scope = Scope { config, client: unconfined.clone(), unconfined, traffic, domain: None, sees_all_domains };
         let Some(name) = &self.domain else { return Ok(scope) };
         let Some(&domain) = scope.domains().await?.get(name) else {
-            // Any other token is told of no domain but its own, so it must not learn here which exist.
+            // Only an administrator may learn which domains exist, so any other token is told that it is not allowed.
             scope.config.grant().map_or(Ok(()), |grant| grant.require(Role::Admin, "act in another domain"))?;
             bail!("there is no domain named {name:?}; `gridvault ls` shows the domain of each backup");
         };
@@ -49,8 +49,8 @@ impl DomainArg {
 }
 
 impl Scope {
-    /// That version of the key, or else its newest. With or without a version, a key that several domains have is an
-    /// error: each domain sees only its own versions, so a number from one may name another's backup.
+    /// Looks up `version` of the key, or else its newest. A key that exists in several domains is an error even with a
+    /// version: each domain sees only its own versions, so the number might name another domain's backup.
     pub async fn look_up(&self, key: &Key, version: Option<Version>) -> gridvault_client::Result<Root> {
         if self.sees_all_domains && version.is_some() {
             self.client.look_up(key, None).await?;
@@ -70,7 +70,7 @@ impl Scope {
     }
 }
 
-/// Asks the grid only on meeting a domain that it does not know, so never in a grid without domains.
+/// A cache of domain names. It asks the grid only about an unknown domain, so never in a grid without domains.
 pub struct DomainNames<'a> {
     scope: &'a Scope,
     known: BTreeMap<Domain, String>,
@@ -84,7 +84,7 @@ impl DomainNames<'_> {
         Ok(self.known.entry(domain).or_insert_with(|| format!("#{}", domain.0)))
     }
 
-    /// What follows a key in a line of text, to say whose it is. Empty where that is obvious.
+    /// The text that follows a key to say which domain it is in. Empty where that is obvious.
     pub async fn suffix(&mut self, domain: Domain) -> anyhow::Result<String> {
         let is_obvious = domain == Domain::SHARED || !self.scope.sees_all_domains;
         Ok(if is_obvious { String::new() } else { format!("  (domain {})", self.of(domain).await?) })

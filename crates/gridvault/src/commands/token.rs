@@ -1,4 +1,4 @@
-//! `gridvault token`.
+//! `gridvault token`: creates, lists and revokes clients' access tokens.
 
 use std::{
     path::{Path, PathBuf},
@@ -26,14 +26,14 @@ use crate::{
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Make a token, and print a complete configuration for the client that is to have it
+    /// Create a token, and print a complete client configuration that contains it
     Create(Create),
-    /// End a token on every node, with its connections and its open backups
+    /// Revoke a token on every node, which ends its connections and its running backups
     Revoke { name: String },
     /// List the tokens, without their secrets
     #[command(alias = "ls")]
     List {
-        /// One object a line, with name, serial, role, prefix, domain, created and revoked
+        /// Print one JSON object a line, with name, serial, role, prefix, domain, created and revoked
         #[arg(long)]
         json: bool,
     },
@@ -45,22 +45,23 @@ pub struct Create {
     /// watch: status and metrics; read: get and ls too; append: put too; write: rm and --replace too; admin: all
     #[arg(long, value_parser = roles())]
     role: Role,
-    /// Only this key and those under it: web1 reaches web1/etc but not web10, and web1- all that begin so
+    /// Only this key and the keys under it: web1 matches web1/etc but not web10, and web1- matches every key that
+    /// starts with web1-
     #[arg(long, value_name = "P")]
     prefix: Option<String>,
-    /// Its data is deduplicated with, and visible to, only tokens of this domain and administrators
+    /// The token's data is visible only to this domain and to administrators, and is deduplicated only within it
     #[arg(long, value_name = "D")]
     domain: Option<String>,
-    /// The longest lock that it may set. Nobody can lift one [default: 400d, and no limit for an administrator]
+    /// The longest lock that the token may set. Nobody can lift a lock [default: 400d; no limit for an administrator]
     #[arg(long, value_name = "DURATION", value_parser = parse_lock_duration)]
     longest_lock: Option<Duration>,
-    /// The memory that its roots may take in each supernode [default: 64MiB, or some 200,000 roots]
+    /// Quota for the memory that the token's versions take in each supernode [default: 64MiB, about 200,000 versions]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     room: Option<u64>,
     /// Write the configuration to this new file, which only its owner can read, instead of to stdout
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Act as the authority in this folder, when no administrator's token is left
+    /// Authenticate with the certificate authority in this folder, when no administrator's token is left
     #[arg(long, value_name = "FOLDER")]
     authority: Option<PathBuf>,
 }
@@ -93,7 +94,7 @@ pub async fn run(grid: &GridArgs, command: Command) -> anyhow::Result<()> {
 async fn create(grid: &GridArgs, args: Create) -> anyhow::Result<()> {
     let Create { name, role, prefix, domain, longest_lock, room, out, authority } = args;
     let mut config = grid.config()?;
-    // Before the token is made, or it would be made and lost.
+    // Check the destination first. Otherwise the token could be created and its secret lost.
     match &out {
         Some(path) => ensure!(
             path.symlink_metadata().is_err(),

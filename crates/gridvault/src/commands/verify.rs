@@ -1,3 +1,5 @@
+//! `gridvault verify`: reads and checks one backup, or scrubs the whole grid and names the damaged backups.
+
 use std::{
     pin::pin,
     time::{Duration, Instant},
@@ -16,16 +18,16 @@ use super::{
 };
 use crate::connect::GridArgs;
 
-/// A grid that looks unavailable for less is probably changing a leader.
+/// How long the grid must look unavailable before every backup is read. A shorter outage is probably a failover.
 const TROUBLE_LASTS: Duration = Duration::from_secs(3);
-/// In a grid that is known to be in trouble, how long to wait for each backup that cannot be read.
+/// How long to wait for each unreadable backup, in a grid that is known to be in trouble.
 const WALK_TIMEOUT: Duration = Duration::from_secs(10);
 const WALKED_AT_ONCE: usize = 32;
 const LACKS_FILES: &str = "it lacks files that could not be read when it was made";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The backup to read and check [default: scrub every fragment in the grid, and repair those that are rotten]
+    /// The backup to read and check [default: scrub every fragment in the grid, and repair those that are corrupt]
     key: Option<Key>,
     /// This version rather than the newest
     #[arg(long, value_name = "V", value_parser = parse_version, requires = "key")]
@@ -63,7 +65,8 @@ async fn one(client: &Client, root: &Root) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The catalog of a directory must also be one that can be restored. Returns what that says is missing.
+/// Reads the whole backup and, for a directory, decodes its catalog too. Returns the files that the catalog lists as
+/// missing.
 async fn verify(client: &Client, root: &Root, progress: &Progress) -> Result<Vec<Problem>, Error> {
     client.verify(root, progress).await?;
     match Encoded::fetch(client, root).await.and_then(|catalog| catalog.decode()) {
@@ -78,10 +81,10 @@ fn is_in_trouble(status: &Status) -> bool {
     status.lost_blocks > 0 || status.doubtful_blocks > 0 || status.health == Health::Unavailable
 }
 
-/// A scrub is of the whole grid. If a domain was named, only the backups that are reported are confined to it.
+/// Scrubs the whole grid. `--domain` only limits which backups are reported.
 async fn all(scope: &Scope) -> anyhow::Result<()> {
     let client = &scope.unconfined;
-    // A scrub may never end while blocks are out of reach, and the operator needs the names now.
+    // A scrub may never end while blocks are unreachable, so name the affected backups first.
     let mut walked = is_in_trouble(&client.status().await?);
     if walked {
         walk(scope).await?;
@@ -114,7 +117,7 @@ async fn all(scope: &Scope) -> anyhow::Result<()> {
     }
 }
 
-/// Returns how many live versions are marked as incomplete.
+/// Prints the live versions that are marked as incomplete, and returns their number.
 async fn name_incomplete(scope: &Scope) -> anyhow::Result<usize> {
     let (mut roots, mut domains, mut found) = (pin!(scope.client.list("", true)), scope.domain_names(), 0);
     while let Some(root) = roots.try_next().await.context("cannot list the backups")? {
@@ -140,7 +143,7 @@ async fn walk(scope: &Scope) -> anyhow::Result<()> {
     let (bar, progress) = (console::bar(Some(roots.iter().map(|root| root.bytes).sum())), &Progress::default());
     let check = async |root| match client.verify(root, progress).await {
         Ok(()) => None,
-        // One that was deleted meanwhile may rightly have been collected.
+        // A version that was deleted meanwhile may rightly have been garbage collected.
         Err(_) if client.look_up(&root.key, Some(root.version)).await.is_err_and(|error| error.is_not_found()) => None,
         Err(Error::Broken(why)) => Some(format!("{}: {why}", named(root))),
         Err(error) => Some(format!("{}: {error}", named(root))),

@@ -1,4 +1,4 @@
-//! `gridvault coordinator run` and `gridvault coordinator rebuild`.
+//! `gridvault coordinator run` and `gridvault coordinator rebuild`: the coordinator daemon, and registry recovery.
 
 use std::{path::PathBuf, sync::Arc};
 
@@ -31,11 +31,11 @@ pub enum Command {
         #[command(flatten)]
         options: Box<Options>,
     },
-    /// Make the registry anew from what the nodes know, whether it is empty, old or another grid's
+    /// Rebuild the registry from the nodes' copies of the map, if it is empty, outdated or another grid's
     Rebuild {
         /// The TOML file of a coordinator, which says where the registry is
         file: Option<PathBuf>,
-        /// Where a node listens for its peers. One that is up is enough to find the others
+        /// A node's peer address. One live node is enough to find the others
         #[arg(long = "node", value_name = "HOST:PORT", value_delimiter = ',', required = true)]
         nodes: Vec<Endpoint>,
         /// Go ahead even if too few nodes answer to be sure of having the newest map
@@ -51,7 +51,7 @@ pub enum Command {
 #[derive(Args, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Options {
-    /// Unique among the grid's coordinators [default: this machine's name and the port]
+    /// A name that is unique among the grid's coordinators [default: this machine's name and the port]
     #[arg(long)]
     pub name: Option<String>,
     /// Where to listen for nodes [default: 127.0.0.1:7410]
@@ -82,7 +82,7 @@ pub struct RegistryOptions {
     /// Keep the registry in etcd. Give all of its members
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub etcd: Vec<String>,
-    /// Tells grids that share an etcd apart [default: /gridvault/]
+    /// The key prefix in etcd, which separates grids that share it [default: /gridvault/]
     #[arg(long, value_name = "PREFIX")]
     pub etcd_prefix: Option<String>,
 }

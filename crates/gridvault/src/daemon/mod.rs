@@ -1,4 +1,4 @@
-//! The long-running processes, and what they have in common.
+//! The daemons (node, coordinator and S3 endpoint), and the startup code that they share.
 
 pub mod coordinator;
 pub mod node;
@@ -22,10 +22,11 @@ use crate::allocator;
 
 /// Runs `daemon` until it fails or a signal ends it.
 ///
-/// There is no orderly shutdown. Nothing is acknowledged before it is durable, so every start is a recovery, and the
-/// path that a crash needs is the one that is used every day.
+/// The design is crash-only: there is no orderly shutdown. Nothing is acknowledged before it is durable, so every start
+/// is a recovery, and the recovery code is exercised every day.
 fn run(threads: usize, daemon: impl Future<Output = anyhow::Result<()>> + Send + 'static) -> anyhow::Result<()> {
-    // The grid routes around a dead process. One that has lost a task and still answers probes is far worse.
+    // Abort on a panic. The grid fails over from a dead process, but not from a process that has lost a task and still
+    // answers probes.
     crate::end_on_panic(std::process::abort);
     allocator::tune_for_serving(threads);
     if let Err(error) = gridvault_os::allow_many_open_files() {
@@ -42,7 +43,8 @@ fn run(threads: usize, daemon: impl Future<Output = anyhow::Result<()>> + Send +
         }
         Ok(())
     });
-    // Left running until the process exits: winding it down would wait for stalled disks, and fail tasks one by one.
+    // Leave the runtime running until the process exits. Shutting it down would wait for stalled disks, and would fail
+    // tasks one by one.
     std::mem::forget(runtime);
     outcome
 }
@@ -60,7 +62,7 @@ async fn listen(address: &str) -> anyhow::Result<TcpListener> {
         let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(resolved)?;
-        // When a gateway dies, or a grid starts, thousands connect at once.
+        // A long backlog, because thousands of clients connect at once when a gateway dies or a grid starts.
         socket.listen(4096)
     };
     bind().with_context(|| format!("cannot listen on {address}"))
@@ -79,14 +81,15 @@ async fn monitor(
     Ok(())
 }
 
-/// So that `systemctl restart` returns when the daemon is back, and fails if it is not.
+/// Reports readiness to systemd, so that `systemctl restart` returns when the daemon is back, and fails if it is not.
 fn tell_systemd_of_start() {
     if let Err(error) = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]) {
         tracing::warn!(%error, "cannot tell systemd that the daemon has started");
     }
 }
 
-/// Where others are told to find `listener`. By this machine's name, one file of options can serve all machines.
+/// The address at which others are told to find `listener`. A wildcard address is replaced by this machine's name, so
+/// that one configuration file can serve all machines.
 fn advertised(listener: &TcpListener, chosen: Option<Endpoint>) -> anyhow::Result<Endpoint> {
     let bound = listener.local_addr()?;
     Ok(match chosen {

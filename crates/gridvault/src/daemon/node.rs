@@ -1,4 +1,4 @@
-//! `gridvault node run`.
+//! `gridvault node run`: the storage node daemon.
 
 use std::{
     io::ErrorKind,
@@ -23,9 +23,9 @@ use crate::units::Size;
 
 const PEER_LISTEN: &str = "127.0.0.1:7411";
 pub const GATEWAY_LISTEN: &str = "127.0.0.1:7412";
-/// Tasks only pass messages around. Hashing, coding and disks have threads of their own.
+/// The async tasks only pass messages around. Hashing, erasure coding and disk I/O have their own threads.
 const MAX_THREADS: usize = 8;
-/// At 96 nodes a second leg halves the rate of a night, and at 240 it gains about what it costs.
+/// At 96 nodes the relay's extra hop halves backup throughput, and at 240 it gains about what it costs.
 const RELAY_FROM_NODES: usize = 400;
 
 #[derive(Args)]
@@ -39,7 +39,7 @@ pub struct Run {
 #[derive(Args, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Options {
-    /// Unique in the grid [default: this machine's name]
+    /// A name that is unique in the grid [default: this machine's name]
     #[arg(long)]
     pub name: Option<String>,
     /// A folder to keep data in. Give one for each drive
@@ -54,13 +54,13 @@ pub struct Options {
     /// Where to listen for other nodes and for coordinators [default: 127.0.0.1:7411]
     #[arg(long, value_name = "HOST:PORT")]
     pub peer_listen: Option<String>,
-    /// Where they are told to connect [default: --peer-listen, with this machine's name for 0.0.0.0]
+    /// The address that other nodes are told to use [default: --peer-listen, with this machine's name for 0.0.0.0]
     #[arg(long, value_name = "HOST:PORT")]
     pub peer_advertise: Option<Endpoint>,
     /// Where to listen for clients [default: 127.0.0.1:7412]
     #[arg(long, value_name = "HOST:PORT")]
     pub gateway_listen: Option<String>,
-    /// Where they are told to connect [default: --gateway-listen, likewise]
+    /// The address that clients are told to use [default: --gateway-listen, with this machine's name for 0.0.0.0]
     #[arg(long, value_name = "HOST:PORT")]
     pub gateway_advertise: Option<Endpoint>,
     /// Where to serve health checks, metrics and the web page, usually on port 7420 [default: nowhere]
@@ -69,16 +69,16 @@ pub struct Options {
     #[command(flatten)]
     #[serde(flatten)]
     pub security: SecurityOptions,
-    /// Nodes on one host may fail together [default: this machine's name]
+    /// Failure domain: nodes on one host may fail together [default: this machine's name]
     #[arg(long)]
     pub host: Option<String>,
-    /// So may hosts in one rack [default: default]
+    /// Failure domain: hosts in one rack may fail together [default: default]
     #[arg(long)]
     pub rack: Option<String>,
     /// Threads for the network and the protocols [default: one for each core, up to 8]
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
-    /// In a grid of so many nodes or more, send queries and writes through a few neighbours [default: 400]
+    /// In a grid of at least this many nodes, relay queries and writes through a few neighbours [default: 400]
     #[arg(long, value_name = "NODES")]
     pub relay_from: Option<usize>,
 }
@@ -94,7 +94,8 @@ impl Run {
     }
 }
 
-/// A node carries on without a disk that has failed. A disk that is locked means that the node is running already.
+/// Opens the disks, and skips those that have failed. A locked disk is fatal: it means that the node is already
+/// running.
 fn open_disks(folders: &[PathBuf]) -> anyhow::Result<Vec<Arc<dyn Disk>>> {
     let mut disks: Vec<Arc<dyn Disk>> = Vec::new();
     for folder in folders {

@@ -1,4 +1,4 @@
-//! A daemon is set up by a TOML file and by flags. Both fill the same struct, so each option has one name.
+//! Merges a daemon's TOML file with its flags. Both fill the same struct, so each option has one name.
 
 use std::path::Path;
 
@@ -10,14 +10,14 @@ use toml::{Table, Value};
 
 use crate::units::{Size, Span};
 
-/// The options in `file`, if there is one, with `flags` laid over them.
+/// Reads the options in `file`, if there is one, and overrides them with `flags`.
 pub fn load<T: Serialize + DeserializeOwned>(file: Option<&Path>, flags: T) -> anyhow::Result<T> {
     let Some(file) = file else { return Ok(flags) };
     let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
     overlay(&toml::from_str(&text).with_context(|| format!("cannot use {}", file.display()))?, &flags)
 }
 
-/// `under`, except where `over` has something to say.
+/// Returns `under`, with each option that is set in `over` overriding it.
 pub fn overlay<T: Serialize + DeserializeOwned>(under: &T, over: &T) -> anyhow::Result<T> {
     let mut table = Table::try_from(under)?;
     merge(&mut table, Table::try_from(over)?);
@@ -45,25 +45,25 @@ pub struct SettingsOptions {
     /// Supernodes also split until each node can have this many slots, up to 256 [default: 12]
     #[arg(long, value_name = "N")]
     slots_per_node: Option<u32>,
-    /// How long a node may be away before its data is rebuilt elsewhere [default: 10m]
+    /// How long a node may be down before its data is rebuilt elsewhere [default: 10m]
     #[arg(long, value_name = "DURATION")]
     rebuild_after: Option<Span>,
-    /// How often a round of collection runs [default: 4h]
+    /// How often garbage collection runs [default: 4h]
     #[arg(long, value_name = "DURATION")]
     epoch_every: Option<Span>,
-    /// The longest that an epoch waits for open backups to renew their receipts, and at least 3s [default: 30s]
+    /// How long garbage collection may wait for running backups to renew their receipts; at least 3s [default: 30s]
     #[arg(long, value_name = "DURATION")]
     postpone_at_most: Option<Span>,
-    /// How often every fragment is checked [default: 30d]
+    /// How often every fragment is read and checked for corruption [default: 30d]
     #[arg(long, value_name = "DURATION")]
     scrub_every: Option<Span>,
-    /// How much background work each node may do in a second [default: 200MiB]
+    /// Each node's rate limit for repair, rebalancing and scrubbing, in bytes a second [default: 200MiB]
     #[arg(long, value_name = "SIZE")]
     budget: Option<Size>,
     /// The size at which a container is closed, before erasure coding [default: 64MiB]
     #[arg(long, value_name = "SIZE")]
     container_size: Option<Size>,
-    /// The shortest log that is worth a checkpoint [default: 4MiB]
+    /// The smallest size of a supernode's log at which a checkpoint is written [default: 4MiB]
     #[arg(long, value_name = "SIZE")]
     checkpoint_after: Option<Size>,
     /// How long a node is without clients before it lays each stream's blocks together, for faster restores [default: 5m]

@@ -1,4 +1,4 @@
-//! `gridvault s3`.
+//! `gridvault s3`: runs the S3 endpoint, or prints a token as S3 credentials.
 
 use std::{
     path::{Path, PathBuf},
@@ -24,11 +24,11 @@ use crate::{
 const LISTEN: &str = "127.0.0.1:7413";
 const MEMORY_BYTES: u64 = 1 << 30;
 const ABANDON_AFTER: Duration = Duration::from_secs(7 * 24 * 60 * 60);
-/// Less than the minute after which most S3 clients give up, so that they are told why.
+/// Shorter than the minute after which most S3 clients time out, so that they get an error that says why.
 const GRID_TIMEOUT: Duration = Duration::from_secs(50);
 const DISCOVER_EVERY: Duration = Duration::from_secs(60);
 const MAX_THREADS: usize = 16;
-/// S3 clients insist on signing, even for a grid that asks for no tokens.
+/// The signing key for an `--insecure` grid. S3 clients insist on signing requests, even if no token is needed.
 const NO_SECRET: TokenKey = TokenKey([0; 32]);
 
 #[derive(Subcommand)]
@@ -56,19 +56,19 @@ pub struct Options {
     #[command(flatten)]
     #[serde(flatten)]
     pub security: SecurityOptions,
-    /// Speak HTTP without TLS: on the loopback interface, or behind a proxy that has it
+    /// Serve plain HTTP without TLS, for the loopback interface or behind a proxy that terminates TLS
     #[arg(long, num_args = 0, default_missing_value = "true")]
     pub plain: Option<bool>,
-    /// Also take BUCKET.NAME for a bucket's address
+    /// Also accept virtual-hosted-style requests, addressed to BUCKET.DNS_NAME
     #[arg(long)]
     pub dns_name: Option<String>,
-    /// For the data of all requests together [default: 1GiB]
+    /// Memory for the data of all requests together [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<Size>,
     /// Delete a multipart upload that has had no new part for this long [default: 7d]
     #[arg(long, value_name = "DURATION")]
     pub abandon_after: Option<Span>,
-    /// End when this file has gone. For `gridvault local`
+    /// Exit when this file is deleted. Used by `gridvault local`
     #[arg(long, hide = true)]
     pub end_with: Option<PathBuf>,
 }
@@ -91,7 +91,7 @@ pub fn environment(token: Option<Token>) -> String {
 }
 
 async fn serve(options: Options) -> anyhow::Result<()> {
-    // Unlike a node it has no state that a panic could leave wrong, so one fails only its request.
+    // Unlike a node, the endpoint has no state that a panic could corrupt, so a panic fails only its request.
     drop(std::panic::take_hook());
     let security = options.security.load()?;
     let trust = security.0.as_ref().map(|credentials| gridvault_tls::client_config(credentials.authority(), &["h2"]));
@@ -101,9 +101,9 @@ async fn serve(options: Options) -> anyhow::Result<()> {
         tracing::warn!("{warning}");
     }
     let token_key = security.token_key().unwrap_or(NO_SECRET);
-    let patient = gridvault_client::Options { timeout: GRID_TIMEOUT, ..Default::default() };
+    let client_options = gridvault_client::Options { timeout: GRID_TIMEOUT, ..Default::default() };
     let own_pass = Pass::new(trust.clone(), &token_key.sign(&Grant::authority()));
-    let own_client = connect::client(OsHost::current(), gateways, own_pass, patient, Default::default());
+    let own_client = connect::client(OsHost::current(), gateways, own_pass, client_options, Default::default());
     tokio::spawn(keep_discovering_gateways(own_client.clone()));
     let connect =
         move |token| own_client.sibling(connect::connector(Pass::new(trust.clone(), &token), Default::default()));
@@ -124,7 +124,8 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     }
 }
 
-/// The clients of all tokens share what this one learns, so even a token's first request survives the given gateways.
+/// Refreshes the list of gateways, which the clients of all tokens share. So even a token's first request succeeds when
+/// the configured gateways are down.
 async fn keep_discovering_gateways(client: gridvault_client::Client) {
     let mut has_found = false;
     loop {

@@ -1,4 +1,4 @@
-//! A daemon's credentials, or the operator's word that it is to have none.
+//! Loads a daemon's TLS credentials and token key, unless it runs with `--insecure`.
 
 use std::{path::PathBuf, sync::Arc};
 
@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 
 const USUAL_FOLDER: &str = "/etc/gridvault/credentials";
 
-// The same for every daemon.
+// The security options, which are the same for every daemon.
 #[derive(Args, Default, Serialize, Deserialize)]
 pub struct SecurityOptions {
-    /// What `gridvault authority issue` made for this machine [default: /etc/gridvault/credentials]
+    /// The folder that `gridvault authority issue` made for this machine [default: /etc/gridvault/credentials]
     #[arg(long, value_name = "FOLDER")]
     pub credentials: Option<PathBuf>,
     /// Use no TLS and ask for no tokens: whoever can connect can read and destroy everything
@@ -35,7 +35,7 @@ impl SecurityOptions {
     }
 }
 
-/// `None` with `--insecure`.
+/// A daemon's credentials, or `None` with `--insecure`.
 #[derive(Clone)]
 pub struct Security(pub Option<Credentials>);
 
@@ -44,12 +44,12 @@ impl Security {
         self.0.as_ref().map(|credentials| credentials.token_key().clone())
     }
 
-    /// For a port that anybody may call. `protocols` are those of ALPN.
+    /// TLS for a public port, which needs no client certificate. `protocols` are the ALPN names.
     pub fn acceptor(&self, protocols: &[&str]) -> anyhow::Result<Acceptor> {
         Ok(Acceptor(self.0.as_ref().map(|credentials| credentials.server_config(protocols)).transpose()?))
     }
 
-    /// For calling what only members may call.
+    /// TLS for calling a port that only the grid's members may use.
     pub fn connector(&self, protocols: &[&str]) -> anyhow::Result<Connector> {
         Ok(Connector(self.0.as_ref().map(|credentials| credentials.peer_client_config(protocols)).transpose()?))
     }
@@ -60,7 +60,7 @@ impl Security {
     }
 }
 
-/// Disks and the registry hold backups, and the key for receipts.
+/// Sets the umask, because the disks and the registry hold backups and the key that signs receipts.
 pub fn keep_new_files_private() {
     nix::sys::stat::umask(nix::sys::stat::Mode::from_bits_truncate(0o077));
 }

@@ -1,4 +1,4 @@
-//! A node and a coordinator, as the monitoring port sees them.
+//! Connects a node or a coordinator to the monitoring port: readiness, metrics, status and token checks.
 
 use std::sync::{Arc, OnceLock};
 
@@ -16,9 +16,10 @@ const RECOVERING: &str = "the node is recovering its disks";
 const STANDING_BY: &str = "this coordinator is not the active one";
 
 pub struct WatchedNode {
-    /// Empty until it has recovered its disks, during which it must not be taken for dead.
+    /// Empty while the node is recovering its disks. The port is open meanwhile, so that the node is not taken for
+    /// dead.
     pub node: OnceLock<Arc<Node>>,
-    /// How many it was given.
+    /// The number of disks in the node's configuration.
     pub disks: usize,
     pub key: Option<TokenKey>,
 }
@@ -28,7 +29,8 @@ pub struct WatchedCoordinator {
     pub key: Option<TokenKey>,
 }
 
-/// A process with no map cannot know what has been revoked, but then neither has it anything to tell of the grid.
+/// Checks a bearer token. Without a map, revocations cannot be checked; that is safe, because a process without a map
+/// has nothing to reveal about the grid.
 fn admit(key: Option<&TokenKey>, map: Option<Arc<Map>>, token: Option<&str>) -> Result<()> {
     let Some(key) = key else { return Ok(()) };
     let token = token.ok_or_else(|| Error::Denied("send a token, as `Authorization: Bearer TOKEN`".into()))?;
@@ -46,7 +48,8 @@ impl WatchedNode {
         self.node.get().ok_or_else(|| not_now(RECOVERING))
     }
 
-    /// The status waits for a map, and must not then be given to somebody who was let in without one.
+    /// The node, once it has a map. A status request would otherwise wait for the map, and then answer a caller whose
+    /// token was not checked against the revocations.
     fn joined(&self) -> Result<&Arc<Node>> {
         self.readiness().map_err(not_now).and(self.node())
     }
@@ -54,7 +57,7 @@ impl WatchedNode {
 
 #[async_trait]
 impl Subject for WatchedNode {
-    /// Backups go on without a coordinator, so a load balancer must not drop nodes for the lack of one.
+    /// Readiness does not need a coordinator. Backups go on without one, so a load balancer must keep the node.
     fn readiness(&self) -> Result<(), &'static str> {
         self.node.get().ok_or(RECOVERING)?.map().map(drop).ok_or("the node has not yet joined a grid")
     }

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::grid::{Grid, Member, PEER_PORT, Role};
 
-/// etcd refuses a change of members until the others have been connected for five seconds.
+/// How long to retry, since etcd refuses a membership change until its members have been connected for five seconds.
 const REJOIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub fn command(grid: &Grid, member: &Member) -> Vec<OsString> {
@@ -28,14 +28,14 @@ pub fn command(grid: &Grid, member: &Member) -> Vec<OsString> {
         format!("--listen-peer-urls={}", socket(member)),
         format!("--initial-advertise-peer-urls={}", socket(member)),
         format!("--initial-cluster={}", cluster.join(",")),
-        // Heeded only by a member whose folder is empty.
+        // etcd uses this flag only if the member's folder is empty.
         format!("--initial-cluster-state={}", if is_rejoining(grid, member) { "existing" } else { "new" }),
         // Each revision is a whole map, and only the last is ever read.
         "--auto-compaction-mode=periodic".into(),
         "--auto-compaction-retention=1m".into(),
         "--snapshot-count=1000".into(),
         format!("--max-request-bytes={}", 10 << 20),
-        // Half of the usual, which is meant for a real network.
+        // Half of etcd's defaults, which are meant for a real network.
         "--heartbeat-interval=50".into(),
         "--election-timeout=500".into(),
         "--logger=zap".into(),
@@ -49,8 +49,8 @@ pub fn command(grid: &Grid, member: &Member) -> Vec<OsString> {
     program.into_iter().chain(flags.map(OsString::from)).chain(tls).collect()
 }
 
-/// Members record each other's addresses for good, so those are sockets in the working folder, which nobody else can
-/// take. etcd wants even these to look like `host:port`.
+/// A member's peer URL. Members record these permanently, so they are Unix sockets in the working folder, which no
+/// other program can take. etcd wants even those to look like `host:port`.
 fn socket(member: &Member) -> String {
     format!("unix://localhost:{}", member.index + 1)
 }
@@ -63,12 +63,13 @@ fn running_with_data(grid: &Grid) -> impl Iterator<Item = &Member> {
     grid.with_role(Role::Etcd).filter(|other| other.pid().is_some() && has_data(grid, other))
 }
 
-/// It has lost its folder, and the cluster has carried on without it.
+/// Whether the member has lost its folder, while the cluster has carried on without it.
 fn is_rejoining(grid: &Grid, member: &Member) -> bool {
     member.process.is_some() && !has_data(grid, member) && running_with_data(grid).count() >= 2
 }
 
-/// A member that has forgotten its votes may come back only as a new one, so the others are told to expect that.
+/// Checks that etcd is installed. A member that has lost its data may rejoin only as a new member, so it is first
+/// removed from the cluster and added again.
 pub fn prepare(grid: &Grid, member: &Member) -> anyhow::Result<()> {
     let path = std::env::var_os("PATH").unwrap_or_default();
     let installed = std::env::split_paths(&path).any(|folder| folder.join("etcd").is_file());
@@ -94,7 +95,7 @@ fn replace_member(post: impl Fn(&str, &Value) -> anyhow::Result<Value>, socket: 
     post("add", &json!({ "peerURLs": [socket] })).map(drop)
 }
 
-/// In HTTP/1.0, where a reply is simply all that comes before the connection closes.
+/// Calls etcd's membership API. HTTP/1.0 keeps this simple: the reply is all that arrives before the connection closes.
 fn post(endpoint: &str, tls: Option<Arc<ClientConfig>>, action: &str, request: &Value) -> anyhow::Result<Value> {
     let (stream, body) = (TcpStream::connect(endpoint)?, request.to_string());
     stream.set_read_timeout(Some(Duration::from_secs(10)))?;

@@ -1,4 +1,4 @@
-//! What is remembered of a local grid, and where its files are.
+//! The saved state of a local grid (`grid.json`), and the layout of its folder.
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -26,11 +26,11 @@ use crate::{
 
 pub const RECORD: &str = "grid.json";
 pub const CLIENT_CONFIG: &str = "client.toml";
-/// Among a member's ports: the one on which the rest of the grid calls it.
+/// The index, among a member's ports, of the port on which the rest of the grid calls it.
 pub const PEER_PORT: usize = 0;
-/// Among a node's ports: the one for clients.
+/// The index, among a node's ports, of the port for clients.
 pub const GATEWAY_PORT: usize = 1;
-/// The S3 endpoint has only this one.
+/// The index of the S3 endpoint's only port.
 pub const S3_PORT: usize = 0;
 
 #[derive(Args, Default, Serialize, Deserialize)]
@@ -42,10 +42,10 @@ pub struct GridOptions {
     /// How many folders each node treats as disks [default: 1]
     #[arg(long, value_name = "N")]
     pub disks_per_node: Option<NonZero<u8>>,
-    /// Deal the nodes out to this many make-believe hosts, to see how placement treats them
+    /// Spread the nodes over this many simulated hosts, to see how placement treats them
     #[arg(long, value_name = "N")]
     pub hosts: Option<NonZero<usize>>,
-    /// Likewise, deal the hosts out to racks
+    /// Spread the hosts over this many simulated racks
     #[arg(long, value_name = "N")]
     pub racks: Option<NonZero<usize>>,
     /// Use no TLS and no tokens, to measure what they cost
@@ -87,11 +87,11 @@ impl Role {
 pub struct Member {
     pub name: String,
     pub role: Role,
-    /// Its place among those of its role, from 0.
+    /// The member's position among the members of its role, from 0.
     pub index: usize,
-    /// Empty until it is first started.
+    /// Empty until the member is first started.
     pub ports: Vec<u16>,
-    /// The last that was started for it, which may be long gone.
+    /// The last process that was started for this member. It may have ended long ago.
     pub process: Option<Process>,
 }
 
@@ -186,7 +186,7 @@ impl Grid {
         })
     }
 
-    /// Made when it is first needed. `None` with `--insecure`.
+    /// The grid's certificate authority, which is created on first use. `None` with `--insecure`.
     pub fn authority(&self) -> anyhow::Result<Option<Authority>> {
         let folder = self.dir.join("authority");
         let open = || if Authority::exists(&folder) { Authority::open(&folder) } else { Authority::create(&folder) };
@@ -197,12 +197,12 @@ impl Grid {
         self.options().insecure != Some(true)
     }
 
-    /// `None` with `--insecure`.
+    /// The folder of a member's credentials. `None` with `--insecure`.
     pub fn credentials(&self, member: &Member) -> Option<PathBuf> {
         self.is_secure().then(|| self.dir.join("config").join(&member.name))
     }
 
-    /// Does nothing if the member has its credentials.
+    /// Issues credentials to the member, unless it already has them from this authority.
     pub fn certify(&self, member: &Member) -> anyhow::Result<()> {
         let Some((authority, folder)) = self.authority()?.zip(self.credentials(member)) else { return Ok(()) };
         let known = fs::read_to_string(folder.join(AUTHORITY_FILE)).is_ok_and(|pem| pem == authority.certificate());
@@ -217,7 +217,7 @@ impl Grid {
         &self.record.options
     }
 
-    /// Keeps those that `given` is silent on.
+    /// Updates the options that are set in `given`, and keeps the others.
     pub fn set_options(&mut self, given: &GridOptions) -> anyhow::Result<()> {
         let running = self.is_running();
         ensure!(given.insecure.is_none() || !self.is_secure() || !running, "stop the grid before making it --insecure");
@@ -225,7 +225,7 @@ impl Grid {
         Ok(())
     }
 
-    /// Returns the new members' names.
+    /// Adds `count` members, without starting them, and returns their names.
     pub fn add(&mut self, role: Role, count: usize) -> Vec<String> {
         let first = self.with_role(role).count();
         let digits = if role == Role::Node { 2 } else { 1 };
@@ -261,7 +261,7 @@ impl Grid {
         self.members().iter().filter(|member| wanted(member)).map(|member| member.name.clone()).collect()
     }
 
-    /// The S3 endpoint is only a client, and does not count.
+    /// Whether any member is running. The S3 endpoint is only a client, and does not count.
     pub fn is_running(&self) -> bool {
         self.members().iter().any(|member| member.role != Role::S3 && member.pid().is_some())
     }

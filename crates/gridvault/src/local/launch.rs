@@ -16,7 +16,7 @@ use serde::Serialize;
 use super::{
     etcd,
     grid::{GATEWAY_PORT, Grid, Member, PEER_PORT, Role, S3_PORT},
-    ports::{self, Turn},
+    ports::{self, PortLock},
     process::{self, Process},
 };
 use crate::{
@@ -25,7 +25,7 @@ use crate::{
 };
 
 const BIND_TIMEOUT: Duration = Duration::from_secs(20);
-/// A node that is still reading its disks after this long is left to it.
+/// How long to wait for a node to recover its disks. After that it is left to finish in the background.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Starts stopped members, and waits until they listen. Returns a message for each that has ended instead.
@@ -37,8 +37,8 @@ pub fn start(grid: &mut Grid, names: &[String]) -> anyhow::Result<Vec<String>> {
     let predecessors = chosen.iter().filter_map(|&at| grid.members()[at].process.as_ref());
     process::wait_until_gone(&predecessors.filter(|old| old.is_dying()).collect::<Vec<_>>(), BIND_TIMEOUT);
 
-    let turn = Turn::take();
-    assign_ports(grid, &chosen, &turn)?;
+    let port_lock = PortLock::take();
+    assign_ports(grid, &chosen, &port_lock)?;
     grid.save()?;
     chosen.iter().try_for_each(|&at| grid.certify(&grid.members()[at]))?;
     let spawned = chosen.iter().try_for_each(|&at| {
@@ -47,18 +47,20 @@ pub fn start(grid: &mut Grid, names: &[String]) -> anyhow::Result<Vec<String>> {
         grid.members_mut()[at].process = Some(process);
         anyhow::Ok(())
     });
-    // Even after a failure, or `down` would not know of those that did start.
+    // Save even after a failure, or `down` would not know about the processes that did start.
     grid.save().and(spawned)?;
     let started: Vec<&Member> = chosen.iter().map(|&at| &grid.members()[at]).collect();
     wait_for_each(&started, BIND_TIMEOUT, |member| member.ports.iter().all(|&port| connect(port).is_some()));
-    drop(turn);
+    drop(port_lock);
 
-    wait_for_each(&started, RECOVERY_TIMEOUT, |member| member.role != Role::Node || greets(member.ports[GATEWAY_PORT]));
-    Ok(started.iter().filter(|member| member.pid().is_none()).map(|member| obituary(grid, member)).collect())
+    wait_for_each(&started, RECOVERY_TIMEOUT, |member| {
+        member.role != Role::Node || answers(member.ports[GATEWAY_PORT])
+    });
+    Ok(started.iter().filter(|member| member.pid().is_none()).map(|member| exit_report(grid, member)).collect())
 }
 
 /// A member keeps its ports unless something else has taken them.
-fn assign_ports(grid: &mut Grid, chosen: &[usize], turn: &Turn) -> anyhow::Result<()> {
+fn assign_ports(grid: &mut Grid, chosen: &[usize], port_lock: &PortLock) -> anyhow::Result<()> {
     let others_run = grid.is_running();
     for &at in chosen {
         let member = &mut grid.members_mut()[at];
@@ -74,7 +76,7 @@ fn assign_ports(grid: &mut Grid, chosen: &[usize], turn: &Turn) -> anyhow::Resul
     for &at in chosen {
         let member = &mut grid.members_mut()[at];
         while member.ports.len() < member.role.ports() {
-            member.ports.push(turn.choose(&mut taken)?);
+            member.ports.push(port_lock.choose(&mut taken)?);
         }
     }
     Ok(())
@@ -115,7 +117,7 @@ fn node_options(grid: &Grid, member: &Member) -> node::Options {
         security: security(grid, member),
         host: options.hosts.or(options.racks).map(|_| format!("host-{}", host + 1)),
         rack: options.racks.map(|racks| format!("rack-{}", host % racks + 1)),
-        // Half of its share of the cores, since hashing, coding and disks have threads of their own.
+        // Half of the node's share of the cores, since hashing, erasure coding and disk I/O have their own threads.
         threads: Some((gridvault_os::cores() / 2 / grid.with_role(Role::Node).count()).clamp(1, 8)),
         ..node::Options::default()
     }
@@ -138,9 +140,10 @@ fn s3_options(grid: &Grid, member: &Member) -> s3::Options {
         listen: Some(member.endpoint(S3_PORT)),
         gateways: grid.with_role(Role::Node).map(|node| node.endpoint(GATEWAY_PORT)).collect(),
         security: security(grid, member),
-        // Each tool has a way of its own to trust an authority, and a signature does not give its secret away.
+        // Plain HTTP, since each S3 tool has its own way to trust a private authority. A request's signature does not
+        // reveal the secret.
         plain: Some(true),
-        // A script that kills all that `local ls --json` lists, and removes the folder, leaves nothing behind.
+        // The endpoint exits when the folder is removed, since `local ls --json` does not list it for scripts to kill.
         end_with: Some(grid.config(member)),
         ..s3::Options::default()
     }
@@ -167,8 +170,8 @@ fn connect(port: u16) -> Option<TcpStream> {
     TcpStream::connect_timeout(&(Ipv4Addr::LOCALHOST, port).into(), Duration::from_secs(1)).ok()
 }
 
-/// A gateway answers even nonsense, once its node has opened its disks.
-fn greets(port: u16) -> bool {
+/// Whether the gateway answers. It replies even to invalid bytes, but only once its node has opened its disks.
+fn answers(port: u16) -> bool {
     connect(port).is_some_and(|mut gateway| {
         gateway
             .set_read_timeout(Some(Duration::from_secs(1)))
@@ -178,7 +181,7 @@ fn greets(port: u16) -> bool {
     })
 }
 
-pub fn obituary(grid: &Grid, member: &Member) -> String {
+pub fn exit_report(grid: &Grid, member: &Member) -> String {
     let log = fs::read(grid.log(member)).unwrap_or_default();
     let log = String::from_utf8_lossy(&log);
     let lines: Vec<&str> = log.lines().collect();

@@ -53,9 +53,9 @@ pub struct Args {
 enum Command {
     /// Start the grid, or start it again, and return when it takes writes
     ///
-    /// Options are remembered until they are given anew. A change reaches a process when it is next started.
+    /// Options are remembered until they are given again. A change takes effect when a process is next started.
     Up {
-        /// How many nodes there are to be [default: 16]
+        /// The number of nodes [default: 16]
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(SLOTS as i64..=2000))]
         nodes: Option<u16>,
         /// Run three etcd members and three coordinators, instead of one coordinator with the embedded registry
@@ -78,7 +78,7 @@ enum Command {
         #[arg(value_name = "NAME", required = true)]
         names: Vec<String>,
     },
-    /// Stop processes and start them again, at once; `gridvault node roll` can pace this
+    /// Stop processes and start them again, all at once; see `gridvault node roll` for a rolling restart
     Restart {
         #[arg(value_name = "NAME", required = true)]
         names: Vec<String>,
@@ -88,7 +88,7 @@ enum Command {
         #[arg(value_name = "N", value_parser = clap::value_parser!(u16).range(1..=2000))]
         count: u16,
     },
-    /// Make a lost registry again from what the nodes know
+    /// Rebuild a lost registry from the nodes' copies of the map
     Rebuild {
         /// Go ahead even if too few nodes answer to be sure of having the newest map
         #[arg(long)]
@@ -96,7 +96,7 @@ enum Command {
     },
     /// Stop all the processes, and keep their data
     Down,
-    /// The first half of starting a process
+    /// Internal: detach from the terminal, and execute a program
     #[command(hide = true)]
     Detach { program: OsString, arguments: Vec<OsString> },
 }
@@ -120,7 +120,7 @@ impl Args {
 fn up(mut grid: Grid, nodes: Option<u16>, options: &GridOptions) -> anyhow::Result<()> {
     let present = grid.with_role(Role::Node).count();
     let wanted = nodes.map_or(if present == 0 { USUAL_NODES.into() } else { present }, usize::from);
-    ensure!(wanted >= present, "this grid has {present} nodes already; to delete one, use `gridvault node drain`");
+    ensure!(wanted >= present, "this grid has {present} nodes already; to remove one, use `gridvault node drain`");
     grid.set_options(options)?;
     grid.add(Role::Node, wanted - present);
     grid.add(Role::S3, 1 - grid.with_role(Role::S3).count());
@@ -158,7 +158,7 @@ fn start(mut grid: Grid, names: &[String]) -> anyhow::Result<()> {
     for member in members.iter().filter(|member| member.pid().is_some()) {
         note(format_args!("{} is running already", member.name));
     }
-    // A script that starts all that `ls --json` lists has never heard of the S3 endpoint.
+    // Start the S3 endpoint too. `ls --json` does not list it, so a script that starts all it lists would miss it.
     let is_wanted = |member: &Member| names.contains(&member.name) || member.role == Role::S3;
     let stopped = grid.names(|member| is_wanted(member) && member.pid().is_none());
     start_all(&mut grid, &stopped)
@@ -201,7 +201,7 @@ fn down(dir: PathBuf) -> anyhow::Result<()> {
         return Ok(());
     }
     let grid = Grid::lock(dir)?;
-    // Coordinators go first, or they would set about replacing the nodes.
+    // Stop the coordinators before the nodes, or they would start failing the nodes over.
     [Role::S3, Role::Coordinator, Role::Node, Role::Etcd].into_iter().try_for_each(|role| stop(&grid, role))?;
     print(format_args!("The grid is down. Its data is kept in {}.", grid.dir().display()))?;
     Ok(())
@@ -222,12 +222,13 @@ struct Row<'a> {
     pid: Option<i32>,
     dir: PathBuf,
     log: PathBuf,
-    /// For a node, where it listens for peers and then where for clients. The last is for monitoring.
+    /// A node's peer address and then its gateway address. The last address is the monitoring port's.
     endpoints: Vec<String>,
 }
 
 fn list(grid: &Grid, json: bool, all: bool) -> anyhow::Result<()> {
-    // Scripts take each process in the JSON for a part of the grid, which they may kill without harm to its clients.
+    // Scripts assume that they can kill any process in the JSON without harming clients, which is untrue of the S3
+    // endpoint.
     let members = grid.members().iter().filter(|member| member.role != Role::S3 || all || !json);
     let rows = members.map(|member| Row {
         name: &member.name,

@@ -15,12 +15,12 @@ use super::grid::{CLIENT_CONFIG, RECORD};
 
 const MAX_CONFIG_BYTES: u64 = 1 << 20;
 
-/// Knows the grid's folder by what it holds, so wherever it is, and whichever token the client uses.
+/// Recognizes the local grid's folder by its content, so that its path and the client's token do not matter.
 #[derive(Debug)]
 pub struct OwnFolder {
     /// The directory that is being backed up.
     pub top: PathBuf,
-    /// Of the grid that takes the backup.
+    /// The configuration of the grid that receives the backup.
     pub config: ClientConfig,
 }
 
@@ -35,7 +35,7 @@ impl OwnStore for OwnFolder {
     }
 }
 
-/// Any user may have put a pipe or a link there, on which the backup must not hang.
+/// Opens without blocking or following links: any user may have put a pipe there, and the backup must not hang on it.
 fn read_config(path: &Path) -> io::Result<ClientConfig> {
     let file = File::options().read(true).custom_flags(O_NOFOLLOW | O_NONBLOCK).open(path)?;
     ClientConfig::parse(&io::read_to_string(file.take(MAX_CONFIG_BYTES))?)

@@ -1,4 +1,4 @@
-//! Processes that outlive the command that started them.
+//! Starts, identifies and stops background processes that outlive the command that started them.
 
 use std::{
     ffi::{OsStr, OsString},
@@ -17,7 +17,7 @@ use nix::{
 };
 use serde::{Deserialize, Serialize};
 
-/// A pid alone may by now be another's. With the boot and the moment at which it started, it names one process.
+/// Identifies one process. A pid alone may have been reused, so the boot id and the start time are kept too.
 #[derive(Serialize, Deserialize)]
 pub struct Process {
     pid: i32,
@@ -27,7 +27,7 @@ pub struct Process {
 
 #[derive(PartialEq)]
 enum Life {
-    /// Perhaps frozen.
+    /// Alive, though perhaps frozen by SIGSTOP.
     Running,
     /// Killed, but it may still hold its ports and its locks.
     Dying,
@@ -73,7 +73,7 @@ impl Process {
 
     fn signal(&self, signal: Signal) {
         if self.is_running() {
-            // Whether it worked is judged by the process going.
+            // The result is ignored: callers check whether the process has ended.
             let _ = kill(Pid::from_raw(self.pid), signal);
         }
     }
@@ -89,7 +89,7 @@ struct Stat {
 impl Stat {
     fn of(pid: i32) -> Option<Self> {
         let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        // The name before these is in brackets, and may hold anything.
+        // Skip the process's name, which is in parentheses and may hold any character.
         let fields: Vec<&str> = text.rsplit_once(')')?.1.split_whitespace().collect();
         let number = |index: usize| fields.get(index)?.parse().ok();
         Some(Self { zombie: matches!(*fields.first()?, "Z" | "X"), threads: number(17)?, started_ticks: number(19)? })
@@ -100,9 +100,9 @@ fn boot() -> String {
     fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().trim().into()
 }
 
-/// Leaves the caller's terminal, closes whatever else it passed on, and becomes `program`. Returns only on failure.
+/// Leaves the caller's terminal, closes inherited descriptors, and executes `program`. Returns only on failure.
 ///
-/// This is a step of its own because doing it between fork and exec would take unsafe code.
+/// This is a separate subcommand because doing it between fork and exec would need unsafe code.
 pub fn detach(program: &OsStr, arguments: &[OsString]) -> io::Error {
     let _ = nix::unistd::setsid();
     let entries = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
@@ -115,7 +115,7 @@ pub fn detach(program: &OsStr, arguments: &[OsString]) -> io::Error {
 }
 
 pub fn stop(processes: &[&Process]) -> anyhow::Result<()> {
-    // One that is frozen acts on SIGTERM only once it has been continued.
+    // A frozen process acts on SIGTERM only after SIGCONT.
     for process in processes {
         process.signal(Signal::SIGTERM);
         process.signal(Signal::SIGCONT);
@@ -126,7 +126,7 @@ pub fn stop(processes: &[&Process]) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Whether they all went in time.
+/// Returns whether all the processes ended in time.
 pub fn wait_until_gone(processes: &[&Process], timeout: Duration) -> bool {
     let started = Instant::now();
     while processes.iter().any(|process| process.life() != Life::Gone) {

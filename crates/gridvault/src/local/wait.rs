@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     grid::{GATEWAY_PORT, Grid, Member, Role},
-    launch::obituary,
+    launch::exit_report,
 };
 use crate::commands::console::{note, waiting};
 
@@ -47,7 +47,7 @@ async fn until(grid: &Grid, mut is_reached: impl FnMut(&Status) -> bool) -> anyh
     let started = Instant::now();
     let pass = grid.config_for(&Grant::authority(), Vec::new())?.pass()?;
     let watched: Vec<&Member> = grid.members().iter().filter(|member| member.pid().is_some()).collect();
-    // In turn, so that no one frozen node holds this up.
+    // Ask the nodes in turn, so that one frozen node cannot hold this up.
     for node in watched.iter().filter(|member| member.role == Role::Node).cycle() {
         let gateway = Remote::new(&node.endpoint(GATEWAY_PORT), &pass, Default::default())?;
         let why = match timeout(ASK_TIMEOUT, gateway.status()).await {
@@ -60,7 +60,7 @@ async fn until(grid: &Grid, mut is_reached: impl FnMut(&Status) -> bool) -> anyh
             Err(_) => format!("{} does not answer", node.name),
         };
         if let Some(ended) = watched.iter().find(|member| member.pid().is_none()) {
-            bail!("{}", obituary(grid, ended));
+            bail!("{}", exit_report(grid, ended));
         }
         if started.elapsed() > TIMEOUT {
             bail!(Error::Unavailable(format!("{why}; the logs are in {}", grid.dir().join("logs").display())));

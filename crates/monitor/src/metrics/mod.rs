@@ -1,4 +1,5 @@
-//! Metrics are made at each scrape from what the daemon keeps anyway, so the data path knows nothing of Prometheus.
+//! Prometheus metrics. They are computed at each scrape from what the daemon keeps anyway, so the data path knows
+//! nothing of Prometheus.
 //!
 //! No label names a supernode: there are thousands, and each split would end one series and begin two.
 
@@ -31,18 +32,18 @@ struct Scrape {
 
 impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
-        let out = &mut Sheet(encoder);
+        let out = &mut MetricWriter(encoder);
         let role = if matches!(self.readings, Readings::Node { .. }) { "node" } else { "coordinator" };
         let labels = [("role", role), ("version", env!("CARGO_PKG_VERSION"))];
-        let mut build = out.0.encode_descriptor("gridvault_build", "What this process is.", None, MetricType::Info)?;
+        let mut build = out.0.encode_descriptor("gridvault_build", "Role and version.", None, MetricType::Info)?;
         build.encode_info(&labels)?;
-        out.flag("gridvault_ready", "It can do its job, as /readyz says.", self.ready)?;
+        out.flag("gridvault_ready", "1 if the process is ready, as /readyz says.", self.ready)?;
         process(out)?;
         if role == "coordinator" {
-            let help = "It governs nothing, because its registry is empty, old or another grid's.";
+            let help = "1 if the coordinator cannot act, because its registry is empty, old or another grid's.";
             out.flag("gridvault_coordinator_needs_rebuild", help, matches!(self.readings, Readings::Ungoverned))?;
         }
-        let active = "This coordinator is the active one, and speaks for the grid.";
+        let active = "1 if this coordinator is the active one, and exports the grid's metrics.";
         match &self.readings {
             Readings::Node { report, missing_disks } => node::encode(out, report, *missing_disks),
             Readings::Active(status) => {
@@ -53,8 +54,8 @@ impl Collector for Scrape {
     }
 }
 
-/// Under the names that every Prometheus client uses.
-fn process(out: &mut Sheet) -> fmt::Result {
+/// Process metrics, under the names that every Prometheus client library uses.
+fn process(out: &mut MetricWriter) -> fmt::Result {
     let Ok((stat, files)) = Process::myself().and_then(|this| Ok((this.stat()?, this.fd_count()?))) else {
         return Ok(());
     };
@@ -63,13 +64,13 @@ fn process(out: &mut Sheet) -> fmt::Result {
     out.counter("process_cpu_seconds", "CPU time used.", seconds(stat.utime + stat.stime))?;
     out.gauge("process_resident_memory_bytes", "Resident memory.", stat.rss_bytes().get())?;
     out.gauge("process_open_fds", "Open files and sockets.", files as u64)?;
-    out.gauge("process_start_time_seconds", "When it started, since 1970.", started)
+    out.gauge("process_start_time_seconds", "Start time of the process, in Unix time.", started)
 }
 
-/// Writes one metric a call. Values go out as floats, which is how Prometheus keeps them.
-struct Sheet<'a>(DescriptorEncoder<'a>);
+/// Writes one metric for each call. Values are written as floats, which is how Prometheus stores them.
+struct MetricWriter<'a>(DescriptorEncoder<'a>);
 
-impl Sheet<'_> {
+impl MetricWriter<'_> {
     fn counter(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
         ConstCounter::new(value).encode(self.0.encode_descriptor(name, help, None, MetricType::Counter)?)
     }

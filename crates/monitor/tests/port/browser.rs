@@ -24,7 +24,7 @@ async fn among_a_thousand_nodes_the_page_shows_all_and_names_those_that_matter()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_wrong_token_gets_the_door_and_nothing_else() {
+async fn a_wrong_token_gets_the_sign_in_form_and_nothing_else() {
     let page = open("a-guess", "page-refused.png").await;
     assert!(page.contains("that is not the token") && !page.contains("node-"));
 }
