@@ -1,7 +1,9 @@
-//! The active coordinator's loop: look at the nodes, draft the next map, commit it, and begin what it calls for.
+//! The active coordinator's main loop. Each step reads the nodes' reports, drafts the next map, commits it to the
+//! registry, and starts the failovers and garbage collection rounds that are due.
 //!
-//! Only this loop writes the map, and all that is due goes into one swap. It waits for nothing but the registry:
-//! probes, plans, the ending of each term and rounds are tasks of their own, which report back with an [`Event`].
+//! Only this loop writes the map, and all changes that are due go into one compare-and-swap. The loop waits for nothing
+//! but the registry. Probing, planning, fencing a term and running a round are separate tasks, which report back with
+//! an [`Event`] or wake the loop.
 
 use std::{
     collections::BTreeSet,
@@ -34,17 +36,20 @@ use crate::{
     terms::{self, Terms},
 };
 
-/// A step looks at every slot, and in a calm grid it can find only that some time has come, or some size is reached.
+/// The interval between steps in a calm grid. A step scans every slot, and could then find only that a timer has
+/// expired or a size has been reached.
 const CALM_TICK: Duration = Duration::from_secs(1);
-/// Each new map is sent to every node. With this much time between two for each node, that takes a part of a core.
+/// The pause after committing a map, per node. Each map goes to every node, and this keeps that below one core.
 const REST_PER_NODE: Duration = Duration::from_micros(150);
 const REREAD_EVERY: Duration = Duration::from_secs(2);
 const MAX_EVENTS: usize = 1024;
 
 pub enum Event {
-    /// An attempt to end a term is over, with the end if it succeeded.
+    /// An attempt to end a term has finished. The position is where the term ends, or `None` if the attempt failed.
     Ended(Box<Supernode>, Option<Position>),
+    /// The garbage collection round of this epoch has finished.
     Concluded(Epoch, Outcome),
+    /// An admin command has arrived.
     Ordered(Submit, Reply),
 }
 
@@ -54,7 +59,8 @@ pub struct Active {
     stored: Stored,
     /// When the map was last read, or `None` if it may have changed since.
     read_at: Option<Instant>,
-    /// A map whose swap may or may not have happened. It is tried again as it is, since no other may get its version.
+    /// A map whose compare-and-swap may or may not have succeeded. It is retried unchanged, since two different maps
+    /// must never get the same version.
     unsettled: Option<Map>,
     probed: BTreeSet<NodeId>,
     /// Every node has been probed once.
@@ -66,8 +72,8 @@ pub struct Active {
     losses: Losses,
 }
 
-/// The registry no longer holds this loop's map: it is empty, has gone back in time, or has had another writer. All
-/// that was known is to be learnt again.
+/// The registry no longer holds this loop's map: it is empty, has been rolled back, or has had another writer. The loop
+/// must restart and learn everything again.
 struct RegistryChanged;
 
 impl Active {
@@ -99,7 +105,7 @@ impl Active {
             if active.step().await.is_err() {
                 return;
             }
-            // What happens meanwhile goes into one step, and one map.
+            // Pause, so that the events of the meantime are batched into one step and one map.
             let told = if active.stored.map.version == version { 0 } else { active.stored.map.nodes.len() as u32 };
             sleep((REST_PER_NODE * told).max(began.elapsed().min(TICK))).await;
             tokio::select! {
@@ -177,7 +183,7 @@ impl Active {
         self.begin_work().await
     }
 
-    /// R8: whether the map in hand is the registry's, and the nodes would take the next.
+    /// Whether the map in hand is still the registry's, and the nodes would accept the next (R8).
     async fn may_govern(&mut self) -> Result<bool, RegistryChanged> {
         // The registry is read after the objection, which may only mean that another coordinator has taken over.
         let objection = self.objection();
@@ -191,7 +197,8 @@ impl Active {
         Ok(objection.is_none() && self.shared.governs())
     }
 
-    /// One member's refusal is enough. Nodes that the map does not lead to count only if they outnumber those it does.
+    /// Why the nodes reject this coordinator's maps, if they do. One member's refusal is enough. Refusals in
+    /// registrations count only if they outnumber the members that answer probes.
     fn objection(&self) -> Option<RegistryFault> {
         let strangers = self.shared.coordinator.registrations.objections(&self.stored.map);
         let watch = self.shared.watch.lock();
@@ -199,7 +206,7 @@ impl Active {
         watch.objection.or(strangers.first().copied().filter(|_| are_many))
     }
 
-    /// Returns whether the registry answered.
+    /// Checks that the registry still holds this loop's map. Returns whether the registry answered.
     async fn reread(&mut self) -> Result<bool, RegistryChanged> {
         self.read_at = None;
         match self.shared.coordinator.store.read(Some(&self.stored)).await {
@@ -228,7 +235,7 @@ impl Active {
         self.shared.coordinator.warn_of_registry(of_registry.to_string());
     }
 
-    /// The map as it should be now, and the answers to give once it is.
+    /// Returns the map as it should now be, and the answers to admin commands that are due once it is committed.
     fn draft(&mut self) -> (Map, Vec<(Reply, Answer)>) {
         let shared = self.shared.clone();
         let (coordinator, watch) = (&shared.coordinator, shared.snapshot());
@@ -250,7 +257,7 @@ impl Active {
 
         let health_view = watch.health_view(&map);
         self.schedule.draft(&mut map, &health_view, watch.oldest_receipt(), now_ms);
-        // Before, for what the surveys of the ending terms say; after, for what the new terms lack.
+        // Review losses twice: before changing terms, while their surveys still count, and after, for the new slots.
         self.losses.review(&map, &health_view);
         self.terms.draft(&mut map, &health_view, &watch);
         map.loss_suspected = self.losses.review(&map, &health_view);
@@ -260,9 +267,10 @@ impl Active {
         if !map.is_confirmed() && map.supernodes.values().all(|supernode| watch.has_quorum(&map, supernode)) {
             map.confirm();
         }
-        // The first map is written even if nothing else changes, since no term can end until the nodes are bound to it.
-        // Blind coordinators put that off until it is needed: they pass the lease around for as long as an outage
-        // lasts, and their generations would crowd those of the absent nodes out of the lineage.
+        // A coordinator writes its first map even if nothing has changed, since no term can end until the nodes are
+        // bound to its generation. A blind coordinator puts that off until it is needed. Blind coordinators pass the
+        // lease around throughout an outage, and their generations would push those of the absent nodes out of the
+        // lineage.
         let held: Vec<_> = watch.reports.values().map(|report| report.governance.acceptor.map).collect();
         let needs_generation = !is_blind || self.terms.has_one_to_record() || held.iter().any(|id| *id != map.id());
         if map != *self.stored.map || (map.lineage.author != shared.author && needs_generation) {
@@ -272,6 +280,7 @@ impl Active {
         (map, answers)
     }
 
+    /// Starts the garbage collection round and the term changes that are due under the committed map.
     async fn begin_work(&mut self) -> Result<(), RegistryChanged> {
         let (shared, map) = (self.shared.clone(), self.stored.map.clone());
         let watch = shared.snapshot();
@@ -285,7 +294,7 @@ impl Active {
 
         let planned_changes = self.balancer.planned_changes(&shared, &map, &health_view);
         let due = self.terms.due(&map, &health_view, &watch, planned_changes);
-        // A fence stops writes until the registry takes the next term, so first see that it is there.
+        // Fencing stops writes until the registry has recorded the next term, so first check that the registry is up.
         if due.is_empty() || !self.reread().await? || self.stored.map.version != map.version {
             return Ok(());
         }
@@ -312,13 +321,15 @@ async fn pulse(shared: Arc<Shared>, began: Instant) {
     }
 }
 
+/// Probes one node and keeps its map up to date.
 async fn tend(shared: Arc<Shared>, node: NodeId) {
     let outdated = Notify::new();
     futures::future::join(probe::probe(&shared, node, &outdated), delivery::keep_current(&shared, node, &outdated))
         .await;
 }
 
-/// Whether most slots' owners are out of sight. Nodes that are long dead own none.
+/// Whether the owners of most slots are unreachable from here. Slots are counted rather than nodes, so that nodes which
+/// died long ago do not matter.
 fn is_blind(map: &Map, health_view: &HealthView) -> bool {
     map.slots().filter(|slot| health_view.is_up(slot.owner.node)).count() * 2 < map.slots().count()
 }

@@ -1,9 +1,12 @@
-//! The coordinator: watches the nodes and keeps the map. It is off the data path.
+//! The coordinator (control plane): detects failures, drives failover, rebalancing and garbage collection, and is the
+//! only writer of the cluster map. It is off the data path: reads and writes go on without it.
 //!
-//! What to change is decided in [`gridvault_protocol::placement`]; this crate adds timeout and performs the calls. One
-//! coordinator is active and the others stand by, but nothing depends on that: two at once would only get in each
-//! other's way, since every change is a compare-and-swap of the whole map, and only committed maps are sent out. Nor
-//! does anything depend on there being one registry: see [`gridvault_protocol::lineage`].
+//! The decisions are made in [`gridvault_protocol::placement`]. This crate adds the timeouts and makes the calls. Start
+//! at `active.rs`, the main loop. `terms/` does failover, and `schedule.rs` and `round.rs` do garbage collection.
+//!
+//! One coordinator holds a lease and is active, while the others stand by. Safety does not depend on the lease: every
+//! change is a compare-and-swap of the whole map, and only committed maps are sent out. Nor does safety depend on there
+//! being only one registry: see [`gridvault_protocol::lineage`].
 
 mod active;
 mod admin_commands;
@@ -64,7 +67,7 @@ use crate::{
 
 const FOUNDER_TIMEOUT: Duration = Duration::from_secs(3);
 const WARN_EVERY: Duration = Duration::from_secs(30);
-/// Longer than one call to the registry may take.
+/// How long a registry error keeps the coordinator unready. Longer than one call to the registry may take.
 const FAILURE_LASTS: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug)]
@@ -81,16 +84,16 @@ pub struct Coordinator {
     config: CoordinatorConfig,
     platform: Platform,
     store: Store,
-    /// Kept while standing by too, to be ready.
+    /// Collected on standby too, so that this coordinator can take over at once.
     registrations: Registrations,
-    /// These two lead nowhere unless this coordinator is active.
+    /// Like `active`, a weak handle that is dead unless this coordinator is active.
     events: Mutex<mpsc::WeakSender<Event>>,
     active: Mutex<Weak<Shared>>,
-    /// It cannot see most nodes, and another coordinator might.
+    /// This coordinator cannot reach most nodes, so it should offer the lease to another.
     blind: AtomicBool,
     warned: Mutex<BTreeMap<String, Instant>>,
     registry_failed: Mutex<Option<Instant>>,
-    /// Why it governs nothing, though it has the lease.
+    /// Why this coordinator cannot govern the grid although it has the lease.
     fault: Mutex<Option<RegistryFault>>,
 }
 
@@ -114,12 +117,12 @@ impl Coordinator {
         coordinator
     }
 
-    /// Whether its registry answers, and holds a map that it could govern by.
+    /// Whether the registry answers, and holds a map that this coordinator could use.
     pub fn is_ready(&self) -> bool {
         self.fault.lock().is_none() && self.registry_failed.lock().is_none_or(|at| at.elapsed() > FAILURE_LASTS)
     }
 
-    /// `Some` while this coordinator has the lease, and a registry that it cannot govern by (R8).
+    /// `Some` while this coordinator has the lease, but cannot govern the grid from its registry (R8).
     pub fn ungoverned(&self) -> Option<Ungoverned> {
         self.fault.lock().map(|fault| Ungoverned::new(&self.config.name, fault))
     }
@@ -138,7 +141,7 @@ impl Coordinator {
         Some(self.platform.host.compute(move || gridvault_protocol::status::status(&map, &reports, rebuild_in)).await)
     }
 
-    /// `None` unless this coordinator is active.
+    /// The recent samples of the grid's activity. `None` unless this coordinator is active.
     pub fn recall(&self, span: Span) -> Option<Vec<Sample>> {
         Some(self.active.lock().upgrade()?.trend.lock().samples(span))
     }
@@ -172,7 +175,8 @@ impl Coordinator {
         }
     }
 
-    /// The registry's map, and the author of those that are to follow it.
+    /// Reads the map, or forms a new grid if there is none. Also returns the author id for this run's generation of
+    /// maps.
     async fn load_or_form(&self) -> Result<Option<(Stored, u64)>, StoreError> {
         if let Some(stored) = self.store.read(None).await? {
             return Ok(Some((stored, self.platform.host.random())));
@@ -184,7 +188,7 @@ impl Coordinator {
         if nodes.len() < self.config.form_at.max(SLOTS) {
             return Ok(None);
         }
-        // They may have been given a map since they registered, by a registry that has lost it already.
+        // Probe the nodes again: since registering, they may have been given a map that the registry has now lost.
         let (network, probe) = (&*self.platform.network, Probe::default());
         let probes = nodes.iter().map(|node| ask(network, &node.info.peer_endpoint, &probe, FOUNDER_TIMEOUT));
         if !join_all(probes).await.iter().all(|report| report.as_ref().is_ok_and(|report| report.map.is_none())) {
@@ -238,7 +242,7 @@ impl Coordinator {
         self.warn(message);
     }
 
-    /// For trouble that lasts, and would otherwise be logged several times a second.
+    /// Logs a warning at a limited rate, since a lasting problem would otherwise be logged several times a second.
     fn warn(&self, message: String) {
         let mut warned = self.warned.lock();
         warned.retain(|_, at| at.elapsed() < WARN_EVERY);

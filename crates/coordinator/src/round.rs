@@ -1,7 +1,12 @@
-//! Drives one collection round, level by level (R16). Nothing per block passes through here.
+//! Drives one garbage collection round across all supernodes, level by level (R16).
 //!
-//! The round is a pure function of frozen state (R18), so every failure but an abort has the same cure: ask that
-//! leader again.
+//! For each level, the coordinator asks every leader to run it, learns which supernodes have count changes for which
+//! others, and tells each receiver where to pull from in the next level. The changes themselves go from leader to
+//! leader. When the last phase has nothing more to send, each leader logs its result. [`gridvault_protocol::round`] has
+//! the counting, and [`crate::schedule`] then opens the next epoch.
+//!
+//! A round is a pure function of frozen state (R18), so every failure except an abort is handled by asking that leader
+//! again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,7 +29,7 @@ use tokio::time::sleep;
 
 use crate::shared::Shared;
 
-/// A leader carries on after this has run out, and is asked again.
+/// The timeout of one request. The leader keeps working after it expires, and is asked again.
 const TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// After this many failures of one leader in one step, the round is run again from its first level.
@@ -35,12 +40,12 @@ pub enum Outcome {
     NotAudited,
     AuditAgrees,
     AuditDisagrees,
-    /// A leader has found the counts wrong, and has no round result.
+    /// A leader has found the reference counts inconsistent, and has written no result.
     Aborted,
 }
 
-/// Returns once every supernode has a durable round result for `epoch`, however long that takes, or one aborts the
-/// round.
+/// Runs `epoch`'s round. Returns once every supernode has a durable result, however long that takes, or a leader aborts
+/// the round.
 pub async fn run(shared: &Shared, epoch: Epoch, audit: bool) -> Outcome {
     while shared.map().collection.epoch == epoch {
         match attempt(shared, epoch, audit).await {
@@ -78,23 +83,24 @@ async fn attempt(shared: &Shared, epoch: Epoch, audit: bool) -> Result<Outcome, 
     })
 }
 
-/// One level, for all the supernodes.
+/// The routing of one level: which supernodes send count changes to which.
 struct Routes {
     phase: Phase,
-    /// Where each supernode of some map has to pull from. `None` in the first level of a phase.
+    /// For each supernode, the region that it must pull changes from. `None` in the first level of a phase.
     senders: Option<BTreeMap<Prefix, Region>>,
 }
 
 impl Routes {
     fn level_for(&self, receiver: Prefix) -> Level {
         let senders = self.senders.as_ref().map_or_else(Region::default, |senders| {
-            // It may be the child of a split since. If a rebuilt map has undone a split, it has to ask everyone.
+            // The receiver may have split since. If a rebuilt map has undone a split, it must pull from everyone.
             receiver.lineage().find_map(|prefix| senders.get(&prefix)).cloned().unwrap_or(Region::around([Prefix::ALL]))
         });
         Level { phase: self.phase, senders }
     }
 }
 
+/// Inverts the leaders' replies: from where each supernode sends to, to where each must pull from.
 fn senders_to_each(map: &Map, receivers: &BTreeMap<Prefix, Region>) -> BTreeMap<Prefix, Region> {
     let mut senders: BTreeMap<_, Vec<Prefix>> = map.supernodes.keys().map(|prefix| (*prefix, Vec::new())).collect();
     let (to_all, to_some): (Vec<_>, Vec<_>) = receivers.iter().partition(|(_, region)| region.is_all());
@@ -107,10 +113,10 @@ fn senders_to_each(map: &Map, receivers: &BTreeMap<Prefix, Region>) -> BTreeMap<
     senders.into_iter().map(|(to, from)| (to, Region::around(from.into_iter().chain(to_all.prefixes())))).collect()
 }
 
-/// Replies that together speak for every address, each from the supernode that had its prefix at the time.
+/// Sends a request to every leader, and returns once the replies cover the whole address space.
 ///
-/// Every new term is asked too, even if the one before has replied: its leader must replay its part, or others could
-/// not pull from it. It is not waited for, so a grid in which some term is always changing still gets on.
+/// If a supernode changes term after replying, its new leader is asked too, because it must replay its part before
+/// others can pull from it. That reply is not awaited, so the round progresses even if terms keep changing.
 async fn ask_all<R: Request>(
     shared: &Shared,
     epoch: Epoch,
@@ -138,7 +144,7 @@ async fn ask_all<R: Request>(
                         map.heirs(prefix).for_each(|heir| _ = awaited.remove(&heir.prefix));
                         replies.insert(prefix, reply);
                     }
-                    // A rebuilt map may bring it back.
+                    // The term has ended. Ask again if a rebuilt map brings it back.
                     None => _ = asked.remove(&term),
                 },
                 _ = maps.changed() => break,
@@ -147,7 +153,7 @@ async fn ask_all<R: Request>(
     }
 }
 
-/// Asks the leader of one term until it replies. `None` if the term ends first.
+/// Asks the leader of one term until it replies, or has failed too often. `None` if the term ends first.
 async fn insist<R: Request>(
     shared: &Shared,
     epoch: Epoch,

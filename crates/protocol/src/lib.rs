@@ -1,4 +1,17 @@
-//! The grid's decisions, as pure functions and state machines with no clock, socket or disk.
+//! The grid's protocol: its data types and decisions, as pure functions and state machines with no clock, socket or
+//! disk. The `node` and `coordinator` crates do the I/O. Rule numbers such as R5 refer to docs/design.md.
+//!
+//! Where to start:
+//!
+//! - **A write.** The [`map`] says which supernode stores a block, and which peer leads it. The leader applies
+//!   Reed-Solomon [`erasure`] coding, and replicates a [`manifest`] to all 12 peers. Applying the manifests in order
+//!   gives the supernode's [`state`], which includes the deduplication index. A [`checkpoint`] lets the log be trimmed.
+//! - **A failover.** Nodes [`report`] to the coordinator. [`placement`] decides where the failed term ends and which
+//!   disks form the next. [`lineage`] prevents split brain between coordinators.
+//! - **Repair.** A leader takes a [`survey`] of its disks, plans [`maintenance`] from it, and finally [`release`]s the
+//!   files that are no longer needed.
+//! - **Garbage collection.** Once an epoch, a [`round`] updates the reference counts. The [`state`] drops the blocks
+//!   that have been unreferenced for long enough.
 
 pub mod access;
 pub mod checkpoint;
@@ -27,12 +40,12 @@ pub mod survey;
 pub mod trend;
 mod varint;
 
-/// The peers of a supernode, and the fragments of a block.
+/// The number of peers in a supernode, which is also the number of erasure-coded fragments of a block (9 + 3).
 pub const SLOTS: usize = 12;
-/// The fragments that a block can be read from, and the peers that it takes to end or confirm a term.
+/// The number of fragments needed to read a block, and of peers needed to end or confirm a term.
 pub const QUORUM: usize = 9;
 
-/// Notes that a rare path was taken, so that tests can prove that they reached it.
+/// A coverage mark: logs that a rare path was taken, so that tests can prove that they reached it.
 pub fn mark(mark: &'static str) {
     tracing::debug!(target: "mark", mark);
 }

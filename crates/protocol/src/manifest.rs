@@ -1,7 +1,10 @@
-//! What a chain is made of. Every peer gets the whole manifest of each batch, beside its own fragments.
+//! Manifests and their records: the entries of a supernode's replicated log, which is called its chain.
 //!
-//! Records are requests rather than results: whether a receipt is still honoured, or which version a root gets, is
-//! decided when [`crate::state::State`] applies the record, and so at its place in the chain.
+//! A leader writes in batches. For each batch, every peer gets the whole manifest and its own fragments. The batch is
+//! acknowledged once it is durable on all 12 peers (R4).
+//!
+//! Records are requests rather than results. Whether a receipt is still honoured, or which version a root gets, is
+//! decided when [`crate::state::State`] applies the record, so every replay of the log reaches the same answers.
 
 use std::sync::Arc;
 
@@ -16,10 +19,10 @@ use crate::{
     prefix::Prefix,
 };
 
-/// Bounds the messages that list a container's blocks, however small those are.
+/// The most blocks in one container. This bounds the messages that list a container's blocks.
 pub const MAX_CONTAINER_BLOCKS: u32 = 1 << 16;
 
-/// Unique among the containers of a supernode and its ancestors, since terms run on across splits.
+/// Identifies a container. Unique within a supernode and its ancestors, since terms keep rising across splits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ContainerId {
     pub term: Term,
@@ -32,7 +35,7 @@ pub struct Location {
     pub container: ContainerId,
     pub offset: u32,
     pub payload: Payload,
-    /// Decides its neighbours when it is rewritten.
+    /// Where the block came from in its stream. A rewrite puts blocks with nearby origins next to each other.
     pub origin: Origin,
 }
 
@@ -42,7 +45,7 @@ impl Location {
     }
 }
 
-/// All that is known of a block but for its data. It follows from the address, and so never changes.
+/// A block's metadata: everything except its data. The address determines it, so it never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
     pub domain: Domain,
@@ -61,71 +64,81 @@ impl Shape {
     }
 }
 
-/// What only a round result may change.
+/// A block's garbage collection state. Only the result of a round changes it (R16).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RefCount {
-    /// The counted blocks and roots that point here.
+    /// The number of roots and counted blocks that point at this block.
     pub count: u64,
-    /// Its own pointers are in its children's counts.
+    /// Whether this block's own pointers are included in its children's counts.
     pub counted: bool,
+    /// The epoch whose round found the block unreferenced. It is killed two rounds later, unless it is used again.
     pub condemned: Option<Epoch>,
 }
 
-/// The fields with which every manifest begins.
+/// The header of every manifest: the batch's position, and that of the batch before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Link {
     pub position: Position,
     pub previous: Position,
 }
 
-/// One batch. A leader has one in flight at a time, so within a term each says that the one before is acknowledged.
+/// The records of one batch. A leader has only one batch in flight, so within a term each manifest implies that the
+/// previous batch was acknowledged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub link: Link,
     pub records: Vec<Record>,
 }
 
+/// One change to a supernode's state.
+///
+/// Where a record has an `oldest_receipt`, that is the epoch of the oldest receipt that the client presented. The
+/// record is refused if that receipt has expired by the time the record is applied (R14).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
-    /// The whole of a term's first batch. A longer prefix than before makes this the chain of a child of a split.
+    /// The only record of a term's first batch. If the prefix is longer than before, the supernode has split, and the
+    /// chain continues as that child's.
     BeginTerm {
         prefix: Prefix,
         peers: Box<[Holder; SLOTS]>,
-        /// The leader saw the batch before acknowledged. Otherwise that batch's blocks are damaged (R6).
+        /// Whether the new leader saw the previous batch acknowledged. If not, that batch may be missing on some peers,
+        /// and its blocks are marked damaged (R6).
         previous_acknowledged: bool,
     },
-    /// Stores and touches a block. If it is there already, this copy is unused unless `Healed` follows.
+    /// Stores a block and touches it. If the block is already stored, the new copy is unused unless `Healed` follows.
     Block {
         address: Address,
         shape: Shape,
         location: Location,
         oldest_receipt: Option<Epoch>,
     },
-    /// Touches a block, on the strength of its own receipt or of its children's. A leaf needs neither.
+    /// Protects a stored block from garbage collection for a while. A pointer block needs its own receipt or those of
+    /// its children. A leaf needs no receipt.
     Touch {
         address: Address,
         oldest_receipt: Option<Epoch>,
     },
     /// The next block starts a new container.
     CloseContainer,
+    /// Writes, amends or deletes versions of a key.
     Root {
         request: Box<RootRequest>,
         stamp: Stamp,
     },
-    /// Makes a token, if its name is free or belongs to the one that is `revoked`.
+    /// Creates a token, if its name is free or belongs to the token with the serial number `revoked`.
     Issue {
         token: Box<NewToken>,
         revoked: Option<Serial>,
         audit_event: Box<AuditEvent>,
     },
-    /// Orders that the coordinator has taken.
+    /// Adds admin commands that the coordinator has accepted to the audit log.
     AuditEvents(Vec<AuditEvent>),
 
-    /// These copies have fewer than 9 fragments in reach.
+    /// Marks these copies as damaged, because fewer than 9 of their fragments are in reach.
     Lost(Vec<(Address, Location)>),
-    /// These copies are on all 12 peers after all.
+    /// Clears the damage of these copies, which have been found on all 12 peers after all.
     Whole(Vec<(Address, Location)>),
-    /// A block is now read from this newer copy, which an earlier, acknowledged batch stored.
+    /// Points a damaged block at a newer copy, which an earlier, acknowledged batch stored (R6).
     Healed {
         address: Address,
         location: Location,
@@ -136,26 +149,28 @@ pub enum Record {
         copies: Vec<(Address, Location)>,
     },
 
-    /// Part of the result of `epoch`'s round. It counts once a part has said that it is the `last`.
+    /// One part of the result of `epoch`'s garbage collection round. The result is complete with the `last` part.
     RoundResult {
         epoch: Epoch,
         ref_counts: Vec<(Address, RefCount)>,
         last: bool,
     },
-    /// Enters `epoch`, and puts the round result of the one before into effect.
+    /// Enters `epoch`, which puts the previous epoch's round result into effect. With `kill`, the blocks that have been
+    /// condemned for long enough are dropped (R17).
     Advance {
         epoch: Epoch,
         kill: bool,
     },
 }
 
-/// All that a root request is judged by besides the state, so that a replay needs no clock and no map.
+/// Who made a root request, and when. It is logged with the request, so that a replay needs no clock and no map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub by: Arc<Grant>,
-    /// By the leader's clock, unless that is far from its peers'.
+    /// The time by the leader's clock, unless that clock is far from its peers'.
     pub time_ms: u64,
-    /// By the clocks of most peers. Only a request that has to do with a lock has this.
+    /// The time by the clocks of most peers, so that one wrong clock cannot expire a lock. Set only for requests that
+    /// involve a lock.
     pub witnessed_ms: Option<u64>,
 }
 
@@ -165,7 +180,7 @@ impl Default for Stamp {
     }
 }
 
-/// Where `copies` come to lie when they are laid end to end in `into`.
+/// Lays `copies` end to end in the container `into`, and yields each address with its old and its new location.
 pub fn rewritten(
     into: ContainerId,
     copies: &[(Address, Location)],

@@ -1,7 +1,7 @@
-//! The map: which nodes there are, and which of their disks make up each supernode.
+//! The cluster map: which nodes there are, and which of their disks make up each supernode.
 //!
-//! Only the coordinator changes it, by compare-and-swap in the registry. Every node keeps the newest that it has seen
-//! on its disks, and no peer joins a term before it has saved a map that names that term.
+//! Only the coordinator changes the map, by compare-and-swap in the registry. Every node saves the newest map that it
+//! has seen on its disks, and no peer joins a term before it has saved a map that names that term.
 
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
@@ -11,11 +11,12 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{SLOTS, access::Access, lineage::Lineage, prefix::Prefix};
 
-/// Each generation's map versions begin at a new multiple of this, and so do its new terms: another registry may have
-/// handed out the next numbers, and a term must never have two leaders. See [`crate::lineage`].
+/// Each generation (one run of a coordinator) starts its map versions and its new terms at a fresh multiple of this
+/// number. Another registry may have handed out the numbers in between, and a term must never have two leaders. See
+/// [`crate::lineage`].
 pub const GENERATION: u64 = 1_000_000_000;
 
-/// Drawn at random when a grid is formed, so that two grids cannot be mixed up.
+/// Identifies a grid. Drawn at random when the grid is formed, so that two grids cannot be mixed up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GridId(pub u64);
 
@@ -23,11 +24,12 @@ pub struct GridId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
 
-/// Drawn at random when a node finds a disk empty: an empty disk is a new disk (R8).
+/// Identifies a disk. Drawn at random when a node finds the disk empty, so a wiped disk is a new disk (R8).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DiskId(pub u64);
 
-/// Drawn at random each time a node opens a disk. Between two mounts, anything may have happened to it.
+/// A disk's incarnation number, drawn at random each time a node opens the disk. Between two mounts the disk may have
+/// been rolled back or damaged, so what was verified under one mount is not trusted under the next (R8).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Mount(pub u64);
 
@@ -38,7 +40,8 @@ pub struct Holder {
     pub disk: DiskId,
 }
 
-/// One leader with one set of 12 mounted disks. The children of a split carry on from their parent's number.
+/// Numbers a period in which a supernode has one leader and one set of 12 mounted disks. Any failover, restart or move
+/// starts a new term. The children of a split carry on from their parent's number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Term(pub u64);
 
@@ -54,34 +57,38 @@ impl fmt::Display for Term {
     }
 }
 
-/// A batch's place in its chain. Numbers run on across terms and splits; the default is the empty chain's.
+/// A batch's place in its chain (the supernode's replicated log). Numbers keep rising across terms and splits. The
+/// default is the position of an empty chain.
 ///
-/// A term has one author, so two logs of a chain that share a position share all that comes before it.
+/// Only one leader writes in a term, so two logs that share a position also share everything before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position {
     pub term: Term,
     pub number: u64,
 }
 
+/// One version of the cluster map.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Map {
     pub grid: GridId,
     /// Rises with every change.
     pub version: u64,
-    /// Two registries can give one version to two maps. This tells them apart.
+    /// The map's ancestry. Two registries can give the same version to different maps, and this tells them apart.
     pub lineage: Lineage,
     pub receipt_key: ReceiptKey,
     pub settings: Settings,
-    /// These two share with earlier maps what has not changed, so a copy or a comparison costs only what has.
+    /// Like `supernodes`, a persistent map: it shares unchanged entries with earlier versions, so copies and
+    /// comparisons cost only as much as has changed.
     #[serde(deserialize_with = "crate::state::read_map")]
     pub nodes: OrdMap<NodeId, Member>,
-    /// Their prefixes cover every address once.
+    /// The supernodes' prefixes cover every address exactly once.
     #[serde(deserialize_with = "crate::state::read_map")]
     pub supernodes: OrdMap<Prefix, Supernode>,
     pub collection: Collection,
     pub scrub: Scrub,
-    /// R10: some block may be lost, so no pointer block is offered to writers.
+    /// Some block may be lost. While this is set, queries report every pointer block as missing, so that clients check
+    /// the leaves and upload what is gone (R10).
     pub loss_suspected: bool,
     pub access: Arc<Access>,
 }
@@ -99,7 +106,8 @@ impl<'de> Deserialize<'de> for Map {
     }
 }
 
-/// All that routes or plans relies on this, so a map of which it is not true cannot be read.
+/// Whether every address belongs to exactly one supernode, and each leader is a valid slot. Routing and planning rely
+/// on this, so a map that fails the check is rejected when it is decoded.
 pub(crate) fn covers_once(supernodes: &OrdMap<Prefix, Supernode>) -> bool {
     let prefixes = || supernodes.keys().copied();
     let apart = prefixes().zip(prefixes().skip(1)).all(|(one, next)| !one.covers(next));
@@ -114,17 +122,17 @@ impl Map {
         supernode.prefix.contains(address).then_some(supernode)
     }
 
-    /// Those of every supernode.
+    /// The slots of all supernodes.
     pub fn slots(&self) -> impl Iterator<Item = &Slot> {
         self.supernodes.values().flat_map(|supernode| &supernode.slots)
     }
 
-    /// The supernodes that share addresses with `prefix`: itself, or what it has split into.
+    /// The supernodes under `prefix`: the one with exactly that prefix, or those that it has since split into.
     pub fn heirs(&self, prefix: Prefix) -> impl Iterator<Item = &Supernode> {
         self.supernodes.range(prefix..).map(|(_, heir)| heir).take_while(move |heir| prefix.covers(heir.prefix))
     }
 
-    /// The same, or else the one that it is a part of.
+    /// The supernodes that share addresses with `prefix`: its [`Self::heirs`], or else the larger one that contains it.
     pub fn overlapping(&self, prefix: Prefix) -> impl Iterator<Item = &Supernode> {
         let before = self.supernodes.get_prev(&prefix).map(|(_, before)| before);
         before
@@ -133,7 +141,7 @@ impl Map {
             .chain(self.heirs(prefix))
     }
 
-    /// This map with other nodes and supernodes.
+    /// A copy of this map with the given nodes and supernodes.
     pub(crate) fn with(&self, nodes: OrdMap<NodeId, Member>, supernodes: OrdMap<Prefix, Supernode>) -> Self {
         let (settings, collection, scrub) = (self.settings.clone(), self.collection.clone(), self.scrub.clone());
         Self {
@@ -149,7 +157,7 @@ impl Map {
         }
     }
 
-    /// Where this term is to end, if it is being handed over.
+    /// The position of `term`'s closing batch, if the term is being handed over.
     pub fn closing(&self, prefix: Prefix, term: Term) -> Option<Position> {
         let follows = |heir: &&Supernode| heir.predecessor.as_ref().is_some_and(|before| before.term == term);
         self.heirs(prefix).find(follows).map(|heir| heir.start)
@@ -160,7 +168,7 @@ impl Map {
         self.nodes.get(&node).map(|member| member.info.peer_endpoint.as_str())
     }
 
-    /// The disk with the member that has it, unless it has been given up.
+    /// Finds the node that has `disk`. `None` if the disk has been given up.
     pub fn holder_of(&self, disk: DiskId) -> Option<Holder> {
         self.nodes.iter().find(|(_, member)| member.disks.contains_key(&disk)).map(|(&node, _)| Holder { node, disk })
     }
@@ -171,7 +179,7 @@ impl Map {
     }
 }
 
-/// What a node says of itself.
+/// A node's name, addresses and failure domains, as the node reports them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
     /// Unique in the grid.
@@ -182,6 +190,7 @@ pub struct NodeInfo {
     pub rack: String,
 }
 
+/// A node's entry in the map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub info: NodeInfo,
@@ -194,21 +203,22 @@ pub struct Member {
 pub enum Membership {
     Active,
     Draining,
-    /// Given up, with all its disks.
+    /// An operator has given the node up for good, with all its disks (`node forget`).
     Forgotten,
 }
 
+/// A group of 12 disks that stores all blocks under one address prefix, as it is made up in its current term.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Supernode {
     pub prefix: Prefix,
     pub term: Term,
-    /// Where the term before ended (R5). For a child of a split, that is a position in its parent's chain.
+    /// Where the previous term ended (R5). For a child of a split, this is a position in its parent's chain.
     pub start: Position,
     /// The slot whose owner leads.
     pub leader: u8,
     pub slots: [Slot; SLOTS],
-    /// The term before, while it is being handed over: `start` is then a closing batch that its leader may not have
-    /// written yet. See [`crate::placement::hand_over`].
+    /// The previous term, while it is being handed over. `start` is then the position of a closing batch that the old
+    /// leader may not have written yet. See [`crate::placement::hand_over`].
     pub predecessor: Option<Box<Predecessor>>,
 }
 
@@ -234,14 +244,14 @@ impl Supernode {
         &self.slots[usize::from(self.leader) % SLOTS]
     }
 
-    /// The node that leads, and what to call it in a request.
+    /// The leader's node, and how to address the leader in a request. `None` if the leader's disk is not in the term.
     pub fn leader(&self) -> Option<(NodeId, Leader)> {
         let slot = self.leading_slot();
         Some((slot.owner.node, Leader { prefix: self.prefix, mount: slot.mount? }))
     }
 }
 
-/// Addresses a request to a supernode's leader. The mount keeps a stranger on a reused port from answering it.
+/// Addresses a request to a supernode's leader. The mount keeps another process on a reused port from answering.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leader {
     pub prefix: Prefix,
@@ -251,14 +261,14 @@ pub struct Leader {
 /// Where fragment *i* of each of a supernode's blocks belongs, and where else it may still be.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slot {
-    /// Takes this term's batches. Changes only with the term, as `mount` does.
+    /// The disk that takes this term's batches. Like `mount`, it changes only with the term.
     pub owner: Holder,
     /// The owner's mount when the term was made, if it was up. No other mount can join the term.
     pub mount: Option<Mount>,
-    /// Earlier owners, oldest first. They are dropped once the owner has caught up.
+    /// Earlier owners that may still have fragments, oldest first. They are dropped once the owner has caught up.
     pub previous_owners: Vec<Holder>,
-    /// Set while the owner only stands in for this previous owner, which is expected back. Nothing is rebuilt
-    /// meanwhile, unless it has no fragment to spare.
+    /// The disk that the owner is temporarily standing in for, and that is expected back. While this is set, the slot's
+    /// fragments are rebuilt only for containers that have no fragment to spare.
     pub home: Option<Holder>,
 }
 
@@ -275,31 +285,32 @@ impl Slot {
     }
 }
 
-/// What the coordinator asks of collection. Leaders follow it by themselves.
+/// The grid-wide state of garbage collection. The coordinator sets it, and each leader follows it by itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Collection {
-    /// Each supernode advances to this as soon as it can.
+    /// The current epoch. Each supernode advances to it as soon as it can.
     pub epoch: Epoch,
-    /// When that was opened, by the clock of the coordinator of the time.
+    /// When the epoch was opened, by the clock of the coordinator that opened it.
     pub opened_ms: u64,
-    /// An operator is waiting for this epoch: rounds follow each other at once until it is reached, and leaders then
-    /// compact until little is left to gain.
+    /// The epoch that an operator's `gridvault gc` is waiting for. Rounds run back to back until it is reached, and
+    /// leaders then compact until little is left to gain.
     pub ordered: Epoch,
-    /// The last of those orders that every supernode has carried out.
+    /// The latest such request for which every supernode has finished compacting.
     pub compacted: Epoch,
-    /// The round of this epoch is to be audited, or the next round if it has passed.
+    /// The first round in or after this epoch is to be audited, that is, counted again from the roots.
     pub audit_due: Epoch,
     pub audited: Epoch,
-    /// The last audit disagreed, or a round was aborted, which counts as that. While set, advances kill nothing.
+    /// The last audit disagreed, or a round was aborted. While this is set, entering an epoch kills no blocks.
     pub audit_failed: bool,
 }
 
+/// The grid-wide state of scrubbing, which reads and verifies every fragment to find bit rot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scrub {
-    /// Every fragment is to be checked once after this number was raised.
+    /// The number of the current pass. Each time it rises, every fragment is verified once more.
     pub pass: u64,
     pub started_ms: u64,
-    /// An operator is waiting for it, so it may use the whole budget.
+    /// An operator is waiting for this pass, so it may use the whole background budget.
     pub ordered: bool,
 }
 
@@ -331,10 +342,10 @@ impl Settings {
         (self.container_bytes / crate::QUORUM as u64).clamp(1, 64 << 20) as u32
     }
 
-    /// Far more than balance needs. A slip of the finger must not make millions of supernodes, which never merge.
+    /// Far more than balance needs. The limit keeps a typo from making millions of supernodes, which never merge.
     pub const MAX_SLOTS_PER_NODE: u32 = 256;
 
-    /// The fewest supernodes that give so many nodes their slots.
+    /// The fewest supernodes that give each of `nodes` nodes `slots_per_node` slots.
     pub fn supernodes_for(&self, nodes: usize) -> usize {
         (nodes * self.slots_per_node.min(Self::MAX_SLOTS_PER_NODE) as usize).div_ceil(SLOTS)
     }

@@ -1,4 +1,6 @@
-//! What nodes say of themselves and of the supernodes that they lead. All of it is a hint, and may be stale.
+//! Heartbeat reports: what a node says about itself, its disks and the supernodes that it leads.
+//!
+//! The coordinator bases failover and placement on these reports. Everything in them is a hint, and may be stale.
 
 use gridvault_api::{RegistryFault, Ungoverned, Usage};
 use gridvault_block::Epoch;
@@ -12,58 +14,59 @@ use crate::{
     served::Served,
 };
 
+/// A node's answer to the coordinator's probe.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeReport {
     pub info: NodeInfo,
-    /// The grid and the version of the newest map that it has, if any.
+    /// The grid and the version of the node's newest map, if it has one.
     pub map: Option<(GridId, u64)>,
     pub governance: Governance,
-    /// Those that it could open.
+    /// The disks that the node could open.
     pub disks: Vec<DiskReport>,
     pub leading: Vec<ChainReport>,
-    /// The epoch of the oldest receipt that a backup has lately said it holds, through this gateway.
+    /// The epoch of the oldest receipt that a running backup has recently reported through this node's gateway.
     pub oldest_receipt: Option<Epoch>,
-    /// The coordinator that has probed it lately.
+    /// The name of the coordinator that has recently probed the node.
     pub coordinator: Option<String>,
-    /// It has not yet asked, under its present map, which of its files it may delete.
+    /// The node has not yet asked the leaders, under its current map, which of its files it may delete.
     pub sweep_due: bool,
     pub usage: Usage,
     pub served: Served,
-    /// Nodes that it is waiting for, and that answer not even a ping.
+    /// Nodes that this node is waiting for, and that do not even answer a ping.
     pub unreached: Vec<NodeId>,
-    /// Of the nodes that a probe has asked about.
+    /// What this node has seen of the nodes that the probe asked about.
     pub testimony: Vec<Testimony>,
 }
 
-/// Which coordinators a node would follow, and what they have told it (R8).
+/// Which coordinators' maps a node would accept (R8), and whether it has been told that none can govern it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Governance {
     pub acceptor: Acceptor,
-    /// Some disk has saved a map of the same generation, so a restart would not free the node to follow another.
+    /// One of the node's disks has saved a map of this generation, so even after a restart the node follows no rival.
     pub is_bound: bool,
-    /// What a coordinator has just answered to its registration, if that one cannot govern it.
+    /// Set if a coordinator has just answered the node's registration by saying that it cannot govern the node.
     pub ungoverned: Option<Ungoverned>,
 }
 
-/// What one node knows of another's life, from the calls that it makes anyway.
+/// One node's evidence of whether another node is alive, gathered from the calls that it makes anyway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Testimony {
     pub of: NodeId,
-    /// Since it last answered any call, if it ever has.
+    /// The time since the other node last answered a call, if it ever has.
     pub heard_ms_ago: Option<u32>,
-    /// For how long calls have been waiting on it with no answer to any of them.
+    /// How long calls to the other node have been waiting with no answer to any of them.
     pub awaited_ms: u32,
 }
 
 impl NodeReport {
-    /// Another process may have been given a dead node's address.
+    /// Whether this report really comes from `node`. Another process may have taken over a dead node's address.
     pub fn is_from(&self, node: NodeId, map: &Map) -> bool {
         let member = map.nodes.get(&node).filter(|member| member.membership != Membership::Forgotten);
         member.is_some_and(|member| member.info.name == self.info.name)
             && self.map.is_none_or(|(grid, _)| grid == map.grid)
     }
 
-    /// R8: why the node would take neither `map` nor any that follows it.
+    /// Why the node would reject `map` and every map that follows from it, if it would (R8).
     pub fn objection(&self, map: &Map) -> Option<RegistryFault> {
         match self.map {
             Some((grid, _)) if grid != map.grid => Some(RegistryFault::OtherGrid),
@@ -94,13 +97,13 @@ pub struct DiskReport {
     pub mount: Mount,
     pub capacity_bytes: u64,
     pub used_bytes: u64,
-    /// Only its reserve is left: its supernodes refuse new blocks, but take every other record.
+    /// Only the disk's reserve is left. Its supernodes refuse new blocks, but accept every other record.
     pub full: bool,
-    /// A write or a sync has failed. It may still be read, but promises nothing under this mount.
+    /// A write or a sync has failed. The disk may still be read, but acknowledges nothing more under this mount.
     pub failed: bool,
 }
 
-/// From a supernode's leader.
+/// A leader's report on its supernode.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ChainReport {
     pub prefix: Prefix,
@@ -110,7 +113,7 @@ pub struct ChainReport {
     pub laggards: Vec<u8>,
     /// Slots that answer, but far later than the others, batch after batch.
     pub stragglers: Vec<u8>,
-    /// Fewer than 9 peers have answered for a long time: the fault may be the leader's.
+    /// The leader has long had answers from fewer than 9 peers, so it may be the one that is partitioned.
     pub isolated: bool,
     /// `None` until the leader has loaded the supernode's state.
     pub contents: Option<Contents>,
@@ -118,24 +121,26 @@ pub struct ChainReport {
     pub survey: Option<Survey>,
 }
 
+/// Whether a term can take writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
     /// Not all 12 peers have taken the term's first batch. Lookups are answered if 9 confirm the term (R7).
     #[default]
     Opening,
     Open,
-    /// It has been fenced, or a peer or the leader has lost its place. Only a new term helps.
+    /// The term has been fenced, or a peer or the leader has dropped out of it. Only a new term restores writes.
     Broken,
 }
 
+/// A supernode's epoch and sizes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
     pub epoch: Epoch,
-    /// The round result of `epoch`'s round is complete and durable.
+    /// The result of `epoch`'s garbage collection round is complete and durable.
     pub has_round_result: bool,
     pub blocks: u64,
     pub compressed_bytes: u64,
-    /// The blocks' entries and children. Like the roots, they are not coded: each peer has all of them.
+    /// The size of the blocks' entries and children. Like roots, these are replicated to every peer, not erasure-coded.
     pub index_bytes: u64,
     pub root_bytes: u64,
     /// The part of `root_bytes` that is under the largest key.
@@ -143,7 +148,7 @@ pub struct Contents {
     pub logical_bytes: u64,
     pub condemned_bytes: u64,
     pub garbage_bytes: u64,
-    /// In containers from before a split, before erasure coding.
+    /// Live data that is still in containers from before a split, measured before erasure coding.
     pub inherited_bytes: u64,
 }
 
@@ -154,38 +159,43 @@ impl Contents {
     }
 }
 
+/// The summary of a leader's survey: how much redundancy the supernode has, and what repair is outstanding. See
+/// [`crate::survey`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
-    /// Each different way in which containers are spread.
+    /// Each distinct set of disks that holds some container.
     pub spreads: Vec<Spread>,
     /// Slots whose owners had not joined the term when they were asked. They may have joined since, or have the log
     /// from the term before, so this does not show that anything is missing.
     pub unjoined: Vec<u8>,
     /// For each slot, whether its owner has joined the term and holds, checked, all that it should.
     pub caught_up: [bool; SLOTS],
-    /// Slots whose homes did not answer the leader. To hand one of those back would only stall the chain again.
+    /// Slots whose home disks did not answer the leader. Handing such a slot back would only stall writes again.
     pub unreached_homes: Vec<u8>,
-    /// It still used inherited containers. Once this is false, their holders have been told to sweep.
+    /// The supernode still used containers from before a split. Once this is false, their holders have been told to
+    /// sweep.
     pub inherits: bool,
-    /// Fragments that owners lack.
+    /// The size of the fragments that the owners still lack.
     pub pending_bytes: u64,
-    /// Blocks that a backup may need, with fewer than 9 fragments in this leader's reach. R10 goes by this.
+    /// Blocks that a backup may need, and of which this leader can reach fewer than 9 fragments. Any such block sets
+    /// [`Map::loss_suspected`] (R10).
     pub lost_blocks: u64,
-    /// Those of them that may only be cut off from it. Nothing but a status goes by this.
+    /// Those of the lost blocks that may only be cut off from this leader. Used only for the status.
     pub doubts: Vec<Doubt>,
-    /// Blocks of a term's last batch that have been looked at, and cannot be read. R10 goes by this too.
+    /// Blocks of a term's last batch that have been checked, and cannot be read. These set `loss_suspected` too.
     pub unconfirmed_blocks: u64,
     /// Disks that the map does not name, and that have fragments of damaged blocks, each with their slot (R20).
     pub strays: Vec<(u8, Holder)>,
     /// Holders that have not told the leader what they have, each with its slot.
     pub unheard: Vec<(u8, Holder)>,
-    /// Blocks adopted at the end of a term, or fragments that a reader found bad, are still to be looked at.
+    /// Repair has yet to check the blocks of a term's last batch, or fragments that a reader found corrupt.
     pub mending: bool,
     /// Some block of a term's last batch may have been acknowledged, though nobody has yet been able to tell.
     pub undecided: bool,
     /// Compaction or regrouping is due or under way, or its sources are still to be deleted.
     pub rewriting: bool,
-    /// The last [`crate::map::Collection::ordered`] for which compaction has finished and the space is free.
+    /// The latest `gridvault gc` (see [`crate::map::Collection`]) for which compaction has finished and freed the
+    /// space.
     pub compacted: Epoch,
     /// The last scrub pass that is complete.
     pub scrubbed: u64,
@@ -198,7 +208,7 @@ impl Survey {
     }
 }
 
-/// Blocks that count as lost, and that may not be if the holders of enough of these slots are alive.
+/// Blocks that count as lost, but that are readable if the `unheard` holders of `slots_needed` slots are alive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Doubt {
     pub blocks: u64,
@@ -206,5 +216,5 @@ pub struct Doubt {
     pub unheard: Vec<(u8, Holder)>,
 }
 
-/// Who holds the fragments of some containers. A slot is `None` if nobody in reach does.
+/// For each slot, the disk that holds a container's fragments, or `None` if no disk in reach does.
 pub type Spread = [Option<(Holder, Mount)>; SLOTS];

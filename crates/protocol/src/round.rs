@@ -1,11 +1,16 @@
-//! One supernode's part of a collection round (R16), level by level.
+//! One supernode's part of a garbage collection round, which updates the reference counts once an epoch (R16).
 //!
-//! It reads only what was frozen when the epoch began. What a block sends in a level depends on nothing but the sum
-//! of what it was sent before, so the result is the same whoever computes it, however often, and however the
-//! addresses are divided among supernodes at the time (R18).
+//! A round walks down the block trees, level by level. In each level a supernode applies the count changes that it has
+//! received. If that makes a pointer block live, or no longer live, it sends a change to each of the block's children,
+//! which may be in any supernode. A [`Phase`] ends when nobody has anything to send. The round itself deletes nothing:
+//! its result is logged, and takes effect when the next epoch begins (R17).
 //!
-//! All its lists are sorted by address, read in that order, and kept in a [`Workspace`], so its memory does not depend
-//! on how many blocks or children there are. Whatever returns an I/O error may block.
+//! A round reads only state that was frozen when the epoch began, and what a block sends depends only on the sum of
+//! what it has received. So the result is the same whoever computes it, however often, and however the addresses are
+//! divided among supernodes. That lets a new leader simply replay its part after a failover or a split (R18).
+//!
+//! All lists are sorted by address and kept in a [`Workspace`], which spills to disk, so memory use does not grow with
+//! the number of blocks. Any function here that can return an I/O error may block.
 
 use std::io;
 
@@ -19,31 +24,34 @@ use crate::{
     state::{Entry, State},
 };
 
-/// The fraction of a round's buffer limit that is taken by the children which are read at once.
+/// The children that are read at once may take one part in this many of the round's buffer limit.
 const CHILDREN_FRACTION: usize = 16;
-/// A pointer block that is being read takes as much memory as so many children, besides its own.
+/// The fixed memory cost of reading one pointer block, expressed as a number of children.
 const PARENT_OVERHEAD: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
-    /// Counts what has become wanted.
+    /// Increments. New roots add one. Each block that has become wanted (referenced, or touched in the previous epoch)
+    /// becomes counted, and adds one to its children.
     Up,
-    /// Condemns what no longer is.
+    /// Decrements. Deleted roots subtract one. Each counted block that is no longer wanted is condemned, and subtracts
+    /// one from its children.
     Down,
-    /// Optional: counts again from the roots, for comparison.
+    /// Optional: counts everything again from the roots, to check the incremental counts.
     Audit,
 }
 
-/// By how much the counts of blocks change: up or down, as the phase says.
+/// The amount by which each block's count changes. The phase says whether it is added or subtracted.
 pub type Changes = Sorter<u64>;
 
-/// What a supernode sends in one level, while the children of its pointer blocks are being added.
+/// Builds the count changes that a supernode sends in one level. The caller reads the children of [`Self::parents`]
+/// from disk and passes them to [`Self::add_children`], until no parents are left.
 pub struct Sending {
     workspace: Workspace,
     changes: Changes,
     /// The pointer blocks whose children are to be read next.
     next: Vec<Address>,
-    /// Those that come after them, each with its number of children.
+    /// The remaining pointer blocks, each with its number of children.
     later: Cursor<u16>,
 }
 
@@ -83,7 +91,7 @@ impl Sending {
     }
 }
 
-/// Why a level was not finished. The round is then of no further use.
+/// Why a level was not finished. The [`Round`] must then be discarded.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     #[error(transparent)]
@@ -92,7 +100,8 @@ pub enum Failure {
     Spill(#[from] io::Error),
 }
 
-/// The counts are wrong. The round cannot finish, so the epoch stays open and nothing more is killed.
+/// Evidence that the reference counts are wrong. The round cannot finish, so the epoch stays open and no more blocks
+/// are killed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Abort {
     #[error("something points at block {0}, which is not stored")]
@@ -101,14 +110,15 @@ pub enum Abort {
     NegativeCount(Address),
 }
 
+/// One supernode's progress through a round.
 #[derive(Clone)]
 pub struct Round {
     workspace: Workspace,
     phase: Option<Phase>,
     epoch: Epoch,
-    /// The blocks that have been visited. After a first night that is every block.
+    /// The working counts of the blocks visited so far. After the first backup, that is every block.
     ref_counts: Sorter<Visited>,
-    /// The audit's own, which start from nothing.
+    /// The audit's working counts, which start from zero.
     recount: Sorter<Visited>,
 }
 
@@ -118,19 +128,20 @@ pub struct RoundResult {
     visited: Cursor<Visited>,
 }
 
-/// What the round needs of a block. In a large index a lookup is most of what a round costs, so each gets one.
+/// A block's working state in a round. It copies what the round needs from the index, because lookups in a large index
+/// are most of a round's cost. The `frozen_` fields are the values from the start of the epoch.
 #[derive(Clone, Copy, Debug)]
 struct Visited {
     count: u64,
     counted: bool,
-    /// By this round.
+    /// Condemned by this round.
     condemned: bool,
     frozen_count: u64,
     frozen_counted: bool,
     frozen_condemned: bool,
     leaf: bool,
     children: u16,
-    /// In the epoch before, which makes it wanted.
+    /// Touched in the previous epoch, which makes the block wanted even with a count of zero.
     touched: bool,
 }
 
@@ -144,7 +155,8 @@ impl Round {
         &self.workspace
     }
 
-    /// Applies what was sent to this supernode in the level before, and returns what it sends in this one.
+    /// Runs one level: applies the changes `received` from the previous level, and returns the changes to send. The
+    /// first level of a phase starts from the roots and the touched blocks.
     pub fn level(&mut self, state: &State, phase: Phase, received: Changes) -> Result<Sending, Failure> {
         let workspace = self.workspace.clone();
         let (mut changes, mut parents) = (Changes::new(&workspace), Sorter::new(&workspace));
@@ -153,7 +165,7 @@ impl Round {
             add_roots(state, phase, &workspace, &mut changes)?;
             let touched = match phase {
                 Phase::Up | Phase::Audit => state.index.touched(|touched| touched.last),
-                // These were kept by that touch alone, unless something has come to point at them.
+                // The previous round kept these blocks because of a touch. Now they need a reference, or a newer touch.
                 Phase::Down => state.index.touched(|touched| touched.before_last),
             };
             parents.add_list(self.pass(
@@ -171,7 +183,8 @@ impl Round {
         Ok(sending)
     }
 
-    /// Changes the counts of blocks that come in order, some with their entries, and returns those that pass it on.
+    /// Applies count changes to `blocks`, which come in address order, some with their index entries already looked up.
+    /// Returns the pointer blocks whose children's counts must change too.
     fn pass(
         &mut self,
         state: &State,
@@ -195,7 +208,7 @@ impl Round {
             }
             updated.push(address, visited)?;
         }
-        // Or a merge could not free the pages that it has read.
+        // An open cursor would keep the merge below from freeing the pages that it has read.
         drop(earlier);
         ref_counts.add_list(updated.finish()?)?;
         Ok(parents.finish()?)
@@ -220,7 +233,7 @@ impl Round {
 }
 
 impl RoundResult {
-    /// Up to `most` more reference counts, and whether they are the last.
+    /// Returns up to `most` more reference counts, and whether they are the last.
     pub fn next_part(&mut self, most: usize) -> io::Result<(Vec<(Address, RefCount)>, bool)> {
         let mut ref_counts = Vec::new();
         while ref_counts.len() < most
@@ -274,7 +287,8 @@ impl Visited {
         }
     }
 
-    /// Returns whether its children's counts must follow.
+    /// Applies a change to the count. Returns whether `counted` flipped, in which case the children's counts change
+    /// too.
     fn change(&mut self, address: Address, phase: Phase, change: u64) -> Result<bool, Abort> {
         let was_counted = self.counted;
         if phase == Phase::Down {
@@ -298,6 +312,7 @@ impl Visited {
     }
 }
 
+/// Adds the changes with which a phase starts: new roots (up), deleted roots (down) or all roots (audit).
 fn add_roots(state: &State, phase: Phase, workspace: &Workspace, changes: &mut Changes) -> io::Result<()> {
     if phase == Phase::Audit {
         let mut roots = Sorter::<i64>::new(workspace);

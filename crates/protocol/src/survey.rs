@@ -1,7 +1,8 @@
-//! Comparing what a supernode's disks hold with what its chain says that they should.
+//! The survey (anti-entropy): compares what a supernode's disks hold with what its state says that they should hold.
 //!
-//! Nothing here is remembered from one term to the next. A leader asks every holder what it has, and so finds the
-//! same things after a crash, a rollback, a stand-in or a move, without knowing which of them happened.
+//! Repair is planned from the findings, in [`crate::maintenance`]. Nothing is remembered from one term to the next. A
+//! leader asks every holder what it has, so it handles a crash, a rollback, a stand-in and a move in the same way,
+//! without knowing which of them happened.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,10 +17,10 @@ use crate::{
     state::{Container, Damage, State},
 };
 
-/// R8: a disk that has been mounted again counts as caught up once this much of each slot, the newest, has been read
-/// and verified. If any of that has rotted, all of the slot must be. Otherwise scrubbing sees to the rest.
+/// A remounted disk counts as caught up once this much of each slot's newest data has been read and verified (R8). If
+/// any of the sample is corrupt, the whole slot is verified. Otherwise the rest is left to scrubbing.
 const SAMPLE_BYTES: u64 = 128 << 20;
-/// Verifying a fragment costs at least as much as reading this many bytes, so the sample of tiny ones is smaller.
+/// Each fragment counts as at least this many bytes of the sample, since verifying it has a fixed cost.
 const MIN_FRAGMENT_COST: u64 = 512;
 
 /// What one disk has of one slot.
@@ -29,13 +30,13 @@ pub struct Inventory {
     /// The disk has joined the term of the leader that asked.
     pub joined: bool,
     pub full: bool,
-    /// What a batch's new blocks may take of it.
+    /// The free space that a batch's new blocks may use.
     pub spare_bytes: u64,
     pub containers: BTreeMap<ContainerId, Held>,
-    /// As [`Held::checked`], for the log and its checkpoint. `None` while the disk lacks any run of that.
+    /// Like [`Held::checked`], for the log and its checkpoint. `None` while the disk lacks any run of the checkpoint.
     pub log_checked: Option<u64>,
     pub log_bytes: u64,
-    /// Of the checkpoint that the log follows.
+    /// The size of the checkpoint that the log follows.
     pub checkpoint: Weight,
 }
 
@@ -59,12 +60,13 @@ impl Inventory {
     }
 }
 
+/// One disk's file of one container.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Held {
     pub length: u32,
     /// The scrub pass in which the file was last written or verified, if that was under the present mount.
     pub checked: Option<u64>,
-    /// The file is an ancestor's, and stays until its other heirs have done with it too.
+    /// The file dates from before a split, and stays until all supernodes that inherited it have released it.
     pub shared: bool,
 }
 
@@ -75,9 +77,9 @@ pub struct Holdings {
     pub owner: Option<Inventory>,
     /// The owner did not answer this time. Whether it is down is for the coordinator to say.
     pub silent: bool,
-    /// Those that answered this time.
+    /// The inventories of the previous owners that answered this time.
     pub previous_owners: Vec<(Holder, Inventory)>,
-    /// Rot has been found on the owner's disk, so no file there is taken on trust.
+    /// Corruption has been found on the owner's disk, so all its files must be verified.
     pub distrusted: bool,
 }
 
@@ -92,13 +94,13 @@ impl Holdings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Possession {
     Lacks,
-    /// It has a file, which must be verified before it counts.
+    /// The owner has a file, which must be verified before it counts.
     Unproven,
-    /// With the scrub pass in which that was last verified.
+    /// The owner has the container. The number is the scrub pass in which the file was last verified.
     Holds(Option<u64>),
 }
 
-/// One container that has blocks which are not damaged.
+/// Which disks hold one container. Containers whose blocks are all damaged get no finding.
 #[derive(Clone, Debug)]
 pub struct Finding {
     pub id: ContainerId,
@@ -113,13 +115,15 @@ impl Finding {
         self.spread.iter().flatten().count()
     }
 
-    /// Its blocks are reported missing to writers, like damaged ones, for as long as this lasts.
+    /// Whether too few fragments are in reach to read the container. Meanwhile its blocks are reported missing to
+    /// writers, as damaged blocks are.
     pub fn is_out_of_reach(&self) -> bool {
         self.fragments() < QUORUM
     }
 }
 
-/// Newest first. `state` must be from before the holders were asked, or their files may seem short.
+/// Returns a finding for each container, newest first. `state` must date from before the holders were asked, or their
+/// files may seem too short.
 pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<Finding> {
     let mut damaged = BTreeMap::<ContainerId, u32>::new();
     state.index.damaged().for_each(|(_, _, entry)| *damaged.entry(entry.location.container).or_default() += 1);
@@ -141,7 +145,7 @@ pub fn compare(state: &State, supernode: &Supernode, holdings: &[Holdings; SLOTS
             let previous_owner_may_have_it = previous_owner.is_some()
                 || holdings.previous_owners.len() < supernode.slots[slot].previous_owners.len();
             finding.owners[slot] = match holdings.owner.as_ref().map(|owner| owner.whole(id, &container)) {
-                // It has acknowledged all of this term's containers, whatever it last said.
+                // The owner has acknowledged all of this term's containers, even if its last inventory is older.
                 Some(None) if holdings.silent && id.term == supernode.term => Possession::Holds(None),
                 None | Some(None) => Possession::Lacks,
                 // R11: a previous owner is released only for a copy that has been verified.
@@ -222,7 +226,8 @@ fn unheard(supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<(u8, Hold
     unheard
 }
 
-/// An unconfirmed block that cannot be read was never acknowledged, unless more than three of its holders are away.
+/// Decides whether unconfirmed blocks count as lost (R6). Normally such a block, if unreadable, was never acknowledged.
+/// But with more than three previous owners away, it may have been acknowledged and be out of reach.
 fn unconfirmed(state: &State, supernode: &Supernode, unheard: &[(u8, Holder)]) -> Option<Doubt> {
     let is_previous_owner =
         |(slot, holder): &(u8, Holder)| supernode.slots[usize::from(*slot)].previous_owners.contains(holder);
@@ -245,8 +250,8 @@ mod tests {
 
     const HOLDER: Holder = Holder { node: NodeId(0), disk: DiskId(0) };
 
-    /// How slot 0's owner stands with a new container that fills the sample and with an old one, and whether it has
-    /// caught up. Before `change`, it has joined and has checked nothing.
+    /// Returns what slot 0's owner has of two containers (a new one that fills the sample, and an old one), and whether
+    /// it has caught up. Until `change` says otherwise, the owner has joined and has verified nothing.
     fn survey(change: impl FnOnce(&mut Holdings, &mut Slot)) -> (Vec<Possession>, bool) {
         let mut chain = Chain::new();
         chain.append([leaf(0, at(container(1, 0), 0))]);

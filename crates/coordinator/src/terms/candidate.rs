@@ -1,4 +1,5 @@
-//! R5, up to the compare-and-swap: fence a term's disks, choose its end, and make that durable.
+//! Fencing, the network part of a failover (R5): fence a quorum of a term's disks, choose where its log ends, and have
+//! a quorum *adopt* that end by copying the log up to it. The main loop then records the end in the map.
 
 use std::{ops::ControlFlow, time::Duration};
 
@@ -19,12 +20,14 @@ use crate::shared::Shared;
 const FENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Adopting may mean copying a checkpoint.
 const ADOPT_TIMEOUT: Duration = Duration::from_secs(20);
-/// Once 9 are fenced, the others get this long. If the leader is among them, it has nothing to take back.
+/// Once 9 disks are fenced, the others get this long to answer. If the leader's disk answers too, its last batch can be
+/// kept, and it has nothing to roll back.
 const GRACE: Duration = Duration::from_millis(100);
 
-/// Where the term ends, once that may be recorded. `slow` slots are asked too, but not waited for.
+/// Ends a term, and returns its end once that is durable on a quorum. `None` if the attempt fails. The `slow` slots are
+/// fenced too, but not waited for.
 ///
-/// A term that is being handed over comes first: the answer is then where the supernode's predecessor ends.
+/// If a handover is unfinished, it is the supernode's predecessor that is ended.
 pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Option<Position> {
     let predecessor = supernode.predecessor.as_ref().map(|before| before.supernode());
     let (ended, map) = (predecessor.as_ref().unwrap_or(supernode), shared.map());
@@ -32,7 +35,7 @@ pub async fn end(shared: &Shared, supernode: &Supernode, slow: &[u8]) -> Option<
     let (ending, calls) = (Ending::of(&map, ended), FuturesUnordered::new());
     let mut attempt = Attempt { shared, map: &map, supernode: ended, health_view, ending, calls, fenced: Vec::new() };
 
-    // If the next term has written a batch, all its peers had joined it, and hold the closing one.
+    // If the next term has written a batch, all its peers had joined it, so they hold the closing batch.
     let has_closed = |last: Position| predecessor.is_some() && last.term > ended.term;
     if attempt.fence(slow, has_closed).await.is_break() {
         return Some(supernode.start);
@@ -54,13 +57,14 @@ struct Attempt<'a> {
 }
 
 enum Answer {
-    /// By slot.
+    /// A slot's index, and where its log ends if the fence succeeded.
     Fenced(usize, Option<Position>),
     Adopted(bool),
 }
 
 impl Attempt<'_> {
-    /// Gathers answers for as long as they are worth waiting for, or breaks off at one that `settles_it`.
+    /// Fences the disks that are up, and collects answers until a quorum and the grace period have passed. Breaks off
+    /// early at an answer for which `settles_it` holds.
     async fn fence(&mut self, slow: &[u8], settles_it: impl Fn(Position) -> bool) -> ControlFlow<()> {
         let &Supernode { prefix, term, ref slots, .. } = self.supernode;
         let timeout = FENCE_TIMEOUT * self.shared.watch.lock().slack.factor().into();
@@ -91,7 +95,7 @@ impl Attempt<'_> {
         ControlFlow::Continue(())
     }
 
-    /// Returns whether enough disks then hold the log as far as `end`.
+    /// Has the fenced disks copy the log up to `end`. Returns whether enough of them then hold it.
     async fn adopt(mut self, end: Position) -> bool {
         let (shared, &Supernode { prefix, term, ref slots, .. }) = (self.shared, self.supernode);
         let sources = self.sources(end);
@@ -103,7 +107,7 @@ impl Attempt<'_> {
         let mut adopted = 0;
         while !self.ending.is_durable(adopted, self.calls.len()) {
             match self.calls.next().await {
-                // Too late to have a say in the end, but it can still help to keep it.
+                // This disk was fenced too late to affect the choice of the end, but it can still hold a copy.
                 Some(Answer::Fenced(index, last)) => self.calls.extend(last.map(|_| adopt(slots[index].owner))),
                 Some(Answer::Adopted(done)) => adopted += usize::from(done),
                 None => return false,
@@ -112,7 +116,7 @@ impl Attempt<'_> {
         true
     }
 
-    /// Where the log may be copied from, the likeliest first.
+    /// The disks that the log may be copied from, with their endpoints, the likeliest first.
     fn sources(&self, end: Position) -> Vec<(Holder, String)> {
         let mut holders: Vec<Holder> = self.supernode.slots.iter().flat_map(Slot::holders).collect();
         holders.retain(|holder| !self.map.is_forgotten(*holder));

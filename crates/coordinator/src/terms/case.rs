@@ -1,4 +1,7 @@
-//! What the coordinator knows of one term, and whether it is time to end it.
+//! The failover state of one supernode: whether its term should end now, and how far an attempt to end it has got.
+//!
+//! A *complaint* is a reason to end a term although its disks are up: the term is broken, a peer is slow or
+//! unreachable, or the leader seems to be at fault. Repeated complaints are acted on with exponential backoff.
 
 use std::time::Duration;
 
@@ -16,27 +19,28 @@ use crate::watch::Watch;
 
 /// After an outage, the first 9 peers to return wait this long for the others before taking stand-ins.
 const GATHERING: Duration = Duration::from_secs(3);
-/// A term that ended in a complaint gives the next this long, doubled for each such term before it.
+/// After a term that ended in a complaint, complaints about the next are ignored this long. Doubles with each repeat.
 const COMPLAINT_BACKOFF: Duration = Duration::from_millis(250);
 const RETRY_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_DOUBLINGS: u32 = 6;
-/// A term that is open without complaint at this age clears the record.
+/// A term that is open and has no complaint at this age resets the backoff.
 const PROVEN_AFTER: Duration = Duration::from_secs(3);
 /// A leader that has not taken up its term, or has peers that it cannot reach or replace, is changed after this.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
-/// Once a supernode has been blocked for so long, one node's word that it cannot reach a laggard is enough.
+/// Once writes have been blocked this long, one node's failed ping is enough to treat a lagging peer as unreachable.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub struct Case {
     pub term: Term,
     pub began: Instant,
     pub stage: Stage,
-    /// These two say why it is ending, once it is.
+    /// Why the term is ending. Like `complaint`, it is set when an attempt begins.
     pub cause: Cause,
     pub complaint: bool,
-    /// How many terms in a row before it ended in a complaint.
+    /// The number of consecutive earlier terms that ended in a complaint.
     streak: u32,
     failed_attempts: u32,
+    /// After an outage, the deadline for the remaining peers to return.
     gathering_until: Option<Instant>,
     troubled_since: Option<Instant>,
     /// Since when the supernode has taken no writes, in this term or those before.
@@ -46,17 +50,19 @@ pub struct Case {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
     Running,
+    /// The term's disks are being fenced.
     Ending,
-    /// Some peers may be fenced, so it has to end even if the cause has passed.
+    /// An attempt has failed. Some peers may be fenced, so the term must end even if the cause has passed.
     RetryAt(Instant),
+    /// The term ends at this position, and its successor has yet to be recorded in the map.
     Ended(Position),
-    /// It works, and is to be given its successor without being fenced.
+    /// The term works, and is to be given its successor without being fenced.
     HandOver,
-    /// Its predecessor did not close by itself, and has been ended here.
+    /// A handover failed: the predecessor wrote no closing batch, and has been fenced and ended at this position.
     Rescued((Prefix, Term), Position),
 }
 
-/// The grid as one look at it has found it.
+/// A snapshot of the grid, shared by the decisions of one step.
 pub struct Scene<'a> {
     pub map: &'a Map,
     pub health_view: &'a HealthView,
@@ -69,9 +75,9 @@ pub struct Scene<'a> {
 pub struct Due {
     pub supernode: Supernode,
     pub cause: Cause,
-    /// It is broken, or somebody is blamed.
+    /// The term is broken, or a peer or the leader is blamed.
     pub complaint: bool,
-    /// These two are to be put on probation.
+    /// Slow or full disks that are being replaced, and a deposed leader. Like `stragglers`, they go on probation.
     pub offenders: Vec<Holder>,
     pub stragglers: Vec<Holder>,
     pub hand_over: bool,
@@ -99,7 +105,7 @@ impl Case {
         matches!(self.stage, Stage::Ending | Stage::HandOver) || (is_young && !health_view.is_open(supernode))
     }
 
-    /// `planned_change` is granted only if there is no other reason.
+    /// Whether the term should end now, and why. `planned_change` is used only if there is no other reason.
     pub fn due(&mut self, scene: &Scene, supernode: &Supernode, planned_change: Option<PlannedChange>) -> Option<Due> {
         self.follow(supernode);
         if !self.may_end(scene, supernode) {
@@ -112,7 +118,7 @@ impl Case {
         let broken = broken || cannot_close;
         let next = placement::successor(map, health_view, layout, supernode, &cause);
         let pairs = || supernode.slots.iter().zip(&next.slots);
-        // A dead owner with no stand-in is no reason: the term is as good as a new read-only one.
+        // A dead owner with no stand-in is no reason to end the term: the next term would be read-only too.
         let changed = next.leader != supernode.leader
             || pairs().any(|(old, new)| old.owner != new.owner || (new.mount.is_some() && new.mount != old.mount));
         if !changed && !broken && self.stage == Stage::Running {
@@ -155,7 +161,7 @@ impl Case {
         self.gathering_until.is_some_and(|until| Instant::now() < until)
     }
 
-    /// Whether enough of its disks are there, none is worth waiting for, and no attempt is under way.
+    /// Whether a quorum of the term's disks is up, no returning peer is worth waiting for, and no attempt is under way.
     fn may_end(&mut self, Scene { map, health_view, watch, .. }: &Scene, supernode: &Supernode) -> bool {
         let ending = Ending::of(map, supernode);
         let up = || supernode.slots.iter().filter(|slot| health_view.disk(slot.owner).is_some());
@@ -173,8 +179,8 @@ impl Case {
         idle && !awaited && ending.is_possible_with(up().filter(|slot| watch.is_prompt(slot.owner.node)).count())
     }
 
-    /// Owners that answer no ping are not merely slow. To do without them is progress, even in a general stall, and
-    /// however many terms have gone before.
+    /// Adds to `cause` the owners that answer no ping. Replacing them always helps, so neither the backoff nor a
+    /// general stall delays it.
     fn add_the_unreached(
         &mut self,
         Scene { health_view, watch, .. }: &Scene,
@@ -199,15 +205,15 @@ impl Case {
         }
     }
 
-    /// What the leader has against its term, as far as it is time to listen, and whether the term is broken.
+    /// Returns the complaints that have lasted long enough to act on, and whether the term is broken.
     fn complaints(&mut self, Scene { health_view, stall, .. }: &Scene, supernode: &Supernode) -> (Cause, bool) {
         if self.stage != Stage::Running {
             return (self.cause.clone(), self.complaint);
         }
         let chain = health_view.chain(supernode);
         let lags = |index: &u8| chain.is_some_and(|chain| chain.laggards.contains(index));
-        // Or each supernode would find that out for itself, with its next batch, and a backup would wait for each in
-        // turn.
+        // Treat a cut-off owner as slow in all its supernodes at once. Otherwise each would find out only with its next
+        // batch, and a backup would wait for each in turn.
         let is_cut_off = |slot: &Slot| health_view.cut_off.contains(&slot.owner.node);
         let serving = (0..).zip(&supernode.slots).filter(|(_, slot)| health_view.serves(slot));
         let slow: Vec<u8> = serving.filter(|(index, slot)| lags(index) || is_cut_off(slot)).map(|it| it.0).collect();
@@ -215,7 +221,7 @@ impl Case {
         let isolated = chain.is_some_and(|chain| chain.isolated || is_cut_off(supernode.leading_slot()));
         let condition = chain.map(|chain| chain.condition);
 
-        // What a leader says just after an outage is about the outage.
+        // Ignore complaints just after an outage, since they are about the outage.
         let troubled = (chain.is_none() || isolated || !slow.is_empty()) && !self.is_gathering();
         self.troubled_since = troubled.then(|| self.troubled_since.unwrap_or_else(Instant::now));
         if !troubled && condition == Some(Condition::Open) && self.began.elapsed() > PROVEN_AFTER {
@@ -241,11 +247,11 @@ impl Case {
     }
 }
 
-/// Whether a partial partition is what troubles the leader, and some peer stands apart from it. That one would reach
-/// both sides, so no owner need be replaced.
+/// Whether the leader should step down because it is in a partial partition and some peer is not. That peer can reach
+/// both sides, so no owner needs to be replaced.
 fn should_make_way(health_view: &HealthView, supernode: &Supernode, slow: &[u8], isolated: bool) -> bool {
     let is_beside_partial_partition = |slot: &Slot| health_view.beside_partial_partitions.contains(&slot.owner.node);
-    // All who have missed one node that was cut off are beside a partial partition, so that alone is not enough.
+    // Any node that has failed to reach a cut-off node looks partly partitioned, so more evidence is needed.
     let is_parted =
         isolated || slow.iter().any(|index| is_beside_partial_partition(&supernode.slots[usize::from(*index)]));
     is_parted

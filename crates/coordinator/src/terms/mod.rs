@@ -1,5 +1,13 @@
-//! When each supernode's term is to end: at once for a death, with growing timeout for a complaint, and for the
-//! balancer's sake only when all is calm.
+//! Failover: decides when each supernode's term ends, and records the next term in the map.
+//!
+//! A term ends at once if a peer has died, after a backoff if its leader reports a problem, and for the balancer only
+//! if nothing else is wrong. A failover takes these steps:
+//!
+//! 1. [`Terms::due`] finds the terms that should end, and [`Terms::begin`] notes the attempt.
+//! 2. [`end`] fences a quorum of the term's disks, picks the longest log, and has a quorum copy it (R5).
+//! 3. [`Terms::attempted`] takes the result, and [`Terms::draft`] puts the next term into the map.
+//!
+//! A term that still works skips the fencing, and is handed over: see [`placement::hand_over`].
 
 mod candidate;
 mod case;
@@ -33,7 +41,7 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// Puts the successors of ended terms into the draft, and drops the previous owners that are done with.
+    /// Puts the successors of ended terms into the draft map, and drops the previous owners that are no longer needed.
     pub fn draft(&mut self, map: &mut Map, health_view: &HealthView, watch: &Watch) {
         placement::finish_handovers(map, health_view);
         let mut layout = Layout::new(map, health_view);
@@ -85,7 +93,7 @@ impl Terms {
         replaced_for.max(watch.down_for(home.node))
     }
 
-    /// The longest that any stand-in may still wait for its home.
+    /// The longest that any stand-in may still wait for its home disk before the slot is rebuilt.
     pub fn rebuild_in(&self, map: &Map, watch: &Watch) -> Option<Duration> {
         let away = map.supernodes.values().flat_map(|supernode| {
             supernode.slots.iter().filter_map(|slot| Some(self.away_for(supernode.prefix, slot.home?, watch)))
@@ -112,7 +120,7 @@ impl Terms {
         due.collect()
     }
 
-    /// The planned changes that there is room for. A new term costs 12 nodes some syncs, and writes wait behind them.
+    /// Limits how many planned changes run at once. A new term costs 12 nodes some syncs, and writes wait behind them.
     fn ration(
         &self,
         map: &Map,
@@ -136,7 +144,7 @@ impl Terms {
         planned_changes.into_iter().collect()
     }
 
-    /// Returns the term to fence, unless the next draft can simply hand it over.
+    /// Starts to end a term. Returns the term to fence, or `None` if the next draft can simply hand it over.
     pub fn begin(&mut self, due: Due, probation: &mut Probation) -> Option<(Supernode, Cause)> {
         let Due { supernode, cause, complaint, offenders, stragglers, hand_over } = due;
         tracing::info!(prefix = ?supernode.prefix, term = supernode.term.0, complaint, hand_over, ?cause, "ending a term");
@@ -149,7 +157,8 @@ impl Terms {
         (!hand_over).then_some((supernode, cause))
     }
 
-    /// `end` is that of the predecessor, if the supernode had one when the attempt began.
+    /// Takes the result of [`end`]. If the supernode had a predecessor when the attempt began, `end` is the
+    /// predecessor's.
     pub fn attempted(&mut self, supernode: &Supernode, end: Option<Position>) {
         if let Some(case) = self.cases.get_mut(&supernode.prefix).filter(|case| case.term == supernode.term) {
             case.attempted(supernode, end);

@@ -1,8 +1,8 @@
-//! R5: where a term ends, and when that may be recorded.
+//! The quorum rules of a failover (R5): where a fenced term's log ends, and when that end may be recorded in the map.
 //!
-//! A batch is acknowledged only once it is on every peer, so one fence is enough to stop the leader, and any peer that
-//! has not lost its memory knows all that was acknowledged. The quorum is there for the rest: it keeps a deposed leader
-//! from confirming its term (R7), and it outnumbers the disks that may have been rolled back.
+//! A batch is acknowledged only once it is on all 12 peers. So fencing one peer is enough to stop the leader, and any
+//! peer whose disk is intact has every acknowledged batch. A quorum of 9 is needed for two other reasons: it leaves too
+//! few peers for a deposed leader to confirm its term (R7), and it outnumbers the disks that may have been rolled back.
 
 use super::closing_position;
 use crate::{
@@ -13,13 +13,14 @@ use crate::{
 /// A disk's answer to a fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Fenced {
-    /// Where its log ends.
+    /// The position at which the disk's log ends.
     pub last: Position,
-    /// It has been mounted ever since the term was made, so it has not been rolled back. It may still have dropped what
-    /// had rotted, and is then one of the few disks that the quorum outnumbers.
+    /// The disk has been mounted since the term began, so it has not been rolled back. It may still have dropped a
+    /// corrupt batch, and is then one of the few disks that the quorum outnumbers.
     pub same_mount: bool,
 }
 
+/// The rules for ending one term.
 #[derive(Clone, Copy, Debug)]
 pub struct Ending {
     pub term: Term,
@@ -40,7 +41,7 @@ impl Ending {
         disks > 0 && disks + self.forgotten >= self.quorum
     }
 
-    /// Where the term ends, if these answers are enough to tell.
+    /// The position at which the term ends, normally that of the longest log. `None` if too few disks have answered.
     pub fn end(&self, answers: &[Fenced]) -> Option<Position> {
         let intact = answers.iter().any(|answer| answer.same_mount || answer.last >= self.start);
         let enough = answers.len() >= self.quorum || (self.is_possible_with(answers.len()) && intact);
@@ -51,13 +52,14 @@ impl Ending {
         enough.then(|| longest.unwrap_or(self.start))
     }
 
-    /// Whether to act as if the few disks that have the batch at `last` had not answered, which a quorum of the others
-    /// allows. They may be a leader that no peer can reach, or have rotted, and then the batch could never be adopted.
+    /// Whether the term may end without the batch at `last`, because a quorum of disks lacks it. The few disks that
+    /// have it may be unreachable from the others, or corrupt, and then nobody could copy the batch.
     fn may_leave_out(&self, last: Position, answers: &[Fenced]) -> bool {
         let without = || answers.iter().filter(|answer| answer.last < last);
-        // Not needed for the promises, but it keeps the batch even if a whole quorum has been rolled back.
+        // An intact disk that stops just before the batch proves that it was never acknowledged. The promises do not
+        // need this check, but it keeps an acknowledged batch even if a whole quorum has been rolled back.
         let never_acknowledged = without().filter(|answer| answer.same_mount).any(|answer| {
-            // After a rescue, the leader may have begun at a closing batch, and its peers at the one before.
+            // After a failed handover, the leader may have begun at a closing batch, and its peers at the batch before.
             let at_start = answer.last == self.start && self.start != Position::default();
             at_start || answer.last.number.checked_add(1) == Some(last.number)
         });

@@ -1,12 +1,13 @@
-//! Changing a term that works, without ever depending on the registry to resume writes.
+//! Planned handover: replacing a working term without fencing it, so that a registry failure cannot block writes.
 //!
-//! R5 fences first and records afterwards, so a registry that fails in between leaves the supernode fenced. That is
-//! the price of a failover, but too much for a split or a move that nothing forced. So these are recorded first: the
-//! next term starts at a closing batch, at a number far beyond any real one, which the old leader writes once it sees
-//! the map. Until then it carries on, and afterwards the new term opens with no further word from the coordinator.
+//! A failover (R5) fences first and records the next term afterwards, so a registry that fails in between leaves the
+//! supernode fenced. That risk is not acceptable for an optional change such as a split or a move, so a handover
+//! records the next term first. That term starts at a closing batch, whose number is far beyond any real batch's. The
+//! old leader keeps serving until it sees the new map, and then writes the closing batch. The new term opens with no
+//! further help from the coordinator.
 //!
-//! The closing batch is empty, and follows an acknowledged one. If it does not come, the old term is ended by R5 after
-//! all, and that end becomes the start.
+//! The closing batch is empty, and follows an acknowledged batch. If it never arrives, the handover is *rescued*: the
+//! old term is fenced and ended by R5 after all, and that end becomes the new term's start.
 
 use super::{Cause, HealthView, Layout, end_term};
 use crate::{
@@ -22,7 +23,7 @@ pub fn closing_position(term: Term, start: Position) -> Position {
     Position { term, number: start.number.saturating_add(CLOSING_AFTER) }
 }
 
-/// Whether the term can be expected to close by itself.
+/// Whether the term is healthy enough that its leader can be expected to write a closing batch.
 pub fn may_hand_over(health_view: &HealthView, supernode: &Supernode) -> bool {
     let is_untroubled = health_view.chain(supernode).is_some_and(|chain| chain.laggards.is_empty() && !chain.isolated);
     let works = health_view.is_open(supernode) && is_untroubled;
@@ -30,7 +31,7 @@ pub fn may_hand_over(health_view: &HealthView, supernode: &Supernode) -> bool {
     works && room && supernode.predecessor.is_none() && health_view.all_serve(&supernode.slots)
 }
 
-/// Replaces a term that has not ended by its successor.
+/// Records the successor of a term that is still running, and keeps that term as the successor's predecessor.
 pub fn hand_over(map: &mut Map, health_view: &HealthView, layout: &mut Layout, ending: &Supernode, cause: &Cause) {
     let Supernode { prefix, term, start, leader, slots, .. } = ending.clone();
     end_term(map, health_view, layout, (prefix, term), closing_position(term, start), cause);
@@ -39,15 +40,17 @@ pub fn hand_over(map: &mut Map, health_view: &HealthView, layout: &mut Layout, e
     change(map, heirs, |heir| heir.predecessor = Some(Box::new(predecessor.clone())));
 }
 
-/// A term that is open has its start on all 12 disks, and no more need of its predecessor.
+/// Drops the predecessors of terms that have opened. All 12 disks of an open term have the log up to its start.
 pub fn finish_handovers(map: &mut Map, health_view: &HealthView) {
     let finished = map.supernodes.values().filter(|it| it.predecessor.is_some() && health_view.is_open(it));
     change(map, finished.map(|it| it.prefix).collect(), |supernode| supernode.predecessor = None);
 }
 
-/// Records the `end` that R5 has found for a term that was being handed over, for both children of a split at once.
+/// Completes a failed handover: the `end` that fencing found (R5) becomes the start of the next term, or of both
+/// children of a split.
 ///
-/// If some disk has the closing batch all the same, `end` is the batch before it, and the state is no different.
+/// If some disk has the closing batch after all, `end` is the batch before it. The closing batch is empty, so the state
+/// is the same.
 pub fn rescue_handover(map: &mut Map, (prefix, term): (Prefix, Term), end: Position) {
     let follows = |it: &&Supernode| it.predecessor.as_ref().is_some_and(|it| (it.prefix, it.term) == (prefix, term));
     change(map, map.heirs(prefix).filter(follows).map(|heir| heir.prefix).collect(), |heir| {

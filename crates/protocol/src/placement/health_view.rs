@@ -1,4 +1,4 @@
-//! What the nodes say just now, held against the map so that stale reports drop out.
+//! The coordinator's view of the grid's health: the nodes' latest reports, without whatever the map shows to be stale.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,18 +11,19 @@ use crate::{
 #[derive(Clone, Debug, Default)]
 pub struct HealthView {
     up: BTreeSet<NodeId>,
-    /// Those that answered, have not failed and are not forgotten.
+    /// The disks that were reported, have not failed and are not forgotten.
     disks: BTreeMap<Holder, DiskReport>,
     /// Working disks that the map does not list under the node that has them.
     spares: BTreeSet<DiskId>,
     chains: BTreeMap<Prefix, ChainReport>,
-    /// Disks that have lately let the grid down. They keep their slots, and get others only as a last resort.
+    /// Disks that have recently failed or been slow. They keep their slots, and get others only as a last resort.
     pub on_probation: BTreeSet<Holder>,
-    /// Nodes that answer the coordinator, and not the other nodes.
+    /// Nodes that answer the coordinator, but not the other nodes.
     pub cut_off: BTreeSet<NodeId>,
-    /// Those that some node has lately pinged in vain. That may be either's fault.
+    /// Nodes that have recently failed to answer some node's ping. Either end may be at fault.
     pub accused: BTreeSet<NodeId>,
-    /// Nodes that some others cannot reach, though most can. They make good peers, and bad leaders.
+    /// Nodes in a partial network partition: most nodes reach them, but some cannot. They can be peers, but should not
+    /// lead.
     pub beside_partial_partitions: BTreeSet<NodeId>,
 }
 
@@ -55,7 +56,7 @@ impl HealthView {
         self.up.contains(&node)
     }
 
-    /// `None` unless it is up and working.
+    /// The disk's report, or `None` unless the disk is up and working.
     pub fn disk(&self, holder: Holder) -> Option<&DiskReport> {
         self.disks.get(&holder)
     }
@@ -92,7 +93,7 @@ impl HealthView {
         map.is_forgotten(holder) || (self.is_up(holder.node) && self.disk(holder).is_none())
     }
 
-    /// What the leader says of the present term.
+    /// The leader's report on the current term.
     pub fn chain(&self, supernode: &Supernode) -> Option<&ChainReport> {
         self.chains.get(&supernode.prefix).filter(|chain| chain.term == supernode.term)
     }
@@ -109,13 +110,13 @@ impl HealthView {
         self.chain(supernode)?.survey.as_ref()
     }
 
-    /// What each of its slots takes on a disk, or zero if that is not known.
+    /// The space that each slot of the supernode takes on a disk, or zero if that is not known.
     pub fn slot_bytes(&self, prefix: Prefix) -> u64 {
         let contents = self.chains.get(&prefix).and_then(|chain| chain.contents);
         contents.map_or(0, |contents| contents.slot_bytes())
     }
 
-    /// The nodes whose fragments of a spread can still be counted on: after a new mount, they cannot (R8).
+    /// The nodes whose fragments in `spread` still count. Those of a disk that has since been remounted do not (R8).
     pub fn holding(&self, spread: &Spread) -> impl Iterator<Item = NodeId> {
         let live = spread.iter().flatten().filter(|(holder, mount)| self.mount(*holder) == Some(*mount));
         live.map(|(holder, _)| holder.node)

@@ -1,6 +1,7 @@
-//! R10: whether some block may be lost.
+//! Decides whether some block may be lost. While that is suspected, clients are not offered pointer blocks as
+//! deduplication hits, so that an old loss cannot spread into new backups (R10).
 //!
-//! Suspicion is raised by the map alone, before any leader has looked, and is lifted only by a survey.
+//! Suspicion can be raised from the map alone, before any leader has checked. Only a survey lifts it.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +9,7 @@ use super::HealthView;
 use crate::{QUORUM, SLOTS, map::Map, prefix::Prefix};
 
 pub struct Losses {
-    /// These supernodes, or what they have split into.
+    /// The supernodes that may have lost blocks. The children of a split inherit the suspicion.
     suspected: BTreeSet<Prefix>,
 }
 

@@ -1,7 +1,10 @@
-//! How the map changes: the coordinator's decisions.
+//! Failover and data placement: the coordinator's decisions on how the map changes.
 //!
-//! Each is a function of the map and of an [`HealthView`], which is what the nodes last said. Nothing here knows the
-//! time: where timeout is called for, the coordinator says whether it has run out.
+//! Each decision is a pure function of the map and of a [`HealthView`], which is what the nodes last reported. Nothing
+//! here reads a clock: where a timeout matters, the coordinator says whether it has expired.
+//!
+//! For a failover, read [`Ending`] (where the old term ends) and then [`successor`] (which disks form the next).
+//! [`hand_over`] changes a working term without fencing it, and [`plan`] rebalances the grid.
 
 mod balance;
 mod ending;

@@ -1,4 +1,5 @@
-//! Who makes up a supernode's next term: stand-ins, hand-backs, moves and leaders.
+//! Chooses the disks and the leader of a supernode's next term: stand-ins for failed or slow disks, slots handed back
+//! to disks that have returned, and planned moves.
 
 use super::{
     HealthView, Layout,
@@ -11,10 +12,12 @@ use crate::{
     report::DiskReport,
 };
 
-/// A full disk is relieved only by one that stays below this. In a grid that fills evenly, none does.
+/// A full disk is replaced only by a disk that would stay below this fraction of its capacity. In a grid that fills
+/// evenly there is none.
 pub(crate) const ROOMY: f64 = 0.75;
 
-/// R8: a term keeps so many of the peers before it that any 9 of its own and any 9 of those have one in common.
+/// The most peers that one term may replace. Any quorum of the new term then intersects any quorum of the old, which
+/// prevents split brain between two coordinators (R8).
 const MAX_REPLACED: usize = 2 * QUORUM - SLOTS - 1;
 
 /// Why a term is to end, beyond what the health view shows.
@@ -22,15 +25,15 @@ const MAX_REPLACED: usize = 2 * QUORUM - SLOTS - 1;
 pub struct Cause {
     /// Slots whose owners are up, but keep the leader waiting.
     pub slow: Vec<u8>,
-    /// Those of them that cannot be reached at all.
+    /// Those of the slow slots whose owners other nodes cannot reach at all.
     pub unreached: Vec<u8>,
-    /// The leader itself may be at fault.
+    /// Choose another leader, since the present one may be at fault.
     pub depose: bool,
-    /// Granted only if nothing has gone wrong in the meantime.
+    /// Applied only if nothing has failed in the meantime.
     pub planned_change: Option<PlannedChange>,
 }
 
-/// A change that nothing forces.
+/// An optional change that the balancer asks for: a split, a move of slots to other disks, or a new leader.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PlannedChange {
     Split,
@@ -38,7 +41,7 @@ pub enum PlannedChange {
     Lead(u8),
 }
 
-/// The slots and leader that a new term would have. Its number and start are left as they are.
+/// Returns `supernode` with the slots and leader that a new term would have. The caller sets the term and start.
 pub fn successor(
     map: &Map,
     health_view: &HealthView,
@@ -66,7 +69,8 @@ pub fn successor(
     draft.next
 }
 
-/// R5: replaces a term that ends at `end` by its successor, or by the two of a split, unless the map has moved on.
+/// The last step of a failover (R5): replaces the term that ended at `end` by its successor, or by the two children of
+/// a split. Does nothing if the map no longer has that term.
 pub fn end_term(
     map: &mut Map,
     health_view: &HealthView,
@@ -88,7 +92,7 @@ pub fn end_term(
     }
 }
 
-/// All that a split is to the map: two children take their parent's place, with its term, start, leader and slots.
+/// Splits a supernode in the map: two children take their parent's place, with its term, start, leader and slots.
 pub(super) fn split(map: &mut Map, parent: Prefix) {
     if let Some(children) = parent.children()
         && let Some(parent) = map.supernodes.remove(&parent)
@@ -97,9 +101,9 @@ pub(super) fn split(map: &mut Map, parent: Prefix) {
     }
 }
 
-/// Stops waiting for homes that are gone or `overdue`, and drops previous owners that are no longer needed.
+/// Stops waiting for home disks that are gone or `overdue`, and drops previous owners that are no longer needed.
 ///
-/// Neither takes a new term, and neither deletes anything: that takes a leader's release (R11).
+/// Neither change needs a new term. Neither deletes any file: only a leader's release does that (R11).
 pub fn drop_previous_owners(
     map: &mut Map,
     health_view: &HealthView,
@@ -118,9 +122,9 @@ pub fn drop_previous_owners(
             if let Some(survey) = survey {
                 let caught_up = survey.caught_up[index] && health_view.serves(slot);
                 let whole = caught_up && survey.lost_blocks == 0 && !survey.mending;
-                // Until the survey tells either way, a forgotten previous owner is what marks its slot as behind (R10).
-                // It also counts among the holders that are away, without which a block might pass for never written
-                // (R6).
+                // Keep even a forgotten previous owner until the survey shows whether blocks were lost. It marks the
+                // slot as behind (R10), and it counts as a holder that is away, without which an acknowledged block
+                // might be taken for one that was never written (R6).
                 let told = (caught_up || survey.lost_blocks > 0) && !survey.undecided;
                 let needless = |previous_owner: Holder| whole || (told && map.is_forgotten(previous_owner));
                 next.previous_owners
@@ -159,7 +163,7 @@ fn new_disk_for(lost: Holder, health_view: &HealthView, layout: &Layout) -> Opti
     light.min_by_key(|(_, disk)| order(disk.load_with(0.0))).map(|(holder, _)| *holder)
 }
 
-/// Makes `to` the owner, and the owner the newest previous owner.
+/// Makes `to` the slot's owner. The old owner becomes the newest previous owner.
 pub(super) fn pass(slot: &mut Slot, to: Holder) {
     slot.previous_owners.retain(|previous_owner| *previous_owner != to);
     slot.previous_owners.push(slot.owner);
@@ -167,6 +171,7 @@ pub(super) fn pass(slot: &mut Slot, to: Holder) {
     slot.home = slot.home.filter(|home| *home != to);
 }
 
+/// The next term, while it is being chosen.
 struct Draft<'a> {
     map: &'a Map,
     health_view: &'a HealthView,
@@ -176,7 +181,8 @@ struct Draft<'a> {
 }
 
 impl Draft<'_> {
-    /// Owners that have been given up are in no quorum, and do not count. What must wait is left to the term after.
+    /// Whether replacing this slot's owner stays within [`MAX_REPLACED`]. Further replacements wait for the next term.
+    /// Owners that have been given up are in no quorum, so they do not count.
     fn may_replace(&self, ended: &Supernode, index: usize) -> bool {
         let counts = |at: &usize| !self.map.is_forgotten(ended.slots[*at].owner);
         let is_replaced = |at: &usize| *at == index || ended.slots[*at].owner != self.next.slots[*at].owner;
@@ -187,7 +193,7 @@ impl Draft<'_> {
         self.usable(holder).is_some_and(|disk| !disk.full) && !self.health_view.on_probation.contains(&holder)
     }
 
-    /// A draining node that holds nothing is given nothing: its operator may have been told that it can go.
+    /// The disk's report, if it may be given a slot. A drained node may not: its operator may be about to remove it.
     fn usable(&self, holder: Holder) -> Option<&DiskReport> {
         let draining = self.layout.is_draining(holder);
         let mut holders = self.map.slots().flat_map(Slot::holders);
@@ -199,7 +205,8 @@ impl Draft<'_> {
         self.cause.slow.contains(&(index as u8)) && current == Some(self.next.slots[index].owner)
     }
 
-    /// R12: disks that were moved can leave one node with two slots. One of them serves, and the other is displaced.
+    /// Moving disks between nodes can leave one node with two slots, which R12 forbids. One of the two keeps serving,
+    /// and this says whether `index` is the other.
     fn is_displaced(&self, index: usize) -> bool {
         let (slots, node) = (&self.next.slots, self.next.slots[index].owner.node);
         let working =
@@ -207,10 +214,11 @@ impl Draft<'_> {
         working.min_by_key(|&it| !self.health_view.serves(&slots[it])).is_some_and(|keeper| keeper != index)
     }
 
+    /// Returns a slot from its stand-in to its home disk, or to that disk's replacement.
     fn hand_back(&mut self, index: usize) {
         let Some(home) = self.next.slots[index].home else { return };
         let gone = self.health_view.is_gone(self.map, home);
-        // A new leader has not looked yet, and the home may be cut off from all but the coordinator.
+        // Wait until the leader has reached the home disk, which may be cut off from all but the coordinator.
         let unreached = self.health_view.survey(&self.next).is_none_or(|s| s.unreached_homes.contains(&(index as u8)));
         if unreached && !gone && self.health_view.serves(&self.next.slots[index]) && !self.is_slow(index) {
             return;
@@ -246,10 +254,10 @@ impl Draft<'_> {
         }
     }
 
-    /// A previous owner stays, though its owner has caught up, until the damaged blocks have been looked at. That takes
-    /// 12 peers, so if it is the only spare node it must be allowed to be the twelfth.
+    /// The next term without the previous owners that remain only until damaged blocks are checked or healed, so that
+    /// their nodes become candidates for another slot (the exception in R12).
     ///
-    /// After a real loss no owner can catch up until the blocks are healed, which takes 12 peers too.
+    /// Checking and healing both need 12 peers. If such a node is the only spare one, excluding it would deadlock.
     fn without_lingering_previous_owners(&self, down: Holder) -> Option<Supernode> {
         let ended = self.map.supernodes.get(&self.next.prefix)?;
         let survey = self.health_view.survey(ended).filter(|survey| survey.mending || survey.lost_blocks > 0)?;
@@ -269,14 +277,15 @@ impl Draft<'_> {
         if !slow && !report.full {
             return;
         }
-        // Stand-ins cannot relieve so many, and would stop the balancer, which is about to.
+        // Stand-ins cannot relieve this many nearly full disks, and would block the balancer, which can.
         let tight = |disk: &&DiskReport| disk.used_bytes as f64 >= ROOMY * disk.capacity_bytes as f64;
         let owners = self.next.slots.iter().filter_map(|slot| self.health_view.disk(slot.owner));
         if !slow && owners.filter(tight).count() > SLOTS - QUORUM && self.is_rebalancing() {
             return;
         }
         let behind = self.next.slots.iter().filter(|slot| self.health_view.is_behind(slot)).count();
-        // One that cannot be reached adds nothing to the margin, and would stop all writes for as long as that lasts.
+        // Keep a slow owner if 3 slots are already behind, since no redundancy is left. An unreachable owner is
+        // replaced regardless: it adds no redundancy, and would block all writes.
         let is_unreached = slow && self.cause.unreached.contains(&(index as u8));
         if behind >= SLOTS - QUORUM && !self.health_view.is_behind(slot) && !is_unreached {
             return;
@@ -322,7 +331,7 @@ impl Draft<'_> {
         }
     }
 
-    /// A leader that stays keeps its state, so it stays unless it must go.
+    /// Keeps the leader if possible, since it has the state in memory. Otherwise picks the healthiest, least busy peer.
     fn choose_leader(&mut self, ended: &Supernode) {
         let leader = usize::from(self.next.leader);
         let slot = &self.next.slots[leader];

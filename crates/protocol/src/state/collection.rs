@@ -1,7 +1,8 @@
-//! A supernode's part in collection: its epoch, the round result that is waiting, and who dies when (R14 to R17).
+//! A supernode's garbage collection state: its epoch, whether the round's result is complete, and the rule for when a
+//! condemned block is killed (R14 to R17).
 //!
-//! Reference counts change only at an advance, and a touch only counts for the present epoch. So all that a round reads
-//! stays frozen, with no copy, for as long as the epoch lasts.
+//! Reference counts change only on entering an epoch, and a new touch is recorded only for the current epoch. So
+//! everything that a round reads stays frozen for the whole epoch, without being copied.
 
 use gridvault_block::{Address, Epoch};
 use serde::{Deserialize, Serialize};
@@ -9,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use super::{Entry, Index};
 use crate::manifest::RefCount;
 
-/// A block is killed by the round this many epochs after the one that condemned it. Until then a receipt for it may
-/// still be honoured, or a parent written with one may not have been counted.
+/// A block condemned in round *e* is killed at the end of epoch *e* plus this, at the earliest. Until then a receipt
+/// for the block may still be honoured, or a parent written with such a receipt may not have been counted.
 const EPOCHS_CONDEMNED: u64 = 2;
 
-/// All that it takes to tell what has become of an entry since it was written.
+/// The current epoch and the last kill, which is all that is needed to age an entry from an earlier epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Calendar {
     pub epoch: Epoch,
@@ -28,13 +29,14 @@ impl Default for Calendar {
 }
 
 impl Calendar {
-    /// Whether an entry that has stayed as it was `written` is dead. Whatever one kill takes, every later one would.
+    /// Whether an entry, unchanged since the epoch `written`, has been killed. Checking the last kill is enough,
+    /// because a block that one kill would drop is dropped by every later kill too.
     pub(super) fn has_killed(&self, entry: &Entry, written: Epoch) -> bool {
         let (Some(since), Some(kill)) = (entry.judged().condemned, self.last_kill) else { return false };
         if written > kill || since.0.saturating_add(EPOCHS_CONDEMNED) > kill.0 {
             return false;
         }
-        // R17: the round did not see this touch, and the next will.
+        // R17: the block was touched too late for that epoch's round to see. Spare it, so the next round counts it.
         if written == kill && entry.touched.now {
             crate::mark("a spared block");
             return false;
@@ -53,7 +55,8 @@ impl Collection {
         self.round_result_complete
     }
 
-    /// Every run of a round gives the same absolute values, so parts from different leaders simply add up (R18).
+    /// Records one part of a round's result. Every run of a round gives the same absolute values, so parts written by
+    /// different leaders can be combined (R18).
     pub(super) fn add_to_round_result(
         &mut self,
         epoch: Epoch,
@@ -67,7 +70,7 @@ impl Collection {
         }
     }
 
-    /// Returns false, and does nothing, unless `epoch` is the next and the present one has its round result.
+    /// Enters `epoch`. Does nothing and returns false unless it is the next epoch and the round's result is complete.
     pub(super) fn advance(&mut self, epoch: Epoch, kill: bool, index: &mut Index) -> bool {
         let Calendar { epoch: ending, last_kill } = index.calendar();
         if epoch != ending.next() || epoch == ending || !self.round_result_complete {

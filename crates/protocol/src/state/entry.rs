@@ -1,7 +1,8 @@
-//! What a supernode knows of one block, and the 21 or so bytes in which it keeps that: in memory and in checkpoints.
+//! A block's entry in the deduplication index, and its encoding in about 21 bytes, used in memory and in checkpoints.
 //!
-//! An entry says in which epoch it was written, and is read against the present one. So an advance rewrites none:
-//! touches age, round results take effect and the condemned die by being read later.
+//! An encoded entry records the epoch in which it was written, and is interpreted against the current epoch when it is
+//! read. So entering an epoch rewrites no entry: touches age, round results take effect and condemned blocks disappear
+//! lazily, in [`Entry::read`].
 
 use gridvault_block::{Codec, Domain, Epoch, MAX_DATA_BYTES, Origin, Subtree};
 
@@ -18,12 +19,13 @@ pub struct Entry {
     pub shape: Outline,
     pub location: Location,
     pub ref_count: RefCount,
-    /// What the round result that is waiting makes of its reference count, if it changes that.
+    /// The new reference count from this epoch's round, if it differs. It takes effect in the next epoch.
     pub round_result: Option<RefCount>,
     pub touched: Touches,
 }
 
-/// The epochs in which a block was touched, as far back as collection cares.
+/// Whether a block was touched (stored or renewed) in this epoch and in each of the two before. Garbage collection
+/// needs no older history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Touches {
     pub now: bool,
@@ -38,7 +40,7 @@ impl Touches {
         self.now || self.last
     }
 
-    /// As they will be seen so many epochs later.
+    /// The same touches, as seen `epochs` epochs later.
     pub(super) fn aged(self, epochs: u64) -> Self {
         Self::from_bits(self.bits() << epochs.min(3))
     }
@@ -58,7 +60,7 @@ pub struct Outline {
     pub domain: Domain,
     pub subtree: Subtree,
     leaf: bool,
-    /// How many it names, counting repeats.
+    /// The number of children, counting repeats.
     pub children: u16,
 }
 
@@ -84,24 +86,25 @@ impl From<&Shape> for Outline {
     }
 }
 
-// The low bits of an entry's first word. Two more give the kind of its reference count, and the rest hold its sizes.
-/// It has been touched lately, has a round result waiting, or is condemned. Collection looks at no others unasked.
+// Flags in the low bits of an entry's first word. The next two bits give the kind of its reference count, and the rest
+// hold its sizes.
+/// The entry was touched recently, has a pending round result, or is condemned. Garbage collection scans only these.
 const MARKED: u64 = 1;
 const ZSTD: u64 = 2;
-/// It is not a leaf of the shared domain.
+/// The entry has explicit shape fields, because it is not a plain leaf of the shared domain.
 const OUTLINED: u64 = 4;
-/// Its sizes do not fit into the word, and follow it.
+/// The entry's sizes do not fit into the first word, and follow as varints.
 const WIDE: u64 = 8;
 const REF_COUNT_SHIFT: u32 = 4;
-/// The shift and the width of its data's length, its compressed length and its offset.
+/// The shift and the width in bits of three fields: data length, compressed length and offset.
 const SIZES: [(u32, u32); 3] = [(6, 18), (24, 17), (41, 23)];
 
-// The low three bits of the byte that begins a marked entry's end are its touches.
+// A marked entry has one more byte of flags. The low three bits are its touches, and these are the others.
 const HAS_ROUND_RESULT: u8 = 8;
 const EARLIER_REF_COUNT_SHIFT: u32 = 4;
 
 impl Entry {
-    /// The reference count that it will have in the next epoch.
+    /// The reference count that the block will have in the next epoch.
     pub fn judged(&self) -> RefCount {
         self.round_result.unwrap_or(self.ref_count)
     }
@@ -114,12 +117,12 @@ impl Entry {
         bytes.first().is_some_and(|first| u64::from(*first) & MARKED != 0)
     }
 
-    /// False for nearly all that are not, and far quicker than reading it.
+    /// A quick filter on an encoded entry: true for every condemned entry, and for few others.
     pub(super) fn may_be_condemned(bytes: &[u8]) -> bool {
         bytes.first_chunk().is_some_and(|word| u64::from_le_bytes(*word) >> REF_COUNT_SHIFT & 3 == 3)
     }
 
-    /// Appends at most 142 bytes.
+    /// Appends the encoded entry, at most 142 bytes, as written in `epoch`.
     pub(crate) fn write(&self, epoch: Epoch, to: &mut Vec<u8>) {
         let Location { container, offset, payload, origin } = self.location;
         let sizes = [payload.data_bytes, payload.compressed_bytes, offset].map(u64::from);
@@ -162,7 +165,7 @@ impl Entry {
         }
     }
 
-    /// `None` if it has been killed since it was written, or is no entry.
+    /// Decodes an entry as of the current epoch. `None` if the block has since been killed, or the bytes are invalid.
     #[inline]
     pub(crate) fn read(bytes: &[u8], calendar: Calendar) -> Option<Self> {
         let (mut entry, written) = Self::as_written(bytes)?;
@@ -176,7 +179,7 @@ impl Entry {
         Some(entry)
     }
 
-    /// With the epoch in which it was written, if that matters.
+    /// Decodes an entry without ageing it. For a marked entry, also returns the epoch in which it was written.
     #[inline]
     pub(crate) fn as_written(bytes: &[u8]) -> Option<(Self, Option<Epoch>)> {
         let (word, bytes) = bytes.split_first_chunk()?;
@@ -188,7 +191,7 @@ impl Entry {
             0 => SIZES.map(|(shift, width)| (word >> shift) as u32 & ((1 << width) - 1)),
             _ => [varint::take(bytes)? as u32, varint::take(bytes)? as u32, varint::take(bytes)? as u32],
         };
-        // Buffers are sized by it before any checksum can be checked.
+        // Buffers are allocated from this length before any checksum can be verified, so it must be bounded.
         if compressed_bytes as usize > MAX_DATA_BYTES {
             return None;
         }
@@ -216,7 +219,7 @@ impl Entry {
     }
 }
 
-/// Two bits. The two commonest reference counts need no more.
+/// A two-bit tag for the encoding of a reference count. The two commonest values need no further bytes.
 fn ref_count_kind(ref_count: RefCount) -> u8 {
     match ref_count {
         RefCount { count: 0, counted: false, condemned: None } => 0,

@@ -1,4 +1,4 @@
-//! Which blocks a supernode has, where they lie, and which of them cannot be counted on.
+//! The deduplication index: which blocks a supernode has, where they are stored, and which of them are damaged.
 
 use std::{collections::BTreeMap, ops::RangeBounds};
 
@@ -12,25 +12,26 @@ use crate::{
     prefix::Prefix,
 };
 
-/// Roughly what so many entries, and so many children of pointer blocks, take in a checkpoint.
+/// The approximate size in a checkpoint of `entries` index entries and `children` child pointers.
 pub fn index_bytes(entries: u64, children: u64) -> u64 {
     const ENTRY_BYTES: u64 = 56;
     entries.saturating_mul(ENTRY_BYTES).saturating_add(children.saturating_mul(size_of::<Address>() as u64))
 }
 
-/// R6: a damaged block is counted and read like any other, but is reported missing to writers.
+/// Why a block may not be on all 12 peers. A damaged block is counted and read like any other, but is reported missing
+/// to writers, so that they upload it again (R6).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Damage {
-    /// Its batch was the last of a term, and may never have reached all 12 peers, or been acknowledged.
+    /// The block's batch was the last of a term. It may never have reached all 12 peers or been acknowledged.
     Unconfirmed,
-    /// It was whole once, and has been found with fewer than 9 fragments.
+    /// The block was once complete, and has been found with fewer than 9 fragments.
     Lost,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Index {
     entries: Table,
-    /// One leaves this table with its last block, unless it is open, and never comes back.
+    /// The containers in use. A closed container is removed when its last block goes, and never comes back.
     #[serde(deserialize_with = "super::read_map")]
     containers: OrdMap<ContainerId, Container>,
     open: Option<ContainerId>,
@@ -40,7 +41,7 @@ pub struct Index {
     sums: Sums,
 }
 
-/// What the last batch added, which is in doubt until another batch follows it.
+/// The blocks that the last batch added. The next batch tells whether they were acknowledged (R6).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Tail {
     container: ContainerId,
@@ -58,7 +59,7 @@ impl Index {
         self.entries.range(addresses)
     }
 
-    /// The blocks that were touched at some time that `when` picks.
+    /// The blocks whose touches satisfy `when`.
     pub fn touched(&self, when: fn(Touches) -> bool) -> impl Iterator<Item = (Address, Entry)> {
         self.entries.marked().filter(move |(_, entry)| when(entry.touched))
     }
@@ -71,12 +72,12 @@ impl Index {
         self.sums.blocks == 0
     }
 
-    /// What the entries take.
+    /// The memory that the entries take.
     pub fn memory_bytes(&self) -> usize {
         self.entries.memory_bytes()
     }
 
-    /// The leading bits at which each page of entries begins, and what the page takes.
+    /// For each page of entries, the leading address bits at which it begins, and its size.
     pub(crate) fn pages(&self) -> impl Iterator<Item = (u64, u64)> {
         self.entries.pages()
     }
@@ -85,7 +86,7 @@ impl Index {
         self.entries.calendar()
     }
 
-    /// Gives the state that a checkpoint ends with some of its entries back.
+    /// Adds entries read from a checkpoint, which stores them apart from the rest of the state.
     pub fn restore(&mut self, shards: Shards) {
         self.entries.add(shards);
     }
@@ -148,7 +149,7 @@ impl Index {
         self.reach(location);
     }
 
-    /// It begins as touched.
+    /// Adds a new block, touched in the current epoch.
     pub(super) fn insert(&mut self, address: Address, shape: &Shape, location: Location) {
         if let Some(tail) = &mut self.tail {
             tail.blocks.push_back(address);
@@ -159,7 +160,7 @@ impl Index {
         self.entries.put(&[(address, entry)]);
     }
 
-    /// False if there is no such block.
+    /// Touches a block. Returns false if there is no such block.
     pub(super) fn touch(&mut self, address: Address) -> bool {
         let Some(mut entry) = self.get(&address) else { return false };
         if !std::mem::replace(&mut entry.touched.now, true) {
@@ -174,7 +175,7 @@ impl Index {
         }
     }
 
-    /// Notes reference counts that take effect at the next advance.
+    /// Stores a round's reference counts, which take effect in the next epoch.
     pub(super) fn judge(&mut self, ref_counts: &[(Address, RefCount)]) {
         let mut judged = Vec::with_capacity(ref_counts.len());
         for (address, ref_count) in ref_counts.iter().copied().collect::<BTreeMap<_, _>>() {
@@ -197,7 +198,8 @@ impl Index {
         self.entries = entries;
     }
 
-    /// Only for copies that are still in use: a block may have been killed, or healed, since it was looked at.
+    /// Marks or clears damage. Skips copies that are no longer in use, since a block may have been killed or healed
+    /// after it was checked.
     pub(super) fn set_damage(&mut self, copies: &[(Address, Location)], damage: Option<Damage>) {
         for &(address, location) in copies {
             match damage {
@@ -221,7 +223,8 @@ impl Index {
         Outcome::Done
     }
 
-    /// R11: moves the entries that still point at their sources, and never makes or removes one.
+    /// Moves only the entries that still point at their source copies, so that a rewrite cannot undo a kill or a
+    /// healing that came in between (R11).
     pub(super) fn rewrite(&mut self, into: ContainerId, copies: &[(Address, Location)]) {
         for (address, from, to) in rewritten(into, copies) {
             self.reach(to);
@@ -234,14 +237,16 @@ impl Index {
         self.drop_if_empty(into);
     }
 
-    /// The one step of a split that looks at every block. Parts can be counted side by side, and added up.
+    /// Totals the blocks under `part`. This is the only step of a split that reads every entry, so parts can be counted
+    /// in parallel and added up.
     pub fn recount(&self, part: Prefix) -> Recount {
         let mut recount = Recount::default();
         self.entries.narrowed(part).range(..).for_each(|(_, entry)| recount.add(&entry));
         recount
     }
 
-    /// Forgets the blocks that are not under `prefix`. The containers stay as they are, seen through that prefix.
+    /// After a split, drops the blocks that are not under `prefix`. The containers keep their lengths, but count only
+    /// the remaining blocks.
     pub(super) fn narrow(&mut self, prefix: Prefix, Recount { containers, sums, judged }: Recount) {
         let whole = std::mem::replace(self, Self { sums, ..Self::default() });
         self.damaged = filtered(&whole.damaged, |address, _| prefix.contains(address));
@@ -257,7 +262,7 @@ impl Index {
         self.get(address).is_some_and(|entry| entry.location == location)
     }
 
-    /// Only ever to a copy that is on all 12 peers.
+    /// Points a block at a new copy, which must be on all 12 peers, and clears its damage.
     fn relocate(&mut self, address: Address, location: Location) {
         if let Some(old) = self.get(&address) {
             let new = Entry { location, ..old };
@@ -268,6 +273,7 @@ impl Index {
         }
     }
 
+    /// Extends the container's recorded length to cover `location`.
     fn reach(&mut self, location: Location) {
         let container = self.containers.entry(location.container).or_default();
         container.length = container.length.max(location.end());

@@ -1,8 +1,10 @@
-//! A supernode's state: a pure function of its manifests in order (R3).
+//! A supernode's replicated state machine: its deduplication index, roots and garbage collection state. The state is a
+//! pure function of the manifests in order, so any peer can rebuild it and take over as leader (R3).
 //!
-//! Its maps are persistent, so a copy costs nothing. A leader publishes a new state with each acknowledged batch,
-//! and queries, checkpoints and rounds each read the copy that they started with. Only the children of pointer blocks
-//! are not here: they stay in the log and the checkpoint, where [`crate::locate`] finds them.
+//! The data structures are persistent (copy-on-write), so a snapshot is cheap. A leader publishes a new state with each
+//! acknowledged batch, and queries, checkpoints and rounds each read the snapshot that they started with. Only the
+//! children of pointer blocks are not in memory: they stay in the log and the checkpoint, where [`crate::locate`] finds
+//! them.
 
 mod audit_events;
 mod collection;
@@ -49,33 +51,33 @@ pub struct State {
     pub prefix: Prefix,
     /// The first term under this prefix. Containers of earlier terms are inherited.
     pub born: Term,
-    /// Of the last batch applied.
+    /// The position of the last batch applied.
     pub position: Position,
     pub index: Index,
     pub roots: Roots,
-    /// Of use only in the supernode of the [`OFFICE`].
+    /// Empty except in the supernode whose prefix contains [`OFFICE`].
     pub tokens: Tokens,
     pub collection: Collection,
 }
 
-/// What came of a record.
+/// The result of applying one record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Done,
     /// The block was touched in this epoch, which is the one that its receipt must bear (R2).
     Touched(Epoch),
-    /// The root request has been applied, now or before, and made this version.
+    /// The root request has been applied, now or earlier. This is the version that it made, if any.
     Rooted(Option<Root>),
     /// Nothing was done. A root request gets the same answer however often it is sent.
     Refused(Error),
     Issued(Box<Grant>),
-    /// It rests on a receipt or a request that is not honoured in this epoch (R14).
+    /// The record depends on a receipt or a request that is too old to be honoured in this epoch (R14).
     Expired,
-    /// What it speaks of is gone, or was never there.
+    /// What the record refers to is gone, or never existed.
     Missing,
 }
 
-/// R15: what a query for a block may be told.
+/// The answer to a deduplication query. A block is a hit only if it will outlive the receipt given for it (R15).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Offer {
     Hit(Entry),
@@ -94,7 +96,8 @@ impl State {
         self.apply_recounted(manifest, None)
     }
 
-    /// The same, with the work done already if it is the first batch of a split's child.
+    /// Like [`Self::apply`]. For the first batch after a split, `recount` can supply the child's totals, computed in
+    /// advance, which saves a scan of the whole index here.
     pub fn apply_recounted(&mut self, manifest: &Manifest, mut recount: Option<Recount>) -> Vec<Outcome> {
         assert_eq!(manifest.link.previous, self.position, "a log is checked for gaps before it is applied");
         self.position = manifest.link.position;
@@ -136,7 +139,7 @@ impl State {
         Outcome::Done
     }
 
-    /// Under a longer prefix than before, this is how the child of a split gets its half of the state.
+    /// Starts a term. If the prefix has grown, this is the child of a split, and keeps only its half of the state.
     fn begin_term(&mut self, prefix: Prefix, recount: Option<Recount>) {
         self.index.close();
         if prefix != self.prefix {
@@ -174,11 +177,12 @@ impl State {
         container.term < self.born
     }
 
-    /// A block as `domain` sees it.
+    /// The block's entry, if the block is stored and visible to clients of `domain`.
     pub fn entry(&self, domain: Domain, address: &Address) -> Option<Entry> {
         self.index.get(address).filter(|entry| domain.sees(entry.shape.domain))
     }
 
+    /// Answers a deduplication query for one block.
     pub fn offer(&self, domain: Domain, address: &Address) -> Offer {
         match self.entry(domain, address) {
             None => Offer::Missing,
@@ -191,7 +195,7 @@ impl State {
             }
             Some(entry) if entry.touched.lately() => Offer::Hit(entry),
             Some(entry) if entry.shape.is_leaf() => Offer::AfterTouch(entry),
-            // Its children may have been killed already. Only their receipts can show otherwise.
+            // A condemned pointer block: its children may have been killed. Only their receipts can show otherwise.
             Some(_) => Offer::Missing,
         }
     }
@@ -224,7 +228,7 @@ impl State {
     }
 }
 
-/// imbl would allocate for as many entries as the bytes claim to have, before reading one.
+/// Deserializes an `OrdMap` safely. imbl's own code would allocate for as many entries as the input claims to have.
 pub(crate) fn read_map<'de, D, K, V>(from: D) -> Result<OrdMap<K, V>, D::Error>
 where
     D: Deserializer<'de>,
