@@ -141,7 +141,7 @@ async fn ask_all<R: Request>(
                 biased;
                 Some((term @ (prefix, _), outcome)) = calls.next() => match outcome? {
                     Some(reply) => {
-                        map.heirs(prefix).for_each(|heir| _ = awaited.remove(&heir.prefix));
+                        map.descendants(prefix).for_each(|heir| _ = awaited.remove(&heir.prefix));
                         replies.insert(prefix, reply);
                     }
                     // The term has ended. Ask again if a rebuilt map brings it back.

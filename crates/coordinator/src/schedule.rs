@@ -62,16 +62,16 @@ impl Schedule {
 
     pub fn request_collection(map: &mut Map, audit: bool) -> AdminReply {
         let collection = &mut map.collection;
-        collection.ordered = Epoch(collection.epoch.0.saturating_add(EPOCHS_TO_KILL));
+        collection.requested = Epoch(collection.epoch.0.saturating_add(EPOCHS_TO_KILL));
         if audit {
             // The first round that sees all that has been deleted.
             collection.audit_due = collection.epoch.next();
         }
-        AdminReply::Collected { epoch: collection.ordered }
+        AdminReply::Collected { epoch: collection.requested }
     }
 
     pub fn request_scrub(map: &mut Map, now_ms: u64) -> AdminReply {
-        map.scrub = Scrub { pass: map.scrub.pass.saturating_add(1), started_ms: now_ms, ordered: true };
+        map.scrub = Scrub { pass: map.scrub.pass.saturating_add(1), started_ms: now_ms, requested: true };
         AdminReply::Scrubbed { pass: map.scrub.pass }
     }
 
@@ -128,7 +128,7 @@ impl Schedule {
             return;
         }
         let due = has_passed(map.settings.epoch_every, collection.opened_ms, now_ms, round.seen);
-        if !due && collection.epoch >= collection.ordered {
+        if !due && collection.epoch >= collection.requested {
             return;
         }
         let is_awaited = oldest_receipt.is_some_and(|oldest| oldest < round.epoch);
@@ -144,9 +144,9 @@ impl Schedule {
             self.scrub = (pass, Instant::now());
         }
         if map.supernodes.values().all(|supernode| health_view.survey(supernode).is_some_and(|s| s.scrubbed >= pass)) {
-            map.scrub.ordered = false;
+            map.scrub.requested = false;
             if has_passed(map.settings.scrub_every, map.scrub.started_ms, now_ms, self.scrub.1) {
-                map.scrub = Scrub { pass: pass.saturating_add(1), started_ms: now_ms, ordered: false };
+                map.scrub = Scrub { pass: pass.saturating_add(1), started_ms: now_ms, requested: false };
             }
         }
     }

@@ -106,31 +106,16 @@ pub enum Record {
         previous_acknowledged: bool,
     },
     /// Stores a block and touches it. If the block is already stored, the new copy is unused unless `Healed` follows.
-    Block {
-        address: Address,
-        shape: Shape,
-        location: Location,
-        oldest_receipt: Option<Epoch>,
-    },
+    Block { address: Address, shape: Shape, location: Location, oldest_receipt: Option<Epoch> },
     /// Protects a stored block from garbage collection for a while. A pointer block needs its own receipt or those of
     /// its children. A leaf needs no receipt.
-    Touch {
-        address: Address,
-        oldest_receipt: Option<Epoch>,
-    },
+    Touch { address: Address, oldest_receipt: Option<Epoch> },
     /// The next block starts a new container.
     CloseContainer,
     /// Writes, amends or deletes versions of a key.
-    Root {
-        request: Box<RootRequest>,
-        stamp: Stamp,
-    },
+    Root { request: Box<RootRequest>, stamp: Stamp },
     /// Creates a token, if its name is free or belongs to the token with the serial number `revoked`.
-    Issue {
-        token: Box<NewToken>,
-        revoked: Option<Serial>,
-        audit_event: Box<AuditEvent>,
-    },
+    Issue { token: Box<NewToken>, revoked: Option<Serial>, audit_event: Box<AuditEvent> },
     /// Adds admin commands that the coordinator has accepted to the audit log.
     AuditEvents(Vec<AuditEvent>),
 
@@ -139,28 +124,15 @@ pub enum Record {
     /// Clears the damage of these copies, which have been found on all 12 peers after all.
     Whole(Vec<(Address, Location)>),
     /// Points a damaged block at a newer copy, which an earlier, acknowledged batch stored (R6).
-    Healed {
-        address: Address,
-        location: Location,
-    },
+    Healed { address: Address, location: Location },
     /// These copies have been laid end to end in a new container, which all 12 owners hold durably (R11).
-    Rewrite {
-        into: ContainerId,
-        copies: Vec<(Address, Location)>,
-    },
+    Rewrite { into: ContainerId, copies: Vec<(Address, Location)> },
 
     /// One part of the result of `epoch`'s garbage collection round. The result is complete with the `last` part.
-    RoundResult {
-        epoch: Epoch,
-        ref_counts: Vec<(Address, RefCount)>,
-        last: bool,
-    },
+    RoundResult { epoch: Epoch, ref_counts: Vec<(Address, RefCount)>, last: bool },
     /// Enters `epoch`, which puts the previous epoch's round result into effect. With `kill`, the blocks that have been
     /// condemned for long enough are dropped (R17).
-    Advance {
-        epoch: Epoch,
-        kill: bool,
-    },
+    Advance { epoch: Epoch, kill: bool },
 }
 
 /// Who made a root request, and when. It is logged with the request, so that a replay needs no clock and no map.

@@ -128,17 +128,17 @@ impl Map {
     }
 
     /// The supernodes under `prefix`: the one with exactly that prefix, or those that it has since split into.
-    pub fn heirs(&self, prefix: Prefix) -> impl Iterator<Item = &Supernode> {
+    pub fn descendants(&self, prefix: Prefix) -> impl Iterator<Item = &Supernode> {
         self.supernodes.range(prefix..).map(|(_, heir)| heir).take_while(move |heir| prefix.covers(heir.prefix))
     }
 
-    /// The supernodes that share addresses with `prefix`: its [`Self::heirs`], or else the larger one that contains it.
+    /// The supernodes that share addresses with `prefix`: its [`Self::descendants`], or else the larger one that contains it.
     pub fn overlapping(&self, prefix: Prefix) -> impl Iterator<Item = &Supernode> {
         let before = self.supernodes.get_prev(&prefix).map(|(_, before)| before);
         before
             .filter(|before| before.prefix != prefix && before.prefix.covers(prefix))
             .into_iter()
-            .chain(self.heirs(prefix))
+            .chain(self.descendants(prefix))
     }
 
     /// A copy of this map with the given nodes and supernodes.
@@ -160,7 +160,7 @@ impl Map {
     /// The position of `term`'s closing batch, if the term is being handed over.
     pub fn closing(&self, prefix: Prefix, term: Term) -> Option<Position> {
         let follows = |heir: &&Supernode| heir.predecessor.as_ref().is_some_and(|before| before.term == term);
-        self.heirs(prefix).find(follows).map(|heir| heir.start)
+        self.descendants(prefix).find(follows).map(|heir| heir.start)
     }
 
     /// Where `node` listens for its peers.
@@ -294,7 +294,7 @@ pub struct Collection {
     pub opened_ms: u64,
     /// The epoch that an operator's `gridvault gc` is waiting for. Rounds run back to back until it is reached, and
     /// leaders then compact until little is left to gain.
-    pub ordered: Epoch,
+    pub requested: Epoch,
     /// The latest such request for which every supernode has finished compacting.
     pub compacted: Epoch,
     /// The first round in or after this epoch is to be audited, that is, counted again from the roots.
@@ -311,7 +311,7 @@ pub struct Scrub {
     pub pass: u64,
     pub started_ms: u64,
     /// An operator is waiting for this pass, so it may use the whole background budget.
-    pub ordered: bool,
+    pub requested: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -181,7 +181,7 @@ pub struct Survey {
     /// [`Map::loss_suspected`] (R10).
     pub lost_blocks: u64,
     /// Those of the lost blocks that may only be cut off from this leader. Used only for the status.
-    pub doubts: Vec<Doubt>,
+    pub possible_losses: Vec<PossibleLoss>,
     /// Blocks of a term's last batch that have been checked, and cannot be read. These set `loss_suspected` too.
     pub unconfirmed_blocks: u64,
     /// Disks that the map does not name, and that have fragments of damaged blocks, each with their slot (R20).
@@ -189,7 +189,7 @@ pub struct Survey {
     /// Holders that have not told the leader what they have, each with its slot.
     pub unheard: Vec<(u8, Holder)>,
     /// Repair has yet to check the blocks of a term's last batch, or fragments that a reader found corrupt.
-    pub mending: bool,
+    pub check_pending: bool,
     /// Some block of a term's last batch may have been acknowledged, though nobody has yet been able to tell.
     pub undecided: bool,
     /// Compaction or regrouping is due or under way, or its sources are still to be deleted.
@@ -210,7 +210,7 @@ impl Survey {
 
 /// Blocks that count as lost, but that are readable if the `unheard` holders of `slots_needed` slots are alive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Doubt {
+pub struct PossibleLoss {
     pub blocks: u64,
     pub slots_needed: usize,
     pub unheard: Vec<(u8, Holder)>,

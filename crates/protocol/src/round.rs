@@ -223,7 +223,7 @@ impl Round {
         let mut recount = self.recount.flushed_rows();
         for (address, entry) in state.index.range(..).take_while(|_| self.phase == Some(Phase::Audit)) {
             let (count, counted) = recount.take(address)?.map_or((0, false), |it| (it.count, it.counted));
-            let judged = entry.judged();
+            let judged = entry.next_ref_count();
             if (judged.count, judged.counted) != (count, counted) || (counted && judged.condemned.is_some()) {
                 return Ok(Some(address));
             }

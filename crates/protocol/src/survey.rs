@@ -13,7 +13,7 @@ use crate::{
     checkpoint::Weight,
     manifest::ContainerId,
     map::{Holder, Mount, Supernode},
-    report::{Doubt, Spread, Survey},
+    report::{PossibleLoss, Spread, Survey},
     state::{Container, Damage, State},
 };
 
@@ -183,7 +183,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
     for finding in findings.iter().filter(|finding| finding.is_out_of_reach()) {
         *short.entry(finding.spread).or_default() += u64::from(finding.sound_blocks);
     }
-    let doubt = |(spread, blocks): (Spread, u64)| Doubt {
+    let doubt = |(spread, blocks): (Spread, u64)| PossibleLoss {
         blocks,
         slots_needed: QUORUM - spread.iter().flatten().count(),
         unheard: unheard.iter().copied().filter(|(slot, _)| spread[usize::from(*slot)].is_none()).collect(),
@@ -191,7 +191,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
     let recorded = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost).count() as u64;
     let unconfirmed = unconfirmed(state, supernode, &unheard);
     let undecided = unconfirmed.is_some();
-    let doubts: Vec<_> = short.into_iter().map(doubt).chain(unconfirmed).collect();
+    let possible_losses: Vec<_> = short.into_iter().map(doubt).chain(unconfirmed).collect();
     let home_unreached = |slot: &u8| {
         let (home, answered) =
             (supernode.slots[usize::from(*slot)].home, &holdings[usize::from(*slot)].previous_owners);
@@ -204,8 +204,8 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         unjoined: (0..SLOTS as u8).filter(|slot| joined(usize::from(*slot)).is_none()).collect(),
         caught_up,
         pending_bytes: findings.iter().map(pending).sum(),
-        lost_blocks: recorded + doubts.iter().map(|doubt| doubt.blocks).sum::<u64>(),
-        doubts,
+        lost_blocks: recorded + possible_losses.iter().map(|doubt| doubt.blocks).sum::<u64>(),
+        possible_losses,
         undecided,
         unheard,
         ..Survey::default()
@@ -228,7 +228,7 @@ fn unheard(supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<(u8, Hold
 
 /// Decides whether unconfirmed blocks count as lost (R6). Normally such a block, if unreadable, was never acknowledged.
 /// But with more than three previous owners away, it may have been acknowledged and be out of reach.
-fn unconfirmed(state: &State, supernode: &Supernode, unheard: &[(u8, Holder)]) -> Option<Doubt> {
+fn unconfirmed(state: &State, supernode: &Supernode, unheard: &[(u8, Holder)]) -> Option<PossibleLoss> {
     let is_previous_owner =
         |(slot, holder): &(u8, Holder)| supernode.slots[usize::from(*slot)].previous_owners.contains(holder);
     let unheard: Vec<_> = unheard.iter().copied().filter(is_previous_owner).collect();
@@ -237,7 +237,7 @@ fn unconfirmed(state: &State, supernode: &Supernode, unheard: &[(u8, Holder)]) -
     let nodes: BTreeSet<_> = unheard.iter().map(|(_, holder)| holder.node).collect();
     let slots_needed = slots.len().min(nodes.len()).saturating_sub(SLOTS - QUORUM);
     let blocks = state.index.damaged().filter(|(_, damage, _)| *damage != Damage::Lost).count() as u64;
-    (slots_needed > 0 && blocks > 0).then_some(Doubt { blocks, slots_needed, unheard })
+    (slots_needed > 0 && blocks > 0).then_some(PossibleLoss { blocks, slots_needed, unheard })
 }
 
 #[cfg(test)]

@@ -337,7 +337,7 @@ impl Grid<'_> {
         let marked = self.world.reach(touched.chain(roots.iter().copied()));
         for block in blocks.clone().filter(|&block| self.is_stored(block)) {
             let (state, address) = (self.state_of(block), &self.world.addresses[block]);
-            let ref_count = state.index.get(address).unwrap().judged();
+            let ref_count = state.index.get(address).unwrap().next_ref_count();
             let parents = blocks.clone().filter(|&other| marked[other] && self.world.children[other].contains(&block));
             let count = (parents.count() + roots.iter().filter(|top| **top == block).count()) as u64;
             let too_new = self.blocks[block].touched_now && ref_count == RefCount::default();

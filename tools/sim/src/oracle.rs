@@ -60,7 +60,7 @@ impl Oracle {
         // The last map may have been another registry's.
         let before = if before.lineage.author == map.lineage.author { before } else { map.clone() };
 
-        for parent in before.supernodes.values().filter(|parent| map.heirs(parent.prefix).count() > 1) {
+        for parent in before.supernodes.values().filter(|parent| map.descendants(parent.prefix).count() > 1) {
             let state = state_where(disks, &before, parent, |state| state.position.term == parent.term);
             if state.is_some_and(|(state, _)| state.contents().inherited_bytes > 0) {
                 world.mark("a split of an unfinished child");
@@ -97,7 +97,7 @@ impl Oracle {
                 let block = Block {
                     children: children.get(&address).into_iter().flat_map(|it| it.iter().copied()).collect(),
                     before: entry.ref_count,
-                    judged: entry.judged(),
+                    judged: entry.next_ref_count(),
                     touched_since: entry.touched.now,
                 };
                 blocks.insert(address, block);

@@ -250,7 +250,7 @@ fn lacks_a_twelfth_node(command: &AdminCommand, why: &api::Error) -> bool {
 
 fn knows_of(map: &Map, admin_reply: &AdminReply) -> bool {
     match admin_reply {
-        AdminReply::Collected { epoch } => map.collection.ordered >= *epoch,
+        AdminReply::Collected { epoch } => map.collection.requested >= *epoch,
         AdminReply::Scrubbed { pass } => map.scrub.pass >= *pass,
         AdminReply::Drained { node } => {
             map.nodes.values().any(|member| member.info.name == *node && member.membership != Membership::Active)

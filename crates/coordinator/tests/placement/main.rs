@@ -176,7 +176,7 @@ async fn an_aborted_round_counts_as_a_failed_audit_keeps_its_epoch_and_is_tried_
 
     stage.0.lock().round_aborts = false;
     sleep(100 * SECOND).await;
-    stage.until(|map| !map.collection.audit_failed && map.collection.epoch == map.collection.ordered).await;
+    stage.until(|map| !map.collection.audit_failed && map.collection.epoch == map.collection.requested).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,7 +9,7 @@ use gridvault_api::{
 };
 use gridvault_protocol::{
     map::{Membership, NodeId},
-    state::OFFICE,
+    state::ADMIN_ADDRESS,
 };
 use gridvault_wire::{
     Fault,
@@ -33,8 +33,9 @@ impl Gateway {
             AdminCommand::RevokeToken { name, serial } => self.revoke_token(name, serial).await,
             AdminCommand::ListTokens => self.tokens(None).await.map(AdminReply::Tokens),
             AdminCommand::ListDomains => {
-                let read =
-                    || self.ask_leader_of(OFFICE, |leader| ReadDomains { leader, readable: self.grant.readable() });
+                let read = || {
+                    self.ask_leader_of(ADMIN_ADDRESS, |leader| ReadDomains { leader, readable: self.grant.readable() })
+                };
                 Retries::new(self).run(read).await.map(AdminReply::Domains)
             }
             AdminCommand::ReadLog { after } => {
@@ -57,8 +58,11 @@ impl Gateway {
         let earlier = self.map.current()?.access.audit_events.clone();
         let admin_reply = self.submit(Submit { command, audit_event: Some(audit_event.clone().into()) }).await?;
         let audit_events = earlier.into_iter().chain([audit_event]).collect();
-        let _ = timeout(FILING_TIMEOUT, self.ask_leader_of(OFFICE, |leader| StoreAuditEvents { leader, audit_events }))
-            .await;
+        let _ = timeout(
+            FILING_TIMEOUT,
+            self.ask_leader_of(ADMIN_ADDRESS, |leader| StoreAuditEvents { leader, audit_events }),
+        )
+        .await;
         Ok(admin_reply)
     }
 
@@ -72,7 +76,7 @@ impl Gateway {
         token.check()?;
         let audit_event = self.audit_event(AdminCommand::CreateToken(token.clone()));
         let issue = || {
-            self.ask_leader_of(OFFICE, |leader| Issue {
+            self.ask_leader_of(ADMIN_ADDRESS, |leader| Issue {
                 leader,
                 token: token.clone(),
                 audit_event: audit_event.clone(),
@@ -108,7 +112,7 @@ impl Gateway {
     }
 
     async fn tokens(&self, name: Option<&str>) -> Result<Vec<Issued>> {
-        let read = || self.ask_leader_of(OFFICE, |leader| ReadTokens { leader, name: name.map(Into::into) });
+        let read = || self.ask_leader_of(ADMIN_ADDRESS, |leader| ReadTokens { leader, name: name.map(Into::into) });
         Retries::new(self).run(read).await
     }
 

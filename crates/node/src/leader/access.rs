@@ -9,7 +9,7 @@ use gridvault_protocol::{
     QUORUM,
     manifest::Record,
     map::Slot,
-    state::{OFFICE, Outcome},
+    state::{ADMIN_ADDRESS, Outcome},
 };
 use gridvault_wire::{
     Fault,
@@ -77,7 +77,7 @@ impl Leader {
     }
 
     fn is_office(&self) -> Result<(), Fault> {
-        if self.supernode.prefix.contains(&OFFICE) { Ok(()) } else { Err(Fault::Misdirected) }
+        if self.supernode.prefix.contains(&ADMIN_ADDRESS) { Ok(()) } else { Err(Fault::Misdirected) }
     }
 
     /// The date of a root. Expiry goes by it, so one wrong clock must not make tonight's backup the oldest.

@@ -9,7 +9,7 @@ use gridvault_protocol::{
     locate::{Whereabouts, pointers_among},
     manifest::{Location, Record},
     map::Map,
-    state::{Entry, Offer, Outcome, Outline, State},
+    state::{Entry, Offer, Outcome, ShapeSummary, State},
 };
 use gridvault_wire::{
     Fault,
@@ -193,7 +193,7 @@ impl Leader {
 /// An upload that has been checked against its address.
 struct Verified {
     address: Address,
-    shape: Outline,
+    shape: ShapeSummary,
     is_hit: bool,
 }
 
@@ -213,7 +213,7 @@ fn verify_and_code(uploads: Vec<Upload>, hits: Vec<bool>) -> Result<(Vec<Verifie
     Ok((blocks, items))
 }
 
-fn sign(map: &Map, address: Address, shape: Outline, epoch: Epoch) -> Receipt {
+fn sign(map: &Map, address: Address, shape: ShapeSummary, epoch: Epoch) -> Receipt {
     map.receipt_key.sign(address, shape.domain, shape.subtree, epoch)
 }
 

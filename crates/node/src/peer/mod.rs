@@ -194,7 +194,7 @@ impl Peer {
 
 /// Whether `map` has the shard's term, or a later one.
 fn has_reached(map: &Map, shard: &Shard) -> bool {
-    map.heirs(shard.prefix).next().is_some_and(|heir| heir.term >= shard.term)
+    map.descendants(shard.prefix).next().is_some_and(|heir| heir.term >= shard.term)
 }
 
 fn supernode_of<'a>(map: &'a Map, shard: &Shard) -> Result<&'a Supernode, Fault> {

@@ -68,10 +68,10 @@ impl Peer {
             base.open(&read).and_then(|reader| Ok((base.rest(&reader, &read)?, Arc::new(reader))))
         };
         let (mut state, reader) = self.read_or_drop(replica, shard, log, open).await?;
-        let calendar = state.index.calendar();
+        let epoch_state = state.index.epoch_state();
         let load = |part| {
             let reader = reader.clone();
-            self.store.run(move |volume| Ok(reader.load(&run_reader(volume, shard.prefix), part, calendar)))
+            self.store.run(move |volume| Ok(reader.load(&run_reader(volume, shard.prefix), part, epoch_state)))
         };
         let mut parts = stream::iter(reader.parts(state.prefix).collect::<Vec<_>>()).map(load).buffered(PARTS_AT_ONCE);
         while let Some(shards) = parts.try_next().await? {

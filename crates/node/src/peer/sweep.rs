@@ -53,7 +53,7 @@ struct Swept {
 
 impl Swept {
     fn holds_under(&self, map: &Map, chain: Prefix) -> bool {
-        map.heirs(chain).eq(&self.heirs) && self.only_under.is_none_or(|version| version == map.version)
+        map.descendants(chain).eq(&self.heirs) && self.only_under.is_none_or(|version| version == map.version)
     }
 }
 
@@ -121,7 +121,7 @@ impl Peer {
             let request = AskRelease { leader, term, map_version, holder, mount, chain, files: files.clone() };
             self.rpc.ask(node, &request, TIMEOUT).await
         };
-        let releases: Vec<Release> = try_join_all(map.heirs(chain).map(ask)).await?;
+        let releases: Vec<Release> = try_join_all(map.descendants(chain).map(ask)).await?;
         if releases.is_empty() {
             return Err(not_now("the map is older than the disk"));
         }
@@ -145,12 +145,12 @@ impl Peer {
             return Err(not_now("an owner is behind"));
         }
         let only_under = releases.iter().any(|release| release.keeps_last_copies).then_some(map.version);
-        Ok(Swept { heirs: map.heirs(chain).cloned().collect(), only_under })
+        Ok(Swept { heirs: map.descendants(chain).cloned().collect(), only_under })
     }
 
     /// A release is void once a later term may count on this disk again.
     fn check_unclaimed(&self, released_under: &Map, chain: Prefix) -> Result<(), Fault> {
-        let terms = |map: &Map| map.heirs(chain).map(|heir| (heir.prefix, heir.term)).collect::<Vec<_>>();
+        let terms = |map: &Map| map.descendants(chain).map(|heir| (heir.prefix, heir.term)).collect::<Vec<_>>();
         if terms(&*self.map.current()?) != terms(released_under) {
             gridvault_protocol::mark("a void release");
             return Err(Fault::Fenced);
@@ -166,7 +166,7 @@ impl Peer {
         let saved = self.saved_map.borrow().as_ref().is_some_and(|saved| saved.version >= map.version);
         let promise = replica.promise();
         // The coordinator may be a step ahead of this node's map, and count on this log to end a later term.
-        if !saved || map.heirs(chain).any(|heir| promise >= Promise::joined(heir.term)) {
+        if !saved || map.descendants(chain).any(|heir| promise >= Promise::joined(heir.term)) {
             return Err(Fault::NotNow("a newer map is on its way".into()));
         }
         *replica.notes.lock() = Default::default();

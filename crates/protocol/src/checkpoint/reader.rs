@@ -13,7 +13,7 @@ use crate::{
     locate::{Whereabouts, pointers_among},
     prefix::Prefix,
     rows::{Row, leading, overlay},
-    state::{Calendar, Entry, RootRow, Shards, State},
+    state::{Entry, EpochState, RootRow, Shards, State},
 };
 
 /// Enough that a hard disk spends most of its time reading, and little enough that several can be in memory.
@@ -100,7 +100,7 @@ impl Checkpoint {
         let reader = self.open(read)?;
         let mut state = self.rest(&reader, read)?;
         for part in reader.parts(state.prefix) {
-            state.index.restore(reader.load(read, part, state.index.calendar())?);
+            state.index.restore(reader.load(read, part, state.index.epoch_state())?);
         }
         Ok(state)
     }
@@ -112,8 +112,8 @@ impl Reader {
     }
 
     /// Entries have the same bytes here as in memory, so this is little more than a copy.
-    pub fn load(&self, read: &impl ReadAt, part: Part, calendar: Calendar) -> io::Result<Shards> {
-        Ok(Shards::pack(merge(&self.pages(read, 0, ENTRIES, part)?, part)?, calendar))
+    pub fn load(&self, read: &impl ReadAt, part: Part, epoch_state: EpochState) -> io::Result<Shards> {
+        Ok(Shards::pack(merge(&self.pages(read, 0, ENTRIES, part)?, part)?, epoch_state))
     }
 
     /// Where each block lay when its entry was last written. It may have been killed since.

@@ -186,7 +186,7 @@ impl Situation<'_> {
 
     fn scrubbing(&self) -> Vec<MaintenanceTask> {
         let due = |checked: Option<u64>| checked < Some(self.scrub.pass);
-        let urgency = if self.scrub.ordered { Urgency::Normal } else { Urgency::Low };
+        let urgency = if self.scrub.requested { Urgency::Normal } else { Urgency::Low };
         let logs = self.owners_where(|_, owner| owner.joined && owner.log_checked.is_some() && due(owner.log_checked));
         let containers = self.in_reach().rev().filter_map(|finding| {
             let slots = self.owners_where(|slot, _| match finding.owners[slot] {

@@ -134,7 +134,7 @@ fn is_whole(supernode: &Supernode, health_view: &HealthView) -> bool {
     health_view.is_open(supernode)
         && supernode.slots.iter().all(|slot| health_view.serves(slot) && slot.home.is_none())
         && survey.is_some_and(|survey| {
-            survey.lost_blocks == 0 && !survey.mending && health_view.fragments(supernode, survey) == SLOTS
+            survey.lost_blocks == 0 && !survey.check_pending && health_view.fragments(supernode, survey) == SLOTS
         })
 }
 

@@ -37,7 +37,7 @@ pub fn preview(
     let mut used = BTreeMap::<Holder, f64>::new();
     for parent in map.supernodes.values() {
         let slot_bytes = now.contents(parent).map_or(0, |contents| contents.slot_bytes());
-        for heir in after.heirs(parent.prefix) {
+        for heir in after.descendants(parent.prefix) {
             let bytes = slot_bytes as f64 * heir.prefix.share() / parent.prefix.share();
             for (old, new) in parent.slots.iter().zip(&heir.slots) {
                 *used.entry(new.owner).or_default() += bytes;

@@ -121,7 +121,7 @@ pub fn drop_previous_owners(
             });
             if let Some(survey) = survey {
                 let caught_up = survey.caught_up[index] && health_view.serves(slot);
-                let whole = caught_up && survey.lost_blocks == 0 && !survey.mending;
+                let whole = caught_up && survey.lost_blocks == 0 && !survey.check_pending;
                 // Keep even a forgotten previous owner until the survey shows whether blocks were lost. It marks the
                 // slot as behind (R10), and it counts as a holder that is away, without which an acknowledged block
                 // might be taken for one that was never written (R6).
@@ -260,7 +260,7 @@ impl Draft<'_> {
     /// Checking and healing both need 12 peers. If such a node is the only spare one, excluding it would deadlock.
     fn without_lingering_previous_owners(&self, down: Holder) -> Option<Supernode> {
         let ended = self.map.supernodes.get(&self.next.prefix)?;
-        let survey = self.health_view.survey(ended).filter(|survey| survey.mending || survey.lost_blocks > 0)?;
+        let survey = self.health_view.survey(ended).filter(|survey| survey.check_pending || survey.lost_blocks > 0)?;
         let (mut next, given_up) = (self.next.clone(), survey.lost_blocks > 0 && self.map.is_forgotten(down));
         for ((slot, before), caught_up) in next.slots.iter_mut().zip(&ended.slots).zip(survey.caught_up) {
             if (caught_up || given_up) && slot.owner == before.owner && self.health_view.serves(before) {

@@ -8,7 +8,7 @@ use gridvault_api::{Act, AdminCommand, AuditEvent, AuditEventId, MAX_AUDIT_EVENT
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{OFFICE, filtered};
+use super::{ADMIN_ADDRESS, filtered};
 use crate::prefix::Prefix;
 
 const MAX_BYTES: u64 = 8 << 20;
@@ -53,8 +53,9 @@ impl AuditEvents {
     }
 
     pub(super) fn narrow(&mut self, prefix: Prefix) {
-        let ours =
-            |audit_event: &AuditEvent| prefix.contains(&audit_event.act.key().map_or(OFFICE, |key| key.address()));
+        let ours = |audit_event: &AuditEvent| {
+            prefix.contains(&audit_event.act.key().map_or(ADMIN_ADDRESS, |key| key.address()))
+        };
         let kept = filtered(&std::mem::take(self).audit_events, |_, audit_event| ours(audit_event));
         kept.into_iter().for_each(|(_, audit_event)| self.add(audit_event));
     }

@@ -16,23 +16,23 @@ const EPOCHS_CONDEMNED: u64 = 2;
 
 /// The current epoch and the last kill, which is all that is needed to age an entry from an earlier epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Calendar {
+pub struct EpochState {
     pub epoch: Epoch,
     /// The last epoch at whose end blocks were killed.
     pub(super) last_kill: Option<Epoch>,
 }
 
-impl Default for Calendar {
+impl Default for EpochState {
     fn default() -> Self {
         Self { epoch: Epoch::FIRST, last_kill: None }
     }
 }
 
-impl Calendar {
+impl EpochState {
     /// Whether an entry, unchanged since the epoch `written`, has been killed. Checking the last kill is enough,
     /// because a block that one kill would drop is dropped by every later kill too.
     pub(super) fn has_killed(&self, entry: &Entry, written: Epoch) -> bool {
-        let (Some(since), Some(kill)) = (entry.judged().condemned, self.last_kill) else { return false };
+        let (Some(since), Some(kill)) = (entry.next_ref_count().condemned, self.last_kill) else { return false };
         if written > kill || since.0.saturating_add(EPOCHS_CONDEMNED) > kill.0 {
             return false;
         }
@@ -64,19 +64,19 @@ impl Collection {
         last: bool,
         index: &mut Index,
     ) {
-        if epoch == index.calendar().epoch && !self.round_result_complete {
-            index.judge(ref_counts);
+        if epoch == index.epoch_state().epoch && !self.round_result_complete {
+            index.set_round_result(ref_counts);
             self.round_result_complete = last;
         }
     }
 
     /// Enters `epoch`. Does nothing and returns false unless it is the next epoch and the round's result is complete.
     pub(super) fn advance(&mut self, epoch: Epoch, kill: bool, index: &mut Index) -> bool {
-        let Calendar { epoch: ending, last_kill } = index.calendar();
+        let EpochState { epoch: ending, last_kill } = index.epoch_state();
         if epoch != ending.next() || epoch == ending || !self.round_result_complete {
             return false;
         }
-        index.advance(Calendar { epoch, last_kill: if kill { Some(ending) } else { last_kill } });
+        index.advance(EpochState { epoch, last_kill: if kill { Some(ending) } else { last_kill } });
         self.round_result_complete = false;
         true
     }

@@ -6,7 +6,7 @@
 
 use gridvault_block::{Codec, Domain, Epoch, MAX_DATA_BYTES, Origin, Subtree};
 
-use super::Calendar;
+use super::EpochState;
 use crate::{
     erasure::Payload,
     manifest::{ContainerId, Location, RefCount, Shape},
@@ -16,7 +16,7 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
-    pub shape: Outline,
+    pub shape: ShapeSummary,
     pub location: Location,
     pub ref_count: RefCount,
     /// The new reference count from this epoch's round, if it differs. It takes effect in the next epoch.
@@ -56,7 +56,7 @@ impl Touches {
 
 /// A [`Shape`] without the children, which stay on disk: no query needs them, and they would outweigh all the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Outline {
+pub struct ShapeSummary {
     pub domain: Domain,
     pub subtree: Subtree,
     leaf: bool,
@@ -64,7 +64,7 @@ pub struct Outline {
     pub children: u16,
 }
 
-impl Outline {
+impl ShapeSummary {
     pub fn is_leaf(&self) -> bool {
         self.leaf
     }
@@ -79,7 +79,7 @@ impl Outline {
     }
 }
 
-impl From<&Shape> for Outline {
+impl From<&Shape> for ShapeSummary {
     fn from(shape: &Shape) -> Self {
         let children = shape.children().len().try_into().unwrap_or(u16::MAX);
         Self { domain: shape.domain, subtree: shape.subtree, leaf: shape.is_leaf(), children }
@@ -92,7 +92,7 @@ impl From<&Shape> for Outline {
 const MARKED: u64 = 1;
 const ZSTD: u64 = 2;
 /// The entry has explicit shape fields, because it is not a plain leaf of the shared domain.
-const OUTLINED: u64 = 4;
+const HAS_SHAPE: u64 = 4;
 /// The entry's sizes do not fit into the first word, and follow as varints.
 const WIDE: u64 = 8;
 const REF_COUNT_SHIFT: u32 = 4;
@@ -105,7 +105,7 @@ const EARLIER_REF_COUNT_SHIFT: u32 = 4;
 
 impl Entry {
     /// The reference count that the block will have in the next epoch.
-    pub fn judged(&self) -> RefCount {
+    pub fn next_ref_count(&self) -> RefCount {
         self.round_result.unwrap_or(self.ref_count)
     }
 
@@ -127,13 +127,13 @@ impl Entry {
         let Location { container, offset, payload, origin } = self.location;
         let sizes = [payload.data_bytes, payload.compressed_bytes, offset].map(u64::from);
         let wide = sizes.iter().zip(SIZES).any(|(size, (_, width))| size >> width != 0);
-        let outlined = self.shape != Outline::plain(payload.data_bytes);
+        let has_shape = self.shape != ShapeSummary::plain(payload.data_bytes);
         let zstd = match payload.codec {
             Codec::Raw => 0,
             Codec::Zstd => ZSTD,
         };
-        let mut word = zstd | u64::from(ref_count_kind(self.judged())) << REF_COUNT_SHIFT;
-        word |= (u64::from(self.needs_mark()) * MARKED) | (u64::from(outlined) * OUTLINED) | (u64::from(wide) * WIDE);
+        let mut word = zstd | u64::from(ref_count_kind(self.next_ref_count())) << REF_COUNT_SHIFT;
+        word |= (u64::from(self.needs_mark()) * MARKED) | (u64::from(has_shape) * HAS_SHAPE) | (u64::from(wide) * WIDE);
         if !wide {
             sizes.iter().zip(SIZES).for_each(|(size, (shift, _))| word |= size << shift);
         }
@@ -144,12 +144,12 @@ impl Entry {
         if wide {
             varint::put_all(to, sizes);
         }
-        if outlined {
-            let Outline { domain, subtree, leaf, children } = self.shape;
+        if has_shape {
+            let ShapeSummary { domain, subtree, leaf, children } = self.shape;
             let kind = u64::from(children) << 9 | u64::from(subtree.height) << 1 | u64::from(leaf);
             varint::put_all(to, [domain.0.into(), kind, subtree.bytes]);
         }
-        write_ref_count(self.judged(), to);
+        write_ref_count(self.next_ref_count(), to);
         if self.needs_mark() {
             let touches = self.touched.bits();
             to.push(
@@ -167,14 +167,14 @@ impl Entry {
 
     /// Decodes an entry as of the current epoch. `None` if the block has since been killed, or the bytes are invalid.
     #[inline]
-    pub(crate) fn read(bytes: &[u8], calendar: Calendar) -> Option<Self> {
+    pub(crate) fn read(bytes: &[u8], epoch_state: EpochState) -> Option<Self> {
         let (mut entry, written) = Self::as_written(bytes)?;
-        if let Some(written) = written.filter(|written| *written < calendar.epoch) {
-            if calendar.has_killed(&entry, written) {
+        if let Some(written) = written.filter(|written| *written < epoch_state.epoch) {
+            if epoch_state.has_killed(&entry, written) {
                 return None;
             }
-            entry.touched = entry.touched.aged(calendar.epoch.0 - written.0);
-            (entry.ref_count, entry.round_result) = (entry.judged(), None);
+            entry.touched = entry.touched.aged(epoch_state.epoch.0 - written.0);
+            (entry.ref_count, entry.round_result) = (entry.next_ref_count(), None);
         }
         Some(entry)
     }
@@ -198,11 +198,11 @@ impl Entry {
         let codec = if word & ZSTD == 0 { Codec::Raw } else { Codec::Zstd };
         let payload = Payload { codec, data_bytes, compressed_bytes, digest };
         let location = Location { container, offset, payload, origin: Origin(u32::from_le_bytes(*origin)) };
-        let mut shape = Outline::plain(data_bytes);
-        if word & OUTLINED != 0 {
+        let mut shape = ShapeSummary::plain(data_bytes);
+        if word & HAS_SHAPE != 0 {
             let (domain, kind) = (Domain(varint::take(bytes)? as u32), varint::take(bytes)?);
             let subtree = Subtree { height: (kind >> 1) as u8, bytes: varint::take(bytes)? };
-            shape = Outline { domain, subtree, leaf: kind & 1 != 0, children: (kind >> 9) as u16 };
+            shape = ShapeSummary { domain, subtree, leaf: kind & 1 != 0, children: (kind >> 9) as u16 };
         }
         let ref_count = read_ref_count((word >> REF_COUNT_SHIFT) as u8, bytes)?;
         let mut entry = Self { shape, location, ref_count, round_result: None, touched: Touches::default() };

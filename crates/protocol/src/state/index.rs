@@ -6,7 +6,7 @@ use gridvault_block::Address;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Calendar, Container, Entry, Outcome, Recount, Shards, Touches, filtered, sums::Sums, table::Table};
+use super::{Container, Entry, EpochState, Outcome, Recount, Shards, Touches, filtered, sums::Sums, table::Table};
 use crate::{
     manifest::{ContainerId, Location, RefCount, Shape, rewritten},
     prefix::Prefix,
@@ -82,8 +82,8 @@ impl Index {
         self.entries.pages()
     }
 
-    pub fn calendar(&self) -> Calendar {
-        self.entries.calendar()
+    pub fn epoch_state(&self) -> EpochState {
+        self.entries.epoch_state()
     }
 
     /// Adds entries read from a checkpoint, which stores them apart from the rest of the state.
@@ -176,7 +176,7 @@ impl Index {
     }
 
     /// Stores a round's reference counts, which take effect in the next epoch.
-    pub(super) fn judge(&mut self, ref_counts: &[(Address, RefCount)]) {
+    pub(super) fn set_round_result(&mut self, ref_counts: &[(Address, RefCount)]) {
         let mut judged = Vec::with_capacity(ref_counts.len());
         for (address, ref_count) in ref_counts.iter().copied().collect::<BTreeMap<_, _>>() {
             let Some(old) = self.get(&address) else { continue };
@@ -188,10 +188,10 @@ impl Index {
         self.entries.put(&judged);
     }
 
-    pub(super) fn advance(&mut self, calendar: Calendar) {
+    pub(super) fn advance(&mut self, epoch_state: EpochState) {
         self.sums.advance();
         let mut entries = std::mem::take(&mut self.entries);
-        entries.advance(calendar, |address, killed| {
+        entries.advance(epoch_state, |address, killed| {
             self.damaged.remove(&address);
             self.subtract(&killed);
         });

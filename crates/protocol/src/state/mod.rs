@@ -29,15 +29,15 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::{
     audit_events::AuditEvents,
-    collection::{Calendar, Collection},
-    entry::{Entry, Outline, Touches},
+    collection::{Collection, EpochState},
+    entry::{Entry, ShapeSummary, Touches},
     index::{Damage, Index, index_bytes},
     key_sizes::KeySizes,
     requests::Requests,
     roots::{RootRow, Roots},
     sums::{Container, Recount},
     table::Shards,
-    tokens::{OFFICE, Tokens},
+    tokens::{ADMIN_ADDRESS, Tokens},
 };
 use crate::{
     manifest::{ContainerId, Location, Manifest, Record, Shape},
@@ -55,7 +55,7 @@ pub struct State {
     pub position: Position,
     pub index: Index,
     pub roots: Roots,
-    /// Empty except in the supernode whose prefix contains [`OFFICE`].
+    /// Empty except in the supernode whose prefix contains [`ADMIN_ADDRESS`].
     pub tokens: Tokens,
     pub collection: Collection,
 }
@@ -88,7 +88,7 @@ pub enum Offer {
 
 impl State {
     pub fn epoch(&self) -> Epoch {
-        self.index.calendar().epoch
+        self.index.epoch_state().epoch
     }
 
     /// Applies the next batch of the chain, and returns an outcome for each record.
@@ -146,7 +146,7 @@ impl State {
             (self.prefix, self.born) = (prefix, self.position.term);
             self.index.narrow(prefix, recount.unwrap_or_else(|| self.index.recount(prefix)));
             self.roots.narrow(prefix);
-            if !prefix.contains(&OFFICE) {
+            if !prefix.contains(&ADMIN_ADDRESS) {
                 self.tokens = Tokens::default();
             }
         }
@@ -188,7 +188,7 @@ impl State {
             None => Offer::Missing,
             Some(_) if self.index.damage(address).is_some() => Offer::Missing,
             Some(entry) if entry.ref_count.condemned.is_none() => {
-                if entry.judged().condemned.is_some() {
+                if entry.next_ref_count().condemned.is_some() {
                     crate::mark("a hit in the condemning epoch");
                 }
                 Offer::Hit(entry)

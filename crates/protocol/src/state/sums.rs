@@ -62,8 +62,8 @@ pub(super) struct Sums {
 impl Sums {
     fn of(entry: &Entry) -> Self {
         let compressed_bytes = entry.location.payload.compressed_bytes.into();
-        let condemned_bytes =
-            [entry.ref_count, entry.judged()].map(|ref_count| ref_count.condemned.map_or(0, |_| compressed_bytes));
+        let condemned_bytes = [entry.ref_count, entry.next_ref_count()]
+            .map(|ref_count| ref_count.condemned.map_or(0, |_| compressed_bytes));
         Self { compressed_bytes, condemned_bytes, blocks: 1, children: entry.shape.children.into() }
     }
 

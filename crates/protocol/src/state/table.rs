@@ -12,7 +12,7 @@ use std::{
 use gridvault_block::Address;
 use imbl::OrdMap;
 
-use super::{Calendar, Entry, page::Page};
+use super::{Entry, EpochState, page::Page};
 use crate::{
     prefix::Prefix,
     rows::{Row, leading, overlay},
@@ -29,7 +29,7 @@ const REPACKING_TURNS: usize = 4;
 pub struct Table {
     /// By the least leading bits that each is for. The first is for all below it too.
     shards: OrdMap<u64, Shard>,
-    calendar: Calendar,
+    epoch_state: EpochState,
     /// Shards that may be worth repacking. Each batch takes one, since all at once would hold writes up for seconds.
     untidy: imbl::Vector<u64>,
 }
@@ -48,15 +48,15 @@ pub struct Shards(Vec<(u64, Shard)>);
 
 impl Shards {
     /// Packs rows that are in order, leaving out the dead and the marks that have lapsed.
-    pub(crate) fn pack(mut rows: Vec<Row>, calendar: Calendar) -> Self {
+    pub(crate) fn pack(mut rows: Vec<Row>, epoch_state: EpochState) -> Self {
         let (mut rewritten, mut places) = (Vec::new(), Vec::new());
         for (index, (_, bytes)) in rows.iter_mut().enumerate().filter(|(_, (_, bytes))| Entry::is_marked(bytes)) {
-            match Entry::read(bytes, calendar) {
+            match Entry::read(bytes, epoch_state) {
                 None => *bytes = &[],
                 Some(entry) if entry.needs_mark() => {}
                 Some(entry) => {
                     let start = rewritten.len();
-                    entry.write(calendar.epoch, &mut rewritten);
+                    entry.write(epoch_state.epoch, &mut rewritten);
                     places.push((index, start..rewritten.len()));
                 }
             }
@@ -99,8 +99,8 @@ fn filter_bit(Address([.., last]): &Address) -> (usize, u64) {
 }
 
 impl Table {
-    pub fn calendar(&self) -> Calendar {
-        self.calendar
+    pub fn epoch_state(&self) -> EpochState {
+        self.epoch_state
     }
 
     /// For a table that is being loaded.
@@ -111,7 +111,7 @@ impl Table {
     #[inline]
     pub fn get(&self, address: &Address) -> Option<Entry> {
         let (_, shard) = self.shard_of(leading(address))?;
-        Entry::read(shard.get(address)?, self.calendar)
+        Entry::read(shard.get(address)?, self.epoch_state)
     }
 
     pub fn range(&self, addresses: impl RangeBounds<Address>) -> impl Iterator<Item = (Address, Entry)> {
@@ -151,7 +151,7 @@ impl Table {
         let (mut bytes, mut ends) = (Vec::with_capacity(32 * entries.len()), Vec::with_capacity(entries.len()));
         for (_, entry) in entries {
             let start = bytes.len();
-            entry.write(self.calendar.epoch, &mut bytes);
+            entry.write(self.epoch_state.epoch, &mut bytes);
             ends.push(start..bytes.len());
         }
         let shard = self.shards.entry(key).or_default();
@@ -164,21 +164,21 @@ impl Table {
         } else {
             let mut rows = Vec::with_capacity(shard.base.len() + recent.len());
             rows.extend(overlay(shard.base.rows(), recent));
-            let packed = Shards::pack(rows, self.calendar);
+            let packed = Shards::pack(rows, self.epoch_state);
             self.replace(key, packed);
         }
     }
 
-    /// Turns to a later calendar, and shows each entry that dies of it as it would have been.
-    pub fn advance(&mut self, calendar: Calendar, mut killed: impl FnMut(Address, Entry)) {
-        let sparing = Calendar { epoch: calendar.epoch, ..self.calendar };
-        self.calendar = calendar;
+    /// Turns to a later epoch_state, and shows each entry that dies of it as it would have been.
+    pub fn advance(&mut self, epoch_state: EpochState, mut killed: impl FnMut(Address, Entry)) {
+        let sparing = EpochState { epoch: epoch_state.epoch, ..self.epoch_state };
+        self.epoch_state = epoch_state;
         let mortal = |shard: &&Shard| shard.base.may_have_condemned() || shard.recent.may_have_condemned();
         let rows = self.shards.values().filter(mortal).flat_map(Shard::marked);
         for (address, bytes) in rows.filter(|(_, bytes)| Entry::may_be_condemned(bytes)) {
             // It reads as absent from now on. Those that an earlier advance killed would do so even if this one spared
             // all.
-            if Entry::read(bytes, calendar).is_none()
+            if Entry::read(bytes, epoch_state).is_none()
                 && let Some(dead) = Entry::read(bytes, sparing)
             {
                 killed(address, dead);
@@ -186,7 +186,7 @@ impl Table {
         }
         // Any that are left are those of a chain that is hardly written to, where this keeps nobody waiting.
         while self.tidy_one() {}
-        let turn = (calendar.epoch.0 % REPACKING_TURNS as u64) as usize;
+        let turn = (epoch_state.epoch.0 % REPACKING_TURNS as u64) as usize;
         self.untidy = self.shards.keys().copied().skip(turn).step_by(REPACKING_TURNS).collect();
     }
 
@@ -194,9 +194,10 @@ impl Table {
     pub fn tidy_one(&mut self) -> bool {
         let Some(key) = self.untidy.pop_back() else { return false };
         if let Some(shard) = self.shards.get(&key).cloned() {
-            let is_waste = |(_, bytes): &Row| Entry::read(bytes, self.calendar).is_none_or(|entry| !entry.needs_mark());
+            let is_waste =
+                |(_, bytes): &Row| Entry::read(bytes, self.epoch_state).is_none_or(|entry| !entry.needs_mark());
             if shard.marked().filter(is_waste).count() * WASTE_WORTH_REPACKING > shard.base.len() {
-                self.replace(key, Shards::pack(shard.rows().collect(), self.calendar));
+                self.replace(key, Shards::pack(shard.rows().collect(), self.epoch_state));
             }
         }
         true
@@ -210,7 +211,7 @@ impl Table {
         let edges = [narrowed.shards.get_min(), narrowed.shards.get_max().filter(|_| narrowed.shards.len() > 1)];
         for (key, shard) in edges.map(Option::<&_>::cloned).into_iter().flatten() {
             let rows = shard.rows().filter(|(address, _)| prefix.contains(address));
-            narrowed.replace(key, Shards::pack(rows.collect(), self.calendar));
+            narrowed.replace(key, Shards::pack(rows.collect(), self.epoch_state));
         }
         narrowed
     }
@@ -238,40 +239,40 @@ impl Table {
     }
 
     fn read<'a>(&self, rows: impl Iterator<Item = Row<'a>>) -> impl Iterator<Item = (Address, Entry)> {
-        let calendar = self.calendar;
-        rows.filter_map(move |(address, bytes)| Some((address, Entry::read(bytes, calendar)?)))
+        let epoch_state = self.epoch_state;
+        rows.filter_map(move |(address, bytes)| Some((address, Entry::read(bytes, epoch_state)?)))
     }
 }
 
-/// The rest of a state keeps only the calendar. A checkpoint keeps the entries apart.
-impl From<Calendar> for Table {
-    fn from(calendar: Calendar) -> Self {
-        Self { calendar, ..Self::default() }
+/// The rest of a state keeps only the epoch_state. A checkpoint keeps the entries apart.
+impl From<EpochState> for Table {
+    fn from(epoch_state: EpochState) -> Self {
+        Self { epoch_state, ..Self::default() }
     }
 }
 
 impl serde::Serialize for Table {
     fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        self.calendar.serialize(to)
+        self.epoch_state.serialize(to)
     }
 }
 
 impl<'de> serde::Deserialize<'de> for Table {
     fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        Calendar::deserialize(from).map(Self::from)
+        EpochState::deserialize(from).map(Self::from)
     }
 }
 
 /// However the entries happen to be packed.
 impl PartialEq for Table {
     fn eq(&self, other: &Self) -> bool {
-        self.calendar == other.calendar && self.range(..).eq(other.range(..))
+        self.epoch_state == other.epoch_state && self.range(..).eq(other.range(..))
     }
 }
 
 impl fmt::Debug for Table {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_map().entry(&"calendar", &self.calendar).entries(self.range(..)).finish()
+        f.debug_map().entry(&"epoch_state", &self.epoch_state).entries(self.range(..)).finish()
     }
 }
 
@@ -339,10 +340,11 @@ mod tests {
     /// What an advance comes to, done to each entry at once.
     fn advance(model: &mut BTreeMap<Address, Entry>, ending: u64, kill: bool) -> Vec<Address> {
         let dies = |_: &Address, entry: &mut Entry| {
-            let dies =
-                kill && !entry.touched.now && entry.judged().condemned.is_some_and(|since| since.0 + 2 <= ending);
+            let dies = kill
+                && !entry.touched.now
+                && entry.next_ref_count().condemned.is_some_and(|since| since.0 + 2 <= ending);
             let touched = Touches { now: false, last: entry.touched.now, before_last: entry.touched.last };
-            *entry = Entry { ref_count: entry.judged(), round_result: None, touched, ..*entry };
+            *entry = Entry { ref_count: entry.next_ref_count(), round_result: None, touched, ..*entry };
             dies
         };
         model.extract_if(.., dies).map(|(address, _)| address).collect()
@@ -356,7 +358,7 @@ mod tests {
             |_| (dice.address(), Entry { ref_count, round_result: None, touched: Touches::default(), ..dice.entry() });
         table.put(&Vec::from_iter((0..20_000).map(doomed).collect::<BTreeMap<_, _>>()));
         let advance = |table: &mut Table, epoch| {
-            table.advance(Calendar { epoch: Epoch(epoch), last_kill: Some(Epoch(epoch - 1)) }, |_, _| ());
+            table.advance(EpochState { epoch: Epoch(epoch), last_kill: Some(Epoch(epoch - 1)) }, |_, _| ());
         };
         let before = table.memory_bytes();
         advance(&mut table, 4);
@@ -382,8 +384,8 @@ mod tests {
             }
             copies.push((table.clone(), model.clone()));
             let (kill, mut killed) = (epoch % 5 != 0, Vec::new());
-            let last_kill = if kill { Some(Epoch(epoch)) } else { table.calendar.last_kill };
-            table.advance(Calendar { epoch: Epoch(epoch + 1), last_kill }, |address, _| killed.push(address));
+            let last_kill = if kill { Some(Epoch(epoch)) } else { table.epoch_state.last_kill };
+            table.advance(EpochState { epoch: Epoch(epoch + 1), last_kill }, |address, _| killed.push(address));
             assert_eq!(killed, advance(&mut model, epoch, kill));
             if epoch == 16 {
                 let prefix: Prefix = "01".parse().unwrap();

@@ -8,7 +8,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 /// The supernode that has this address keeps the tokens, and the log of orders.
-pub const OFFICE: Address = Address([0; 32]);
+pub const ADMIN_ADDRESS: Address = Address([0; 32]);
 
 /// Some 60,000 tokens with short prefixes. They are all in one supernode's memory, and are listed in one reply.
 const MAX_BYTES: usize = 16 << 20;

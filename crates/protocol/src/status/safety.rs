@@ -9,14 +9,15 @@ use crate::{
     QUORUM, SLOTS,
     map::{Holder, Map, NodeId, NodeInfo, Slot, Supernode},
     placement::HealthView,
-    report::{Doubt, Survey},
+    report::{PossibleLoss, Survey},
 };
 
 pub fn health(supernode: &Supernode, health_view: &HealthView) -> Health {
     let up = supernode.slots.iter().filter(|slot| health_view.disk(slot.owner).is_some()).count();
     let serving = supernode.slots.iter().all(|slot| health_view.serves(slot));
     // Spreads leave out damaged blocks, and one of those may have been acknowledged just before its leader died.
-    let is_whole = |survey: &Survey| !survey.mending && survey.lost_blocks == 0 && !survey.caught_up.contains(&false);
+    let is_whole =
+        |survey: &Survey| !survey.check_pending && survey.lost_blocks == 0 && !survey.caught_up.contains(&false);
     match health_view.survey(supernode) {
         _ if up < QUORUM => Health::Unavailable,
         Some(survey) if lost_blocks(survey, health_view) > 0 || has_shrunk(survey, health_view) => Health::Unavailable,
@@ -32,8 +33,8 @@ pub fn fragments(supernode: &Supernode, health_view: &HealthView) -> usize {
 
 /// A leader calls lost whatever it cannot reach. A status knows better, when it has heard from those who may hold it.
 pub fn doubtful_blocks(survey: &Survey, health_view: &HealthView) -> u64 {
-    let stands = |doubt: &&Doubt| slots_alive(&doubt.unheard, health_view).len() >= doubt.slots_needed;
-    total(survey.doubts.iter().filter(stands).map(|doubt| doubt.blocks))
+    let stands = |doubt: &&PossibleLoss| slots_alive(&doubt.unheard, health_view).len() >= doubt.slots_needed;
+    total(survey.possible_losses.iter().filter(stands).map(|doubt| doubt.blocks))
 }
 
 pub fn lost_blocks(survey: &Survey, health_view: &HealthView) -> u64 {

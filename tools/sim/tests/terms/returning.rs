@@ -140,7 +140,7 @@ fn r8_a_rebuilt_map_keeps_the_orders_that_the_nodes_have_heard_of() {
     }
     let orders = |map: &Map| {
         let standings: Vec<_> = map.nodes.values().map(|member| member.membership).collect();
-        (standings, map.scrub.pass, map.collection.ordered)
+        (standings, map.scrub.pass, map.collection.requested)
     };
     let given = grid.map();
     for node in grid.nodes() {

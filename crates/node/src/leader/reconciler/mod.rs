@@ -23,7 +23,7 @@ use gridvault_protocol::{
     maintenance::{MaintenanceTask, Situation},
     manifest::ContainerId,
     map::{Holder, Map, Position, Supernode},
-    report::{Doubt, Survey},
+    report::{PossibleLoss, Survey},
     state::{Damage, State},
     survey::{Finding, Holdings, Possession, summarize},
 };
@@ -72,7 +72,11 @@ impl Reconciler {
     pub fn survey(&self) -> Option<Survey> {
         let strays = self.strays.lock().wanted();
         let has_leads = !strays.is_empty() || !self.suspects.lock().is_empty();
-        self.survey.lock().clone().map(|survey| Survey { mending: survey.mending || has_leads, strays, ..survey })
+        self.survey.lock().clone().map(|survey| Survey {
+            check_pending: survey.check_pending || has_leads,
+            strays,
+            ..survey
+        })
     }
 
     pub async fn first_look(&self) {
@@ -96,7 +100,7 @@ impl Reconciler {
 
     /// A loss is recorded even if previous owners were silent (R6), so it is in doubt unless a repair has heard all of
     /// them.
-    fn doubts_of_records(&self, state: &State, supernode: &Supernode) -> Vec<Doubt> {
+    fn doubts_of_records(&self, state: &State, supernode: &Supernode) -> Vec<PossibleLoss> {
         let mut missed = self.missed.lock();
         missed.retain(|id, _| state.index.containers().contains_key(id));
         let mut blocks = BTreeMap::<_, u64>::new();
@@ -106,7 +110,7 @@ impl Reconciler {
         let doubt = |(missed, blocks): (Option<&BTreeSet<Holder>>, u64)| {
             let previous_owners = Shard::all_of(supernode).filter(|shard| !shard.is_owners(supernode));
             let unheard = previous_owners.filter(|shard| missed.is_none_or(|missed| missed.contains(&shard.holder)));
-            Doubt { blocks, slots_needed: 1, unheard: unheard.map(|shard| (shard.slot, shard.holder)).collect() }
+            PossibleLoss { blocks, slots_needed: 1, unheard: unheard.map(|shard| (shard.slot, shard.holder)).collect() }
         };
         blocks.into_iter().map(doubt).collect()
     }
@@ -169,7 +173,7 @@ impl Leader {
             };
             let concerns_us = |newer: &Map| {
                 newer.supernodes.get(&supernode.prefix) != Some(&supernode)
-                    || (&newer.scrub, newer.collection.ordered) != (&map.scrub, map.collection.ordered)
+                    || (&newer.scrub, newer.collection.requested) != (&map.scrub, map.collection.requested)
             };
             tokio::select! {
                 biased;
@@ -219,7 +223,7 @@ impl Leader {
         self.reconciler.logs_whole.store(holdings.iter().all(has_log), Relaxed);
         let suspects = self.reconciler.suspects_among(&findings);
         let before = self.reconciler.survey.lock().clone().unwrap_or_default();
-        let ordered = map.collection.ordered;
+        let ordered = map.collection.requested;
         let thorough = state.epoch() >= ordered && before.compacted.max(map.collection.compacted) < ordered;
         let reexamine = memory.reexamined.is_none_or(|when| when.elapsed() >= REEXAMINE_EVERY);
         let (settings, scrub, open) = (&map.settings, &map.scrub, open && !self.peers.is_broken());
@@ -242,17 +246,17 @@ impl Leader {
 
         let unswept = self.nudge_holders(&state, supernode, holdings).await;
         let mut survey = summarize(&state, supernode, holdings, &findings);
-        survey.doubts.extend(self.reconciler.doubts_of_records(&state, supernode));
+        survey.possible_losses.extend(self.reconciler.doubts_of_records(&state, supernode));
         survey.unconfirmed_blocks = self.reconciler.unconfirmed_blocks(&state);
         let out_of_reach = |id| self.reconciler.is_out_of_reach(id);
         let damage_in_reach = state.index.damaged().any(|(_, _, entry)| !out_of_reach(entry.location.container));
-        survey.mending = memory.reexamined.is_none() && damage_in_reach;
-        survey.undecided |= survey.mending && state.index.damaged().any(|(_, it, _)| it == Damage::Unconfirmed);
+        survey.check_pending = memory.reexamined.is_none() && damage_in_reach;
+        survey.undecided |= survey.check_pending && state.index.damaged().any(|(_, it, _)| it == Damage::Unconfirmed);
         survey.rewriting = tasks.rewriting || unswept;
         survey.scrubbed = if tasks.scrubbed { scrub.pass } else { before.scrubbed };
         let compacted = thorough && tasks.compacted && !unswept;
         survey.compacted = if compacted { ordered } else { before.compacted.max(map.collection.compacted) };
-        let amiss = unswept || survey.mending || self.peers.any_full() || holdings.iter().any(|slot| slot.silent);
+        let amiss = unswept || survey.check_pending || self.peers.any_full() || holdings.iter().any(|slot| slot.silent);
         let waiting = !survey.unreached_homes.is_empty() || !open || (thorough && !compacted) || survey.inherits;
         *self.reconciler.survey.lock() = Some(survey);
         self.reconciler.strays.lock().note_surveyed(supernode, &state);

@@ -54,7 +54,7 @@ impl Leader {
             supernode: &supernode,
             pinned: &pinned,
             state: &state,
-            caught_up: std::array::from_fn(|slot| survey.caught_up[slot] && owner_works[slot] && !survey.mending),
+            caught_up: std::array::from_fn(|slot| survey.caught_up[slot] && owner_works[slot] && !survey.check_pending),
             damaged: &state.index.damaged().map(|(_, _, entry)| entry.location.container).collect(),
             has_lost_blocks: survey.lost_blocks > 0,
         };

@@ -88,10 +88,12 @@ impl Leader {
     fn leaders_by_node(&self, supernodes: &[(Prefix, Address)]) -> Result<Vec<Senders>, Fault> {
         let (map, mut by_node) = (self.map.current()?, BTreeMap::<_, Vec<_>>::new());
         // A rebuilt map has undone a split, and the parent's changes would be counted in part twice.
-        if supernodes.iter().any(|(prefix, _)| map.heirs(*prefix).next().is_none()) {
+        if supernodes.iter().any(|(prefix, _)| map.descendants(*prefix).next().is_none()) {
             return Err(Fault::Misdirected);
         }
-        for (heir, from) in supernodes.iter().flat_map(|(prefix, from)| map.heirs(*prefix).map(|heir| (heir, *from))) {
+        for (heir, from) in
+            supernodes.iter().flat_map(|(prefix, from)| map.descendants(*prefix).map(|heir| (heir, *from)))
+        {
             let (node, leader) = heir.leader().ok_or(Fault::Misdirected)?;
             by_node.entry(node).or_default().push((leader, from));
         }

@@ -112,7 +112,7 @@ fn a_previous_owner_is_kept_until_a_survey_of_this_term_finds_its_slot_whole() {
     grid.fail_over();
     assert!(kept(&mut grid), "the survey is of the term before");
     let spoilers: [&dyn Fn(&mut Survey); 4] = [
-        &|survey| survey.mending = true,
+        &|survey| survey.check_pending = true,
         &|survey| survey.lost_blocks = 1,
         &|survey| survey.caught_up.fill(false),
         &|survey| survey.caught_up[usize::from(index)] = false,
@@ -235,7 +235,7 @@ fn a_grid_is_not_healthy_until_adopted_blocks_have_been_looked_at() {
     let mut grid = Grid::new(alike(0..12));
     assert_eq!(grid.status().health, Health::Healthy);
     let chain = grid.up.values_mut().flat_map(|report| &mut report.leading).next().unwrap();
-    chain.survey.as_mut().unwrap().mending = true;
+    chain.survey.as_mut().unwrap().check_pending = true;
     assert_eq!((grid.status().health, grid.status().settled), (Health::Degraded, false));
 }
 

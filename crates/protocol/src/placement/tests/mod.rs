@@ -105,7 +105,7 @@ impl Grid {
         for (prefix, cause) in causes {
             let old = self.map.supernodes[&prefix].clone();
             end_term(&mut self.map, &health_view, &mut layout, (prefix, old.term), Position::default(), &cause);
-            for new in self.map.heirs(prefix) {
+            for new in self.map.descendants(prefix) {
                 let moved = old.slots.iter().zip(&new.slots).filter(|(old, new)| old.owner != new.owner);
                 self.moved += moved.count() as f64 * new.prefix.share();
                 assert_no_node_holds_two_slots(&self.map, new);
@@ -172,7 +172,7 @@ impl Grid {
             self.end_terms(planned_changes.into_iter().map(|(prefix, planned_change)| {
                 (prefix, Cause { planned_change: Some(planned_change), ..Cause::default() })
             }));
-            for supernode in asked.into_iter().flat_map(|prefix| self.map.heirs(prefix)) {
+            for supernode in asked.into_iter().flat_map(|prefix| self.map.descendants(prefix)) {
                 assert!(supernode.slots.iter().filter(|slot| !slot.previous_owners.is_empty()).count() <= 2);
             }
         }
