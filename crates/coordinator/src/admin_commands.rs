@@ -1,4 +1,5 @@
-//! What operators order. An order is a change of the map, and is answered once that is committed and has spread.
+//! Admin commands, such as drain, forget and gc. A command changes the map, and is answered once that map is committed
+//! and has reached enough nodes.
 
 use std::{sync::Arc, time::Duration};
 
@@ -22,17 +23,17 @@ use crate::{
 };
 
 const MAX_WAITING: usize = 1024;
-/// Time for some heartbeats, and well within what a gateway waits.
+/// How long to wait for a map to spread: several heartbeats, and well within a gateway's timeout.
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(2);
-/// An order to forget a node may come right after it was stopped, or others were started. It is tried for this long,
-/// which is longer than it takes to notice that.
+/// How long a refused `node forget` is retried. It may arrive just after the node was stopped or others were started,
+/// before the probes have noticed.
 const FORGET_WAITS: Duration = Duration::from_millis(1500);
 
 pub type Answer = Result<AdminReply, Error>;
-/// Dropping it tells the gateway to try again.
+/// The channel for a command's answer. Dropping it tells the gateway to retry.
 pub type Reply = oneshot::Sender<Answer>;
 
-/// Those that wait for the next draft.
+/// The admin commands that are waiting for the next draft of the map.
 #[derive(Default)]
 pub struct PendingCommands(Vec<(Instant, Submit, Reply)>);
 
@@ -47,7 +48,7 @@ impl PendingCommands {
         self.0.is_empty()
     }
 
-    /// Puts them into the draft, and returns the answers to give once it is committed.
+    /// Applies the commands to the draft, and returns the answers to give once it is committed.
     pub fn draft(&mut self, map: &mut Map, watch: &Watch, now_ms: u64) -> Vec<(Reply, Answer)> {
         let mut answers = Vec::new();
         for (at, submitted, reply) in std::mem::take(&mut self.0) {
@@ -68,8 +69,8 @@ impl PendingCommands {
     }
 }
 
-/// A rebuild goes by the nodes' maps, and misses at most three. So it is best if more than three have the order's
-/// `map`. Failing that the registry's word will do, unless some node refuses it.
+/// Answers commands once more than three nodes have `map`. A registry rebuild misses at most three nodes, so the
+/// commands then survive one. After a timeout the registry's copy is enough, unless some node refuses this coordinator.
 pub async fn answer_once_spread(shared: Arc<Shared>, map: Arc<Map>, answers: Vec<(Reply, Answer)>) {
     let has_spread = || {
         let reports = &shared.watch.lock().reports;
@@ -86,7 +87,7 @@ pub async fn answer_once_spread(shared: Arc<Shared>, map: Arc<Map>, answers: Vec
     }
 }
 
-/// Answers beside the loop. In a large grid this takes seconds, which failover cannot wait.
+/// Computes a preview off the main loop. In a large grid that takes seconds, and failover cannot wait so long.
 pub fn preview(shared: &Shared, add: u32, drain: Vec<String>, reply: Reply) {
     let (map, reports) = (shared.map(), shared.watch.lock().reports.clone());
     shared.coordinator.platform.host.compute_boxed(Box::new(move || {
@@ -110,7 +111,7 @@ fn obey(map: &mut Map, watch: &Watch, now_ms: u64, command: &AdminCommand) -> Re
             Arc::make_mut(&mut map.access).revoked.extend(*serial);
             AdminReply::Done
         }
-        // These never come this far.
+        // These commands are answered elsewhere, and never get here.
         AdminCommand::Preview { .. }
         | AdminCommand::CreateToken(_)
         | AdminCommand::ListTokens

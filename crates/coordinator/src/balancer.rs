@@ -1,4 +1,5 @@
-//! Plans are made beside the loop. One for a grid that has just grown takes long, and no failover can wait for that.
+//! Runs the rebalancing planner off the main loop. Planning for a grid that has just grown is slow, and must not delay
+//! a failover.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -14,13 +15,13 @@ use tokio::{
 
 use crate::shared::Shared;
 
-/// Nodes tend to arrive together, and slots should move only once.
+/// The wait after a node joins. Nodes tend to arrive together, and slots should move only once.
 const AFTER_JOIN: Duration = Duration::from_secs(2);
 const EVERY: Duration = Duration::from_millis(300);
 
 pub struct Balancer {
     next_at: Instant,
-    /// With the map that it is for.
+    /// The plan being computed, with the map that it is based on.
     plan: Option<(Arc<Map>, oneshot::Receiver<Plan>)>,
 }
 
@@ -33,9 +34,10 @@ impl Balancer {
         self.next_at = Instant::now() + AFTER_JOIN;
     }
 
-    /// What a plan that has just been finished asks of the terms that have not changed since. Or else begins the next.
+    /// If a plan has just finished, returns its changes for the supernodes whose terms have not changed since.
+    /// Otherwise starts the next plan.
     ///
-    /// Never both at once, since the next plan must know what has come of these planned changes.
+    /// It never does both at once, since the next plan must see the effect of these changes.
     pub fn planned_changes(
         &mut self,
         shared: &Arc<Shared>,

@@ -1,4 +1,4 @@
-//! Getting each new map to every node: as deltas to the one that it has, or else whole.
+//! Map distribution: sends each new map to every node, as deltas if possible and otherwise whole.
 
 use std::{sync::Arc, time::Duration};
 
@@ -11,7 +11,7 @@ use crate::{
     shared::Shared,
 };
 
-/// Short, since the next map waits behind one that was lost, as it is when its node restarts.
+/// Short, because the next map waits behind a delivery that was lost, as happens when a node restarts.
 const DELTA_TIMEOUT: Duration = Duration::from_millis(700);
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -25,7 +25,8 @@ pub async fn keep_current(shared: &Shared, node: NodeId, outdated: &Notify) {
             () = outdated.notified() => delivered = 0,
         }
         let map = maps.borrow_and_update().clone();
-        // A map that was merely found in the registry has not yet been compared with what all the nodes have.
+        // Send only this run's own maps. One that was merely found in the registry has not been checked against the
+        // nodes'.
         if map.lineage.author != shared.author || !shared.governs() {
             continue;
         }
@@ -39,7 +40,7 @@ pub async fn keep_current(shared: &Shared, node: NodeId, outdated: &Notify) {
 /// Returns the version that the node then has.
 async fn deliver(shared: &Shared, node: NodeId, has: u64, map: &Arc<Map>) -> Result<u64, Fault> {
     let slack = shared.watch.lock().slack.factor();
-    // Even an empty one is worth sending. The heartbeat may be older than the last delivery.
+    // Send even an empty list of deltas: the reply gives the node's version, which may be newer than its heartbeat's.
     let (deltas, endpoint) = (shared.history.lock().since(has), map.endpoint(node).ok_or(Fault::Misdirected)?);
     let now = ask(shared.network(), endpoint, &deltas, DELTA_TIMEOUT * slack.into()).await?;
     if now >= map.version {

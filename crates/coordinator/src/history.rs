@@ -21,7 +21,7 @@ impl History {
         self.0.drain(..self.0.len().saturating_sub(DELTAS_KEPT));
     }
 
-    /// Empty if the way from `version` is not known.
+    /// The deltas that follow `version`. Empty if they are no longer kept.
     pub fn since(&self, version: u64) -> Deltas {
         Deltas(self.0.iter().skip_while(|delta| delta.base() != version).cloned().collect())
     }

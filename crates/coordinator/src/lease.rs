@@ -1,7 +1,8 @@
-//! Which coordinator is active: the one that keeps rewriting a key.
+//! Leader election among coordinators: the active coordinator holds a lease by regularly rewriting a key in the
+//! registry.
 //!
-//! A standby takes over when it has watched the key stand still, by its own monotonic clock, so no two clocks are ever
-//! compared. This is for good order only. Safety rests on the compare-and-swap of the map.
+//! A standby takes over when it has seen the key unchanged for a while, by its own monotonic clock, so no two clocks
+//! are ever compared. The lease only avoids contention. Safety rests on the compare-and-swap of the map.
 
 use std::{
     sync::{
@@ -21,14 +22,15 @@ const KEY: &str = "lease";
 const RENEW_EVERY: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(150);
 const EXPIRES_AFTER: Duration = Duration::from_millis(1300);
-/// Without the registry for this long, there is no point in staying active.
+/// An active coordinator steps down after it has been unable to renew the lease for this long.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
-/// A coordinator that stays blind leaves the lease unrenewed during these seconds of every ten.
+/// A coordinator that cannot reach most nodes leaves the lease unrenewed during these seconds of every ten, so that a
+/// better connected one can take over.
 const OFFERED: std::ops::Range<u64> = 1..4;
 
 pub struct Lease {
     registry: Arc<dyn Registry>,
-    /// The name, then eight bytes that tell this process from others of that name.
+    /// The coordinator's name, then eight bytes that tell this process from others of that name.
     signature: Bytes,
     just_started: bool,
 }
@@ -57,7 +59,7 @@ impl Lease {
         }
     }
 
-    /// Returns when the lease is lost.
+    /// Renews the lease, and returns when it is lost.
     pub async fn keep(&self, blind: &AtomicBool) {
         blind.store(false, Ordering::Relaxed);
         let (mut renewed, mut sighted) = (Instant::now(), Instant::now());

@@ -1,6 +1,6 @@
-//! The heartbeat of one node.
+//! Failure detection by heartbeat: the loop that probes one node.
 //!
-//! Maps go in calls of their own, so that a large map on a busy network is not mistaken for a dead node.
+//! Maps are sent in separate calls, so that a large map on a busy network is not mistaken for a dead node.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -22,7 +22,7 @@ use crate::{
 };
 
 const PROBE_EVERY: Duration = Duration::from_millis(200);
-/// While no backup could be kept waiting. It is still within what a node, and [`crate::watch`], take for prompt.
+/// The interval while the grid is idle. It is still short enough that neither a node nor [`crate::watch`] is alarmed.
 const PROBE_IDLY_EVERY: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -38,7 +38,7 @@ pub async fn probe(shared: &Arc<Shared>, node: NodeId, outdated: &Notify) {
         };
         shared.watch.lock().doubts.settle(node);
         if is_overdue && was_up {
-            // If all answers have suddenly become this late, nothing else would ever tell.
+            // Keep waiting for the late answer. If all answers have become this slow, only it can reveal the overload.
             shared.spawn(late.map(drop));
         }
         let is_up = answer.is_ok();
@@ -52,7 +52,7 @@ pub async fn probe(shared: &Arc<Shared>, node: NodeId, outdated: &Notify) {
                 }
             }
             Err(_) if shared.watch.lock().pulse().has_stumbled_since(sent) => continue,
-            // One broken connection is not yet a dead node. A refused one after it is.
+            // One broken connection does not make a node dead, so probe again at once. A second failure does.
             Err(_) if was_up && sent.elapsed() < PROBE_EVERY => {}
             Err(fault) => {
                 if shared.watch.lock().lost(node) {
@@ -69,10 +69,10 @@ pub async fn probe(shared: &Arc<Shared>, node: NodeId, outdated: &Notify) {
     }
 }
 
-/// Notes how late the answer is, and what it says of other nodes.
+/// Sends one probe, and records how long the answer took and what it says about other nodes.
 async fn heartbeat(shared: Arc<Shared>, node: NodeId, is_up: bool) -> Result<NodeReport, Fault> {
-    // A stranger at a dead node's address must not think itself probed, or it would never register.
-    // Nor must a node that this coordinator does not govern: it learns why by registering.
+    // Name this coordinator only to a node that it governs. A node that thinks it is being probed never registers, and
+    // both a new node at a dead node's address and a node that refuses this coordinator must register.
     let coordinator = (is_up && shared.governs()).then(|| shared.coordinator.config.name.clone());
     let (slack, sent) = (shared.watch.lock().slack.factor(), Instant::now());
     let (doubted, bulletin) = (shared.watch.lock().doubts.to_ask_about(), *shared.bulletin.lock());
@@ -103,7 +103,7 @@ async fn silence(shared: &Shared, node: NodeId, is_up: bool) -> Fault {
     }
 }
 
-/// For a gateway that makes a status, and has not heard these nodes itself.
+/// Fresh reports of `nodes`, for a gateway that is computing a status and could not reach them itself.
 pub async fn ask_after(shared: &Shared, mut nodes: Vec<NodeId>) -> BTreeMap<NodeId, NodeReport> {
     let (map, asked, mut reports) = (shared.map(), Instant::now(), BTreeMap::new());
     nodes.retain(|node| map.nodes.contains_key(node));

@@ -1,10 +1,12 @@
-//! Makes a registry anew from the maps that the nodes have saved, whatever it held before (R8).
+//! Disaster recovery of the registry: rebuilds it from the maps that the nodes have saved, whatever it held before
+//! (R8).
 //!
-//! No peer joins a term before it has saved a map that names it. So a term that acknowledged anything is known to 12
-//! nodes, and one that confirmed a lookup to 9: hearing from all but 3 misses neither. As in the first phase of Paxos,
-//! the nodes first promise, durably, to take no map that the rebuild could have missed. Then their maps are merged.
+//! No peer joins a term before it has saved a map that names the term. So a term that acknowledged a write is known to
+//! 12 nodes, and a term that confirmed a lookup to 9. Hearing from all but 3 nodes misses neither. As in the first
+//! phase of Paxos, the nodes first promise, durably, to accept no map that the rebuild could have missed. Then their
+//! maps are merged.
 //!
-//! A rebuild can stop at any step, or go into the wrong registry. The next one mends that.
+//! A rebuild can stop at any step, or write to the wrong registry. The next rebuild repairs that.
 
 use std::{
     cmp::Reverse,
@@ -34,10 +36,9 @@ use crate::{
 };
 
 const TIMEOUT: Duration = Duration::from_secs(5);
-/// Longer than a rebuild mostly takes from the promises to its swap. If it is still at work, one of the two tries
-/// again.
+/// After this long, another rebuild is taken to be abandoned. If it is in fact still running, one of the two retries.
 const ABANDONED_AFTER: Duration = Duration::from_secs(6);
-/// Rebuilds that meet can defeat each other. Each then tries again, after a random pause of up to a second.
+/// Concurrent rebuilds can preempt each other. Each then retries, after a random pause of up to a second.
 const ATTEMPTS: usize = 5;
 
 #[derive(Debug, thiserror::Error)]
@@ -69,10 +70,10 @@ pub async fn rebuild(
     rebuild_into(&Store::new(registry), &platform, poll, force).await
 }
 
-/// Rebuilds the registry of a coordinator that is refused only for a rebuild that was abandoned, or for a dead branch,
-/// such as a node returns with that went down together with a lost registry.
+/// Rebuilds the registry automatically if the nodes refuse this coordinator for a harmless reason: they made promises
+/// to a rebuild that was abandoned, or a node has returned with a map from a dead branch.
 ///
-/// Its registry then has all that the nodes have acted on, so no operator need say that it is the one to keep.
+/// In those cases the registry already has everything that the nodes have acted on, so no operator has to choose.
 pub async fn mend_unasked(shared: Arc<Shared>) {
     loop {
         let was_refused = !shared.governs();
@@ -101,7 +102,7 @@ async fn rebuild_into(
     mut poll: Poll<'_>,
     force: bool,
 ) -> Result<Arc<Map>, RebuildError> {
-    // Promises stop failover, so none is asked for while the registry could not take the result.
+    // The nodes' promises block failover, so check that the registry is reachable before asking for them.
     store.revision().await?;
     for _ in 0..ATTEMPTS {
         match attempt(&mut poll, store, platform.host.random(), force).await {
@@ -149,7 +150,7 @@ struct Poll<'a> {
     network: &'a dyn Network,
     /// The nodes of the grid that have answered every request so far.
     nodes: BTreeMap<Endpoint, Heard>,
-    /// Those of their maps that no other covers. There are several only if two registries have been in use.
+    /// The nodes' maps that no other map covers. There are several only if two registries have been in use.
     tips: Vec<Arc<Map>>,
 }
 
@@ -198,7 +199,8 @@ impl<'a> Poll<'a> {
         self.nodes = nodes.collect();
     }
 
-    /// Afterwards some tip covers the map of each node. The newest is fetched first, and mostly covers the rest.
+    /// Fetches maps until each node's map is covered by some tip. The newest is fetched first, and usually covers the
+    /// rest.
     async fn fetch_tips(&mut self) {
         let mut held: Vec<_> =
             self.nodes.iter().map(|(endpoint, node)| (node.acceptor.map, endpoint.clone())).collect();

@@ -1,4 +1,4 @@
-//! Nodes that ask to be let in: new ones, and those that no coordinator has probed lately.
+//! Registrations: nodes that ask to join, because they are new or no coordinator has probed them recently.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -11,7 +11,7 @@ use tokio::time::Instant;
 const LASTS: Duration = Duration::from_secs(3);
 const MAX: usize = 4096;
 
-/// By name.
+/// The latest registration of each node, by name.
 #[derive(Default)]
 pub struct Registrations(Mutex<BTreeMap<String, (Instant, NodeReport)>>);
 
@@ -30,20 +30,21 @@ impl Registrations {
         self.0.lock().is_empty()
     }
 
-    /// The recent ones. `None` if some node has said that it belongs to a grid, however long ago.
+    /// The recently registered nodes, from which a new grid can be formed. `None` if any registered node already
+    /// belongs to a grid.
     pub fn founders(&self) -> Option<Vec<NodeReport>> {
         let all = self.0.lock();
         all.values().all(|(_, report)| report.map.is_none()).then(|| recent(all.clone()))
     }
 
-    /// Why each of the recent ones would not take `map`, if it would not.
+    /// The objections of the recently registered nodes that would reject `map`.
     pub fn objections(&self, map: &Map) -> Vec<RegistryFault> {
         let mut all = self.0.lock();
         all.retain(|_, (at, _)| at.elapsed() < LASTS);
         all.values().filter_map(|(_, report)| report.objection(map)).collect()
     }
 
-    /// Removes the recent ones that would take `map`, and returns them.
+    /// Removes and returns the recently registered nodes that would accept `map`.
     pub fn take(&self, map: &Map) -> Vec<NodeReport> {
         recent(self.0.lock().extract_if(.., |_, (_, report)| report.objection(map).is_none()).collect())
     }

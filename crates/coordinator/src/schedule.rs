@@ -1,4 +1,7 @@
-//! When epochs open, when rounds and audits run, and when scrubbing starts. Clocks decide only when.
+//! The schedule of garbage collection and scrubbing: when epochs open, and when rounds, audits and scrub passes run.
+//!
+//! An epoch's round starts once every supernode has entered the epoch. The next epoch opens once that round has
+//! finished and the epoch's time is up. Clocks decide only when these things happen, never what is safe to delete.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -13,14 +16,15 @@ use tokio::time::Instant;
 
 use crate::round::Outcome;
 
-/// A block touched in *e* is wanted in round *e + 1* and condemned in round *e + 2*. That has stood for two epochs by
-/// *e + 4*, so it is killed on entering *e + 5* (R17).
+/// How many epochs `gridvault gc` must run to free everything. A block touched in *e* is wanted in round *e + 1* and
+/// condemned in round *e + 2*. By *e + 4* it has been condemned for two epochs, so it is killed on entering *e + 5*
+/// (R17).
 const EPOCHS_TO_KILL: u64 = 5;
-/// A week, at the usual four hours an epoch.
+/// Every this many epochs, a round is audited. That is once a week, at the usual four hours an epoch.
 const AUDIT_EVERY: u64 = 42;
-/// A client looks at the epoch once a second, and its renewal may have to wait out a failover.
+/// A client checks the epoch once a second, and renewing its receipts may have to wait for a failover.
 const SHORTEST_POSTPONEMENT: Duration = Duration::from_secs(3);
-/// An aborted round would abort again. It is still tried now and then, since the fault may be in one leader's memory.
+/// An aborted round will probably abort again. It is still retried, since the fault may be in one leader's memory.
 const RETRY_ABORTED_AFTER: Duration = Duration::from_secs(600);
 
 pub struct Schedule {
@@ -37,7 +41,7 @@ struct Round {
     started: bool,
     outcome: Option<Outcome>,
     retry_at: Option<Instant>,
-    /// Since when nothing but open backups has kept the next epoch back.
+    /// Since when the next epoch has been held back only by running backups that must renew their receipts.
     postponed_since: Option<Instant>,
 }
 
@@ -75,8 +79,8 @@ impl Schedule {
         AdminReply::Scrubbed { pass: map.scrub.pass }
     }
 
-    /// Once in each epoch, when every supernode has entered it, and again after an abort: whether its round is to be
-    /// audited.
+    /// Returns `Some` if a round should start now, with whether it is to be audited. That happens once in each epoch,
+    /// when every supernode has entered it, and again some time after an abort.
     pub fn round_due(&mut self, map: &Map, health_view: &HealthView) -> Option<bool> {
         let collection = &map.collection;
         if self.round.epoch != collection.epoch {
@@ -113,13 +117,13 @@ impl Schedule {
         let entered = map.supernodes.values().filter_map(|supernode| Some(health_view.contents(supernode)?.epoch));
         map.collection.epoch = entered.fold(map.collection.epoch, Epoch::max);
 
-        // Leaders of later terms need not carry out the order again.
+        // Record a finished `gridvault gc` in the map, so that the leaders of later terms do not compact again.
         let compacted = map.supernodes.values().map(|supernode| Some(health_view.survey(supernode)?.compacted)).min();
         map.collection.compacted = map.collection.compacted.max(compacted.flatten().unwrap_or_default());
 
         let (collection, round) = (&mut map.collection, &mut self.round);
         let Some(outcome) = round.outcome.filter(|_| round.epoch == collection.epoch) else { return };
-        // Blocks are killed only on entering the next epoch, so this is in time to stop that.
+        // Blocks are killed only on entering the next epoch, so a failed audit is recorded in time to prevent that.
         if outcome != Outcome::NotAudited {
             collection.audited = round.epoch;
             collection.audit_failed = outcome != Outcome::AuditAgrees;
@@ -152,7 +156,8 @@ impl Schedule {
     }
 }
 
-/// By the wall clock, which outlives coordinators, or by this one's own, in case the wall clock has been set back.
+/// Whether `interval` has passed, by the wall clock (which survives a change of coordinator) or by this process's
+/// monotonic clock (in case the wall clock has been set back).
 fn has_passed(interval: Duration, then_ms: u64, now_ms: u64, first_seen: Instant) -> bool {
     Duration::from_millis(now_ms.saturating_sub(then_ms)).max(first_seen.elapsed()) >= interval
 }

@@ -23,7 +23,7 @@ const MAX_DELIVERIES: usize = 64;
 
 pub struct Shared {
     pub coordinator: Arc<Coordinator>,
-    /// Drawn for each run of the loop, which writes one generation of maps.
+    /// The author id of this run's generation of maps, drawn at random.
     pub author: u64,
     /// Committed maps only.
     pub maps: watch::Sender<Arc<Map>>,
@@ -31,9 +31,9 @@ pub struct Shared {
     pub watch: Mutex<Watch>,
     pub trend: Mutex<Trend>,
     pub bulletin: Mutex<Bulletin>,
-    /// Has the loop look again at once.
+    /// Wakes the main loop for an immediate step.
     pub wake: Notify,
-    /// Of whole maps.
+    /// Limits how many whole maps are being sent at once.
     pub deliveries: Semaphore,
     pub over: CancellationToken,
 }
@@ -63,12 +63,13 @@ impl Shared {
         self.watch.lock().objection.is_none()
     }
 
-    /// For a look at every slot, during which heartbeats must go on.
+    /// A copy of the watch, so that heartbeats need not wait for the lock during a scan of every slot.
     pub fn snapshot(&self) -> Watch {
         self.watch.lock().clone()
     }
 
-    /// For when the loop cannot keep it up to date. Nodes would go on telling clients of an outage that is over.
+    /// Clears the bulletin when the loop cannot update it. Otherwise nodes would keep announcing an outage that is
+    /// over.
     pub fn withdraw_bulletin(&self) {
         *self.bulletin.lock() = Bulletin::default();
     }

@@ -7,9 +7,9 @@ use gridvault_protocol::{limits::MAX_MAP_BYTES, map::Map};
 
 pub const MAP_KEY: &str = "map";
 const FORMAT: u8 = 3;
-/// A map names the same disks again and again. Below this level, zstd cannot remember thousands of them.
+/// The zstd level. A map names the same disks again and again, and lower levels cannot match thousands of them.
 const LEVEL: i32 = 3;
-// A whole map goes to a node in one message, with room to spare for the rest of that.
+// A whole map goes to a node in one message, which must also fit the message's other fields.
 const _: () = assert!(MAX_MAP_BYTES <= MAX_MESSAGE_BYTES / 4 * 3);
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -48,12 +48,13 @@ impl Store {
         Ok(Some(Stored { revision, map: decode_map(&bytes)? }))
     }
 
-    /// What to swap against, to replace whatever the registry holds.
+    /// The current revision, for a compare-and-swap that replaces whatever the registry holds.
     pub async fn revision(&self) -> Result<Option<Revision>, StoreError> {
         Ok(patiently(self.registry.get(MAP_KEY)).await?.map(|(revision, _)| revision))
     }
 
-    /// `None` if the registry has moved on. After an error the swap may still happen, but never after a later one.
+    /// Compare-and-swap. `None` if the registry has another revision than `expected`. After an error the swap may still
+    /// take effect, but never after a later swap.
     pub async fn swap(&self, expected: Option<Revision>, map: Map) -> Result<Option<Stored>, StoreError> {
         let revision = patiently(self.registry.swap(MAP_KEY, expected, encode_map(&map)?.into())).await?;
         Ok(revision.map(|revision| Stored { revision, map: Arc::new(map) }))

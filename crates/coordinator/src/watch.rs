@@ -1,4 +1,4 @@
-//! What the active coordinator has heard of the nodes.
+//! What the active coordinator knows about the nodes: their latest reports, and which of them are down.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,33 +16,35 @@ use tokio::time::Instant;
 
 use crate::{doubts::Doubts, probation::Probation, slack::Slack};
 
-/// A node that has been quiet this long is not yet down, but nothing new is staked on it.
+/// A node that has been silent this long is not yet down, but is not counted on to end a term.
 const DOUBTED_AFTER: Duration = Duration::from_millis(700);
 /// A longer gap between two pulses means that this process was paused.
 const STUMBLE: Duration = Duration::from_millis(400);
 /// Long enough for a client to move from a dead gateway to another.
 const POSTPONEMENT_OUTLIVES_GATEWAY: Duration = Duration::from_secs(6);
 
-/// Longer than a postponement outlives its gateway, and than most of the timeout with which terms are ended.
+/// The grid is calm after this long without news. It outlasts an orphaned postponement and most failover timeouts.
 const CALM_AFTER: Duration = Duration::from_secs(8);
 const IDLE_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub struct Watch {
-    /// Of the nodes that are up.
+    /// The latest reports of the nodes that are up.
     pub reports: BTreeMap<NodeId, NodeReport>,
     pub slack: Slack,
     pub doubts: Doubts,
     pub probation: Probation,
-    /// When the last probe that each has answered was sent, and when the answer came.
+    /// For each node, when its last answered probe was sent, and when the answer came.
     heard: BTreeMap<NodeId, (Instant, Instant)>,
     down_since: BTreeMap<NodeId, Instant>,
-    /// The oldest receipts that were told to gateways which have died or restarted, and when they did.
+    /// For gateways that have died or restarted: the oldest receipt that their clients had reported, and when the
+    /// gateway was lost. These still postpone the next epoch while the clients find another gateway.
     orphaned_postponements: BTreeMap<NodeId, (Epoch, Instant)>,
-    /// R8: why some member refuses this coordinator's maps. That stands even if the node goes down again.
+    /// Why some member refuses this coordinator's maps (R8). It stays set even if that node goes down again.
     pub objection: Option<RegistryFault>,
-    /// This coordinator's number as the author of maps, and the disks whose nodes are bound to its generation.
+    /// This coordinator's id as an author of maps.
     author: u64,
+    /// The disks whose nodes are bound to this coordinator's generation.
     bound: BTreeSet<Holder>,
     /// When something last happened that may call for a new map.
     news: Instant,
@@ -72,7 +74,7 @@ impl Watch {
         }
     }
 
-    /// `map` must be no older than the report.
+    /// Records a node's answer to a probe. `map` must be no older than the report.
     pub fn heard(&mut self, node: NodeId, probed: Instant, report: NodeReport, map: &Map) {
         let now = Instant::now();
         let returned = self.down_since.remove(&node).is_some();
@@ -84,7 +86,7 @@ impl Watch {
                 self.orphan_postponement(node);
             }
         }
-        // A promise that is waiting for its rebuild is the lesser objection.
+        // `NotRebuilt` can clear by itself, so any other objection takes precedence.
         let graver = self.objection.filter(|objection| *objection != RegistryFault::NotRebuilt);
         self.objection = graver.or(report.objection(map)).or(self.objection);
         if report.governance.is_bound && report.governance.acceptor.map.author == self.author {
@@ -99,13 +101,13 @@ impl Watch {
         self.reports.insert(node, report);
     }
 
-    /// Returns whether that is news.
+    /// Marks a node as down. Returns false if it was already.
     pub fn lost(&mut self, node: NodeId) -> bool {
         if self.is_down(node) {
             return false;
         }
         if !self.heard.contains_key(&node) {
-            // The coordinator before may have been postponing any epoch for it.
+            // The previous coordinator may have been postponing any epoch for this node's clients.
             self.orphaned_postponements.insert(node, (Epoch::default(), Instant::now()));
         }
         self.orphan_postponement(node);
@@ -130,7 +132,7 @@ impl Watch {
         health_view
     }
 
-    /// The same, as far as it concerns one supernode.
+    /// A health view of only the nodes that hold one supernode.
     pub fn health_view_on(&self, map: &Map, supernode: &Supernode) -> HealthView {
         let holders = supernode.slots.iter().flat_map(Slot::holders);
         HealthView::new(map, holders.filter_map(|holder| self.reports.get_key_value(&holder.node)))
@@ -141,7 +143,7 @@ impl Watch {
         self.news.elapsed() > CALM_AFTER
     }
 
-    /// Nor has any client used the grid.
+    /// The grid has been calm for a while, and no client has used it.
     pub fn is_idle(&self) -> bool {
         self.news.max(self.used).elapsed() > IDLE_AFTER
     }
@@ -152,14 +154,14 @@ impl Watch {
         members.all(|(node, _)| self.reports.contains_key(node) || self.is_down(*node))
     }
 
-    /// R8: whether so many of the supernode's peers are bound to this coordinator that one with another registry cannot
-    /// end its term. Only then may this one name a successor.
+    /// Whether a quorum of the supernode's peers is bound to this coordinator, so that a rival with another registry
+    /// cannot end the term. Only then may this coordinator name a successor (R8).
     pub fn has_quorum(&self, map: &Map, supernode: &Supernode) -> bool {
         let is_bound = |slot: &&Slot| self.bound.contains(&slot.owner) && !map.is_forgotten(slot.owner);
         Ending::of(map, supernode).is_possible_with(supernode.slots.iter().filter(is_bound).count())
     }
 
-    /// Only if it was made after `then`.
+    /// The node's report, if it answers a probe that was sent after `then`.
     pub fn report_since(&self, node: NodeId, then: Instant) -> Option<&NodeReport> {
         self.reports.get(&node).filter(|_| self.heard.get(&node).is_some_and(|(probed, _)| *probed > then))
     }
@@ -172,7 +174,8 @@ impl Watch {
         self.down_since.get(&node).map_or(Duration::ZERO, Instant::elapsed)
     }
 
-    /// When the coordinator itself is cut off, all nodes are in doubt before the first is found down.
+    /// Whether the node has answered recently. If the coordinator itself is cut off, this turns false for all nodes
+    /// before the first is declared down, which prevents needless failovers.
     pub fn is_prompt(&self, node: NodeId) -> bool {
         self.heard.get(&node).is_some_and(|(_, at)| at.elapsed() < DOUBTED_AFTER * self.slack.factor().into())
     }
@@ -195,7 +198,7 @@ impl Watch {
         self
     }
 
-    /// Whether this process has been paused since `then`, so that a silence may have been its own.
+    /// Whether this process has been paused since `then`, in which case a node's silence may be this process's fault.
     pub fn has_stumbled_since(&self, then: Instant) -> bool {
         self.pulse.elapsed() > STUMBLE || self.stumbled.is_some_and(|at| at > then)
     }

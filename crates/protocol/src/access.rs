@@ -1,4 +1,4 @@
-//! The little that every node must know of tokens: which have been revoked.
+//! The access control state in the map, which every node has: above all, which tokens have been revoked.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +10,8 @@ const MAX_AUDIT_EVENTS: usize = 16;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Access {
     pub revoked: BTreeSet<Serial>,
-    /// The latest orders. They are also filed in a chain, but those that matter most come when none can be written.
+    /// The latest admin commands. They are also copied to the audit log in a chain, but the most important commands
+    /// come during outages, when no chain can be written.
     pub audit_events: Vec<AuditEvent>,
 }
 

@@ -1,4 +1,4 @@
-//! The difference between two maps. A map of a large grid is megabytes, and a change touches a few supernodes.
+//! Incremental map updates. The map of a large grid takes megabytes, while a change touches only a few supernodes.
 
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
@@ -11,9 +11,9 @@ use crate::{
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MapDelta {
-    /// The only map that it fits.
+    /// The only map that the delta applies to.
     base: MapId,
-    /// The newer map, less the nodes and supernodes that are as they were.
+    /// The newer map, without the nodes and supernodes that have not changed.
     #[serde(with = "Map")]
     changed: Map,
 }
@@ -31,7 +31,7 @@ impl MapDelta {
         self.base.version
     }
 
-    /// What it changes. This is not a map to route by: its supernodes do not cover every address.
+    /// The changed parts. Do not route by this map: its supernodes do not cover every address.
     pub fn changed(&self) -> &Map {
         &self.changed
     }
@@ -46,7 +46,7 @@ fn changed<K: Ord + Copy, V: PartialEq + Clone>(old: &OrdMap<K, V>, new: &OrdMap
 }
 
 impl Map {
-    /// `None` unless each delta fits what those before it have left.
+    /// Applies the deltas in order. `None` if one of them does not fit.
     pub fn with_deltas<'a>(mut self, deltas: impl IntoIterator<Item = &'a MapDelta>) -> Option<Self> {
         for MapDelta { base, changed } in deltas {
             if *base != self.id() || changed.grid != self.grid {
@@ -63,9 +63,10 @@ impl Map {
         covers_once(&self.supernodes).then_some(self)
     }
 
-    /// Reads a node's saved map: a frame with a whole one, and a frame for each delta since.
+    /// Reads a node's saved map: one frame with a whole map, and a frame for each delta since.
     ///
-    /// It is all or nothing. With a part of the file, a disk could show a map that is older than its promises (R8).
+    /// Any corruption fails the whole read. From only a part of the file, a disk could show a map that is older than
+    /// the promises that it has made (R8).
     pub fn from_saved(mut file: &[u8]) -> Result<Self, Corrupt> {
         let (map, mut deltas): (Self, _) = (frame::take(&mut file)?, Vec::new());
         while !file.is_empty() {

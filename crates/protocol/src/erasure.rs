@@ -1,7 +1,7 @@
-//! Reed-Solomon 9 + 3, one block at a time.
+//! Reed-Solomon 9+3 erasure coding, one block at a time.
 //!
-//! The format is systematic GF(2^8) with ISA-L's Cauchy matrix. Compressed bytes are padded with zeros and cut into
-//! nine equal columns; each fragment is a column followed by its checksum.
+//! The code is systematic, over GF(2^8), with ISA-L's Cauchy matrix. The compressed bytes are padded with zeros and cut
+//! into nine equal columns, from which three parity columns are computed. Each fragment is a column and its checksum.
 
 use std::{
     ops::Range,
@@ -22,7 +22,8 @@ static CODER: LazyLock<Coder> = LazyLock::new(|| {
     Matrix::cauchy(QUORUM, SLOTS - QUORUM).and_then(rusty_erasure::coder).expect("9 + 3 is a valid code")
 });
 
-/// Making a plan costs more than decoding a block by it, and there are only 298 ways to lack up to three slots.
+/// The cached decoding matrix for a set of fragments. Making one costs more than decoding a block, and there are only
+/// 298 ways to lack up to three slots.
 fn decode_plan(present: [bool; SLOTS]) -> Option<&'static DecodePlan> {
     static PLANS: [OnceLock<Option<Box<DecodePlan>>>; 1 << SLOTS] = [const { OnceLock::new() }; 1 << SLOTS];
     let pattern = present.iter().fold(0, |bits, present| bits << 1 | usize::from(*present));
@@ -30,7 +31,8 @@ fn decode_plan(present: [bool; SLOTS]) -> Option<&'static DecodePlan> {
     PLANS[pattern].get_or_init(|| CODER.decode_plan(&present, &missing()).ok().map(Box::new)).as_deref()
 }
 
-/// Names one way of packing a block. Fragments verify only against the payload that they were cut from (R9).
+/// Identifies one compressed form of a block. Two clients may compress a block differently, so a fragment verifies only
+/// against the payload that it was cut from, and fragments of different forms cannot be mixed (R9).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payload {
     pub codec: Codec,
@@ -41,7 +43,7 @@ pub struct Payload {
     pub digest: u64,
 }
 
-/// Buffers are sized by it before any checksum can be checked.
+/// Bounds the length, since buffers are allocated from it before any checksum can be verified.
 fn read_compressed_bytes<'de, D: Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
     let bytes = u32::deserialize(from)?;
     if bytes as usize <= MAX_DATA_BYTES { Ok(bytes) } else { Err(de::Error::custom("no block is that large")) }
@@ -53,7 +55,7 @@ impl Payload {
         (self.column_bytes() + CHECKSUM_BYTES) as u32
     }
 
-    /// Whether `fragment` is this payload's, for this slot, and has not rotted.
+    /// Whether `fragment` belongs to this payload and this slot, and is not corrupt.
     pub fn verifies(&self, slot: usize, fragment: &[u8]) -> bool {
         let column = fragment.split_at_checked(self.column_bytes());
         column.is_some_and(|(column, checksum)| checksum == self.checksum(slot, column))
@@ -134,8 +136,8 @@ impl Encoded {
     }
 }
 
-/// Covers `0..width` with ranges of whole vectors, since the coder is many times slower on a ragged end.
-/// Each byte's parity stands alone, so it does no harm that the two overlap.
+/// Covers `0..width` with ranges of whole SIMD vectors, since the coder is many times slower on a partial vector. The
+/// two ranges may overlap, which is harmless because each byte's parity is independent.
 fn vector_parts(width: usize) -> impl Iterator<Item = Range<usize>> {
     const VECTOR_BYTES: usize = 64;
     let ragged = width % VECTOR_BYTES;

@@ -1,4 +1,4 @@
-//! The envelope of all that is kept on disk besides fragments: a length, a checksum and a postcard body.
+//! Checksummed framing for everything on disk except fragments: a length, a checksum and a postcard body.
 
 use std::{io, ops::Range};
 
@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const HEADER_BYTES: usize = 16;
 
-/// Bytes that were torn, have rotted, or are not what they should be.
+/// A frame is torn, fails its checksum, or does not decode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the stored bytes are corrupt")]
 pub struct Corrupt;
@@ -118,7 +118,7 @@ impl<R: FnMut(u64, usize) -> io::Result<Vec<u8>>> Reader<R> {
     }
 }
 
-/// Two copies, for the small files whose loss would cost a whole disk its identity.
+/// Encodes two copies, for the small files whose corruption would cost a whole disk its identity.
 pub fn encode_twice(value: &impl Serialize) -> Vec<u8> {
     encode(value).repeat(2)
 }

@@ -1,22 +1,23 @@
-//! R8: which maps a node takes, so that no registry can make it forget what it has acted on.
+//! Split-brain protection for the map: a node accepts only maps that descend from its own, so that no registry can make
+//! it forget what it has acted on (R8).
 //!
 //! A registry can be restored, copied or rebuilt, so the maps of a grid form a tree, and a higher version proves
 //! nothing. Each run of a coordinator, and each rebuild, is therefore an *author* that begins a *generation* of its
-//! own, and writes one map for each version. A map lists the generations before it, and a node takes only maps that
-//! descend from the one that it has.
+//! own, and writes one map for each version. A map lists the generations that it descends from.
 //!
-//! A generation is *confirmed* once 9 peers of every supernode are durably bound to it. No lower one can open or end a
-//! term after that, so it need not list them: it replaces them all, even the dead branch of a node that was away.
+//! A generation is *confirmed* once 9 peers of every supernode are durably bound to it. No lower generation can open or
+//! end a term after that. So a confirmed generation need not list its ancestors: it supersedes all lower generations,
+//! even an abandoned branch that a returning node still has.
 
 use gridvault_api::RegistryFault;
 use serde::{Deserialize, Serialize};
 
 use crate::map::{GENERATION, Map};
 
-/// Ancestors gather only while some supernode lacks 9 peers. A node whose generation has been dropped needs a rebuild.
+/// Ancestors pile up only while some supernode lacks 9 peers. A node whose generation has been dropped needs a rebuild.
 const MAX_ANCESTORS: usize = 256;
 
-/// Names one map. The default stands for none, which every map replaces.
+/// Identifies one map. The default stands for no map, which every map replaces.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MapId {
     pub version: u64,
@@ -34,7 +35,7 @@ impl MapId {
     }
 }
 
-/// Where a map comes from.
+/// A map's ancestry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
     /// Drawn at random by whoever began the map's generation.
@@ -43,7 +44,7 @@ pub struct Lineage {
     pub confirmed: MapId,
     /// The last map of each earlier generation, from the confirmed one on, oldest first.
     pub ancestors: Vec<MapId>,
-    /// The generation of the last rebuild. One that was forced is not confirmed.
+    /// The generation of the last registry rebuild. A forced rebuild is recorded here, but is not confirmed.
     pub rebuilt: u64,
 }
 
@@ -53,10 +54,11 @@ impl Lineage {
         Self { author, confirmed: MapId { version: 1, author }, ..Self::default() }
     }
 
-    /// Drops the oldest ancestors beyond the limit, but none of which a node is known to have a map: those are `held`.
+    /// Drops the oldest ancestors beyond the limit, except generations of the maps that nodes are known to have
+    /// (`held`).
     pub fn trim(&mut self, held: &[MapId]) {
         let mut excess = self.ancestors.len().saturating_sub(MAX_ANCESTORS);
-        // The confirmed generation is what the nodes have that went down when the trouble began.
+        // Keep the confirmed generation too: nodes that went down at the start of the outage still have it.
         let is_needed = |author| author == self.confirmed.author || held.iter().any(|id| id.author == author);
         self.ancestors.retain(|ancestor| {
             let is_dropped = excess > 0 && !is_needed(ancestor.author);
@@ -85,13 +87,13 @@ impl Map {
         other.version < self.lineage.confirmed.version || self.descends_from(other)
     }
 
-    /// Whether this map's branch left before the generation that was `confirmed`. It has then opened no term, however
-    /// high its numbers are.
+    /// Whether this map's branch diverged before the generation that was `confirmed`. Such a branch has opened no term,
+    /// however high its numbers are.
     pub fn is_dead_branch(&self, confirmed: MapId) -> bool {
         self.lineage.confirmed < confirmed && !self.descends_from(confirmed)
     }
 
-    /// Makes this draft, a changed copy of a map, the next map after that one.
+    /// Gives this draft, a changed copy of a map, the next version. A new author begins a new generation.
     pub fn advance(&mut self, author: u64) {
         match self.lineage.author == author {
             true => self.version = self.version.saturating_add(1),
@@ -122,17 +124,18 @@ impl Map {
     }
 }
 
-/// All that decides which maps of its grid a node takes. Both parts are kept on its disks.
+/// The state that decides which maps a node accepts, like an acceptor's in Paxos. Both fields are kept on its disks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Acceptor {
-    /// The map that it has.
+    /// The node's current map.
     pub map: MapId,
-    /// It has promised the rebuild of this generation to take no map that the rebuild could have missed.
+    /// The generation of a registry rebuild that the node has answered. It rejects maps that the rebuild could have
+    /// missed.
     pub promised: u64,
 }
 
 impl Acceptor {
-    /// Why the node would take neither `map` nor any that follows it.
+    /// Why the node would reject `map` and every map that follows from it, if it would.
     pub fn objection(&self, map: &Map) -> Option<RegistryFault> {
         if !map.covers(self.map) {
             Some(RegistryFault::Outdated)

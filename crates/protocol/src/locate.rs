@@ -1,4 +1,5 @@
-//! Finding blocks in a peer's own files: when there is no leader to ask (R7), and for the children of pointer blocks.
+//! Finds blocks in a peer's own checkpoint and log. This serves reads when there is no leader to ask (R7), and supplies
+//! the children of pointer blocks, which are not kept in memory.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,12 +16,13 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Whereabouts {
     pub shape: Shape,
-    /// The likeliest last. A leader names exactly one.
+    /// The copies to try, the likeliest last. A leader names exactly one.
     pub copies: Vec<Location>,
 }
 
 impl Whereabouts {
-    /// Takes the children of [`pointers_among`] the entries. A pointer block that has none is left out.
+    /// Combines index entries with `children`, which has an item for each address that [`pointers_among`] returned. A
+    /// pointer block whose children were not found gives `None`.
     pub fn of_all(entries: &[Option<Entry>], children: Vec<Option<Children>>) -> Vec<Option<Self>> {
         let mut children = children.into_iter();
         let of = |entry: &Option<Entry>| {
@@ -40,7 +42,7 @@ pub fn pointers_among(addresses: &[Address], entries: &[Option<Entry>]) -> Vec<A
     pointers.map(|(address, _)| *address).collect()
 }
 
-/// Which batches of a log may speak of a block's place, so that a search need not read the others.
+/// An index of which batches in a log may mention a block's location, so that a search need not read the others.
 #[derive(Default)]
 pub struct Mentions {
     /// Four bytes of an address, and the batch's place in the log.
@@ -82,10 +84,10 @@ fn batches(mentions: &BTreeSet<(u32, u32)>, addresses: &[Address]) -> BTreeSet<u
     tags.flat_map(|tag| mentions.range((tag, 0)..=(tag, u32::MAX))).map(|(_, batch)| *batch).collect()
 }
 
-/// Gathers every copy that a checkpoint and the log after it mention.
+/// Collects every copy of some blocks that a checkpoint and the log after it mention.
 ///
-/// It does not judge which of them is in use, or whether the block has been killed since. It need not: a copy either
-/// verifies, and then it is the block, or cannot be read.
+/// The search need not know which copy is in use, or whether the block has been killed since: a copy either verifies
+/// against the address, or cannot be read.
 pub struct Search {
     found: BTreeMap<Address, Option<Whereabouts>>,
 }

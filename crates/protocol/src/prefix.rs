@@ -1,4 +1,4 @@
-//! The leading bits of an address, which say what supernode it belongs to.
+//! An address prefix: the leading bits that say which supernode a block or a key belongs to.
 
 use std::{fmt, ops::RangeInclusive, str::FromStr};
 
@@ -29,7 +29,7 @@ impl Prefix {
         self.length
     }
 
-    /// The part of all addresses that have this prefix.
+    /// The fraction of the address space that has this prefix.
     pub fn share(self) -> f64 {
         1.0 / (1u64 << self.length) as f64
     }
@@ -44,7 +44,7 @@ impl Prefix {
         (0..=self.length).rev().map(move |length| self.shortened(length))
     }
 
-    /// Cuts it in two, so many times or as often as it can be.
+    /// Halves the prefix `halvings` times, or as often as it can be halved.
     pub fn parts(self, halvings: u32) -> Vec<Self> {
         let halves = |part: Self| part.children().map_or(vec![part], Vec::from);
         (0..halvings).fold(vec![self], |parts, _| parts.into_iter().flat_map(halves).collect())

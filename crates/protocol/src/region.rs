@@ -1,4 +1,5 @@
-//! A part of the address space, described briefly at the price of being drawn too large.
+//! A compact description of part of the address space, which may include more than was asked for. Garbage collection
+//! rounds use it to say which supernodes exchange count changes.
 
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,7 @@ const MAX_PREFIXES: usize = 256;
 pub struct Region(Vec<Prefix>);
 
 impl Region {
-    /// It covers all of `prefixes`, and nothing else unless they are too many.
+    /// A region that covers `prefixes`. It covers nothing else, unless there are too many of them.
     pub fn around(prefixes: impl IntoIterator<Item = Prefix>) -> Self {
         let mut prefixes: Vec<_> = prefixes.into_iter().collect();
         prefixes.sort_unstable();
@@ -40,7 +41,7 @@ impl Region {
         self.0.iter().copied()
     }
 
-    /// Those that have some address in the region, each once.
+    /// The supernodes that have some address in the region, each once.
     pub fn supernodes<'a>(&self, map: &'a Map) -> Vec<&'a Supernode> {
         let mut supernodes: Vec<_> = self.prefixes().flat_map(|prefix| map.overlapping(prefix)).collect();
         supernodes.dedup_by_key(|supernode| supernode.prefix);

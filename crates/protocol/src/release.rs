@@ -1,4 +1,5 @@
-//! R11 and R20: whether a holder may delete one of its files, as far as one supernode is concerned.
+//! Decides whether a disk may delete one of its container files. A disk deletes a file only when the leader of every
+//! supernode that may use it agrees (R11), and the last copies of damaged blocks are never deleted (R20).
 
 use std::collections::BTreeSet;
 
@@ -19,14 +20,14 @@ pub enum Ruling {
     LastCopy,
 }
 
-/// What a leader goes by.
+/// What a leader bases its decision on.
 pub struct Releaser<'a> {
-    /// As the map has it now, in the leader's term.
+    /// The supernode as the current map has it, in the leader's term.
     pub supernode: &'a Supernode,
-    /// New containers that the state may yet come to name. They must be from no later than the state.
+    /// New containers that are being written, and that the state may come to name. Read them no later than `state`.
     pub pinned: &'a BTreeSet<ContainerId>,
     pub state: &'a State,
-    /// The slots whose owners this leader has seen with verified copies of all that they should have, and still work.
+    /// For each slot, whether its owner still works, and this leader has seen it with verified copies of all its files.
     pub caught_up: [bool; SLOTS],
     /// The containers that have damaged blocks, of which `caught_up` says nothing.
     pub damaged: &'a BTreeSet<ContainerId>,

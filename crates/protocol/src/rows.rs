@@ -1,4 +1,4 @@
-//! Rows in the order of their addresses, of which both the index and checkpoints are made.
+//! Rows sorted by address, which make up both the in-memory index and checkpoints.
 
 use std::cmp::Ordering;
 
@@ -7,13 +7,13 @@ use gridvault_block::Address;
 /// An address, and some bytes that belong to it.
 pub type Row<'a> = (Address, &'a [u8]);
 
-/// Addresses are hashes, so these bits are spread evenly, and say about where among others one lies.
+/// An address's first 64 bits. Addresses are hashes, so these are uniform, and predict a row's place in a sorted list.
 #[inline]
 pub fn leading(address: &Address) -> u64 {
     address.0.first_chunk().copied().map_or(0, u64::from_be_bytes)
 }
 
-/// The rows of both. Where they share an address, the newer stands.
+/// Merges two sorted sequences of rows. Where both have an address, the newer row wins.
 pub fn overlay<'a>(
     older: impl IntoIterator<Item = Row<'a>>,
     newer: impl IntoIterator<Item = Row<'a>>,

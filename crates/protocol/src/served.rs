@@ -1,15 +1,15 @@
-//! What a gateway has served since its process started.
+//! Request metrics: counters and latency histograms of what a gateway has served since its process started.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// The upper bounds of the classes into which calls are sorted by how long they took. One more class has no bound.
+/// The upper bounds of the latency histogram's buckets. One more bucket has no bound.
 pub const BOUNDS_MS: [u64; 14] = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000, 10_000, 30_000];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Served {
-    /// Their bytes are those of the subtrees that were found stored, and so did not have to be sent.
+    /// For queries, `bytes` is the size of the subtrees that were already stored, and so did not have to be sent.
     pub queries: Calls,
     pub writes: Calls,
     pub reads: Calls,
@@ -19,13 +19,13 @@ pub struct Served {
 /// Counters wrap, since a client can describe 2^64 bytes in a few dozen blocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Calls {
-    /// Those that ended in an error, or were abandoned by their caller.
+    /// The calls that ended in an error, or were abandoned by their caller.
     pub failed: u64,
     /// Before compression.
     pub bytes: u64,
-    /// The time that all those which succeeded took.
+    /// The total duration of the calls that succeeded.
     pub micros: u64,
-    /// How many succeeded, in each class of [`BOUNDS_MS`].
+    /// The number of successful calls in each bucket of [`BOUNDS_MS`].
     pub classes: [u64; BOUNDS_MS.len() + 1],
 }
 

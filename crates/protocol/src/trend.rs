@@ -1,6 +1,6 @@
-//! The recent past of a grid, for its web page: what the nodes' reports added up to, at three resolutions.
+//! Time series for the grid's web page: the totals of the nodes' reports, at three resolutions.
 //!
-//! The active coordinator hears every report anyway, so this costs no message. It is kept in memory only.
+//! The active coordinator gets every report anyway, so this costs no messages. The samples are kept in memory only.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -41,9 +41,9 @@ impl Span {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sample {
-    /// By a clock that does not jump, and whose zero means nothing.
+    /// The time by a monotonic clock, whose zero is arbitrary.
     pub at_ms: u64,
-    /// By all gateways, since the first sample.
+    /// What all gateways have served since the first sample.
     pub served: Served,
     pub stored_bytes: u64,
     pub pending_bytes: u64,
@@ -51,7 +51,7 @@ pub struct Sample {
 
 #[derive(Default)]
 pub struct Trend {
-    /// Each node's counters, and a mount that tells one of its processes from the next.
+    /// Each node's last counters, and a mount id that reveals whether the node has restarted.
     counted: BTreeMap<NodeId, (Option<Mount>, Served)>,
     spans: [VecDeque<Sample>; 3],
 }
@@ -85,7 +85,7 @@ impl Trend {
         }
     }
 
-    /// Oldest first. The last is the newest that there is, whatever the span.
+    /// The samples of a span, oldest first. The last is always the newest sample taken, whatever the span.
     pub fn samples(&self, span: Span) -> Vec<Sample> {
         let samples = &self.spans[span as usize];
         let newest = self.spans[0].back().filter(|newest| samples.back() != Some(newest));

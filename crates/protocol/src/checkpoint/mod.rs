@@ -1,8 +1,9 @@
-//! A supernode's whole state on disk, behind which its log can be trimmed (R3).
+//! Checkpoints: snapshots of a supernode's whole state on disk, which let its log be trimmed (R3).
 //!
-//! A checkpoint is a short stack of *runs*: files that never change, each sorted by address. A new checkpoint keeps the
-//! older runs of the last, and writes one more, with what has changed since them. So it costs in proportion to the
-//! change, the log can be kept short, and the children of a split begin by sharing their parent's files.
+//! As in an LSM tree, a checkpoint is a short stack of *runs*: immutable files, each sorted by address. A new
+//! checkpoint keeps the older runs of the previous one, and adds a run with what has changed since them. So its cost is
+//! in proportion to the change, the log can be kept short, and the children of a split begin by sharing their parent's
+//! files.
 
 mod reader;
 mod run;
@@ -24,22 +25,23 @@ use crate::{
 };
 
 pub const MAX_RUNS: usize = 12;
-/// A new leader replays the log, and a stand-in copies it, while writers wait. So it is kept to this part of the runs.
+/// The log is kept to one part in this many of the runs' size, because writers wait while a new leader replays it or a
+/// stand-in copies it.
 const RUNS_PER_LOG: u64 = 128;
 /// More than a round result adds to the log for one block.
 const ROUND_RESULT_BYTES_PER_ROW: u64 = 64;
 
-/// Names a state and its exact bytes. A log that has been trimmed begins with one.
+/// Identifies a state and its exact bytes. A log that has been trimmed begins with one of these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub position: Position,
     /// Oldest first.
     pub runs: Vec<Run>,
-    /// The state without its entries: mostly roots and containers. Every new run has all of it.
+    /// The size of the state without its entries, mostly roots and containers. Every new run has a full copy of that.
     rest_bytes: u64,
 }
 
-/// What decides when a checkpoint is followed by the next.
+/// A checkpoint's sizes, which decide when the next checkpoint is due.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Weight {
     pub bytes: u64,
@@ -76,15 +78,15 @@ impl Checkpoint {
 }
 
 impl Weight {
-    /// Nothing smaller than `least_bytes` is worth the trouble. `thorough` is for an operator who is waiting for space.
+    /// Whether a new checkpoint is due. None is written to save less than `least_bytes`. `thorough` means that an
+    /// operator is waiting for space.
     pub fn is_due(&self, log_bytes: u64, state: &State, least_bytes: u64, thorough: bool) -> bool {
         let tolerated = if thorough { self.bytes / 16 } else { self.tolerated_log_bytes() };
         log_bytes > tolerated.max(least_bytes) || (self.bytes > least_bytes && self.is_stale(state, thorough))
     }
 
-    /// R19: how long the log that follows this checkpoint may get before clients are held back. It is over twice the
-    /// length at which the next is due, and has room for a round result on every block, so that no round stalls a
-    /// backup.
+    /// The log length at which backpressure on clients begins (R19). It is over twice the length at which the next
+    /// checkpoint is due, and allows for a round result on every block, so that no round stalls a backup.
     pub fn max_log_bytes(&self, least_bytes: u64, limits: &Limits) -> u64 {
         let due_bytes = self.tolerated_log_bytes().max(least_bytes);
         let round_result_bytes = self.rows.saturating_mul(ROUND_RESULT_BYTES_PER_ROW);
@@ -95,7 +97,7 @@ impl Weight {
         (self.bytes / RUNS_PER_LOG).max(self.rest_bytes / 2)
     }
 
-    /// Whether too much of it is dead, has been superseded, or belongs to the other child of a split.
+    /// Whether too much of the checkpoint is dead, has been superseded, or belongs to the other child of a split.
     fn is_stale(&self, state: &State, thorough: bool) -> bool {
         let live = state.index.bytes();
         index_bytes(self.rows, self.children).saturating_sub(live) > live / if thorough { 16 } else { 2 }

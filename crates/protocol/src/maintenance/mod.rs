@@ -1,4 +1,5 @@
-//! What a leader should do next about its survey's findings, most pressing first (R13).
+//! Plans a leader's background work from its survey, most urgent first (R13): repair, checkpoints, compaction and
+//! scrubbing.
 
 mod rewrites;
 #[cfg(test)]
@@ -22,9 +23,9 @@ pub enum Urgency {
     /// A scheduled scrub.
     Low,
     Normal,
-    /// One fragment to spare.
+    /// The container has only one fragment to spare.
     High,
-    /// None to spare.
+    /// The container has no fragment to spare.
     Critical,
 }
 
@@ -36,13 +37,13 @@ pub enum MaintenanceTask {
         slots: Vec<u8>,
         urgency: Urgency,
     },
-    /// The same on all 12, and then record which of its damaged blocks are whole.
+    /// Fill a container on all 12 owners, and then record which of its damaged blocks are complete after all.
     Reexamine(ContainerId),
-    /// Copy the sound blocks of these containers into a new one.
+    /// Copy the undamaged blocks of these containers into a new container.
     Rewrite(Vec<ContainerId>),
-    /// The same into several, each with its own range of origins.
+    /// Like `Rewrite`, but into several containers, each with its own range of origins.
     Regroup(Vec<ContainerId>),
-    /// Close the open container, since only closed ones are checked or rewritten.
+    /// Close the open container, since only closed containers are checked or rewritten.
     Close,
     CheckLog(u8),
     Checkpoint {
@@ -59,7 +60,7 @@ pub struct Situation<'a> {
     pub scrub: &'a Scrub,
     /// Files in which a reader has found a bad fragment.
     pub suspects: &'a BTreeSet<(ContainerId, u8)>,
-    /// All 12 have taken the term's first batch, so records can be written.
+    /// All 12 peers have taken the term's first batch, so records can be written.
     pub open: bool,
     /// It is time for another look at the damaged blocks.
     pub reexamine: bool,
@@ -69,7 +70,7 @@ pub struct Situation<'a> {
     pub checkpoint_overdue: bool,
     /// Backups are coming in.
     pub busy: bool,
-    /// Since this node last served a backup or a restore.
+    /// The time since this node last served a backup or a restore.
     pub quiet_for: Duration,
 }
 
@@ -93,7 +94,7 @@ impl Situation<'_> {
             (writable && self.wants_checkpoint()).then_some(MaintenanceTask::Checkpoint { thorough: self.thorough });
         let (scrubbed, compacted) = (scrubbing.is_empty(), writable && rewrites.is_empty() && checkpoint.is_none());
 
-        // Repairs can take hours. Only those with no fragment to spare are worth holding the backups back for.
+        // An overdue checkpoint throttles backups, and repairs can take hours. So only critical repairs go before it.
         let least_urgent = if self.checkpoint_overdue { Urgency::Critical } else { Urgency::High };
         let (urgent, repairs): (Vec<_>, Vec<_>) = self
             .repairs(&rewrites)
@@ -105,7 +106,7 @@ impl Situation<'_> {
         let logs = logs.into_iter().map(MaintenanceTask::CheckLog).collect();
         let regrouping = rewrites.is_empty().then(|| self.regrouping()).flatten();
         let rewriting = !writable || !rewrites.is_empty() || regrouping.is_some();
-        // It makes nothing safer and frees nothing, so it waits for all that does.
+        // Regrouping adds no redundancy and frees no space, so it waits for all work that does.
         let regrouping = regrouping.filter(|_| compacted && !self.thorough).into_iter().collect();
         let lists =
             [urgent, reexaminations, logs, checkpoint.into_iter().collect(), repairs, rewrites, scrubbing, regrouping];
@@ -121,12 +122,12 @@ impl Situation<'_> {
         self.findings.iter().filter(|finding| !finding.is_out_of_reach())
     }
 
-    /// Those that can be given work.
+    /// The owners that are answering, and so can be given work.
     fn owners(&self) -> impl Iterator<Item = &Inventory> {
         self.holdings.iter().filter_map(Holdings::answering)
     }
 
-    /// The slots of those of them that pass `test`.
+    /// The slots of the answering owners that pass `test`.
     fn owners_where(&self, test: impl Fn(usize, &Inventory) -> bool) -> Vec<u8> {
         let passes = |slot: &usize| self.holdings[*slot].answering().is_some_and(|owner| test(*slot, owner));
         (0..SLOTS).filter(passes).map(|slot| slot as u8).collect()

@@ -1,4 +1,5 @@
-//! Which containers are worth rewriting: after a split, to free their garbage, or to bring streams together.
+//! Compaction: chooses the containers to rewrite, whether to finish a split, to reclaim garbage, or to bring a stream's
+//! blocks together.
 
 use std::collections::BTreeSet;
 
@@ -10,14 +11,13 @@ use crate::{
     survey::{Finding, Possession},
 };
 
-/// An inherited container is deleted only when all its heirs have rewritten it. So that a nearly full grid can split,
-/// no heir gets more than this many containers ahead of the others.
+/// A container from before a split is deleted only when all the children have rewritten their share. To let a nearly
+/// full grid split, no child gets more than this many containers ahead of the others.
 const MAX_CONTAINERS_AHEAD: usize = 16;
-/// A grid that is never quiet regroups all the same, once this many groups are waiting: nearly two of the design's
-/// nights.
+/// A grid that is never quiet regroups anyway once this many groups are waiting, which is nearly two nights of backups.
 const MAX_GROUPS_WAITING: usize = 16;
 
-/// From where on compaction is worth its work.
+/// The thresholds at which compaction is worth its cost.
 struct Worth {
     garbage_percent: u64,
     small_containers: usize,
@@ -38,11 +38,11 @@ impl Situation<'_> {
         let own = self.in_reach().rev().filter(|finding| !self.state.inherits(finding.id));
         let (mut wasteful, tidy): (Vec<_>, Vec<_>) =
             own.partition(|finding| garbage_percent(&finding.container) >= worth.garbage_percent);
-        // A full disk needs the most room for the least copying.
+        // A full disk needs the most free space for the least copying.
         wasteful.sort_by_key(|finding| std::cmp::Reverse(garbage_percent(&finding.container)));
         if !full {
-            // Otherwise that only breaks ties: neighbours are compressed together, which keeps what regrouping has
-            // gained.
+            // Otherwise garbage only breaks ties: containers with nearby origins are merged, which preserves the
+            // locality that regrouping has gained.
             wasteful.sort_by_key(|finding| regroup::by_span(&finding.container));
         }
         let is_small = |finding: &&Finding| {
@@ -75,12 +75,13 @@ impl Situation<'_> {
         } else if is_behind() {
             Worth::NOTHING
         } else {
-            // At a half, each byte freed costs one copied; at a quarter, three, which can wait for the day.
+            // At 50% garbage, each byte freed costs one byte copied. At 25% it costs three, so that waits for a quiet
+            // time.
             Worth { garbage_percent: if self.busy { 50 } else { 25 }, small_containers: 8 }
         }
     }
 
-    /// It is due when every owner has room and all that it should, and the clients have left.
+    /// Regrouping is due when no owner is full or behind, and the clients have gone quiet.
     pub(super) fn regrouping(&self) -> Option<MaintenanceTask> {
         let settled =
             |finding: &Finding| !finding.owners.contains(&Possession::Lacks) && !self.state.inherits(finding.id);
@@ -95,13 +96,14 @@ impl Situation<'_> {
         groups.into_iter().next().filter(|_| due).map(MaintenanceTask::Regroup)
     }
 
-    /// Those that this heir may rewrite now.
+    /// The containers from before a split that this supernode may rewrite now.
     fn inherited(&self) -> impl Iterator<Item = &Finding> {
         let held = self.owners().flat_map(|owner| &owner.containers);
         let done = held.filter(|(id, held)| held.shared && !self.state.index.containers().contains_key(*id));
         let awaiting_others: BTreeSet<_> = done.map(|(id, _)| *id).collect();
-        // Only going past the newest of those counts as getting ahead. An older one may be just what another heir has
-        // done and is waiting for, and if this one held back there too, each would wait for the other.
+        // `awaiting_others` are containers that this supernode has rewritten and a sibling has not. Only going past the
+        // newest of them counts as getting ahead. A sibling may be waiting for an older container, and holding back
+        // there too would deadlock.
         let mut allowance = MAX_CONTAINERS_AHEAD.saturating_sub(awaiting_others.len());
         self.in_reach().rev().take_while(move |finding| {
             let ahead = awaiting_others.last().is_none_or(|newest| finding.id > *newest);

@@ -1,7 +1,7 @@
-//! The balancer: the splits, moves and changes of leader that stand between a map and an even grid.
+//! Rebalancing: plans the splits, slot moves and changes of leader that would even out the grid's load.
 //!
-//! A slot moves only off a draining node, to a less crowded host or rack, or to a disk that stays lighter than the one
-//! it leaves was. Each of these is a step downhill, so plans come to an end and never undo one another.
+//! A slot moves only off a draining node, to a less crowded host or rack, or to a disk that ends up lighter than the
+//! old disk was. Each move is a strict improvement, so plans converge and never undo one another.
 
 use std::{
     cell::OnceCell,
@@ -23,18 +23,18 @@ use crate::{
 /// Between these multiples of the mean load, a disk is left alone.
 const LIGHT: f64 = 0.90;
 const HEAVY: f64 = 1.05;
-/// If moves cannot bring a disk below this, its slots are made finer.
+/// If moves cannot bring a disk below this multiple of the mean load, its widest supernode is split.
 const TOO_HEAVY: f64 = 1.095;
-/// A node may lead this multiple of the mean.
+/// A node may lead up to this multiple of the mean share of the address space.
 const LEADS_TOO_MUCH: f64 = 1.2;
-/// No move fills a disk beyond this.
+/// No move fills a disk beyond this fraction of its capacity.
 const FULL_ENOUGH: f64 = 0.92;
 /// A supernode also splits at about this much metadata, since one node loads its index and roots, and each move copies
 /// all of it. A terabyte of ordinary blocks, of 32 KiB when compressed, has 3 GB.
 const SPLIT_AT_METADATA_BYTES: u64 = 4 << 30;
-/// Moves leave a supernode room to replace a slow peer.
+/// The most slots of one supernode that move at once. This leaves enough redundancy to replace a slow peer.
 const MOVING_PER_SUPERNODE: usize = 2;
-/// Few enough that a plan can still change when more nodes arrive.
+/// The most slots that move onto one disk at once. Few, so that the plan can still change when more nodes arrive.
 const MOVING_PER_DISK: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -53,7 +53,7 @@ pub struct Move {
     pub to: Holder,
 }
 
-/// All that is left to do. A node that is briefly down changes nothing: its slots count as still its own.
+/// Plans all remaining rebalancing. A node that is briefly down changes nothing: its slots still count as its own.
 pub fn plan(map: &Map, health_view: &HealthView) -> Plan {
     let mut planner = Planner {
         health_view,
@@ -62,7 +62,8 @@ pub fn plan(map: &Map, health_view: &HealthView) -> Plan {
         movable: BTreeMap::new(),
         plan: Plan::default(),
     };
-    // One that has lost blocks may not move for long. A plan that counted on it would shuffle the others for ever.
+    // A supernode with lost blocks may be unable to move for a long time. A plan that counted on moving it would
+    // shuffle the others for ever.
     let intact = |supernode: &&Supernode| health_view.survey(supernode).is_none_or(|survey| survey.lost_blocks == 0);
     for supernode in map.supernodes.values().filter(intact) {
         for (index, slot) in supernode.slots.iter().enumerate() {
@@ -128,7 +129,7 @@ impl Plan {
     }
 }
 
-/// Whether every block has its 12 fragments and nothing is amiss, so that a voluntary change risks nothing.
+/// Whether every block has its 12 fragments and nothing is wrong, so that an optional change risks nothing.
 fn is_whole(supernode: &Supernode, health_view: &HealthView) -> bool {
     let survey = health_view.survey(supernode);
     health_view.is_open(supernode)
@@ -146,7 +147,8 @@ fn behind(supernode: &Supernode) -> usize {
     supernode.slots.iter().filter(|slot| !slot.previous_owners.is_empty()).count()
 }
 
-/// Between three and five quarters of `split_at_bytes`, or equal prefixes would all split in the same night.
+/// The size at which a supernode splits: `split_at_bytes` with a jitter of 25% either way. Without the jitter,
+/// supernodes of equal width would all split in the same night.
 fn threshold(prefix: Prefix, split_at_bytes: u64) -> f64 {
     let spin = xxhash_rust::xxh3::xxh3_64(&u32::from(prefix).to_le_bytes()) as f64 / u64::MAX as f64;
     split_at_bytes as f64 * (0.75 + spin / 2.0)
@@ -154,7 +156,7 @@ fn threshold(prefix: Prefix, split_at_bytes: u64) -> f64 {
 
 struct Planner<'a> {
     health_view: &'a HealthView,
-    /// These two are as the plan so far would leave them.
+    /// Like `supernodes`, this is as the plan so far would leave it.
     layout: Layout,
     supernodes: imbl::OrdMap<Prefix, Supernode>,
     /// The slots that each disk could give away. None is moved twice.
@@ -181,7 +183,7 @@ impl Planner<'_> {
 
     /// Moves the slots that are on draining nodes, or in a host or rack that has too many of their supernode's.
     fn drain_and_spread(&mut self, supernode: &Supernode) {
-        // A stand-in's place is not meant to last, so it is no reason to move its neighbours.
+        // A stand-in is temporary, so crowding that it causes is no reason to move other slots.
         let crowded = supernode.slots.iter().all(|slot| slot.home.is_none()) && self.layout.is_crowded(supernode);
         let slots = supernode.slots.iter().enumerate();
         let mut suspects: Vec<_> = slots
@@ -204,13 +206,14 @@ impl Planner<'_> {
         }
     }
 
-    /// Moves slots from the heaviest disk to the lightest that can have one, until that helps no more.
+    /// Moves slots from the heaviest disk to the lightest that can take one, until no move helps.
     fn level(&mut self) {
         let place = |layout: &Layout, holder: Holder| (order(layout.disks[&holder].load_with(0.0)), holder);
         let live = self.layout.counted().filter(|(holder, _)| self.health_view.disk(**holder).is_some());
         let mut by_load: BTreeSet<_> = live.map(|(holder, _)| place(&self.layout, *holder)).collect();
         let mean = self.layout.mean_load();
-        // A disk that can give nothing away is heavier than all that are left, so it would get nothing either.
+        // A disk that can give nothing away is dropped for good. It is the heaviest, so it would receive nothing
+        // either.
         while let Some((_, from)) = by_load.pop_last() {
             let Some((prefix, index, to)) = self.relief(from, mean, &by_load) else { continue };
             by_load.remove(&place(&self.layout, to));
@@ -219,7 +222,7 @@ impl Planner<'_> {
         }
     }
 
-    /// A slot of `from`, and the lightest of `lighter` that is a better place for it.
+    /// Picks a slot to move off `from`, and the lightest disk in `lighter` that is a better place for it.
     fn relief(&self, from: Holder, mean: f64, lighter: &BTreeSet<(u64, Holder)>) -> Option<(Prefix, usize, Holder)> {
         let load = self.layout.disks[&from].load_with(0.0);
         let movable = self.movable.get(&from)?;
@@ -234,8 +237,8 @@ impl Planner<'_> {
         let assignment = |&(prefix, index): &(Prefix, usize)| (&self.supernodes[&prefix], index, OnceCell::new());
         let movable: Vec<_> = movable.iter().map(assignment).collect();
         targets.find_map(|(to, disk)| {
-            // This runs for each of thousands of moves, so only an assignment that would be the best so far is looked
-            // at closely.
+            // This runs for each of thousands of moves, so the costly placement checks are made only for a candidate
+            // that would be the best so far.
             let mut best = None;
             for (supernode, index, vacancy) in &movable {
                 let (prefix, load_after) = (supernode.prefix, disk.load_with(supernode.prefix.share()));
@@ -257,7 +260,8 @@ impl Planner<'_> {
         })
     }
 
-    /// R19: metadata counts too, or tiny blocks, pointer blocks or roots could make a supernode that never splits.
+    /// Splits the supernodes that are too large. Metadata counts too, or a supernode of tiny blocks, pointer blocks or
+    /// roots would never split (R19).
     fn split_the_large(&mut self, map: &Map) {
         for supernode in map.supernodes.values() {
             let contents = self.health_view.contents(supernode).unwrap_or_default();
@@ -274,7 +278,7 @@ impl Planner<'_> {
         }
     }
 
-    /// Until every node can have its slots, the widest first.
+    /// Splits the widest supernodes until there are enough slots for every node.
     fn split_for_more_slots(&mut self, map: &Map) {
         let mut widest: Vec<_> = map.supernodes.keys().copied().collect();
         widest.sort_by_key(|prefix| prefix.length());
@@ -283,7 +287,7 @@ impl Planner<'_> {
         self.plan.splits.extend(widest.into_iter().take(lacking).filter(|prefix| Some(prefix.length()) == shortest));
     }
 
-    /// As a last resort, for disks that no move can relieve because their slots are too wide.
+    /// A last resort: splits supernodes whose slots are too wide for any move to relieve an overloaded disk.
     fn split_the_coarse(&mut self, map: &Map) {
         let all_up = self.layout.counted().all(|(holder, _)| self.health_view.disk(*holder).is_some());
         let too_many = 2 * map.settings.supernodes_for(self.layout.counted().count());
@@ -292,7 +296,8 @@ impl Planner<'_> {
             for (holder, disk) in self.layout.counted().filter(|(_, disk)| disk.load_with(0.0) > TOO_HEAVY * mean) {
                 let movable = self.movable.get(holder).into_iter().flatten();
                 let widest = movable.map(|(prefix, _)| *prefix).min_by_key(|prefix| prefix.length());
-                // If it is over by more than a whole slot, something other than coarseness keeps it so.
+                // If the disk is over by more than a whole slot, the cause is something else, and a split would not
+                // help.
                 self.plan.splits.extend(widest.filter(|prefix| disk.load_with(-prefix.share()) < HEAVY * mean));
             }
         }

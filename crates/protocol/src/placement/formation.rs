@@ -1,4 +1,4 @@
-//! How a grid is formed.
+//! Bootstrapping: the first map of a new grid.
 
 use std::collections::BTreeMap;
 
@@ -45,7 +45,7 @@ pub fn form(
 
 fn place_supernodes(map: &mut Map, health_view: &HealthView) -> Option<()> {
     let mut layout = Layout::new(map, health_view);
-    // How many more of the first nine slots each disk has than is its due, in twelfths.
+    // For each disk, how many more data slots (the first nine) it has than its fair share, in twelfths.
     let mut surplus = BTreeMap::<Holder, i32>::new();
     let mut prefixes = vec![Prefix::ALL];
     while prefixes.len() < map.settings.supernodes_for(map.nodes.len()) {

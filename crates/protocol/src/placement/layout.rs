@@ -1,7 +1,8 @@
-//! How loaded each disk is, and where a slot may go (R12).
+//! Each disk's load, and the placement constraints: one slot of a supernode per node, and slots spread over the failure
+//! domains of hosts and racks (R12).
 //!
-//! Load is counted in shares of the address space, not in bytes: hashing makes the two alike, and shares do not change
-//! when a slot is half copied or a node is silent.
+//! Load is measured in shares of the address space, not in bytes. Hashing makes the two proportional, and shares do not
+//! change when a slot is half copied or a node is silent.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +20,7 @@ const SURVIVAL_SLACK: f64 = 2.0;
 
 pub struct Layout {
     pub(super) disks: BTreeMap<Holder, Disk>,
-    /// The share that each node leads.
+    /// The share of the address space that each node leads.
     pub(super) leading: BTreeMap<NodeId, f64>,
     /// Each node's host and rack, as indexes into `quotas`.
     places: BTreeMap<NodeId, [usize; 2]>,
@@ -32,12 +33,12 @@ pub(super) struct Disk {
     pub capacity: f64,
     /// The shares of the slots that belong here, even if they are away at a stand-in.
     pub share: f64,
-    /// The shares of the slots for which it stands in.
+    /// The shares of the slots for which this disk is a stand-in.
     pub borrowed: f64,
-    /// What it uses, and what is on its way to it.
+    /// The bytes in use, plus those that are still being copied to the disk.
     pub bytes: f64,
     pub draining: bool,
-    /// It takes part in the balance: it is there, or is expected back.
+    /// Whether the disk takes part in balancing: it is not draining, and is up or expected back.
     pub counts: bool,
 }
 
@@ -100,7 +101,8 @@ impl Layout {
         }
     }
 
-    /// A strictly even spread would put a new rack's first node into every supernode, so quotas follow capacity.
+    /// Sets how many slots of a supernode each host and rack may have. Quotas follow capacity, since a strictly even
+    /// spread would put a new rack's first node into every supernode.
     fn set_quotas(&mut self, map: &Map) {
         let mut capacities = BTreeMap::<NodeId, f64>::new();
         for (holder, disk) in self.counted() {
@@ -146,7 +148,7 @@ impl Layout {
         self.leading.get(&node).copied().unwrap_or_default()
     }
 
-    /// The place of slot `index`, as the other slots leave it.
+    /// The constraints that the supernode's other slots put on who may fill slot `index`.
     pub(super) fn vacancy(&self, supernode: &Supernode, index: usize) -> Vacancy {
         let others = || supernode.slots.iter().enumerate().filter(|(other, _)| *other != index).map(|(_, slot)| slot);
         // A forgotten disk holds nothing any more.
@@ -210,7 +212,7 @@ impl Vacancy {
     }
 }
 
-/// Loads are never negative, so their bits sort as they do.
+/// A sort key for a load. Loads are never negative, so their bits sort in the same order.
 pub(super) fn order(load: f64) -> u64 {
     load.abs().to_bits()
 }

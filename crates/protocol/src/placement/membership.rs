@@ -1,4 +1,5 @@
-//! How nodes and disks join and leave a grid. A node is known by its name, and a disk by its id, whichever node has it.
+//! Cluster membership: how nodes and disks join, drain and leave. A node is known by its name, and a disk by its id,
+//! whichever node has it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,7 +42,7 @@ pub enum Refusal {
     TooManyAdded(u32),
 }
 
-/// Takes in a node that has registered: a new one, a known one at a new address, or one that had been given up.
+/// Admits a node that has registered: a new node, a known node at a new address, or one that had been given up.
 ///
 /// A disk that another member has is left to [`refresh`], which knows whether that member still uses it.
 pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool) -> Result<NodeId, Refusal> {
@@ -62,7 +63,7 @@ pub fn admit(map: &mut Map, report: &NodeReport, is_up: impl Fn(NodeId) -> bool)
     Ok(node)
 }
 
-/// Brings the members up to date with what those that are up say of themselves. Returns the disks that were refused.
+/// Updates the members from the reports of those that are up. Returns a refusal for each disk that cannot be used.
 pub fn refresh(map: &mut Map, reports: &BTreeMap<NodeId, NodeReport>) -> Vec<Refusal> {
     let (mut missing, mut refusals) = (BTreeSet::new(), Vec::new());
     for (&node, report) in reports {
@@ -82,8 +83,8 @@ pub fn refresh(map: &mut Map, reports: &BTreeMap<NodeId, NodeReport>) -> Vec<Ref
 
 /// Makes a member's entry match its report.
 ///
-/// The member takes over another's disk only if that one is up without it, or has seen it fail, or has been given up.
-/// A node that is merely down keeps its disks, or stale copies of them could take their place after a power cut.
+/// The member takes over another member's disk only if that other member is up without the disk, has seen it fail, or
+/// has been given up. A node that is merely down keeps its disks, or stale copies could replace them after a power cut.
 fn describe(map: &mut Map, node: NodeId, report: &NodeReport, up: &BTreeMap<NodeId, NodeReport>) -> Vec<Refusal> {
     let (mut member, mut refusals) = (map.nodes[&node].clone(), Vec::new());
     member.info.clone_from(&report.info);
@@ -105,7 +106,7 @@ fn describe(map: &mut Map, node: NodeId, report: &NodeReport, up: &BTreeMap<Node
             follow_disk(map, Holder { node, disk: disk.id });
         }
         let capacity = member.disks.entry(disk.id).or_insert(disk.capacity_bytes);
-        // Some file systems' size wavers, and every change of the map is sent to every node.
+        // Some file systems' reported size fluctuates. Ignore small changes, since each new map goes to every node.
         if capacity.abs_diff(disk.capacity_bytes) > *capacity / 50 {
             *capacity = disk.capacity_bytes;
         }
@@ -180,7 +181,7 @@ pub fn forget(
     if health_view.is_up(node) && disks.is_empty() {
         return Err(Refusal::StillUp(name.into()));
     }
-    // A disk that is waiting in another node is not lost by this. It is put to use there.
+    // A disk that has turned up in another node is not lost: forgetting its old node lets the new one use it.
     let lost: Vec<_> = disks.iter().copied().filter(|holder| !health_view.has_spare(holder.disk)).collect();
     let cost = cost_of_forgetting(map, health_view, &lost);
     if cost.unreadable_supernodes > 0 && !accept_data_loss {
@@ -193,7 +194,8 @@ pub fn forget(
     Ok(cost)
 }
 
-/// Other disks that are down are not counted on, since nobody knows that they will return.
+/// How much redundancy would be left without `disks`. Other disks that are down do not count, since they may never
+/// return.
 fn cost_of_forgetting(map: &Map, health_view: &HealthView, disks: &[Holder]) -> ForgetCost {
     let fragments_left = |supernode: &Supernode| {
         let survey = health_view.survey(supernode);

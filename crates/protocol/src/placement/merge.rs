@@ -1,9 +1,9 @@
-//! R8: one map from those that the nodes hold, for a rebuild of the registry.
+//! Merges the maps that the nodes hold into one, to rebuild the registry (R8).
 //!
-//! Mostly one of them descends from all the others. But two coordinators on two registries can each have ended the
-//! terms of different supernodes. No term has gone on in both branches: a coordinator names its successor only once 9
-//! of its peers are bound to that coordinator's generation, and numbers it from there. So the highest term is the one
-//! that counts, for each supernode by itself.
+//! Usually one map descends from all the others. But after a split brain, two coordinators on two registries can each
+//! have ended the terms of different supernodes. No term can have continued in both branches, because a coordinator
+//! names a successor only once 9 of the term's peers are bound to its generation. So for each supernode the highest
+//! term wins.
 
 use std::{cmp::Reverse, sync::Arc};
 
@@ -12,13 +12,13 @@ use crate::{
     map::{Holder, Map, Member, Membership, NodeId, Slot, Supernode},
 };
 
-/// Merges `tips`, the maps of one grid that no other covers. `held` is the map of each node that was heard.
+/// Merges `tips`, the maps of one grid that no other map covers. `held` has the map of each node that answered.
 ///
-/// The result keeps the version and lineage of one of them, and is still to be given a generation of its own.
+/// The result keeps the version and lineage of one tip. The caller must give it a generation of its own.
 pub fn merge(tips: &[Arc<Map>], held: &[MapId]) -> Option<Map> {
     let confirmed = tips.iter().map(|tip| tip.lineage.confirmed).max()?;
     let mut live: Vec<&Map> = tips.iter().map(Arc::as_ref).filter(|tip| !tip.is_dead_branch(confirmed)).collect();
-    // Members, settings and orders come from the branch that most nodes have followed.
+    // Members, settings and admin commands come from the branch that most nodes have followed.
     live.sort_by_key(|tip| Reverse((held.iter().filter(|id| tip.covers(**id)).count(), tip.version)));
 
     let mut map = Map::clone(live.first()?);
@@ -26,7 +26,7 @@ pub fn merge(tips: &[Arc<Map>], held: &[MapId]) -> Option<Map> {
     map.supernodes.clear();
     let mut candidates: Vec<_> =
         live.iter().flat_map(|tip| tip.supernodes.values().map(move |it| (*tip, it))).collect();
-    // The sort is stable. Of one term, the record without a predecessor is the later, and has the final start.
+    // The sort is stable. Of two records of one term, that without a predecessor is newer, and has the final start.
     candidates.sort_by_key(|(_, supernode)| (Reverse(supernode.term), supernode.predecessor.is_some()));
     for (source, supernode) in candidates {
         if map.overlapping(supernode.prefix).next().is_none() {
@@ -43,8 +43,8 @@ pub fn merge(tips: &[Arc<Map>], held: &[MapId]) -> Option<Map> {
     Some(map)
 }
 
-/// Makes members of a supernode's holders, and gives them their numbers in `map`. Two branches can each have given one
-/// number to a different new node.
+/// Adds a supernode's holders to the members of `map`, and renumbers them to match. Two branches may have given the
+/// same number to different new nodes.
 fn import(map: &mut Map, source: &Map, mut supernode: Supernode) -> Supernode {
     let before = supernode.predecessor.iter_mut().flat_map(|before| &mut before.slots);
     for Slot { owner, previous_owners, home, mount: _ } in supernode.slots.iter_mut().chain(before) {

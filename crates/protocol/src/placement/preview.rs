@@ -1,4 +1,4 @@
-//! Where the balancer would take a grid, without moving a byte.
+//! A dry run of rebalancing: what adding or draining nodes would move, without moving anything.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,7 +55,7 @@ pub fn preview(
     Ok(Preview { planned, fullest_percent: (100.0 * fullest).ceil() as u32, stranded_slots: stranded.count() as u32 })
 }
 
-/// So many empty nodes, each modelled on one that is up.
+/// Makes up reports for `count` empty nodes, each modelled on a node that is up.
 fn imagine(reports: &BTreeMap<NodeId, NodeReport>, count: u32) -> impl Iterator<Item = NodeReport> {
     let one_host = reports.values().map(|report| &report.info.host).collect::<BTreeSet<_>>().len() == 1;
     (0..count).zip(reports.values().cycle()).map(move |(number, model)| {

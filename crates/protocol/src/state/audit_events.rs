@@ -1,8 +1,8 @@
-//! A supernode's part of the log of deletions and administrative acts.
+//! A supernode's part of the audit log, which records deletions and admin commands.
 //!
-//! A deletion and its entry are one record, so there is never one without the other. The log is bounded without a
-//! clock: when it is full, the token that takes up most of it loses its oldest entry. Nobody can flush out what
-//! somebody else has done by doing more.
+//! A deletion and its audit event come from the same record, so there is never one without the other. The log is
+//! bounded by size: when it is full, the token that takes up most of it loses its oldest event. So nobody can flush out
+//! another token's events by flooding the log.
 
 use gridvault_api::{Act, AdminCommand, AuditEvent, AuditEventId, MAX_AUDIT_EVENTS, Serial};
 use imbl::OrdMap;
@@ -13,7 +13,8 @@ use crate::prefix::Prefix;
 
 const MAX_BYTES: u64 = 8 << 20;
 
-/// A token's orders are kept apart from its deletions, which are far more.
+/// A token, and whether the event concerns a key. Admin commands are accounted apart from the far more numerous
+/// deletions.
 type Account = (Serial, bool);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,14 +27,14 @@ pub struct AuditEvents {
 }
 
 impl AuditEvents {
-    /// The first page of those that follow `after`.
+    /// The first page of the events that follow `after`.
     pub fn page(&self, after: AuditEventId) -> Vec<AuditEvent> {
         let mut later: Vec<_> = self.audit_events.values().filter(|audit_event| audit_event.id > after).collect();
         later.sort_unstable_by_key(|audit_event| audit_event.id);
         later.into_iter().take(MAX_AUDIT_EVENTS).cloned().collect()
     }
 
-    /// Does nothing if it is there already.
+    /// Adds an event, unless it is already there.
     pub(super) fn add(&mut self, audit_event: AuditEvent) {
         let (account, bytes) = ((audit_event.serial, audit_event.act.key().is_some()), weight(&audit_event));
         if self.audit_events.insert((account, audit_event.id), audit_event).is_none() {

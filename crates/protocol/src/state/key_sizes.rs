@@ -1,4 +1,5 @@
-//! What the roots of a supernode weigh: in all, and under the largest key, which no split can divide.
+//! The size of a supernode's roots: in total, and under the largest key. The balancer needs both, since a split cannot
+//! divide one key.
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -6,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KeySizes {
     total_bytes: u64,
-    /// How many keys there are of each size but zero.
+    /// For each size above zero, the number of keys of that size.
     #[serde(deserialize_with = "super::read_map")]
     keys: OrdMap<u64, u64>,
 }

@@ -1,4 +1,4 @@
-//! Entries packed end to end in one allocation that never changes, and found by their leading bits.
+//! An immutable page of the index: encoded entries in one allocation, bucketed by the leading bits of their addresses.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use gridvault_block::Address;
 use super::Entry;
 use crate::rows::{Row, leading};
 
-/// A lookup reads through one bucket, so this trades a byte a block against a few cache lines.
+/// A lookup scans one bucket. This size costs a byte a block for bucket offsets, and a few cache lines a lookup.
 const ROWS_PER_BUCKET: usize = 4;
 /// Set in a bucket's start if it has a marked entry.
 const MARKED: u32 = 1 << 31;
@@ -23,7 +23,7 @@ pub struct Page {
     /// The leading bits of the first address and of the last.
     first: u64,
     last: u64,
-    /// Spreads what lies between them evenly over the buckets.
+    /// The factor that spreads the addresses from `first` to `last` evenly over the buckets.
     scale: u64,
 }
 
@@ -69,7 +69,7 @@ impl Page {
 
     #[inline]
     pub fn get(&self, address: &Address) -> Option<&[u8]> {
-        // This compares the bytes that the rows leave out.
+        // This range check also compares the shared leading bytes, which the rows leave out.
         if self.rows == 0 || !(self.first..=self.last).contains(&leading(address)) {
             return None;
         }

@@ -1,13 +1,14 @@
-//! The root requests that a supernode remembers, and the limits that keep a client from filling it with them.
+//! Idempotency of root requests: the answers that a supernode remembers, and the quotas that keep a client from filling
+//! its memory with them.
 //!
-//! Each answer is kept for as long as its request's epoch is honoured. So a retry makes no second version, and a late
-//! copy cannot do what its sender was told had not been done (R2). It follows that no final answer may be given unless
-//! there is room to remember it. Each token has two accounts for that:
+//! Each answer is kept for as long as its request's epoch is honoured. So a retry makes no second version, and a
+//! delayed duplicate cannot do what its sender was told had not been done (R2). It follows that no final answer may be
+//! given unless it can be remembered. Each token has two quotas:
 //!
-//! - Requests that **changed** something. Beyond its limit they are refused, unless they free space. Those need no
-//!   limit, since a version is deleted only once, and was charged when it was written.
-//! - Requests that changed **nothing**, such as refusals. Beyond its limit they get an error that says to retry, which
-//!   promises nothing and so need not be remembered.
+//! - For requests that **changed** something. Beyond this quota they are refused, unless they free space. Deletions
+//!   need no limit, since a version is deleted only once, and was charged when it was written.
+//! - For requests that changed **nothing**, such as refusals. Beyond this quota they get an error that says to retry,
+//!   which promises nothing and so need not be remembered.
 
 use gridvault_api::{Error, Grant, Key, NewToken, RequestId, Result, Root, RootRequest, Serial};
 use gridvault_block::Epoch;
@@ -16,10 +17,10 @@ use serde::{Deserialize, Serialize};
 
 /// The limit on remembered changes for a token that has no `room_bytes`: about a million in two epochs.
 const MAX_CHANGE_BYTES: u64 = 256 << 20;
-/// The limit on each account while a disk is full, so that its reserve is left for freeing space (R13).
+/// Each quota while a disk is full, so that the disk's reserve is left for freeing space (R13).
 const MAX_BYTES_WHEN_FULL: u64 = 64 << 10;
 
-/// Each token has request ids of its own. Otherwise it could be handed another's answer, or decide what that is.
+/// Identifies a request. Ids are scoped to a token, or one token could read or preempt the answer to another's request.
 pub(super) type Name = (Key, Serial, RequestId);
 
 fn name_of(request: &RootRequest, by: &Grant) -> Name {
@@ -49,7 +50,7 @@ pub(super) struct Answered {
 }
 
 impl Requests {
-    /// What the request came to, if it has been applied.
+    /// The remembered answer, if the request has been applied.
     pub fn answer(&self, request: &RootRequest, by: &Grant) -> Option<&Result<Option<Root>>> {
         self.answers.get(&name_of(request, by)).map(|answered| &answered.answer)
     }
@@ -82,7 +83,7 @@ impl Requests {
         }
     }
 
-    /// Fails, retryably, if the token has no room for one more request that has `changed` something, or has not.
+    /// Fails with a retryable error if the token's quota for this kind of request (`changed` or not) is used up.
     pub(super) fn check_room_to_remember(&self, by: &Grant, changed: bool, is_full: bool) -> Result<()> {
         let bytes = self.bytes_of(by.serial, changed);
         if is_full && bytes > MAX_BYTES_WHEN_FULL {
@@ -117,7 +118,7 @@ impl Requests {
         self.answers.into_iter()
     }
 
-    /// Forgets those whose key and epoch do not pass `keep`.
+    /// Forgets the requests whose key and epoch do not pass `keep`.
     pub(super) fn retain(&mut self, keep: impl Fn(&Key, Epoch) -> bool) {
         for (id, answered) in std::mem::take(self).answers {
             if keep(&id.0, answered.epoch) {
@@ -127,7 +128,7 @@ impl Requests {
     }
 }
 
-/// What a root or a request is charged. Its key is in a table's index, and once more among its `variable_bytes`.
+/// The bytes charged for a root or a request. The key counts twice: in a table's index, and in `variable_bytes`.
 pub(super) fn weight(key: &Key, variable_bytes: usize) -> u64 {
     (256 + key.as_str().len() + variable_bytes) as u64
 }

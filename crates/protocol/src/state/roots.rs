@@ -1,7 +1,8 @@
-//! The keys that hash to a supernode, their versions, and their locks.
+//! Retention roots: the keys that hash to a supernode, their versions, and their retention locks. A live version keeps
+//! its whole tree from being garbage collected.
 //!
-//! Every version belongs to a domain, and to the token that wrote it. A caller sees the versions of its own domain.
-//! An administrator sees those of all domains, so a key that several have does not by itself name a backup to it.
+//! Every version belongs to a domain, and to the token that wrote it. A caller sees the versions of its own domain. An
+//! administrator sees all domains, so for an administrator one key can name several different backups.
 
 mod rows;
 mod versions;
@@ -26,23 +27,23 @@ use self::versions::Versions;
 use super::{AuditEvents, KeySizes, Outcome, Requests, filtered, requests::weight};
 use crate::{manifest::Stamp, prefix::Prefix};
 
-/// How many keys without a live version are remembered one by one, before they are folded into a floor.
+/// How many keys without a live version are remembered individually. Beyond this, only `Roots::floor` remembers them.
 const MAX_EMPTY_KEYS: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Roots {
     #[serde(deserialize_with = "super::read_map")]
     keys: OrdMap<Key, History>,
-    /// No key that has been forgotten had a higher version than this.
+    /// The highest version of any key that has been forgotten. New keys start above it, so versions only rise (R2).
     floor: Version,
     pub requests: Requests,
-    /// In this epoch.
+    /// The roots added and deleted in this epoch.
     #[serde(deserialize_with = "super::read_map")]
     changes: RootChanges,
-    /// In the epoch before, and so for this one's round to count.
+    /// The roots added and deleted in the previous epoch, which this epoch's garbage collection round counts.
     #[serde(deserialize_with = "super::read_map")]
     frozen_changes: RootChanges,
-    /// Wider than any one tree's size, since a client may point at the same data as often as it likes.
+    /// The total size of all live versions. It needs 128 bits, since a client may point at the same data without limit.
     logical_bytes: u128,
     /// Roughly the memory that each token's live versions take.
     #[serde(deserialize_with = "super::read_map")]
@@ -55,11 +56,11 @@ pub struct Roots {
 struct History {
     last: Version,
     live: Versions,
-    /// Roughly what those take.
+    /// The approximate memory that the live versions take.
     bytes: u64,
 }
 
-/// The roots that each tree has gained or lost under each key.
+/// The net change in the number of roots, for each key and tree.
 type RootChanges = OrdMap<(Key, Address), i64>;
 
 impl History {
@@ -84,7 +85,8 @@ impl History {
         self.live.get(&version).filter(|root| by.readable().sees(root.domain))
     }
 
-    /// All of one domain: that of the version which `delete` names, or else the caller's.
+    /// The domain and the range of versions that a deletion covers. The domain is that of the version that `delete`
+    /// names, or the caller's if there is no such version.
     fn named(&self, by: &Grant, delete: Deletion) -> (Domain, RangeInclusive<Version>) {
         let (Deletion::Only(last) | Deletion::Through(last)) = delete;
         let domain = self.version(by, last).map_or(by.domain, |root| root.domain);
@@ -119,7 +121,7 @@ impl Roots {
             .flat_map(|(key, history)| {
                 let all = request.all_versions.then(|| history.seen_by(by));
                 let newest = (!request.all_versions).then(|| history.newest_of_each_domain(by));
-                // The page before has listed this key's only domain, even if the key has gained a version since.
+                // The previous page has listed this key's only domain, even if the key has gained a version since.
                 let newest = newest.filter(|newest| newest.len() > 1 || after.is_none_or(|(last, _)| key != last));
                 all.into_iter().flatten().chain(newest.into_iter().flatten())
             })
@@ -144,28 +146,29 @@ impl Roots {
         named.into_iter().flatten()
     }
 
-    /// The oldest of those that is locked or held at this time.
+    /// The oldest version that the request would delete, and that is locked or held at `now_ms`.
     pub fn first_locked(&self, by: &Grant, request: &RootRequest, now_ms: u64) -> Option<&Root> {
         let history = self.keys.get(&request.key)?;
         let (domain, versions) = history.named(by, request.delete?);
         history.live.first_locked(domain, versions, now_ms)
     }
 
-    /// How the roots that were frozen when this epoch began differ from those that the counts know.
+    /// The root changes of the previous epoch, which the reference counts do not include yet.
     pub fn frozen_changes(&self) -> impl Iterator<Item = (Address, i64)> {
         self.frozen_changes.iter().map(|((_, top), change)| (*top, *change))
     }
 
-    /// Adds up, for each tree, to the number of its roots when this epoch began.
+    /// Amounts that add up, for each tree, to its number of roots when this epoch began. An audit starts from these.
     pub fn frozen(&self) -> impl Iterator<Item = (Address, i64)> {
         let since = self.changes.iter().map(|((_, top), change)| (*top, change.saturating_neg()));
         self.live().map(|root| (root.address, 1)).chain(since)
     }
 
-    /// The roots as the request would leave them, if it is to be written to the chain. Otherwise its outcome.
+    /// Dry-runs a request before it is logged. Returns the roots as the request would leave them, or else the outcome
+    /// to answer with, without logging anything.
     ///
-    /// A leader asks this first, so that its log grows only by what some token is charged for. `is_full` says whether
-    /// any of its peers' disks is.
+    /// A leader calls this first, so that its log grows only by what some token is charged for. `is_full` says whether
+    /// any peer's disk is full.
     pub fn screen(
         &self,
         request: &RootRequest,
@@ -185,8 +188,8 @@ impl Roots {
         Ok(next)
     }
 
-    /// Decides as [`Self::screen`] does, but takes no longer if the request names many versions, since it tries only
-    /// the one that decides. Thousands of copies of a request may arrive before the first is written.
+    /// Decides as [`Self::screen`] does, but tries only the one version that decides the outcome, so its cost does not
+    /// depend on how many versions the request names. Thousands of copies of a request may arrive before one is logged.
     pub fn screen_on_arrival(
         &self,
         request: &RootRequest,
@@ -199,7 +202,7 @@ impl Roots {
         self.screen(&RootRequest { delete, ..request.clone() }, stamp, epoch, is_full).map(drop)
     }
 
-    /// The outcome of a request that has been applied before, or that is not honoured.
+    /// The outcome of a request that must not be applied, because it is a retry or has expired.
     fn foregone(&self, request: &RootRequest, by: &Grant, epoch: Epoch) -> Option<Outcome> {
         if let Some(answer) = self.requests.answer(request, by) {
             crate::mark("a retried root");
@@ -231,7 +234,7 @@ impl Roots {
         answer.map_or_else(Outcome::Refused, Outcome::Rooted)
     }
 
-    /// Does all of the request, or none of it.
+    /// Applies a request atomically: either all of it, or none.
     fn decide(&mut self, request: &RootRequest, stamp: &Stamp) -> Result<Option<Root>> {
         let (key, by) = (&request.key, &*stamp.by);
         let newest = self.look_up(by, key, None).map(|root| root.version);
@@ -399,8 +402,8 @@ impl Roots {
     }
 }
 
-/// When a lock or a hold ends, if its sender may set it. One that is given as a length begins at the witnessed time, so
-/// a slow clock cannot shorten it.
+/// The time at which a lock or a hold ends, or an error if the sender may not set one so long. A duration counts from
+/// the time that most peers agree on, so that one slow clock cannot shorten it.
 fn end_of(until: Until, stamp: &Stamp) -> Result<u64> {
     let now_ms = stamp.witnessed_ms.ok_or_else(|| Error::Invalid("a lock needs a witnessed time".into()))?;
     let end_ms = match until {

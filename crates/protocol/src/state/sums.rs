@@ -1,6 +1,6 @@
-//! What a supernode's blocks come to: in each container, and in all.
+//! Running totals of a supernode's blocks, for each container and overall.
 //!
-//! The index keeps these in step with its entries. Only a split has to count them afresh.
+//! The index keeps them in step with its entries. Only a split has to count them again.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Entry;
 use crate::manifest::{ContainerId, Location};
 
-/// Sizes are those of one peer's file.
+/// The totals of one container. Sizes are those of one peer's file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Container {
     /// A peer whose file is this long has a fragment of each of its blocks that is not damaged.
@@ -52,10 +52,10 @@ impl Container {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Sums {
     pub compressed_bytes: u64,
-    /// Now, and once the waiting round result has taken effect.
+    /// The condemned bytes now, and after the pending round result has taken effect.
     condemned_bytes: [u64; 2],
     pub blocks: u64,
-    /// Of all pointer blocks, counting repeats.
+    /// The number of children of all pointer blocks, counting repeats.
     pub children: u64,
 }
 
@@ -79,7 +79,7 @@ impl Sums {
         self.combine(Self::of(entry), u64::saturating_sub);
     }
 
-    /// The waiting round result takes effect.
+    /// Puts the pending round result into effect.
     pub fn advance(&mut self) {
         self.condemned_bytes[0] = self.condemned_bytes[1];
     }
@@ -95,7 +95,7 @@ impl Sums {
 /// All of the sums, for the blocks under some prefix.
 #[derive(Default)]
 pub struct Recount {
-    /// Without their lengths.
+    /// The containers' totals. Their lengths are not filled in.
     pub(super) containers: BTreeMap<ContainerId, Container>,
     pub(super) sums: Sums,
     /// Some of the blocks have a round result waiting.

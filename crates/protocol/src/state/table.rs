@@ -1,8 +1,8 @@
-//! All of a supernode's entries, in about 56 bytes each, of which a copy costs nothing.
+//! The in-memory table of the deduplication index: about 56 bytes a block, with cheap copy-on-write snapshots.
 //!
-//! Addresses are cut into shards of a thousand or two. A shard is a large packed page, and a small one with its recent
-//! changes. A change replaces the small page, and now and then both, so older copies of the table keep what they had,
-//! and share the rest. No step takes longer, or more memory, in a larger table.
+//! The address space is cut into segments of one or two thousand entries. A segment is a large immutable page, plus a
+//! small page with its recent changes. A change replaces the small page, and occasionally merges the two. Older
+//! snapshots keep the pages that they had, and share the rest. So the cost of a change does not grow with the table.
 
 use std::{
     fmt,
@@ -20,17 +20,17 @@ use crate::{
 
 const MAX_SHARD_ROWS: usize = 2048;
 const MAX_RECENT_ROWS: usize = 48;
-/// After an advance, a shard is repacked if one row in this many is dead, or bears a mark that has lapsed.
+/// After a new epoch begins, a segment is rebuilt if one row in this many is dead or needlessly marked.
 const WASTE_WORTH_REPACKING: usize = 16;
-/// But each shard only in one of so many advances, since readers of the epoch before still hold the old pages.
+/// Each segment is rebuilt at most once in this many epochs, since older snapshots keep its old pages in memory.
 const REPACKING_TURNS: usize = 4;
 
 #[derive(Clone, Default)]
 pub struct Table {
-    /// By the least leading bits that each is for. The first is for all below it too.
+    /// Keyed by the lowest leading address bits that each covers. The first segment also covers everything below it.
     shards: OrdMap<u64, Shard>,
     epoch_state: EpochState,
-    /// Shards that may be worth repacking. Each batch takes one, since all at once would hold writes up for seconds.
+    /// Segments that may be worth rebuilding. Each batch handles one, since all at once would stall writes for seconds.
     untidy: imbl::Vector<u64>,
 }
 
@@ -38,7 +38,7 @@ pub struct Table {
 struct Shard {
     base: Page,
     recent: Page,
-    /// A bit for each recent row, which spares most lookups that page and its two cache misses.
+    /// A Bloom filter with one bit for each recent row. It spares most lookups the recent page and two cache misses.
     filter: [u64; 4],
 }
 
@@ -47,7 +47,7 @@ struct Shard {
 pub struct Shards(Vec<(u64, Shard)>);
 
 impl Shards {
-    /// Packs rows that are in order, leaving out the dead and the marks that have lapsed.
+    /// Builds segments from sorted rows, leaving out killed entries and clearing expired marks.
     pub(crate) fn pack(mut rows: Vec<Row>, epoch_state: EpochState) -> Self {
         let (mut rewritten, mut places) = (Vec::new(), Vec::new());
         for (index, (_, bytes)) in rows.iter_mut().enumerate().filter(|(_, (_, bytes))| Entry::is_marked(bytes)) {
@@ -103,7 +103,7 @@ impl Table {
         self.epoch_state
     }
 
-    /// For a table that is being loaded.
+    /// Adds segments to a table that is being loaded.
     pub fn add(&mut self, Shards(shards): Shards) {
         self.shards.extend(shards);
     }
@@ -120,7 +120,7 @@ impl Table {
         self.read(rows.filter(move |(address, _)| bounds.contains(address)))
     }
 
-    /// All that have been touched lately, have a round result waiting or are condemned, and some that were.
+    /// The entries that were touched recently, have a pending round result or are condemned, and some that used to.
     pub fn marked(&self) -> impl Iterator<Item = (Address, Entry)> {
         self.read(self.shards.values().flat_map(Shard::marked))
     }
@@ -169,28 +169,27 @@ impl Table {
         }
     }
 
-    /// Turns to a later epoch_state, and shows each entry that dies of it as it would have been.
+    /// Enters a later epoch, and calls `killed` with each entry that this kills.
     pub fn advance(&mut self, epoch_state: EpochState, mut killed: impl FnMut(Address, Entry)) {
         let sparing = EpochState { epoch: epoch_state.epoch, ..self.epoch_state };
         self.epoch_state = epoch_state;
         let mortal = |shard: &&Shard| shard.base.may_have_condemned() || shard.recent.may_have_condemned();
         let rows = self.shards.values().filter(mortal).flat_map(Shard::marked);
         for (address, bytes) in rows.filter(|(_, bytes)| Entry::may_be_condemned(bytes)) {
-            // It reads as absent from now on. Those that an earlier advance killed would do so even if this one spared
-            // all.
+            // Report only the entries that this advance kills. Those killed earlier are absent under `sparing` too.
             if Entry::read(bytes, epoch_state).is_none()
                 && let Some(dead) = Entry::read(bytes, sparing)
             {
                 killed(address, dead);
             }
         }
-        // Any that are left are those of a chain that is hardly written to, where this keeps nobody waiting.
+        // Segments are left over only if the chain has had few batches, so finishing them here delays nobody.
         while self.tidy_one() {}
         let turn = (epoch_state.epoch.0 % REPACKING_TURNS as u64) as usize;
         self.untidy = self.shards.keys().copied().skip(turn).step_by(REPACKING_TURNS).collect();
     }
 
-    /// Looks at one more of the shards whose turn it is in this epoch. False if there is none.
+    /// Rebuilds one more of this epoch's segments, if that is worthwhile. Returns false if none is left.
     pub fn tidy_one(&mut self) -> bool {
         let Some(key) = self.untidy.pop_back() else { return false };
         if let Some(shard) = self.shards.get(&key).cloned() {
@@ -203,7 +202,7 @@ impl Table {
         true
     }
 
-    /// Those of its entries that lie under `prefix`.
+    /// A table with only the entries under `prefix`.
     pub fn narrowed(&self, prefix: Prefix) -> Self {
         let (first, last) = prefix.addresses().into_inner();
         let shards = self.shards_of((Bound::Included(first), Bound::Included(last)));
@@ -216,7 +215,8 @@ impl Table {
         narrowed
     }
 
-    /// A shard's key may rise to its first row, or it may go: the one before has no rows in the gap, and takes it on.
+    /// Replaces one segment. Its key may rise to its first row, or it may vanish. Either way the previous segment
+    /// covers the gap, which has no rows.
     fn replace(&mut self, key: u64, shards: Shards) {
         self.shards.remove(&key);
         self.add(shards);
@@ -244,7 +244,7 @@ impl Table {
     }
 }
 
-/// The rest of a state keeps only the epoch_state. A checkpoint keeps the entries apart.
+/// A table is serialized as only its epoch state. A checkpoint stores the entries separately.
 impl From<EpochState> for Table {
     fn from(epoch_state: EpochState) -> Self {
         Self { epoch_state, ..Self::default() }
@@ -263,7 +263,7 @@ impl<'de> serde::Deserialize<'de> for Table {
     }
 }
 
-/// However the entries happen to be packed.
+/// Compares the entries, regardless of how they are divided into pages.
 impl PartialEq for Table {
     fn eq(&self, other: &Self) -> bool {
         self.epoch_state == other.epoch_state && self.range(..).eq(other.range(..))

@@ -1,21 +1,22 @@
-//! The tokens that have been issued, and the names of domains.
+//! The access tokens that have been issued, and the names of the deduplication domains.
 //!
-//! One supernode keeps them all, so that names and numbers are unique. Nobody needs them to check a token.
+//! One supernode keeps them all, so that names and serial numbers are unique. Checking a token does not need this
+//! table.
 
 use gridvault_api::{DEFAULT_DOMAIN, Error, Grant, Issued, NewToken, Result, Role, Serial};
 use gridvault_block::{Address, Domain};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-/// The supernode that has this address keeps the tokens, and the log of orders.
+/// The supernode that contains this address keeps the tokens, and the audit log of admin commands.
 pub const ADMIN_ADDRESS: Address = Address([0; 32]);
 
-/// Some 60,000 tokens with short prefixes. They are all in one supernode's memory, and are listed in one reply.
+/// Enough for about 60,000 tokens with short prefixes. All are in one supernode's memory, and are listed in one reply.
 const MAX_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tokens {
-    /// The last to bear each name, with the request that made it.
+    /// The latest token with each name, and the id of the request that created it.
     #[serde(deserialize_with = "super::read_map")]
     named: OrdMap<String, (u64, Issued)>,
     #[serde(deserialize_with = "super::read_map")]
@@ -33,7 +34,7 @@ impl Default for Tokens {
 }
 
 impl Tokens {
-    /// Whether it has been revoked is for the map to say.
+    /// The latest token with this name. It may have been revoked, which only the map records.
     pub fn named(&self, name: &str) -> Option<&Issued> {
         self.named.get(name).map(|(_, issued)| issued)
     }
@@ -47,12 +48,12 @@ impl Tokens {
         self.domains.iter().map(|(name, domain)| (name.as_str(), *domain))
     }
 
-    /// About what they take in memory, with the names of the domains.
+    /// The approximate memory that the tokens and the names of the domains take.
     fn bytes(&self) -> usize {
         self.all().map(|issued| 256 + issued.grant.prefix.len()).sum::<usize>() + 128 * self.domains.len()
     }
 
-    /// A name that has been used is free again only if it still belongs to `revoked`.
+    /// Creates a token. A name can be reused only if it still belongs to the token with the serial number `revoked`.
     pub(super) fn issue(&mut self, new: &NewToken, revoked: Option<Serial>, created_ms: u64) -> Result<Grant> {
         match self.named.get(&new.name) {
             Some((request, made)) if *request == new.request && made.created_ms > 0 => return Ok(made.grant.clone()),
@@ -61,7 +62,7 @@ impl Tokens {
             }
             _ => {}
         }
-        // An administrator can always be made in a revoked token's name, since it adds no prefix and no domain.
+        // Even at the size limit, an administrator's token can take a revoked token's name, since that adds nothing.
         let adds_nothing = revoked.is_some() && new.prefix.is_empty() && new.domain.is_none();
         if !adds_nothing && self.bytes() > MAX_BYTES {
             return Err(Error::Invalid("the grid has no room for more tokens".into()));

@@ -1,7 +1,7 @@
-//! The live versions of one key, with an index of their locks.
+//! The live versions of one key, with an index of their retention locks.
 //!
-//! A deletion may name a hundred thousand versions, and be refused for the lock on one. It can be sent again without
-//! end, so refusing it must not take a look at each of them.
+//! A deletion may name a hundred thousand versions, and be refused because one is locked. A client can repeat such a
+//! request endlessly, so refusing it must not require a scan of every version.
 
 use std::{
     ops::{Deref, RangeInclusive},
@@ -16,7 +16,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Versions {
     roots: OrdMap<Version, Root>,
-    /// Those that have had a lock or have a hold. It is not stored, since it follows from `roots`.
+    /// An index of the versions that have a lock or a hold, even an expired one. It is rebuilt from `roots` on loading.
     locks: Locks,
 }
 
@@ -68,7 +68,7 @@ impl<'de> Deserialize<'de> for Versions {
     }
 }
 
-/// Orders versions by their domains, and then by their numbers.
+/// A version's key in the lock index, which sorts by domain and then by number.
 fn place(domain: Domain, version: Version) -> u128 {
     u128::from(domain.0) << 64 | u128::from(version.0)
 }
@@ -82,7 +82,7 @@ struct Node {
     last: u128,
     /// When the last of the locks under this node ends.
     until_ms: u64,
-    /// They part at the highest bit in which `first` and `last` differ. A leaf has none.
+    /// The two subtrees, divided at the highest bit in which `first` and `last` differ. A leaf has none.
     halves: Option<[Arc<Node>; 2]>,
 }
 
