@@ -200,7 +200,7 @@ impl Node {
     pub fn report(&self) -> NodeReport {
         let (peers, process) = (self.peers(), self.host.usage());
         let acceptor = self.map.acceptor();
-        let is_bound = peers.iter().any(|peer| peer.has_saved_a_map_by(acceptor.map.author));
+        let is_bound = peers.iter().any(|peer| peer.saved_map.is_by(acceptor.map.author));
         NodeReport {
             info: self.config.info.clone(),
             map: self.map.current().ok().map(|map| (map.grid, map.version)),
@@ -209,7 +209,7 @@ impl Node {
             leading: self.roster.reports(),
             oldest_receipt: self.postponements.oldest(),
             coordinator: self.coordinators.active().map(|(name, _)| name),
-            sweep_due: peers.iter().any(|peer| peer.sweep_due()),
+            sweep_due: peers.iter().any(|peer| peer.sweeper.is_due()),
             served: self.meter.served(),
             unreached: self.rpc.unreached(),
             testimony: Vec::new(),

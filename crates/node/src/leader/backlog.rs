@@ -36,7 +36,7 @@ impl Leader {
 
     /// The length of the log on the leader's own disk, and its limit.
     fn backlog(&self) -> (u64, u64) {
-        let (log_bytes, checkpoint) = self.disk.log_size(self.supernode.prefix);
+        let (log_bytes, checkpoint) = self.disk.state_reader.log_size(self.supernode.prefix);
         let least_bytes = self.map.current().map_or(0, |map| map.settings.checkpoint_after_bytes);
         (log_bytes, checkpoint.max_log_bytes(least_bytes, &self.limits))
     }

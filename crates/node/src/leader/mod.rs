@@ -166,8 +166,12 @@ impl Leader {
         let shard = self.peers.joined(leader).await?;
         let previous_acknowledged = before.as_ref().is_some_and(|chain| chain.open && chain.state.position == start);
         let known = before.map(|chain| Arc::unwrap_or_clone(chain.state));
-        let mut state =
-            self.disk.load_state(shard, start, known).await.inspect_err(|fault| self.peers.give_up(fault))?;
+        let mut state = self
+            .disk
+            .state_reader
+            .load_state(shard, start, known)
+            .await
+            .inspect_err(|fault| self.peers.give_up(fault))?;
 
         let peers = Box::new(slots.each_ref().map(|slot| slot.owner));
         let link = Link { position: Position { term, number: start.number + 1 }, previous: start };
@@ -195,9 +199,12 @@ impl Leader {
     async fn children(&self, addresses: &[Address]) -> Result<Vec<Option<Children>>, Fault> {
         match addresses {
             [] => Ok(Vec::new()),
-            _ => {
-                self.disk.children(self.own_shard(), addresses.into()).await.map_err(|fault| self.failed_to_read(fault))
-            }
+            _ => self
+                .disk
+                .state_reader
+                .children(self.own_shard(), addresses.into())
+                .await
+                .map_err(|fault| self.failed_to_read(fault)),
         }
     }
 

@@ -1,10 +1,11 @@
-//! Copying a log from another peer: for a stand-in, a peer that missed a batch, or the child of a split.
+//! Catching up: copying a chain's log from another peer. This is needed by a stand-in after a failover, by a peer that
+//! missed a batch, and by the child of a split.
 //!
-//! Writers wait for this, so it leaves the checkpoint for later, unless that is on the same disk and can be shared.
+//! Writers are waiting meanwhile, so the checkpoint is left for [`super::checkpoints`] to fetch later, unless it is on
+//! the same disk and can be hard-linked.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_platform::Endpoint;
 use gridvault_protocol::{
@@ -19,17 +20,22 @@ use gridvault_wire::{
 };
 
 use super::{
-    Peer,
-    log::{Log, log_file, run_file},
+    PEER_TIMEOUT,
+    log::{log_file, run_file},
     replica::Replica,
 };
-use crate::store::Edit;
+use crate::{
+    Node,
+    local_map::LocalMap,
+    rpc::Rpc,
+    store::{Edit, Store},
+};
 
-pub(super) const TIMEOUT: Duration = Duration::from_secs(2);
-/// How far back two logs are compared before one is copied whole. A void tail is one batch long.
+/// How many of the newest positions are compared to find where two logs agree. If none matches, the log is copied
+/// whole. A few are enough, since a log can end in at most one void batch (R5).
 const COMPARED_POSITIONS: usize = 4;
 
-/// A log on some disk.
+/// A log to copy from. It is `local` if it is on this same disk.
 struct Source<'a> {
     holder: Holder,
     endpoint: &'a str,
@@ -37,23 +43,34 @@ struct Source<'a> {
     local: bool,
 }
 
-impl Peer {
-    /// Makes the replica's log pass through `end`, durably. The caller holds its write lock.
-    pub(super) async fn catch_up(
+pub(super) struct CatchUp {
+    map: Arc<LocalMap>,
+    rpc: Arc<Rpc>,
+    store: Arc<Store>,
+}
+
+impl CatchUp {
+    pub(super) fn new(node: &Node, store: &Arc<Store>) -> Self {
+        Self { map: node.map.clone(), rpc: node.rpc.clone(), store: store.clone() }
+    }
+
+    /// Makes the replica's log contain `end`, durably, by copying from one of `sources`. The caller holds the replica's
+    /// write lock.
+    pub(super) async fn copy_through(
         &self,
         replica: &Replica,
         me: Holder,
         end: Position,
         sources: &[(Holder, Endpoint)],
     ) -> Result<(), Fault> {
-        if replica.notes.lock().log.contains(end) {
+        if replica.status.lock().log.contains(end) {
             return Ok(());
         }
         if end == Position::default() {
-            return self.restart_log(replica, None).await;
+            return replica.restart_log(&self.store, &self.map, None).await;
         }
         let mut fault = Fault::NotNow("no peer in reach has the log".into());
-        // This disk first, since after a split it has the parent's log. Then whoever answers first.
+        // Try this disk first, since after a split it has the parent's log. Then try whichever peer answers first.
         for local in [true, false] {
             let mine: Vec<_> = replica.log().latest().take(COMPARED_POSITIONS).collect();
             let compare = async |(holder, endpoint): &(Holder, Endpoint)| {
@@ -87,10 +104,10 @@ impl Peer {
         let mut log = match shared.and_then(|shared| replica.log().through(shared)) {
             Some(log) => log,
             None => {
-                if let Some(base) = base.as_ref().filter(|_| source.local && !replica.notes.lock().has_rotted) {
+                if let Some(base) = base.as_ref().filter(|_| source.local && !replica.status.lock().has_rotted) {
                     self.share_runs(source.prefix, replica.chain, base).await?;
                 }
-                self.restart_log(replica, base).await?;
+                replica.restart_log(&self.store, &self.map, base).await?;
                 replica.log()
             }
         };
@@ -100,15 +117,15 @@ impl Peer {
             if frames.is_empty() || log.extend(&frames).is_err() {
                 return Err(Fault::NotNow(Corrupt.to_string()));
             }
-            let _room = self.store.reserve_for_log(frames.len())?;
-            replica.notes.lock().copied_bytes += frames.len() as u64;
+            let _reservation = self.store.reserve_for_log(frames.len())?;
+            replica.status.lock().copied_bytes += frames.len() as u64;
             self.store.commit(Edit::replace_from(log_file(replica.chain), offset, frames)).await?;
-            replica.notes.lock().log = log.clone();
+            replica.status.lock().log = log.clone();
         }
         Ok(())
     }
 
-    /// Gives a child of a split its ancestor's runs. What cannot be shared is fetched later, as a stand-in's is.
+    /// Hard-links an ancestor's checkpoint runs for the child of a split. Runs that cannot be linked are fetched later.
     async fn share_runs(&self, ancestor: Prefix, chain: Prefix, base: &Checkpoint) -> Result<(), Fault> {
         for run in base.runs.iter().filter(|_| ancestor != chain) {
             let (file, draft) = (run_file(ancestor, run.id), self.store.draft());
@@ -121,36 +138,7 @@ impl Peer {
         Ok(())
     }
 
-    /// Empties the log, and has it follow a checkpoint that need not be here yet, or none.
-    pub(super) async fn restart_log(&self, replica: &Replica, base: Option<Checkpoint>) -> Result<(), Fault> {
-        let checked = base.is_none().then(|| self.scrub_pass());
-        let (log, bytes) = Log::after(base);
-        self.store.commit(Edit::replace(log_file(replica.chain), bytes)).await?;
-        {
-            let mut notes = replica.notes.lock();
-            (notes.log, notes.joined, notes.sealed, notes.checked) = (log, None, None, checked);
-        }
-        replica.forget_finds();
-        self.remove_other_runs(replica, None).await
-    }
-
     async fn ask<R: Request>(&self, endpoint: &str, request: &R) -> Result<R::Reply, Fault> {
-        gridvault_wire::ask(&*self.rpc.network, endpoint, request, TIMEOUT).await
-    }
-
-    pub async fn compare(self: Arc<Self>, Compare { prefix, end, mine, .. }: Compare) -> Result<Comparison, Fault> {
-        let comparison = |replica: Arc<Replica>| {
-            let log = &replica.notes.lock().log;
-            let shared = mine.iter().copied().find(|position| *position <= end && log.contains(*position));
-            log.contains(end).then(|| Comparison { prefix: replica.chain, base: log.base.clone(), shared })
-        };
-        self.lineage(prefix).into_iter().find_map(comparison).ok_or(Fault::Misdirected)
-    }
-
-    pub async fn read_log(self: Arc<Self>, ReadLog { prefix, after, end, .. }: ReadLog) -> Result<Bytes, Fault> {
-        let span = self.known_replica(prefix)?.notes.lock().log.span(after, end, self.limits.piece_bytes as u64);
-        let span = span.ok_or(Fault::Misdirected)?;
-        let length = (span.end - span.start) as usize;
-        self.read(move |volume| volume.read(log_file(prefix), span.start, length).map(Bytes::from)).await
+        gridvault_wire::ask(&*self.rpc.network, endpoint, request, PEER_TIMEOUT).await
     }
 }

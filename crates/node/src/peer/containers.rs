@@ -1,22 +1,20 @@
-//! Which containers a disk has, and which of them have been checked.
+//! Container files: which file holds a slot's fragments, before and after a split, and which files have been verified.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use gridvault_platform::MAX_MESSAGE_BYTES;
 use gridvault_protocol::{SLOTS, manifest::ContainerId, map::Term, prefix::Prefix};
-use gridvault_wire::{
-    Fault,
-    peer::{CheckDisk, Held, Inventory, Shard, TakeInventory},
-};
+use gridvault_wire::{Fault, peer::Shard};
 use parking_lot::Mutex;
 
-use super::Peer;
 use crate::store::{ChainFile, FileName, MAX_WHOLE_BYTES, Volume};
 
-/// Four times the length at which a container is closed, at the most. A whole file has to fit in memory.
+/// The highest offset in a container file: four times the largest length at which a container is closed. A fill has to
+/// hold a whole file in memory.
 const MAX_FILE_BYTES: u32 = 256 << 20;
 const _: () = assert!(MAX_FILE_BYTES as u64 + MAX_MESSAGE_BYTES as u64 <= MAX_WHOLE_BYTES);
 
+/// Refuses a slot or an offset that no container can have.
 pub(super) fn check_place(shard: &Shard, offset: u32) -> Result<(), Fault> {
     match usize::from(shard.slot) < SLOTS && offset <= MAX_FILE_BYTES {
         true => Ok(()),
@@ -32,7 +30,8 @@ pub(super) struct Checks(Mutex<BTreeMap<(ContainerId, u8, Prefix), Check>>);
 
 struct Check {
     pass: u64,
-    /// Set if the file lacks damaged blocks. A later term may have found those whole while another disk had the slot.
+    /// Set if the file lacks fragments of damaged blocks. The check then holds only in this term, since a later term
+    /// may have found those blocks whole while another disk had the slot.
     only_in: Option<Term>,
 }
 
@@ -45,7 +44,7 @@ impl Checks {
         self.0.lock().insert((container, shard.slot, shard.prefix), Check { pass, only_in: Some(shard.term) });
     }
 
-    fn get(&self, shard: &Shard, container: ContainerId) -> Option<u64> {
+    pub fn get(&self, shard: &Shard, container: ContainerId) -> Option<u64> {
         let checks = self.0.lock();
         let checks = shard.prefix.lineage().filter_map(|prefix| checks.get(&(container, shard.slot, prefix)));
         checks.filter(|check| check.only_in.is_none_or(|term| term == shard.term)).map(|check| check.pass).max()
@@ -63,43 +62,10 @@ pub(super) fn own_file(shard: &Shard, container: ContainerId) -> FileName {
     FileName::Chain(shard.prefix, ChainFile::Container(container, shard.slot))
 }
 
-/// The file that has a slot's fragments for `prefix`: its own, or else the one that it inherits.
+/// The file that has a slot's fragments for `prefix`: its own file, or else the file inherited from before a split.
 pub(crate) fn container_file(volume: &Volume, prefix: Prefix, container: ContainerId, slot: u8) -> Option<FileName> {
     let mut files = prefix.lineage().map(|chain| FileName::Chain(chain, ChainFile::Container(container, slot)));
     files.find(|file| volume.length(*file).is_some())
-}
-
-impl Peer {
-    pub async fn take_inventory(self: Arc<Self>, TakeInventory(shard): TakeInventory) -> Result<Inventory, Fault> {
-        self.claim(&shard).await?;
-        let (mount, spare_bytes) = (self.store.mount, self.store.spare_bytes());
-        let mut inventory = Inventory { full: spare_bytes == 0, spare_bytes, ..Inventory::empty(mount) };
-        for chain in shard.prefix.lineage() {
-            for (file, length) in self.store.volume.files_of(chain) {
-                if let ChainFile::Container(id, slot) = file
-                    && slot == shard.slot
-                {
-                    let (length, checked) = (length.try_into().unwrap_or(u32::MAX), self.checks.get(&shard, id));
-                    inventory.containers.entry(id).or_insert(Held { length, checked, shared: chain != shard.prefix });
-                }
-            }
-        }
-        if let Ok(replica) = self.known_replica(shard.prefix) {
-            inventory.joined = replica.check_joined(shard.term).is_ok();
-            let log = replica.log();
-            let checked = replica.notes.lock().checked;
-            inventory.log_checked = checked.filter(|_| log.has_base(&self.store.volume, shard.prefix));
-            inventory.log_bytes = log.bytes();
-            inventory.checkpoint = log.base.map(|base| base.weight()).unwrap_or_default();
-        }
-        Ok(inventory)
-    }
-
-    pub async fn check_disk(self: Arc<Self>, CheckDisk(shard): CheckDisk) -> Result<(), Fault> {
-        self.known_replica(shard.prefix)?.check_joined(shard.term)?;
-        let works = self.read(|volume| Ok(volume.failure().is_none() && volume.answers_reads())).await?;
-        works.then_some(()).ok_or_else(|| Fault::NotNow("the disk has failed, or answers no read".into()))
-    }
 }
 
 #[cfg(test)]

@@ -1,7 +1,8 @@
-//! Making one file of a container what it should be, from the cheapest source of each fragment.
+//! Filling: rebuilding one container file on this disk, for a repair, a scrub, a move, a split or compaction.
 //!
-//! Fragments are copied or decoded, never recompressed, and each is verified against the payload that the chain
-//! names for it (R9). The file is replaced whole, so a crash leaves either the old one or the new.
+//! Each missing fragment comes from its cheapest source: this disk, a previous owner of the slot, or Reed-Solomon
+//! decoding from nine other slots. Fragments are never recompressed, and each is verified against the payload that the
+//! chain names for it (R9). The file is replaced atomically, so a crash leaves either the old file or the new file.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,6 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use gridvault_platform::Host;
 use gridvault_protocol::{
     erasure::Encoded,
     manifest::ContainerId,
@@ -23,37 +25,35 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::{
-    Peer,
-    containers::{check_place, container_file, own_file},
+    claims::Claims,
+    containers::{Checks, check_place, container_file, own_file},
     fragments::read_fragments,
+    scrub_pass,
+    sweep::Sweeper,
 };
 use crate::{
-    gather::Purpose,
-    store::{FileName, Salvaged, Volume},
+    Node,
+    budget::Budget,
+    gather::{BlockReader, Purpose},
+    local_map::LocalMap,
+    rpc::Rpc,
+    store::{FileName, Salvaged, Store, Volume},
     wait::within,
 };
 
-/// For each urgency, so that what is most endangered never queues behind the rest.
+/// The limit is for each urgency, so that the most endangered containers never queue behind the rest.
 const FILLS_AT_ONCE: usize = 3;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Missing fragments are fetched about this many bytes at a time, which is nine times as much when they are decoded.
+/// Missing fragments are fetched about this many bytes at a time. Decoding them reads nine times as much.
 const STEP_BYTES: u32 = 512 << 10;
 
-pub(super) struct Fills {
-    turns: [Semaphore; 4],
-    /// Fills of one file go one after another, so that none can undo what another has mended.
-    files: Mutex<BTreeMap<FileName, Weak<tokio::sync::Mutex<()>>>>,
-}
+/// Fills of the same file run one after another, so that none can undo what another has mended.
+#[derive(Default)]
+struct FileLocks(Mutex<BTreeMap<FileName, Weak<tokio::sync::Mutex<()>>>>);
 
-impl Default for Fills {
-    fn default() -> Self {
-        Self { turns: std::array::from_fn(|_| Semaphore::new(FILLS_AT_ONCE)), files: Mutex::default() }
-    }
-}
-
-impl Fills {
+impl FileLocks {
     fn lock_of(&self, file: FileName) -> Arc<tokio::sync::Mutex<()>> {
-        let mut files = self.files.lock();
+        let mut files = self.0.lock();
         files.retain(|_, lock| lock.strong_count() > 0);
         let lock = files.get(&file).and_then(Weak::upgrade).unwrap_or_default();
         files.insert(file, Arc::downgrade(&lock));
@@ -69,16 +69,18 @@ struct Image {
     /// Indexes into `wanted`.
     missing: Vec<usize>,
     changed: bool,
-    /// The disk has a file, and failed to read it for a reason that may pass. Bad sectors are not such a reason.
+    /// Whether the disk has a file that it failed to read, for a reason that may be transient. Bad sectors do not
+    /// count.
     unread: bool,
+    /// Whether a damaged block might have been decoded, had every owner answered.
     in_doubt: bool,
-    /// Previous owners that a decoding has waited for in vain. Waiting at every step would outlast the leader's
-    /// timeout.
+    /// Previous owners that did not answer during a decoding. They are not asked again, since waiting for them at every
+    /// step would outlast the leader's timeout.
     silent: BTreeSet<Holder>,
 }
 
 impl Image {
-    /// Starts from all that this disk has.
+    /// Starts from the fragments that this disk already has.
     fn from_disk(volume: &Volume, Fill { shard, container, length, wanted, .. }: Fill) -> Self {
         // Bytes that nobody asked for stay too: a block may have been healed into them since the leader looked.
         let file = container_file(volume, shard.prefix, container, shard.slot);
@@ -120,31 +122,68 @@ impl Image {
         indexes.iter().copied().filter(|&index| take(index).is_none()).collect()
     }
 
-    /// The next few of the missing.
+    /// Takes the next [`STEP_BYTES`] or so of the missing fragments.
     fn step(&mut self) -> Vec<usize> {
         let mut bytes = 0;
         let fits = |index: &&usize| {
-            let room = bytes < STEP_BYTES;
+            let fits = bytes < STEP_BYTES;
             bytes += self.wanted[**index].from.payload.fragment_bytes();
-            room
+            fits
         };
         let count = self.missing.iter().take_while(fits).count();
         self.missing.drain(..count).collect()
     }
 }
 
-impl Peer {
-    pub async fn fill(self: Arc<Self>, request: Fill) -> Result<Filled, Fault> {
+pub struct Filler {
+    host: Arc<dyn Host>,
+    map: Arc<LocalMap>,
+    rpc: Arc<Rpc>,
+    budget: Arc<Budget>,
+    block_reader: Arc<BlockReader>,
+    store: Arc<Store>,
+    claims: Arc<Claims>,
+    checks: Arc<Checks>,
+    sweeper: Arc<Sweeper>,
+    /// One queue for each urgency.
+    turns: [Semaphore; 4],
+    file_locks: FileLocks,
+}
+
+impl Filler {
+    pub(super) fn new(
+        node: &Node,
+        store: &Arc<Store>,
+        claims: &Arc<Claims>,
+        checks: &Arc<Checks>,
+        sweeper: &Arc<Sweeper>,
+    ) -> Self {
+        Self {
+            host: node.host.clone(),
+            map: node.map.clone(),
+            rpc: node.rpc.clone(),
+            budget: node.budget.clone(),
+            block_reader: node.block_reader.clone(),
+            store: store.clone(),
+            claims: claims.clone(),
+            checks: checks.clone(),
+            sweeper: sweeper.clone(),
+            turns: std::array::from_fn(|_| Semaphore::new(FILLS_AT_ONCE)),
+            file_locks: FileLocks::default(),
+        }
+    }
+
+    pub async fn fill(&self, request: Fill) -> Result<Filled, Fault> {
         let Fill { shard, container, length, urgency, .. } = request;
         check_place(&shard, request.wanted.iter().map(|wanted| wanted.offset).fold(length, u32::max))?;
-        let _turn = within(QUEUE_TIMEOUT, "other repairs", self.fills.turns[urgency as usize].acquire()).await?;
-        // Before the lock: a scrub may wait for its budget as long as any repair runs, and must not hold one up (R13).
-        // A rewrite reads every byte from this disk, and writes it again.
+        let _turn = within(QUEUE_TIMEOUT, "other repairs", self.turns[urgency as usize].acquire()).await?;
+        // The budget is spent before the lock is taken: a scrub may wait for its budget as long as any repair runs, and
+        // must not hold a repair up (R13). A rewrite counts twice, since it reads every byte and writes it again.
         let rewrite = request.wanted.iter().any(|wanted| wanted.from.container != container);
         self.budget.spend((length as usize).saturating_mul(1 + usize::from(rewrite)), urgency).await;
-        let lock = self.fills.lock_of(own_file(&shard, container));
+        let lock = self.file_locks.lock_of(own_file(&shard, container));
         let _lock = within(QUEUE_TIMEOUT, "another repair of the container", lock.lock()).await?;
-        let (supernode, pass) = (self.claim(&shard).await?, self.scrub_pass());
+        let (supernode, pass) = (self.claims.claim(&shard).await?, scrub_pass(&self.map));
 
         let old = container_file(&self.store.volume, shard.prefix, container, shard.slot);
         let was_there = old.and_then(|file| self.store.volume.length(file)) >= Some(length.into());
@@ -168,7 +207,8 @@ impl Peer {
         }
 
         if unreadable.iter().all(|&index| image.wanted[index].damaged) {
-            // R11: damaged blocks keep what fragments they have, and the next read may well succeed.
+            // Do not replace an unread file: it may have fragments of damaged blocks, and the next read may succeed
+            // (R11).
             if image.unread && !unreadable.is_empty() {
                 return Err(Fault::NotNow("a file that cannot be read may have fragments of damaged blocks".into()));
             }
@@ -189,8 +229,8 @@ impl Peer {
         })
     }
 
-    /// Returns what is still missing. A previous owner that fails to answer is not asked again, and one that is passed
-    /// over is taken out of `consulted`.
+    /// Returns the indexes that are still missing. A previous owner that fails to answer is not asked again. Any
+    /// previous owner that fails, or is skipped, is taken out of `consulted`.
     async fn copy_from_previous_owners(
         &self,
         image: &mut Image,
@@ -219,7 +259,8 @@ impl Peer {
         missing
     }
 
-    /// Returns what cannot be decoded. Fails if, for a sound block, that might only be because of a silent owner.
+    /// Rebuilds fragments by erasure decoding, and returns the indexes that cannot be decoded. Fails if an undamaged
+    /// block cannot be decoded, and the cause may be only that an owner did not answer.
     async fn decode(
         &self,
         image: &mut Image,
@@ -233,7 +274,7 @@ impl Peer {
         let locations: Vec<_> = missing.iter().map(|&index| image.wanted[index].from).collect();
         let bytes = locations.iter().map(|location| location.payload.compressed_bytes as usize).sum();
         self.budget.spend(bytes, urgency).await;
-        let mut supernode: Supernode = self.claim(shard).await?;
+        let mut supernode: Supernode = self.claims.claim(shard).await?;
         supernode
             .slots
             .iter_mut()
@@ -244,7 +285,7 @@ impl Peer {
             let Err(shortfall) = block else { continue };
             image.silent.extend(shortfall.silent.iter().map(|shard| shard.holder));
             let in_doubt = shortfall.might_be_met(|shard| shard.is_owners(&supernode));
-            // A damaged block must not hold the sound ones up: a dead owner's stand-in may be waiting for them.
+            // A damaged block must not hold up the sound blocks, which a dead owner's stand-in may be waiting for.
             if in_doubt && !image.wanted[index].damaged {
                 return Err(Fault::NotNow("too few of the other owners answered".into()));
             }
@@ -258,16 +299,16 @@ impl Peer {
 
     async fn install(&self, shard: &Shard, container: ContainerId, bytes: Vec<u8>) -> Result<(), Fault> {
         let draft = self.store.draft();
-        let room = self.store.reserve_for_container(bytes.len()).await?;
+        let reservation = self.store.reserve_for_container(bytes.len()).await?;
         let write = move |volume: &Volume| {
-            let _room = room;
+            let _reservation = reservation;
             volume.write(draft, 0, &bytes).map(|()| volume.measure_space())
         };
         self.store.run(write).await?;
         self.store.install(draft, own_file(shard, container)).await?;
-        // If the term has ended meanwhile, nobody may come to count on this file, or to say that it is not needed.
-        if self.claim(shard).await.is_err() {
-            self.sweeper.nudge(shard.prefix);
+        // If the term has ended meanwhile, no leader may know of this file, so the sweeper has to ask about it.
+        if self.claims.claim(shard).await.is_err() {
+            self.sweeper.schedule(shard.prefix);
         }
         Ok(())
     }
@@ -284,9 +325,9 @@ mod tests {
 
     #[test]
     fn a_fill_waits_for_another_of_the_same_file_and_not_for_a_siblings_of_the_same_number() {
-        let (fills, holder) = (Fills::default(), Holder { node: NodeId(0), disk: DiskId(0) });
+        let (locks, holder) = (FileLocks::default(), Holder { node: NodeId(0), disk: DiskId(0) });
         let lock =
-            |prefix| fills.lock_of(own_file(&Shard { holder, prefix, term: Term(2), slot: 0 }, ContainerId::default()));
+            |prefix| locks.lock_of(own_file(&Shard { holder, prefix, term: Term(2), slot: 0 }, ContainerId::default()));
         let [one, other] = Prefix::ALL.children().unwrap();
         let _filling = lock(one).try_lock_owned().unwrap();
         assert_eq!([one, other].map(|prefix| lock(prefix).try_lock().is_ok()), [false, true]);

@@ -1,4 +1,5 @@
-//! Reading fragments out of containers: all that one request wants at once, and straight into its reply.
+//! The read path of a disk: reading erasure-coded fragments out of containers, for restores and repairs. All the
+//! fragments of one request are read together, straight into the buffer of the reply.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -11,29 +12,20 @@ use gridvault_wire::{
 };
 use tokio::sync::Semaphore;
 
-use super::{Peer, containers::container_file};
+use super::{containers::container_file, read_queue::ReadQueue};
 use crate::{
+    Node,
+    budget::Budget,
     store::{FileName, Volume},
     wait::within,
 };
 
-/// Each can keep a hard disk busy for a second. More would not be faster, and would take the threads that writes need.
+/// One read of a restore can keep a hard disk busy for a second. More at once would not be faster, and would take the
+/// threads that writes need.
 const RESTORES_AT_ONCE: usize = 4;
-/// Few enough that they cannot fill their lane, which catching up shares.
+/// Waiting restores must not fill their network lane, which peers that are catching up also use.
 const MAX_RESTORES_WAITING: usize = 64;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// The queue of the large reads that restores make. All other reads pass it by.
-pub(super) struct Restores {
-    places: Semaphore,
-    turns: Semaphore,
-}
-
-impl Default for Restores {
-    fn default() -> Self {
-        Self { places: Semaphore::new(MAX_RESTORES_WAITING), turns: Semaphore::new(RESTORES_AT_ONCE) }
-    }
-}
 
 /// The stretches of one file that are wanted, in order, each with its place in the request.
 type Stretches = Vec<(usize, Range<u64>)>;
@@ -60,7 +52,7 @@ fn groups(wanted: &Stretches) -> impl Iterator<Item = (Range<u64>, &[(usize, Ran
     })
 }
 
-/// What the disk fails to read comes back empty, like any other bad fragment.
+/// A fragment that the disk fails to read comes back empty, and so fails its checksum like any other bad fragment.
 fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> FragmentsRead {
     let files = by_file(volume, spans);
     let all_groups = || files.iter().flat_map(|(_, wanted)| groups(wanted));
@@ -95,14 +87,15 @@ fn read_spans(volume: &Volume, spans: &[FragmentSpan], reach: Reach) -> Fragment
     FragmentsRead { places, bytes: bytes.into() }
 }
 
-/// Reads `range` of a file into its place in `buffer`, which stands for the file from `start` on. Says if it could.
+/// Reads `range` of a file into its place in `buffer`, which holds the file from `start` on. Returns whether the read
+/// succeeded.
 fn read_into(volume: &Volume, file: FileName, range: &Range<u64>, start: u64, buffer: &mut [u8]) -> bool {
     let place = &mut buffer[(range.start - start) as usize..(range.end - start) as usize];
     let bytes = volume.read(file, range.start, place.len()).ok().filter(|bytes| bytes.len() == place.len());
     bytes.map(|bytes| place.copy_from_slice(&bytes)).is_some()
 }
 
-/// One slot's bytes at each location, unchecked.
+/// Reads one slot's fragment at each location, without verifying it.
 pub(crate) fn read_fragments(volume: &Volume, prefix: Prefix, slot: u8, locations: &[Location]) -> Vec<Option<Bytes>> {
     let spans: Vec<_> = locations.iter().map(|location| FragmentSpan::of(prefix, slot, location)).collect();
     read_spans(volume, &spans, Reach::Exact).into_fragments().collect()
@@ -112,24 +105,42 @@ fn total_bytes(spans: &[FragmentSpan]) -> usize {
     spans.iter().map(|span| span.length as usize).sum()
 }
 
-impl Peer {
-    pub async fn read_fragments(self: Arc<Self>, request: ReadFragments) -> Result<FragmentsRead, Fault> {
+pub struct FragmentReader {
+    budget: Arc<Budget>,
+    reads: Arc<ReadQueue>,
+    /// Bounds the queue of the large reads that restores make. All other reads bypass that queue.
+    restore_places: Semaphore,
+    restore_turns: Semaphore,
+}
+
+impl FragmentReader {
+    pub(super) fn new(node: &Node, reads: &Arc<ReadQueue>) -> Self {
+        Self {
+            budget: node.budget.clone(),
+            reads: reads.clone(),
+            restore_places: Semaphore::new(MAX_RESTORES_WAITING),
+            restore_turns: Semaphore::new(RESTORES_AT_ONCE),
+        }
+    }
+
+    pub async fn read_fragments(&self, request: ReadFragments) -> Result<FragmentsRead, Fault> {
         let ReadFragments { spans, reach, .. } = request;
         if total_bytes(&spans) > MAX_MESSAGE_BYTES / 2 {
             return Err(Fault::Malformed("it asks for more fragments than a reply can hold".into()));
         }
-        let read = self.read(move |volume| Ok(read_spans(volume, &spans, reach)));
+        let read = self.reads.run(move |volume| Ok(read_spans(volume, &spans, reach)));
         if reach == Reach::Exact {
             return read.await;
         }
         self.budget.note_a_reader();
-        let Restores { places, turns } = &self.restores;
-        let _place = places.try_acquire().map_err(|_| Fault::NotNow("too many restores are waiting".into()))?;
-        let _turn = within(QUEUE_TIMEOUT, "other restores", turns.acquire()).await?;
+        let _place =
+            self.restore_places.try_acquire().map_err(|_| Fault::NotNow("too many restores are waiting".into()))?;
+        let _turn = within(QUEUE_TIMEOUT, "other restores", self.restore_turns.acquire()).await?;
         read.await
     }
 
-    pub async fn copy_fragments(self: Arc<Self>, request: CopyFragments) -> Result<FragmentsRead, Fault> {
+    /// Reads fragments for a repair or a move, and charges them to the budget for background work (R13).
+    pub async fn copy_fragments(&self, request: CopyFragments) -> Result<FragmentsRead, Fault> {
         let CopyFragments(request, urgency) = request;
         self.budget.spend(total_bytes(&request.spans).min(MAX_MESSAGE_BYTES), urgency).await;
         self.read_fragments(request).await

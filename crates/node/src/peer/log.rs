@@ -1,4 +1,5 @@
-//! One disk's copy of a chain's manifests: a frame that names the checkpoint it follows, if any, then one per batch.
+//! One disk's copy of a chain's replicated log. The file has a frame that names the checkpoint which the log follows
+//! (its *base*), if any, and then one frame for the manifest of each batch.
 
 use std::{io, ops::Range, sync::Arc};
 
@@ -18,11 +19,11 @@ use crate::store::{ChainFile, FileName, Volume};
 // A log is copied in messages of one piece, and the rest of the frame in which that piece ends.
 const _: () = assert!(PIECE_BYTES + MAX_MANIFEST_BYTES <= MAX_MESSAGE_BYTES / 2);
 
-/// Where each batch lies in the file. The default is a log whose file is yet to be written.
+/// The in-memory index of a log: where each batch lies in the file. The default is a log that has no file yet.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Log {
     pub base: Option<Checkpoint>,
-    /// Each position that the log passes through, from that of its base, with the offset at which its frame ends.
+    /// Each position that the log contains, beginning with that of its base, and the offset at which its frame ends.
     ends: Arc<Vec<(Position, u64)>>,
 }
 
@@ -46,10 +47,10 @@ impl Log {
         (Self { base, ends: vec![(start, header.len() as u64)].into() }, header)
     }
 
-    /// Reads as much of the file as is whole. A log that has rotted is taken for one that is behind.
+    /// Reads the file up to its first bad frame. A corrupt log thus looks like a log that is behind.
     ///
-    /// A read error that may pass is returned instead. Were all peers to take it for the log's end, their term would
-    /// end there, and the acknowledged batches after it would be cut off (R5).
+    /// A read error that may be transient is returned instead. If all peers took such an error for the end of the log,
+    /// their term would end there, and the acknowledged batches after it would be cut off (R5).
     pub fn load(volume: &Volume, chain: Prefix) -> io::Result<Self> {
         let read = |offset, length| Ok(volume.salvage(log_file(chain), offset, length)?.bytes);
         Self::parse(volume.length(log_file(chain)).unwrap_or(0), read)
@@ -65,7 +66,8 @@ impl Log {
         Ok(log)
     }
 
-    /// Notes frames that follow the last, up to the first that is bad or does not link up.
+    /// Indexes frames that are appended to the log. Fails at the first frame that is corrupt or does not follow the
+    /// frame before it.
     pub fn extend(&mut self, mut frames: &[u8]) -> Result<(), Corrupt> {
         let end = self.bytes() + frames.len() as u64;
         while !frames.is_empty() {
@@ -92,12 +94,12 @@ impl Log {
         !self.ends.is_empty()
     }
 
-    /// Of the checkpoint that it follows.
+    /// The runs of the checkpoint that the log follows.
     pub fn runs(&self) -> &[Run] {
         self.base.as_ref().map_or(&[], |base| &base.runs)
     }
 
-    /// Whether the disk has all of those. A stand-in takes batches before it has.
+    /// Whether the disk has every run of the base. A stand-in takes batches before it has them.
     pub fn has_base(&self, volume: &Volume, chain: Prefix) -> bool {
         self.runs().iter().all(|run| volume.length(run_file(chain, run.id)) == Some(run.bytes))
     }
@@ -110,7 +112,7 @@ impl Log {
         self.latest().next().unwrap_or_default()
     }
 
-    /// Its positions, from the newest back.
+    /// The log's positions, newest first.
     pub fn latest(&self) -> impl Iterator<Item = Position> {
         self.ends.iter().rev().map(|(position, _)| *position)
     }
@@ -128,7 +130,7 @@ impl Log {
         Some(Self { base: self.base.clone(), ends: self.ends[..=self.index_of(position)?].to_vec().into() })
     }
 
-    /// The frames after one position and through another, or those of them that begin within `most_bytes`.
+    /// The byte range of the frames after one position and through another, cut short once it reaches `most_bytes`.
     pub fn span(&self, after: Position, through: Position, most_bytes: u64) -> Option<Range<u64>> {
         let ends = self.ends.get(self.index_of(after)?..=self.index_of(through)?)?;
         let (_, start) = *ends.first()?;
@@ -140,7 +142,8 @@ impl Log {
         self.ends.binary_search_by_key(&position, |(position, _)| *position).ok()
     }
 
-    /// Hands each manifest between two positions to `visit`, having checked that it is the one that this log expects.
+    /// Hands each manifest between two positions to `visit`, after checking that it is the manifest that the index
+    /// expects.
     pub fn scan(
         &self,
         volume: &Volume,
@@ -168,7 +171,7 @@ impl Log {
         Ok(())
     }
 
-    /// The same for the one batch at `index`.
+    /// Like [`Self::scan`], for the single batch at `index`.
     pub fn scan_one(&self, volume: &Volume, chain: Prefix, index: u32, visit: impl FnMut(&Manifest)) -> io::Result<()> {
         match self.ends.get((index as usize).saturating_sub(1)..) {
             Some([(after, _), (through, _), ..]) => self.scan(volume, chain, *after, *through, visit),
@@ -176,13 +179,13 @@ impl Log {
         }
     }
 
-    /// Brings a state that the log passes through to the log's end.
+    /// Replays the log onto `state`, whose position must be in the log.
     pub fn replay(&self, volume: &Volume, chain: Prefix, mut state: State) -> io::Result<State> {
         self.scan(volume, chain, state.position, self.last(), |manifest| drop(state.apply(manifest)))?;
         Ok(state)
     }
 
-    /// The log alone, without its base.
+    /// Checks that the log file matches this index. The base is not checked.
     pub fn verify(&self, volume: &Volume, chain: Prefix) -> io::Result<()> {
         self.verify_by(|offset, length| volume.read(log_file(chain), offset, length))
     }

@@ -1,10 +1,10 @@
-//! What one disk has of one chain besides fragments: its promise, and its log.
+//! A replica: what one disk keeps of one chain besides its fragments, namely its fencing promise and its log.
 
 use std::{io, sync::Arc};
 
 use gridvault_protocol::{
     checkpoint::Checkpoint,
-    frame,
+    frame::{self, Corrupt},
     map::{Position, Term},
     prefix::Prefix,
 };
@@ -12,10 +12,18 @@ use gridvault_wire::Fault;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{finder::Finder, log::Log};
-use crate::store::{ChainFile, Edit, FileName, Volume};
+use super::{
+    log::{Log, log_file},
+    lookup::LookupCache,
+    scrub_pass,
+};
+use crate::{
+    local_map::LocalMap,
+    store::{ChainFile, Edit, FileName, Store, Volume},
+};
 
-/// The latest term that a disk has joined or been fenced for. It only ever rises (R5).
+/// The latest term that a disk has joined or been fenced for. A disk that is fenced for a term refuses its batches. The
+/// promise only ever rises (R5).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Promise {
     pub term: Term,
@@ -23,7 +31,7 @@ pub struct Promise {
 }
 
 impl Promise {
-    /// Stands for one that cannot be read, and refuses every term.
+    /// Stands for a promise that cannot be read. It refuses every term.
     pub const UNKNOWN: Self = Self { term: Term(u64::MAX), fenced: true };
 
     pub fn joined(term: Term) -> Self {
@@ -37,53 +45,56 @@ impl Promise {
 
 pub struct Replica {
     pub chain: Prefix,
-    /// Held by whoever changes the files, for as long as that takes. Readers do without, and verify what they read.
+    /// Held for the whole of any change to the log or the promise. Readers take no lock, and verify what they read.
     pub write_lock: Arc<tokio::sync::Mutex<()>>,
-    /// Held by whoever adds runs or changes the base, which takes too long for the write lock. It is taken first.
+    /// Held while runs are added or the base is changed, which takes too long to do under `write_lock`. Whoever needs
+    /// both locks takes this lock first.
     pub runs_lock: tokio::sync::Mutex<()>,
-    /// Held while the log is checked. That may outlast many requests, and a second check would halve its budget.
+    /// Held while the log is scrubbed. A scrub may outlast many requests, and a second scrub would take half its
+    /// budget.
     pub checking: tokio::sync::Mutex<()>,
-    /// Only for use inside a job of the disk.
-    pub finder: Mutex<Finder>,
-    /// Follows the files: nothing is noted here before it is durable.
-    pub notes: Mutex<Notes>,
+    /// Locked during blocking reads, and so only to be waited for on the disk's own threads.
+    pub lookup_cache: Mutex<LookupCache>,
+    /// What is in the files, cached in memory. A change is recorded here only once it is durable.
+    pub status: Mutex<ReplicaStatus>,
 }
 
 #[derive(Default)]
-pub struct Notes {
+pub struct ReplicaStatus {
     pub promise: Promise,
     pub log: Log,
-    /// The term whose batches this mount takes, having made its log end where that term starts.
+    /// The term whose batches this mount takes. Joining it made the log end at the term's start.
     pub joined: Option<Term>,
     /// The scrub pass in which the log was last written afresh or verified, under this mount.
     pub checked: Option<u64>,
     /// A checkpoint that is durable and verified here, and not yet the log's base.
     pub sealed: Option<Checkpoint>,
-    /// Under this mount. Runs are then no longer shared with an ancestor, since they may be what rotted.
+    /// Whether a log was dropped as corrupt under this mount. Runs are then no longer hard-linked from an ancestor,
+    /// since the corruption may be in them.
     pub has_rotted: bool,
-    /// Copied from other peers under this mount.
+    /// How many bytes of log have been copied from other peers under this mount.
     pub copied_bytes: u64,
 }
 
 impl Replica {
     pub fn new(chain: Prefix) -> Self {
-        let (write_lock, runs_lock, checking, finder, notes) = Default::default();
-        Self { chain, write_lock, runs_lock, checking, finder, notes }
+        let (write_lock, runs_lock, checking, lookup_cache, status) = Default::default();
+        Self { chain, write_lock, runs_lock, checking, lookup_cache, status }
     }
 
-    /// Fails on a read error that may pass.
+    /// Reads the promise and the log. Fails on a read error that may be transient.
     pub fn load(volume: &Volume, chain: Prefix) -> io::Result<Self> {
         let promise = match &volume.salvage_all(FileName::Chain(chain, ChainFile::Promise))?.bytes[..] {
             [] => Promise::default(),
-            // Only on a disk that has failed. Not knowing what it has promised, it takes part in no term.
+            // Only a failed disk is mounted with a corrupt promise. It then takes part in no term of the chain.
             bytes => frame::decode_either(bytes).unwrap_or(Promise::UNKNOWN),
         };
-        let notes = Notes { promise, log: Log::load(volume, chain)?, ..Notes::default() };
-        Ok(Self { notes: Mutex::new(notes), ..Self::new(chain) })
+        let status = ReplicaStatus { promise, log: Log::load(volume, chain)?, ..ReplicaStatus::default() };
+        Ok(Self { status: Mutex::new(status), ..Self::new(chain) })
     }
 
     pub fn log(&self) -> Log {
-        self.notes.lock().log.clone()
+        self.status.lock().log.clone()
     }
 
     pub fn has_base(&self, volume: &Volume) -> bool {
@@ -91,11 +102,11 @@ impl Replica {
     }
 
     pub fn last(&self) -> Position {
-        self.notes.lock().log.last()
+        self.status.lock().log.last()
     }
 
     pub fn promise(&self) -> Promise {
-        self.notes.lock().promise
+        self.status.lock().promise
     }
 
     pub fn edits_to_promise(&self, promise: Promise) -> Vec<Edit> {
@@ -104,11 +115,82 @@ impl Replica {
 
     /// Succeeds while this mount takes the batches of `term`.
     pub fn check_joined(&self, term: Term) -> Result<(), Fault> {
-        let notes = self.notes.lock();
-        match notes.joined == Some(term) {
-            _ if notes.promise > Promise::joined(term) => Err(Fault::Fenced),
+        let status = self.status.lock();
+        match status.joined == Some(term) {
+            _ if status.promise > Promise::joined(term) => Err(Fault::Fenced),
             true => Ok(()),
             false => Err(Fault::Misdirected),
         }
+    }
+
+    /// Empties the log, and makes it follow `base`, whose runs need not be on this disk yet.
+    pub(super) async fn restart_log(
+        &self,
+        store: &Store,
+        map: &LocalMap,
+        base: Option<Checkpoint>,
+    ) -> Result<(), Fault> {
+        let checked = base.is_none().then(|| scrub_pass(map));
+        let (log, bytes) = Log::after(base);
+        store.commit(Edit::replace(log_file(self.chain), bytes)).await?;
+        {
+            let mut status = self.status.lock();
+            (status.log, status.joined, status.sealed, status.checked) = (log, None, None, checked);
+        }
+        self.clear_lookup_cache();
+        self.remove_other_runs(store, None).await
+    }
+
+    /// Deletes the chain's runs, except those of the log's base, those of a sealed checkpoint, and the run being
+    /// `written`.
+    pub(super) async fn remove_other_runs(&self, store: &Store, written: Option<u64>) -> Result<(), Fault> {
+        for (file, _) in store.volume.files_of(self.chain) {
+            let ChainFile::Run(id) = file else { continue };
+            let is_needed = {
+                let status = self.status.lock();
+                status.log.base.iter().chain(&status.sealed).flat_map(|it| &it.runs).any(|run| run.id == id)
+            };
+            if !is_needed && written != Some(id) {
+                store.remove(FileName::Chain(self.chain, file)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Empties a corrupt log, which also leaves the term. Returns the fault to answer with.
+    pub(super) async fn drop_rotten_log(&self, store: &Store, map: &LocalMap) -> Fault {
+        tracing::warn!(chain = ?self.chain, disk = store.disk.label(), "dropping a log that has rotted");
+        gridvault_protocol::mark("a rotten log");
+        self.status.lock().has_rotted = true;
+        self.restart_log(store, map, None).await.err().unwrap_or_else(|| Fault::Disk(Corrupt.to_string()))
+    }
+
+    /// Cuts off the log's last batch if it is at `end` and is corrupt. If no other disk had that batch, the term could
+    /// never be ended there (R5).
+    pub(super) async fn drop_rotten_end(&self, store: &Store, end: Position) -> Result<(), Fault> {
+        let (log, chain) = (self.log(), self.chain);
+        let Some(before) = log.latest().nth(1).filter(|_| log.last() == end) else { return Ok(()) };
+        if self.has_rotten_end(store).await == Ok(true)
+            && let Some(log) = log.through(before)
+        {
+            gridvault_protocol::mark("a rotten last batch");
+            store.commit(vec![Edit::SetLength { name: log_file(chain), length: log.bytes() }]).await?;
+            self.clear_lookup_cache();
+            let mut status = self.status.lock();
+            (status.log, status.sealed) = (log, None);
+        }
+        Ok(())
+    }
+
+    /// Whether the log's last batch reads back wrong, or lies in a bad sector. Fails if the disk cannot tell.
+    pub(super) async fn has_rotten_end(&self, store: &Store) -> Result<bool, Fault> {
+        let (log, file) = (self.log(), log_file(self.chain));
+        let span = log.latest().nth(1).and_then(|before| log.span(before, log.last(), u64::MAX));
+        let Some(span) = span else { return Ok(false) };
+        let read = move |volume: &Volume| {
+            let bytes = volume.salvage(file, span.start, (span.end - span.start) as usize)?.bytes;
+            Ok(frame::take_body(&mut &bytes[..]).is_err())
+        };
+        store.run(read).await
     }
 }

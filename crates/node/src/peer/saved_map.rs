@@ -1,16 +1,23 @@
-//! The map on a disk (R8): a whole one, and then deltas until they are as long as it is.
+//! The copy of the map that is saved on each disk. A disk joins or fences only a term that its saved map names (R8).
+//!
+//! The file holds a whole map, followed by deltas. It is written afresh when the deltas would be longer than the map.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use gridvault_protocol::{delta::MapDelta, frame, limits::MAX_MAP_BYTES, map::Map};
+use gridvault_wire::peer::Shard;
+use tokio::sync::watch;
 
-use super::Peer;
-use crate::store::{Edit, FileName, MAX_WHOLE_BYTES};
+use super::has_reached;
+use crate::{
+    local_map::LocalMap,
+    store::{Edit, FileName, MAX_WHOLE_BYTES, Store, Volume},
+};
 
 // The file is read whole, and holds a map and as much again in deltas.
 const _: () = assert!(2 * (MAX_MAP_BYTES + frame::HEADER_BYTES) as u64 <= MAX_WHOLE_BYTES);
 
-/// What this mount has written.
+/// The map file as this mount has written it.
 struct File {
     map: Arc<Map>,
     whole_bytes: u64,
@@ -18,7 +25,8 @@ struct File {
 }
 
 impl File {
-    /// A new scrub pass has the file written afresh, like the others that no other disk could mend.
+    /// The delta to append, or `None` if the file is to be written afresh. Each new scrub pass has it written afresh,
+    /// against bit rot.
     fn delta_to(&self, map: &Map) -> Option<Vec<u8>> {
         let frame = frame::encode(&MapDelta::between(&self.map, map)?);
         let fits = self.bytes + frame.len() as u64 <= 2 * self.whole_bytes;
@@ -26,16 +34,34 @@ impl File {
     }
 }
 
-impl Peer {
-    pub fn has_saved_a_map_by(&self, author: u64) -> bool {
-        self.saved_map.borrow().as_ref().is_some_and(|map| map.lineage.author == author)
+/// The newest map that is durable on this disk.
+pub struct SavedMap(watch::Sender<Option<Arc<Map>>>);
+
+impl SavedMap {
+    pub(super) fn load(volume: &Volume) -> io::Result<Self> {
+        let map = Map::from_saved(&volume.salvage_or_empty(FileName::Map)?).ok().map(Arc::new);
+        Ok(Self(watch::Sender::new(map)))
     }
 
-    pub(super) async fn keep_map_saved(self: Arc<Self>) {
+    pub(super) fn latest(&self) -> Option<Arc<Map>> {
+        self.0.borrow().clone()
+    }
+
+    /// Waits until this disk has saved a map with the shard's term, or a later term.
+    pub(super) async fn wait_for_term(&self, shard: &Shard) {
+        drop(self.0.subscribe().wait_for(|map| map.as_ref().is_some_and(|map| has_reached(map, shard))).await);
+    }
+
+    pub fn is_by(&self, author: u64) -> bool {
+        self.0.borrow().as_ref().is_some_and(|map| map.lineage.author == author)
+    }
+
+    /// Saves the node's map whenever it changes, until the disk fails.
+    pub(super) async fn keep_up_to_date(self: Arc<Self>, store: Arc<Store>, local_map: Arc<LocalMap>) {
         let mut file: Option<File> = None;
         loop {
-            let saved = self.saved_map.borrow().as_ref().map_or(0, |map| map.version);
-            let map = self.map.newer_than(saved).await;
+            let saved = self.0.borrow().as_ref().map_or(0, |map| map.version);
+            let map = local_map.newer_than(saved).await;
             let changed = file.and_then(|file| Some((file.bytes, file.delta_to(&map)?, file.whole_bytes)));
             let (offset, frame, whole_bytes) = changed.unwrap_or_else(|| {
                 let frame = frame::encode(&map);
@@ -43,10 +69,10 @@ impl Peer {
                 (0, frame, whole_bytes)
             });
             file = Some(File { map: map.clone(), whole_bytes, bytes: offset + frame.len() as u64 });
-            if self.store.commit(Edit::replace_from(FileName::Map, offset, frame)).await.is_err() {
+            if store.commit(Edit::replace_from(FileName::Map, offset, frame)).await.is_err() {
                 return;
             }
-            self.saved_map.send_replace(Some(map));
+            self.0.send_replace(Some(map));
         }
     }
 }

@@ -1,8 +1,9 @@
-//! Deleting what no supernode needs from this disk any more (R11).
+//! The sweeper, which frees disk space by deleting the files that no supernode needs from this disk any more (R11).
 //!
-//! The disk asks, rather than waiting to be told, so that nothing depends on a message having arrived: whatever a
-//! crash, a void term or a long absence has left here is found by the next sweep. A file goes only when the leaders of
-//! all the supernodes that its chain has become have released it, each in the term that is still in the map.
+//! The disk asks the leaders rather than waiting to be told, so that nothing depends on a message having arrived: the
+//! next sweep finds whatever a crash, a void term or a long absence has left behind. A chain's *descendants* are its
+//! own supernode, or the supernodes that it has been split into. A file is deleted only when the leaders of all its
+//! chain's descendants have released it, each in the term that is still in the map.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,68 +24,103 @@ use gridvault_wire::{
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{Peer, replica::Promise};
-use crate::store::{ChainFile, FileName};
+use super::{claims::Claims, containers::Checks, replica::Promise, replicas::Replicas, saved_map::SavedMap};
+use crate::{
+    Node,
+    local_map::LocalMap,
+    rpc::Rpc,
+    store::{ChainFile, FileName, Store},
+};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(super) struct Sweeper {
-    progress: Mutex<Progress>,
-    nudged: Notify,
-}
-
-#[derive(Default)]
 struct Progress {
     /// Prefixes whose files are to be looked at again, though the map has not changed.
-    nudges: BTreeSet<Prefix>,
+    scheduled: BTreeSet<Prefix>,
     /// The version of the map under which there was nothing left to do.
     clean: Option<u64>,
 }
 
 /// A finished sweep of one chain's files.
 struct Swept {
-    /// The supernodes that ruled on them, as they were then.
-    heirs: Vec<Supernode>,
-    /// The map's version, if files were kept for damaged blocks (R20).
+    /// The supernodes whose leaders were asked, as the map showed them then.
+    descendants: Vec<Supernode>,
+    /// Set if files were kept as the last copies of damaged blocks (R20). The sweep then holds only under this version
+    /// of the map.
     only_under: Option<u64>,
 }
 
 impl Swept {
     fn holds_under(&self, map: &Map, chain: Prefix) -> bool {
-        map.descendants(chain).eq(&self.heirs) && self.only_under.is_none_or(|version| version == map.version)
+        map.descendants(chain).eq(&self.descendants) && self.only_under.is_none_or(|version| version == map.version)
     }
+}
+
+pub struct Sweeper {
+    map: Arc<LocalMap>,
+    rpc: Arc<Rpc>,
+    store: Arc<Store>,
+    replicas: Arc<Replicas>,
+    saved_map: Arc<SavedMap>,
+    claims: Arc<Claims>,
+    checks: Arc<Checks>,
+    node_name: String,
+    progress: Mutex<Progress>,
+    wake_up: Notify,
 }
 
 impl Sweeper {
-    pub fn nudge(&self, prefix: Prefix) {
-        let mut progress = self.progress.lock();
-        progress.nudges.insert(prefix);
-        progress.clean = None;
-        self.nudged.notify_one();
+    pub(super) fn new(
+        node: &Node,
+        store: &Arc<Store>,
+        replicas: &Arc<Replicas>,
+        saved_map: &Arc<SavedMap>,
+        claims: &Arc<Claims>,
+        checks: &Arc<Checks>,
+    ) -> Self {
+        Self {
+            map: node.map.clone(),
+            rpc: node.rpc.clone(),
+            store: store.clone(),
+            replicas: replicas.clone(),
+            saved_map: saved_map.clone(),
+            claims: claims.clone(),
+            checks: checks.clone(),
+            node_name: node.config.info.name.clone(),
+            progress: Mutex::default(),
+            wake_up: Notify::new(),
+        }
     }
-}
 
-impl Peer {
-    pub async fn sweep_soon(self: Arc<Self>, Sweep(shard): Sweep) -> Result<(), Fault> {
-        self.sweeper.nudge(shard.prefix);
+    /// Has the files under `prefix` swept again, even if the map has not changed.
+    pub(super) fn schedule(&self, prefix: Prefix) {
+        let mut progress = self.progress.lock();
+        progress.scheduled.insert(prefix);
+        progress.clean = None;
+        self.wake_up.notify_one();
+    }
+
+    pub async fn sweep_soon(&self, Sweep(shard): Sweep) -> Result<(), Fault> {
+        self.schedule(shard.prefix);
         Ok(())
     }
 
-    pub fn sweep_due(&self) -> bool {
+    pub fn is_due(&self) -> bool {
         let failed = self.store.volume.failure().is_some();
-        !failed && self.map.current().is_ok_and(|map| self.sweeper.progress.lock().clean != Some(map.version))
+        !failed && self.map.current().is_ok_and(|map| self.progress.lock().clean != Some(map.version))
     }
 
-    pub(super) async fn keep_swept(self: Arc<Self>) {
+    pub(super) async fn run(self: Arc<Self>) {
         let mut swept = BTreeMap::<Prefix, Swept>::new();
         while self.store.volume.failure().is_none() {
             let map = self.map.newer_than(0).await;
-            let nudges = std::mem::take(&mut self.sweeper.progress.lock().nudges);
-            swept
-                .retain(|chain, it| it.holds_under(&map, *chain) && !nudges.iter().any(|nudge| nudge.overlaps(*chain)));
-            // A disk keeps all that it has while it is given up, or while another node uses a copy of it.
+            let scheduled = std::mem::take(&mut self.progress.lock().scheduled);
+            swept.retain(|chain, it| {
+                it.holds_under(&map, *chain) && !scheduled.iter().any(|prefix| prefix.overlaps(*chain))
+            });
+            // A disk deletes nothing while an operator has given it up, or while another node uses a copy of it.
             let is_here = |it: &Holder| map.nodes.get(&it.node).is_some_and(|node| node.info.name == self.node_name);
             let holder = map.holder_of(self.store.id).filter(is_here);
             let due: Vec<_> =
@@ -98,26 +134,27 @@ impl Peer {
                 continue;
             }
             {
-                let mut progress = self.sweeper.progress.lock();
-                progress.clean = progress.nudges.is_empty().then_some(map.version);
+                let mut progress = self.progress.lock();
+                progress.clean = progress.scheduled.is_empty().then_some(map.version);
             }
             tokio::select! {
                 biased;
                 _ = self.map.newer_than(map.version) => {}
-                () = self.sweeper.nudged.notified() => {}
+                () = self.wake_up.notified() => {}
             }
         }
     }
 
-    /// Succeeds if nothing more will be released until the map changes or a leader says so.
+    /// Asks the leaders about one chain's files, and deletes those that they release. Succeeds if nothing more will be
+    /// released until the map changes or a leader asks for a sweep.
     async fn sweep(&self, map: &Map, holder: Holder, chain: Prefix) -> Result<Swept, Fault> {
         let not_now = |why: &str| Fault::NotNow(why.into());
-        // Lets a late batch finish, of a term that this map has ended. No other will be taken.
-        drop(self.replica(chain).write_lock.lock().await);
+        // Wait for any late batch of a term that this map has ended. No further batch of such a term will be taken.
+        drop(self.replicas.get_or_create(chain).write_lock.lock().await);
         let files = self.store.volume.containers_of(chain);
-        let ask = async |heir: &Supernode| {
-            let (node, leader) = heir.leader().ok_or_else(|| not_now("there is no leader"))?;
-            let (term, map_version, mount) = (heir.term, map.version, self.store.mount);
+        let ask = async |descendant: &Supernode| {
+            let (node, leader) = descendant.leader().ok_or_else(|| not_now("there is no leader"))?;
+            let (term, map_version, mount) = (descendant.term, map.version, self.store.mount);
             let request = AskRelease { leader, term, map_version, holder, mount, chain, files: files.clone() };
             self.rpc.ask(node, &request, TIMEOUT).await
         };
@@ -129,10 +166,11 @@ impl Peer {
         for (index, &(id, slot)) in files.iter().enumerate() {
             if releases.iter().all(|release| release.files.get(index) == Some(&true)) {
                 let file = FileName::Chain(chain, ChainFile::Container(id, slot));
-                // This may take two flushes, and every new term on this disk waits for the lock.
+                // Flush before taking the lock: this may take two flushes, and every new term on this disk waits for
+                // the lock.
                 self.store.flush_journal_of(file).await?;
-                let _claims = self.claims.write().await;
-                self.check_unclaimed(map, chain)?;
+                let _claims = self.claims.lock_for_deletion().await;
+                self.claims.check_unclaimed(map, chain)?;
                 self.store.remove(file).await?;
                 self.checks.forget(chain, id, slot);
                 gridvault_protocol::mark("a released container");
@@ -145,32 +183,23 @@ impl Peer {
             return Err(not_now("an owner is behind"));
         }
         let only_under = releases.iter().any(|release| release.keeps_last_copies).then_some(map.version);
-        Ok(Swept { heirs: map.descendants(chain).cloned().collect(), only_under })
+        Ok(Swept { descendants: map.descendants(chain).cloned().collect(), only_under })
     }
 
-    /// A release is void once a later term may count on this disk again.
-    fn check_unclaimed(&self, released_under: &Map, chain: Prefix) -> Result<(), Fault> {
-        let terms = |map: &Map| map.descendants(chain).map(|heir| (heir.prefix, heir.term)).collect::<Vec<_>>();
-        if terms(&*self.map.current()?) != terms(released_under) {
-            gridvault_protocol::mark("a void release");
-            return Err(Fault::Fenced);
-        }
-        Ok(())
-    }
-
-    /// The promise goes too: the saved map, which has a later term, keeps the disk from joining an old one.
+    /// Deletes a chain's log, checkpoint and promise. The promise can go because the saved map, which has a later term,
+    /// keeps the disk from joining an old term.
     async fn remove_log(&self, map: &Map, chain: Prefix) -> Result<(), Fault> {
-        let replica = self.replica(chain);
+        let replica = self.replicas.get_or_create(chain);
         let _write_lock = replica.write_lock.lock().await;
-        self.check_unclaimed(map, chain)?;
-        let saved = self.saved_map.borrow().as_ref().is_some_and(|saved| saved.version >= map.version);
+        self.claims.check_unclaimed(map, chain)?;
+        let saved = self.saved_map.latest().is_some_and(|saved| saved.version >= map.version);
         let promise = replica.promise();
         // The coordinator may be a step ahead of this node's map, and count on this log to end a later term.
-        if !saved || map.descendants(chain).any(|heir| promise >= Promise::joined(heir.term)) {
+        if !saved || map.descendants(chain).any(|descendant| promise >= Promise::joined(descendant.term)) {
             return Err(Fault::NotNow("a newer map is on its way".into()));
         }
-        *replica.notes.lock() = Default::default();
-        replica.forget_finds();
+        *replica.status.lock() = Default::default();
+        replica.clear_lookup_cache();
         for (file, _) in self.store.volume.files_of(chain) {
             if !matches!(file, ChainFile::Container(..)) {
                 self.store.remove(FileName::Chain(chain, file)).await?;

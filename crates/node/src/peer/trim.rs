@@ -1,7 +1,10 @@
-//! Giving a log another checkpoint to follow: a newer one, which trims it, or an older one that is still to be had.
+//! Log truncation: making a log follow another checkpoint. A newer checkpoint trims the log. An older checkpoint is
+//! used when the other peers no longer have the one that the log followed.
 //!
 //! The new log is written as a draft, a piece at a time, and renamed. So a trim takes the same memory however long the
 //! log is (R19), and batches wait only while the last piece is copied.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use gridvault_protocol::{checkpoint::Checkpoint, frame::Corrupt, map::Position};
@@ -11,25 +14,40 @@ use gridvault_wire::{
 };
 
 use super::{
-    Peer,
-    catch_up::TIMEOUT,
+    PEER_TIMEOUT,
     checkpoints::Source,
     log::{Log, log_file},
     replica::Replica,
+    scrub_pass,
 };
-use crate::store::FileName;
+use crate::{
+    Node,
+    local_map::LocalMap,
+    rpc::Rpc,
+    store::{FileName, Store},
+};
 
-/// The log that is being written, and the file that has it so far.
+/// The new log while it is being written, and its temporary file.
 struct Draft {
     log: Log,
     file: FileName,
-    /// The scrub pass in which it was begun.
+    /// The scrub pass in which the draft was begun.
     pass: u64,
 }
 
-impl Peer {
-    /// Makes the log follow `base`, whose runs must be here. If that is older than the log's start, the batches between
-    /// them come from `source`. The caller holds `runs_lock`, and must let this run to its end.
+pub(super) struct Trimmer {
+    map: Arc<LocalMap>,
+    rpc: Arc<Rpc>,
+    store: Arc<Store>,
+}
+
+impl Trimmer {
+    pub(super) fn new(node: &Node, store: &Arc<Store>) -> Self {
+        Self { map: node.map.clone(), rpc: node.rpc.clone(), store: store.clone() }
+    }
+
+    /// Makes the log follow `base`, whose runs must be on this disk. If `base` is older than the log's start, the
+    /// batches in between are copied from `source`. The caller holds `runs_lock`, and must not cancel this future.
     pub(super) async fn rebase(
         &self,
         replica: &Replica,
@@ -38,7 +56,7 @@ impl Peer {
         source: Option<Source>,
     ) -> Result<(), Fault> {
         let ((log, header), file) = (Log::after(base), self.store.draft());
-        let pass = self.scrub_pass();
+        let pass = scrub_pass(&self.map);
         let replace = async {
             let mut draft = Draft { log, file, pass };
             self.write_draft(file, 0, header.into()).await?;
@@ -51,9 +69,9 @@ impl Peer {
             self.store.remove(file).await?;
             return Err(fault);
         }
-        // Deleting a large file takes a while, and batches need not wait for that.
-        replica.forget_finds();
-        self.remove_other_runs(replica, None).await
+        // The old runs are deleted without the write lock, since deleting a large file is slow.
+        replica.clear_lookup_cache();
+        replica.remove_other_runs(&self.store, None).await
     }
 
     async fn copy_older_batches(
@@ -64,7 +82,7 @@ impl Peer {
     ) -> Result<(), Fault> {
         while draft.log.last() < end {
             let request = ReadLog { holder, prefix, after: draft.log.last(), end };
-            let (offset, frames) = (draft.log.bytes(), self.rpc.ask(holder.node, &request, TIMEOUT).await?);
+            let (offset, frames) = (draft.log.bytes(), self.rpc.ask(holder.node, &request, PEER_TIMEOUT).await?);
             if frames.is_empty() || draft.log.extend(&frames).is_err() {
                 return Err(Fault::NotNow(Corrupt.to_string()));
             }
@@ -92,32 +110,32 @@ impl Peer {
             is_sound = self.copy_piece(replica, &mut draft).await?;
         }
         if !is_sound {
-            return Err(self.drop_rotten_log(replica).await);
+            return Err(replica.drop_rotten_log(&self.store, &self.map).await);
         }
         self.store.install_promptly(draft.file, log_file(shard.prefix)).await?;
-        if draft.log.bytes() > self.limits.piece_bytes as u64 {
+        if draft.log.bytes() > self.store.limits.piece_bytes as u64 {
             gridvault_protocol::mark("a trim that leaves a long log");
         }
-        let mut notes = replica.notes.lock();
+        let mut status = replica.status.lock();
         if !draft.log.runs().iter().any(|run| old.runs().contains(run)) {
-            notes.checked = Some(draft.pass);
+            status.checked = Some(draft.pass);
         }
-        (notes.log, notes.sealed) = (draft.log, None);
+        (status.log, status.sealed) = (draft.log, None);
         Ok(())
     }
 
     /// Whether the draft lacks more than one piece of the log.
     fn is_pieces_behind(&self, replica: &Replica, draft: &Draft) -> bool {
-        let log = &replica.notes.lock().log;
-        let next = log.span(draft.log.last(), log.last(), self.limits.piece_bytes as u64);
+        let log = &replica.status.lock().log;
+        let next = log.span(draft.log.last(), log.last(), self.store.limits.piece_bytes as u64);
         next.is_some_and(|next| next.end < log.bytes())
     }
 
     /// Adds the log's next piece to the draft. Returns false if that piece reads back wrong.
     async fn copy_piece(&self, replica: &Replica, draft: &mut Draft) -> Result<bool, Fault> {
         let span = {
-            let log = &replica.notes.lock().log;
-            log.span(draft.log.last(), log.last(), self.limits.piece_bytes as u64).ok_or(Fault::Misdirected)?
+            let log = &replica.status.lock().log;
+            log.span(draft.log.last(), log.last(), self.store.limits.piece_bytes as u64).ok_or(Fault::Misdirected)?
         };
         let (file, offset, length) = (log_file(replica.chain), draft.log.bytes(), (span.end - span.start) as usize);
         let frames = self.store.run(move |volume| volume.read(file, span.start, length)).await?;
@@ -128,6 +146,6 @@ impl Peer {
     }
 
     async fn write_draft(&self, file: FileName, offset: u64, bytes: Bytes) -> Result<(), Fault> {
-        self.write_reserved(self.store.reserve_for_log(bytes.len())?, file, offset, bytes).await
+        self.store.write_reserved(self.store.reserve_for_log(bytes.len())?, file, offset, bytes).await
     }
 }

@@ -40,6 +40,8 @@ use crate::tasks::Tasks;
 const MAX_WAITING_COMMITS: usize = 1024;
 /// The most long-running jobs at once: a quarter of the threads that a disk has.
 const MAX_LONG_JOBS: usize = 4;
+/// A large file is synced as it grows, because a single sync at its end would hold up the journal's for seconds.
+const SYNC_EVERY_BYTES: u64 = 16 << 20;
 
 pub struct Store {
     pub id: DiskId,
@@ -145,6 +147,24 @@ impl Store {
     /// Returns a fresh temporary name, under which a large file is written until it is complete.
     pub fn draft(&self) -> FileName {
         FileName::Draft(self.host.random())
+    }
+
+    /// Writes one piece of a large file, bypassing the journal.
+    pub async fn write_reserved(
+        &self,
+        reservation: Reservation,
+        file: FileName,
+        offset: u64,
+        piece: bytes::Bytes,
+    ) -> Result<(), Fault> {
+        let is_sync_due = offset.saturating_add(piece.len() as u64) / SYNC_EVERY_BYTES > offset / SYNC_EVERY_BYTES;
+        let write = move |volume: &Volume| {
+            let _reservation = reservation;
+            volume.write(file, offset, &piece)?;
+            volume.measure_space();
+            if is_sync_due { volume.sync_if_there(file) } else { Ok(()) }
+        };
+        self.run(write).await
     }
 
     /// Durably and atomically replaces the file `name` by `draft`.

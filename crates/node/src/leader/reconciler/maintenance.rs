@@ -213,14 +213,15 @@ impl Leader {
     /// R3: no peer trims its log before all 12 have the checkpoint.
     async fn checkpoint(&self, thorough: bool) -> Result<(), Fault> {
         let state = self.chain_where(|chain| chain.open).await.state;
-        let new_run = self.disk.begin_checkpoint(self.own_shard(), Arc::unwrap_or_clone(state), thorough).await;
+        let new_run =
+            self.disk.state_reader.begin_checkpoint(self.own_shard(), Arc::unwrap_or_clone(state), thorough).await;
         let (mut new_run, mut offset) = (new_run.map_err(|fault| self.failed_to_read(fault))?, 0);
         let tell_all = async |step: CheckpointStep| {
             let tell = async |request: Checkpointing| self.rpc.ask(request.0.holder.node, &request, TIMEOUT).await;
             try_join_all(self.peers.shards.map(|shard| tell(Checkpointing(shard, step.clone())))).await
         };
         let checkpoint = loop {
-            let next = self.disk.next_piece(self.own_shard(), &mut new_run).await;
+            let next = self.disk.state_reader.next_piece(self.own_shard(), &mut new_run).await;
             let (piece, finished) = next.map_err(|fault| self.failed_to_read(fault))?;
             let bytes = Bytes::from(piece);
             self.budget.spend(bytes.len() * SLOTS, Urgency::High).await;

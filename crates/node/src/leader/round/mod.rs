@@ -163,7 +163,7 @@ impl Leader {
         let workspace = match usable {
             Some(round) => round.workspace().clone(),
             None => {
-                let workspace = self.disk.workspace();
+                let workspace = self.disk.state_reader.workspace();
                 (*held, *self.rounds.sent.lock()) = (Some(Round::new(workspace.clone())), (epoch, Vec::new()));
                 workspace
             }

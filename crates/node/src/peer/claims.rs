@@ -1,0 +1,54 @@
+//! Keeps a disk from deleting a file that a newer term has come to count on (R11).
+//!
+//! A leader *releases* a file in one term, and the leader of a later term may need that file again. So the sweeper
+//! deletes a container only under this lock, and only while the map still has the term that released it. Any request
+//! that lets a term count on the disk's files first *claims* them: it waits until the map has that term, which voids
+//! all earlier releases, and then for any deletion that is under way.
+
+use std::sync::Arc;
+
+use gridvault_protocol::{
+    map::{Map, Supernode},
+    prefix::Prefix,
+};
+use gridvault_wire::{Fault, peer::Shard};
+use tokio::sync::{RwLock, RwLockWriteGuard};
+
+use super::{MAP_TIMEOUT, has_reached, supernode_of};
+use crate::{Node, local_map::LocalMap, wait::within};
+
+pub(super) struct Claims {
+    map: Arc<LocalMap>,
+    deletions: RwLock<()>,
+}
+
+impl Claims {
+    pub(super) fn new(node: &Node) -> Self {
+        Self { map: node.map.clone(), deletions: RwLock::default() }
+    }
+
+    /// Returns the shard's supernode, once this node's map has caught up with the shard's term. From then on, no
+    /// release from an earlier term is acted on.
+    pub async fn claim(&self, shard: &Shard) -> Result<Supernode, Fault> {
+        let map = within(MAP_TIMEOUT, "the map", self.map.wait_until(|map| has_reached(map, shard))).await?;
+        drop(self.deletions.read().await);
+        supernode_of(&map, shard).cloned()
+    }
+
+    /// Makes claims wait until the guard is dropped.
+    pub async fn lock_for_deletion(&self) -> RwLockWriteGuard<'_, ()> {
+        self.deletions.write().await
+    }
+
+    /// Fails if a term of the chain has changed since a release was given, because the new term may count on this disk.
+    pub fn check_unclaimed(&self, released_under: &Map, chain: Prefix) -> Result<(), Fault> {
+        let terms = |map: &Map| {
+            map.descendants(chain).map(|descendant| (descendant.prefix, descendant.term)).collect::<Vec<_>>()
+        };
+        if terms(&*self.map.current()?) != terms(released_under) {
+            gridvault_protocol::mark("a void release");
+            return Err(Fault::Fenced);
+        }
+        Ok(())
+    }
+}

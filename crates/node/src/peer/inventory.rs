@@ -1,0 +1,70 @@
+//! Answering a leader's survey: which containers and log this disk has for a slot, when each was last verified, and
+//! whether the disk still works.
+
+use std::sync::Arc;
+
+use gridvault_wire::{
+    Fault,
+    peer::{CheckDisk, Held, Inventory, TakeInventory},
+};
+
+use super::{claims::Claims, containers::Checks, read_queue::ReadQueue, replicas::Replicas};
+use crate::store::{ChainFile, Store};
+
+pub struct InventoryReader {
+    store: Arc<Store>,
+    replicas: Arc<Replicas>,
+    reads: Arc<ReadQueue>,
+    claims: Arc<Claims>,
+    checks: Arc<Checks>,
+}
+
+impl InventoryReader {
+    pub(super) fn new(
+        store: &Arc<Store>,
+        replicas: &Arc<Replicas>,
+        reads: &Arc<ReadQueue>,
+        claims: &Arc<Claims>,
+        checks: &Arc<Checks>,
+    ) -> Self {
+        Self {
+            store: store.clone(),
+            replicas: replicas.clone(),
+            reads: reads.clone(),
+            claims: claims.clone(),
+            checks: checks.clone(),
+        }
+    }
+
+    pub async fn take_inventory(&self, TakeInventory(shard): TakeInventory) -> Result<Inventory, Fault> {
+        self.claims.claim(&shard).await?;
+        let (mount, spare_bytes) = (self.store.mount, self.store.spare_bytes());
+        let mut inventory = Inventory { full: spare_bytes == 0, spare_bytes, ..Inventory::empty(mount) };
+        for chain in shard.prefix.lineage() {
+            for (file, length) in self.store.volume.files_of(chain) {
+                if let ChainFile::Container(id, slot) = file
+                    && slot == shard.slot
+                {
+                    let (length, checked) = (length.try_into().unwrap_or(u32::MAX), self.checks.get(&shard, id));
+                    inventory.containers.entry(id).or_insert(Held { length, checked, shared: chain != shard.prefix });
+                }
+            }
+        }
+        if let Ok(replica) = self.replicas.get(shard.prefix) {
+            inventory.joined = replica.check_joined(shard.term).is_ok();
+            let log = replica.log();
+            let checked = replica.status.lock().checked;
+            inventory.log_checked = checked.filter(|_| log.has_base(&self.store.volume, shard.prefix));
+            inventory.log_bytes = log.bytes();
+            inventory.checkpoint = log.base.map(|base| base.weight()).unwrap_or_default();
+        }
+        Ok(inventory)
+    }
+
+    /// Succeeds if the disk still answers reads. A leader asks this before it releases a previous owner's copies (R11).
+    pub async fn check_disk(&self, CheckDisk(shard): CheckDisk) -> Result<(), Fault> {
+        self.replicas.get(shard.prefix)?.check_joined(shard.term)?;
+        let works = self.reads.run(|volume| Ok(volume.failure().is_none() && volume.answers_reads())).await?;
+        works.then_some(()).ok_or_else(|| Fault::NotNow("the disk has failed, or answers no read".into()))
+    }
+}

@@ -1,0 +1,178 @@
+//! What a leader reads from its own disk: the chain's state when a term starts (the checkpoint, then a replay of the
+//! log), the children of pointer blocks, and the contents of the next checkpoint.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use gridvault_block::Address;
+use gridvault_platform::Host;
+use gridvault_protocol::{
+    checkpoint::{Checkpoint, Children, Delta, Reader, Weight, Writer},
+    map::Position,
+    prefix::Prefix,
+    spill::{Memory, Workspace},
+    state::State,
+};
+use gridvault_wire::{Fault, peer::Shard};
+
+use super::{
+    checkpoints::Checkpoints,
+    log::{Log, run_reader},
+    log_scrubber::LogScrubber,
+    read_queue::ReadQueue,
+    replica::Replica,
+    replicas::Replicas,
+};
+use crate::{
+    Node,
+    store::{Store, Volume},
+};
+
+/// How many parts of a checkpoint are loaded in parallel: half of a disk's threads. Even from the page cache this
+/// helps, since loading is then bound by page faults on fresh memory.
+const PARTS_AT_ONCE: usize = 8;
+
+/// The checkpoint run that a leader is writing, and the log as it was when the run was begun.
+pub struct NewRun {
+    pub run: u64,
+    log: Log,
+    writer: Option<Writer>,
+}
+
+pub struct StateReader {
+    host: Arc<dyn Host>,
+    spill_memory: Arc<Memory>,
+    store: Arc<Store>,
+    replicas: Arc<Replicas>,
+    reads: Arc<ReadQueue>,
+    checkpoints: Arc<Checkpoints>,
+    scrubber: Arc<LogScrubber>,
+}
+
+impl StateReader {
+    pub(super) fn new(
+        node: &Node,
+        store: &Arc<Store>,
+        replicas: &Arc<Replicas>,
+        reads: &Arc<ReadQueue>,
+        checkpoints: &Arc<Checkpoints>,
+        scrubber: &Arc<LogScrubber>,
+    ) -> Self {
+        Self {
+            host: node.host.clone(),
+            spill_memory: node.spill_memory.clone(),
+            store: store.clone(),
+            replicas: replicas.clone(),
+            reads: reads.clone(),
+            checkpoints: checkpoints.clone(),
+            scrubber: scrubber.clone(),
+        }
+    }
+
+    /// Scratch space for one garbage collection round or one checkpoint, which spills to a temporary file on this disk.
+    pub fn workspace(&self) -> Workspace {
+        Workspace::new(self.spill_memory.clone(), self.store.limits.spill_after_bytes, self.store.spill_file())
+    }
+
+    /// Loads the state at `start`. The disk must have joined the term. If the log passes through the state `known`, the
+    /// replay begins there, and the checkpoint is not read.
+    pub async fn load_state(&self, shard: Shard, start: Position, known: Option<State>) -> Result<State, Fault> {
+        let replica = self.replicas.get(shard.prefix)?;
+        // This is detached, since the leader may be cancelled at any moment and a log must not be left half replaced.
+        let (checkpoints, incomplete) = (self.checkpoints.clone(), replica.clone());
+        self.host.detach(async move { checkpoints.complete_base(&incomplete, shard, None).await }).await?;
+        // The log must end at `start`. A rebuilt map can name again a term that this node has already led, and the
+        // state at that term's start would not know the containers written since.
+        let log = Some(replica.log()).filter(|log| log.exists() && log.last() == start).ok_or(Fault::Misdirected)?;
+        let state = match (known.filter(|known| log.contains(known.position)), log.base.clone()) {
+            (Some(known), _) => known,
+            (None, Some(base)) => self.load_checkpoint(&replica, shard, &log, base).await?,
+            (None, None) => State::default(),
+        };
+        self.scrubber
+            .read_or_drop(&replica, shard, &log, move |log, volume| log.replay(volume, shard.prefix, state))
+            .await
+    }
+
+    async fn load_checkpoint(
+        &self,
+        replica: &Replica,
+        shard: Shard,
+        log: &Log,
+        base: Checkpoint,
+    ) -> Result<State, Fault> {
+        let open = move |_: &Log, volume: &Volume| {
+            let read = run_reader(volume, shard.prefix);
+            base.open(&read).and_then(|reader| Ok((base.rest(&reader, &read)?, Arc::new(reader))))
+        };
+        let (mut state, reader) = self.scrubber.read_or_drop(replica, shard, log, open).await?;
+        let epoch_state = state.index.epoch_state();
+        let load = |part| {
+            let reader = reader.clone();
+            self.store.run(move |volume| Ok(reader.load(&run_reader(volume, shard.prefix), part, epoch_state)))
+        };
+        let mut parts = stream::iter(reader.parts(state.prefix).collect::<Vec<_>>()).map(load).buffered(PARTS_AT_ONCE);
+        while let Some(shards) = parts.try_next().await? {
+            state.index.restore(self.scrubber.unless_rotten(replica, shard, log, shards).await?);
+        }
+        Ok(state)
+    }
+
+    /// Looks up the children of pointer blocks. The answer may be `None` for a block that garbage collection has
+    /// killed.
+    pub async fn children(&self, shard: Shard, addresses: Arc<[Address]>) -> Result<Vec<Option<Children>>, Fault> {
+        let replica = self.replicas.get(shard.prefix)?;
+        loop {
+            let (log, reading, addresses) = (replica.log(), replica.clone(), addresses.clone());
+            let found = self.reads.run(move |volume| Ok(reading.children(volume, &addresses))).await?;
+            // Try again only if a trim replaced the files during the read. Trims are rare, so the loop ends.
+            if found.is_ok() || replica.log().base == log.base {
+                return self.scrubber.unless_rotten(&replica, shard, &log, found).await;
+            }
+        }
+    }
+
+    /// The length of a chain's log, and the weight of the checkpoint that it follows.
+    pub fn log_size(&self, chain: Prefix) -> (u64, Weight) {
+        let Ok(replica) = self.replicas.get(chain) else { return Default::default() };
+        let log = &replica.status.lock().log;
+        (log.bytes(), log.base.as_ref().map(Checkpoint::weight).unwrap_or_default())
+    }
+
+    pub async fn begin_checkpoint(&self, shard: Shard, state: State, thorough: bool) -> Result<NewRun, Fault> {
+        let (replica, run) = (self.replicas.get(shard.prefix)?, self.host.random());
+        let log = replica.log().through(state.position).ok_or(Fault::Misdirected)?;
+        let mut delta = Delta::new(self.workspace());
+        let begin = move |log: &Log, volume: &Volume| {
+            let mut scanned = Ok(());
+            log.scan(volume, shard.prefix, log.start(), log.last(), |manifest| {
+                if scanned.is_ok() {
+                    scanned = delta.scan(manifest);
+                }
+            })?;
+            scanned?;
+            let (last, kept) = match &log.base {
+                Some(base) => {
+                    (base.open(&run_reader(volume, shard.prefix))?, base.runs_to_keep(log.bytes(), &state, thorough))
+                }
+                None => (Reader::default(), 0),
+            };
+            Writer::new(run, state, last, kept, delta)
+        };
+        let writer = Some(self.scrubber.read_or_drop(&replica, shard, &log, begin).await?);
+        Ok(NewRun { run, log, writer })
+    }
+
+    /// Returns the next piece of the new run and, with the last piece, the finished checkpoint.
+    pub async fn next_piece(&self, shard: Shard, new_run: &mut NewRun) -> Result<(Vec<u8>, Option<Checkpoint>), Fault> {
+        let (replica, mut writer) =
+            (self.replicas.get(shard.prefix)?, new_run.writer.take().ok_or(Fault::Misdirected)?);
+        let piece_bytes = self.store.limits.piece_bytes;
+        let write = move |_: &Log, volume: &Volume| {
+            Ok((writer.piece(&run_reader(volume, shard.prefix), piece_bytes)?, Some(writer)))
+        };
+        let piece;
+        (piece, new_run.writer) = self.scrubber.read_or_drop(&replica, shard, &new_run.log, write).await?;
+        Ok(piece)
+    }
+}
