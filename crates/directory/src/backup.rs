@@ -1,4 +1,5 @@
-//! A backup: scan, take over what has not changed, read the rest, and end with the catalog.
+//! An incremental backup of a directory: scan the tree, reuse the data of unchanged files, read the other files, and
+//! append the catalog.
 
 use std::{
     collections::{HashMap, hash_map},
@@ -24,26 +25,27 @@ use crate::{
 
 #[derive(Clone, Debug, Default)]
 pub struct BackupOptions {
-    /// All but its metadata, which marks the backup as a directory. With `refuse_empty`, a backup that would hold no
-    /// name at all fails, whatever the key holds. So does one of directories alone, on top of a version with files.
+    /// Options for the stream. Their metadata is ignored, since the root's metadata marks the backup as a directory.
+    /// With `refuse_empty`, a backup with no entries fails, and so does a backup of only directories on top of a
+    /// version that has files.
     pub put: PutOptions,
     pub exclusions: Exclusions,
-    /// A directory that this recognises is kept as if it were empty, with a warning.
+    /// Recognizes the grid's own data directory, which is then stored as if it were empty, with a warning.
     pub own_store: Option<Arc<dyn OwnStore>>,
     /// Do not enter other file systems.
     pub one_file_system: bool,
     /// Read even the files that have not changed since the key's newest backup.
     pub read_all: bool,
-    /// Build only on a backup that this token wrote. Whoever forged one could otherwise choose what unchanged files
-    /// hold in all that follow, long after being revoked.
+    /// Reuse data only from a backup that this token wrote. Otherwise an attacker who forged one backup could choose
+    /// the content of unchanged files in all later backups, long after being revoked.
     pub token: Option<Serial>,
 }
 
-/// An acknowledged backup. If one of the problems is a loss, its root is marked as incomplete.
+/// The result of an acknowledged backup. If any problem is a loss, the root is marked as incomplete.
 #[derive(Debug)]
 pub struct BackedUp {
     pub stored: Stored,
-    /// Of any kind, but for the top directory.
+    /// The number of entries of every kind, not counting the top directory.
     pub files: usize,
     pub read_files: usize,
     pub read_bytes: u64,
@@ -62,7 +64,8 @@ pub async fn back_up(client: &Client, key: &Key, path: &Path, options: BackupOpt
         };
         use gridvault_client::Error::{Broken, NotAStream};
         match outcome {
-            // It may have been removed meanwhile, or have lost blocks, which reading the files again heals.
+            // The previous backup may have been deleted meanwhile, or have lost blocks. Reading all files again heals
+            // those.
             Err(Error::Malformed(_) | Error::Grid(Broken(_) | NotAStream)) => {}
             Err(Error::Grid(error)) if error.is_expired() => {}
             outcome => return outcome,
@@ -99,7 +102,7 @@ impl Backup<'_> {
 
     async fn newest_has_files(&self) -> Result<bool> {
         Ok(match self.client.newest_own(self.key).await? {
-            // One that cannot be read gets the benefit of the doubt.
+            // If the catalog cannot be read, assume that it has files.
             Some(root) if is_directory(&root) => {
                 let catalog = Encoded::fetch(self.client, &root).await.and_then(|encoded| encoded.decode());
                 catalog.ok().is_none_or(|catalog| has_files(&catalog))
@@ -122,7 +125,7 @@ impl Backup<'_> {
             return Err(problems.first().cloned().map_or(Error::Empty, Error::AllLeftOut));
         }
         let source = Source { top: self.top.clone(), must_be_complete, refuse_empty, problems, sender };
-        // Only the source's own word ends the stream, so that no failure of its passes for the end.
+        // Only an explicit `None` from the source ends the stream, so that a failure is never taken for the end.
         let pieces = stream::unfold(receiver, |mut receiver| async move {
             let pieces = match receiver.recv().await {
                 Some(pieces) => pieces?.into_iter().map(Ok).collect(),
@@ -142,18 +145,18 @@ impl Backup<'_> {
     }
 }
 
-/// Whether it has anything but directories, which are all that is left of a tree of mount points without their mounts.
+/// Whether the catalog has anything but directories. A tree of mount points whose mounts have failed does not.
 fn has_files(catalog: &Catalog) -> bool {
     !catalog.entries.iter().all(Entry::is_directory)
 }
 
-/// Makes the stream, on a thread of its own.
+/// Produces the backup's stream, on its own thread.
 struct Source {
     top: Arc<OwnedFd>,
     must_be_complete: bool,
     refuse_empty: bool,
     problems: Vec<Problem>,
-    /// `None` is the end.
+    /// Sending `None` ends the stream.
     sender: mpsc::Sender<Option<Vec<Piece>>>,
 }
 
@@ -217,7 +220,7 @@ impl Source {
     }
 }
 
-/// The files that must be read, and the further hard links to those, each with the first.
+/// Returns the indexes of the files that must be read, and each further hard link paired with its first link.
 fn divide(entries: &[Entry], reused: &[usize]) -> (Vec<usize>, Vec<(usize, usize)>) {
     let (mut to_read, mut links, mut firsts) = (Vec::new(), Vec::new(), HashMap::new());
     for (index, entry) in entries.iter().enumerate() {

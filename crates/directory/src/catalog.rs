@@ -1,7 +1,7 @@
-//! All entries of a backup: each directory, and then what it holds in the order of their names.
+//! The catalog: the index of a directory backup. It lists all entries depth first, sorted by name in each directory.
 //!
-//! Anyone may have written a catalog. What [`Encoded::entries`] lets through is a tree, in which each name is one step
-//! down from a directory and occurs once, and each file's data lies within the stream.
+//! A catalog is untrusted input. [`Encoded::entries`] accepts only a tree in which each name is a single path component
+//! that occurs once in its directory, and each file's data lies within the stream.
 
 use std::{
     ffi::OsStr,
@@ -23,13 +23,14 @@ pub struct Catalog {
     missing: Vec<Problem>,
 }
 
-/// Places are kept apart from entries, since they shift from night to night while those stay the same.
+/// A catalog as it is stored. The files' places (their offsets in the stream) are kept apart from the entries, because
+/// places shift from night to night, while unchanged entries stay the same and are deduplicated.
 #[derive(Clone, Debug, Default)]
 pub struct Encoded {
     pub entries: Vec<u8>,
-    /// In an incomplete backup, they are followed by what is missing.
+    /// The files' offsets. In an incomplete backup, the list of missing files follows them.
     pub places: Vec<u8>,
-    /// Of the part of the stream in which the files' data lies.
+    /// The length of the part of the stream that holds the files' data.
     pub contents_bytes: u64,
 }
 
@@ -64,7 +65,7 @@ impl Catalog {
         std::iter::successors(Some(index), |&index| (index > 0).then(|| self.parents[index]))
     }
 
-    /// From the top directory, whose own is empty.
+    /// An entry's path, relative to the top directory. The top directory's path is empty.
     pub fn path(&self, index: usize) -> PathBuf {
         let ancestors: Vec<_> = self.ancestors(index).filter(|&index| index > 0).collect();
         ancestors.iter().rev().map(|&index| self.entries[index].os_name()).collect()
@@ -116,13 +117,13 @@ impl Encoded {
             let (path, why): (&[u8], &str);
             ((path, why), rest) =
                 postcard::take_from_bytes(rest).or(Err(Error::Malformed("a missing file cannot be decoded")))?;
-            // Anyone may have written the reason, and it must not be able to drive a terminal.
+            // The reason is untrusted text, and must not be able to control a terminal.
             catalog.missing.push(Problem::loss(OsStr::from_bytes(path).as_ref(), why.replace(char::is_control, " ")));
         }
         Ok(catalog)
     }
 
-    /// Read no further than the first error.
+    /// Decodes and validates the entries one by one. The caller must stop at the first error.
     pub(crate) fn entries(&self) -> Decoder<'_> {
         Decoder { whole: self, entries: &self.entries, places: &self.places, end: 0, open: Vec::new() }
     }
@@ -136,9 +137,9 @@ pub(crate) struct Decoder<'a> {
     whole: &'a Encoded,
     entries: &'a [u8],
     places: &'a [u8],
-    /// Of the last file's data.
+    /// The offset at which the last file's data ends.
     end: u64,
-    /// For each directory that is open, the last name in it.
+    /// For each directory on the current path, the last name that was seen in it.
     open: Vec<Vec<u8>>,
 }
 

@@ -1,7 +1,8 @@
-//! The only way in which this crate reaches a file: down from the top directory, a name at a time, through no link.
+//! Safe path traversal. This crate reaches a file only from the top directory, one component at a time, and never
+//! follows a symbolic link.
 //!
-//! So neither a catalog, nor what is already in the directory, nor another user who changes it meanwhile can lead a
-//! backup or a restore outside. Paths may also be longer than the system allows.
+//! So a backup or a restore cannot be led outside the directory: not by a catalog, not by links that are already there,
+//! and not by another user who changes it meanwhile. Paths may also be longer than `PATH_MAX`.
 
 use std::{
     ffi::OsStr,
@@ -23,7 +24,7 @@ impl<'a> Cursor<'a> {
         Self { top: top.as_fd(), last: None }
     }
 
-    /// The result serves only to open the names in that directory.
+    /// Opens the directory at `path`. The descriptor is `O_PATH`, so it can only be used to open names in it.
     pub fn enter(&mut self, path: &Path) -> io::Result<BorrowedFd<'_>> {
         if self.last.as_ref().is_none_or(|(last, _)| last.as_os_str() != path.as_os_str()) {
             let further =
@@ -38,14 +39,14 @@ impl<'a> Cursor<'a> {
         Ok(self.last.as_ref().map_or(self.top, |(_, directory)| directory.as_fd()))
     }
 
-    /// The directory itself, to list it or to change it.
+    /// Opens the directory at `path` for reading, to list it or to change its metadata.
     pub fn open_directory(&mut self, path: &Path) -> io::Result<OwnedFd> {
         let above = self.enter(path.parent().unwrap_or(path))?;
         Ok(open(above, path.file_name().unwrap_or(".".as_ref()), OFlags::RDONLY | OFlags::DIRECTORY)?)
     }
 }
 
-/// The user has named it, so it may be a link.
+/// Opens the top directory. The user has named it, so it may be a symbolic link.
 pub(crate) fn open_top(path: &Path) -> io::Result<OwnedFd> {
     Ok(rustix::fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?)
 }

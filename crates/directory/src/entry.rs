@@ -1,4 +1,4 @@
-//! What a catalog says of one name. The order of fields and of variants is the format.
+//! A catalog entry: the metadata of one file or directory. The order of fields and variants is the stored format.
 
 use std::{ffi::OsStr, ops::Range, os::unix::ffi::OsStrExt};
 
@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
-    /// The top directory has 0, and no name.
+    /// The depth in the tree. The top directory has depth 0 and an empty name.
     pub depth: u16,
     pub name: Box<[u8]>,
     /// The permissions, with the set-id and sticky bits.
@@ -15,7 +15,7 @@ pub struct Entry {
     pub group: u32,
     pub modified: Time,
     pub attributes: Box<[Attribute]>,
-    /// The same for all hard links to one file: its device and its inode.
+    /// The device and the inode, if the file has several hard links.
     pub link: Option<Box<(u64, u64)>>,
     pub kind: Kind,
 }
@@ -28,7 +28,7 @@ pub enum Kind {
     Symlink(Box<[u8]>),
     Fifo,
     Socket,
-    /// With its major and minor number.
+    /// A device, with its major and minor number.
     CharacterDevice(u32, u32),
     BlockDevice(u32, u32),
 }
@@ -36,23 +36,23 @@ pub enum Kind {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct File {
     pub bytes: u64,
-    /// In order. They take no room in the stream.
+    /// The holes of a sparse file, in order. They take no space in the stream.
     pub holes: Box<[Range<u64>]>,
-    /// `None` if the file might change without this changing.
+    /// `None` if the file could change without its stamp changing, so that the next backup must read it.
     pub stamp: Option<Stamp>,
-    /// Where its data begins in the stream.
+    /// The offset of the file's data in the stream.
     #[serde(skip)]
     pub place: u64,
 }
 
-/// No program can set these, so a file that still has them has not changed.
+/// A file's inode number and ctime. No program can set these, so they show whether the file has changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub inode: u64,
     pub changed: Time,
 }
 
-/// Since 1970.
+/// A time since the Unix epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Time {
     pub seconds: i64,
@@ -85,7 +85,7 @@ impl Entry {
 }
 
 impl File {
-    /// What lies between the holes.
+    /// The ranges of the file that hold data, between its holes.
     pub(crate) fn extents(&self) -> impl Iterator<Item = Range<u64>> {
         let starts = [0].into_iter().chain(self.holes.iter().map(|hole| hole.end));
         let ends = self.holes.iter().map(|hole| hole.start).chain([self.bytes]);
@@ -96,7 +96,7 @@ impl File {
         self.extents().map(|extent| extent.end - extent.start).sum()
     }
 
-    /// Its data in the stream.
+    /// The range of the stream that holds the file's data.
     pub(crate) fn range(&self) -> Range<u64> {
         self.place..self.place + self.data_bytes()
     }

@@ -1,3 +1,5 @@
+//! What a backup leaves out: patterns as in `.gitignore`, and the grid's own data directory.
+
 use std::{fmt::Debug, path::Path};
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
@@ -7,16 +9,16 @@ use crate::Result;
 /// Recognises a directory in which the grid that takes the backup keeps its own data. To store that would make the grid
 /// grow by its own size with each backup.
 pub trait OwnStore: Debug + Send + Sync {
-    /// `path` is from the top directory, and `names` are those in it, sorted.
+    /// Whether the directory at `path`, relative to the top, is the grid's. `names` is its sorted listing.
     fn is_at(&self, path: &Path, names: &[Box<[u8]>]) -> bool;
 }
 
-/// What a backup leaves out.
+/// The patterns of the paths that a backup leaves out.
 #[derive(Clone, Debug, Default)]
 pub struct Exclusions(Option<Gitignore>);
 
 impl Exclusions {
-    /// Each pattern is a line as in a `.gitignore` file in `top`. One may also begin with the path of `top` itself.
+    /// Each pattern is a line as in a `.gitignore` file in `top`. A pattern may also begin with the path of `top`.
     pub fn new<'a>(top: &Path, patterns: impl IntoIterator<Item = &'a str>) -> Result<Self> {
         let top = std::path::absolute(top)?;
         let top = top.to_string_lossy();

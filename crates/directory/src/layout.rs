@@ -1,16 +1,17 @@
-//! How a directory lies in its stream: contents, entries, places, what is missing, and a footer.
+//! The layout of a directory backup's stream: file data, entries, places, missing files, and a footer.
 
 use gridvault_api::{INCOMPLETE_MARKER, Root};
 use gridvault_client::{Client, Piece};
 
 use crate::{Encoded, Error, Result};
 
-/// The metadata of the root. The number is the format's version.
+/// The root metadata that marks a backup as a directory. The number is the format's version.
 pub const MARK: &[u8] = b"gridvault directory 1";
 const FOOTER_BYTES: u64 = 16;
-/// The end of the stream, which is read first. It holds the whole catalog of some thousand files.
+/// How much of the end of the stream is read first. It holds the whole catalog for about a thousand files.
 const TAIL_BYTES: u64 = 64 << 10;
-/// A few blocks can stand for a stream of any length, and a catalog is held in memory. This is some 100 million files.
+/// Bounds memory, since a catalog is read whole and a few blocks can describe a stream of any length. It allows for
+/// some 100 million files.
 const MAX_CATALOG_BYTES: u64 = 8 << 30;
 
 pub fn is_directory(root: &Root) -> bool {
@@ -18,7 +19,7 @@ pub fn is_directory(root: &Root) -> bool {
 }
 
 impl Encoded {
-    /// All that follows the contents.
+    /// The part of the stream that follows the files' data.
     pub fn into_pieces(self) -> Vec<Piece> {
         let Self { entries, mut places, contents_bytes } = self;
         places.extend([contents_bytes, contents_bytes + entries.len() as u64].map(u64::to_le_bytes).as_flattened());

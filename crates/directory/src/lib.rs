@@ -1,7 +1,7 @@
-//! Backs directories up, and restores them. `docs/directories.md` has the format.
+//! Incremental backup and restore of directory trees. `docs/directories.md` has the format.
 //!
-//! To the grid such a backup is one more stream: the data of all files, and then a catalog that says what lies where.
-//! This crate is the only one that knows of files, modes or owners.
+//! To the grid such a backup is an ordinary stream: the data of all files, and then a catalog of their names, metadata
+//! and offsets. No other crate knows about files, modes or owners.
 
 mod backup;
 mod catalog;
@@ -56,14 +56,14 @@ pub enum Error {
     Io(#[from] io::Error),
 }
 
-/// What went wrong with one file, while the work went on with the others.
+/// An error or a warning about one file, which did not stop the backup or the restore.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{path:?}: {what}")]
 pub struct Problem {
-    /// From the top directory.
+    /// The path, relative to the top directory.
     pub path: PathBuf,
     pub what: String,
-    /// The file is left out, or part of it. Otherwise this is only a warning.
+    /// True if the file, or part of it, was left out. Otherwise the problem is only a warning.
     pub is_loss: bool,
 }
 
@@ -77,7 +77,7 @@ impl Problem {
     }
 }
 
-/// Threads that wait for the file system more than they compute, so their number does not follow the cores'.
+/// The number of threads for file I/O. They mostly wait for the file system, so it does not depend on the cores.
 const THREADS: usize = 8;
 
 fn threads() -> io::Result<rayon::ThreadPool> {

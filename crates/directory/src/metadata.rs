@@ -1,4 +1,4 @@
-//! Takes all that is not a file's data from the system, and gives it back.
+//! Reads and restores file metadata: owner, mode, times and extended attributes.
 
 use std::{
     io,
@@ -12,11 +12,11 @@ use rustix::{
 
 use crate::{Attribute, Entry, File, Kind, Stamp, Time};
 
-/// Linux allows no more for a value, or for all names together.
+/// Linux's limit for one attribute's value, and for the list of all names.
 const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 const SET_ID: u16 = 0o6000;
 
-/// An entry without its name and attributes, a file's holes or a link's target.
+/// Makes an entry from a `stat`. The caller fills in the name, the attributes, a file's holes and a link's target.
 // The types of these fields differ between processors.
 #[allow(clippy::unnecessary_cast)]
 pub(crate) fn describe(stat: &Stat) -> Entry {
@@ -45,11 +45,12 @@ pub(crate) fn describe(stat: &Stat) -> Entry {
     }
 }
 
-/// A file as the calls for attributes and modes need it.
+/// A descriptor through which a file's attributes and mode are read and set.
 #[derive(Clone, Copy)]
 pub(crate) enum Handle<'a> {
     Open(&'a OwnedFd),
-    /// A link or a device, which cannot be opened for real. Those calls reach it only through `/proc`.
+    /// An `O_PATH` descriptor, for a link or a device, which cannot really be opened. The calls for attributes and
+    /// modes reach it only through `/proc`.
     Located(&'a OwnedFd),
 }
 
@@ -63,7 +64,7 @@ impl Handle<'_> {
             Self::Open(file) => fs::flistxattr(file, into),
             Self::Located(file) => fs::listxattr(in_proc(file), into),
         };
-        // Nearly all files have none. For the others one byte is too little.
+        // A quick test, since nearly all files have no attributes. If there are any, a buffer of one byte is too small.
         if let Ok(0) | Err(Errno::NOTSUP | Errno::NOENT) = list(&mut [0]) {
             return Ok(Box::default());
         }
@@ -89,11 +90,11 @@ impl Handle<'_> {
         let (Self::Open(file) | Self::Located(file)) = self;
         let (user, group) = (Uid::from_raw_unchecked(entry.user), Gid::from_raw_unchecked(entry.group));
         let owned = match entry.user == u32::MAX || entry.group == u32::MAX {
-            // To the system, that number means "as it is".
+            // To `chown`, this id means "leave unchanged".
             true => Err(Errno::INVAL),
             false => fs::chownat(file, "", Some(user), Some(group), AtFlags::EMPTY_PATH),
         };
-        // Like tar, an ordinary user gets the files as their own.
+        // As with tar, a user other than root becomes the owner of the restored files.
         let is_expected = owned == Err(Errno::PERM) && !rustix::process::geteuid().is_root();
         let mut outcome = if is_expected { Ok(()) } else { failed("owner", owned) };
         for Attribute { name, value } in &entry.attributes {
@@ -103,7 +104,7 @@ impl Handle<'_> {
             };
             outcome = outcome.and(failed(format_args!("attribute {}", name.escape_ascii()), set));
         }
-        // A program must not come to run as whoever restored it.
+        // If the owner could not be set, drop the set-id bits, or the program would run as whoever restored it.
         let mode = Mode::from_raw_mode(if owned.is_ok() { entry.mode } else { entry.mode & !SET_ID }.into());
         let (changed, timed) = match (self, &entry.kind) {
             (Self::Open(file), _) => (fs::fchmod(file, mode), fs::futimens(file, &times(entry))),

@@ -1,4 +1,4 @@
-//! Reads files on several threads, and yields their data as if one had read them in order.
+//! Reads files on several threads, and yields their data in the catalog's order.
 
 use std::{
     fs,
@@ -24,20 +24,22 @@ use crate::{
     stamps::Stamps,
 };
 
-/// A larger file has leaves of its own, the same wherever it is found. Smaller ones share theirs.
-pub(crate) const COMPRESSED_BELOW_BYTES: u64 = 64 << 10;
-/// What a thread reads before it hands over.
+/// Files below this size are packed together into shared leaves. A larger file gets its own leaves, so that it is
+/// deduplicated wherever it occurs.
+pub(crate) const SMALL_FILE_BYTES: u64 = 64 << 10;
+/// How much a thread reads before it passes the data on.
 const BATCH_BYTES: u64 = 2 << 20;
 const MAX_FILES_IN_BATCH: usize = 1024;
 
-/// A file to read. Its entry is brought up to date.
+/// A file that is to be read. Reading updates its entry.
 pub(crate) struct Unread<'a> {
     pub entry: &'a mut Entry,
     pub directory: &'a Path,
     pub is_read: bool,
 }
 
-/// Hands `yield_up` the files' data, which is to begin at `place` in the stream. Returns where it ends.
+/// Passes the files' data to `yield_up`. The data begins at offset `place` in the stream; returns the offset of its
+/// end.
 pub(crate) fn read_all(
     top: &OwnedFd,
     files: &mut [Unread],
@@ -98,12 +100,12 @@ impl Unread<'_> {
 
 struct Message<'a, 'b> {
     pieces: Vec<Piece>,
-    /// With the last pieces of a batch.
+    /// Set in the last message of a batch.
     done: Option<Done<'a, 'b>>,
 }
 
 struct Done<'a, 'b> {
-    /// Their places count from the start of the batch.
+    /// The batch's files. Their places are relative to the start of the batch.
     files: &'a mut [Unread<'b>],
     bytes: u64,
     problems: Vec<Problem>,
@@ -119,7 +121,7 @@ struct Reader<'a, 'b> {
 /// What has been read of a batch.
 #[derive(Default)]
 struct Output {
-    /// In this batch, so far and as the scan foresaw.
+    /// The bytes read so far in this batch. `expected_bytes` is the total that the scan predicted.
     bytes: u64,
     expected_bytes: u64,
     buffer: Vec<u8>,
@@ -128,7 +130,7 @@ struct Output {
 }
 
 impl<'a, 'b> Reader<'a, 'b> {
-    /// Fails only if nobody listens any more.
+    /// Fails only if the receiver has gone. Errors on single files are reported as problems.
     fn read_batch(&mut self, files: &'a mut [Unread<'b>]) -> io::Result<()> {
         self.output = Output { expected_bytes: files.iter().map(Unread::bytes).sum(), ..Output::default() };
         let mut problems = Vec::new();
@@ -146,10 +148,11 @@ impl<'a, 'b> Reader<'a, 'b> {
         self.send(Some(Done { files, bytes: self.output.bytes, problems }))
     }
 
-    /// Returns whether the file stayed the same meanwhile.
+    /// Reads one file. Returns false if it changed while it was read.
     fn read_file(&mut self, directory: &Path, entry: &mut Entry) -> io::Result<bool> {
         let directory = self.cursor.enter(directory)?;
-        // It may have become a pipe since the scan. Only its owner may leave its time of access alone.
+        // `O_NONBLOCK`, because the file may have become a pipe since the scan. `O_NOATIME` is allowed only to its
+        // owner.
         let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY;
         let source = match open(directory, entry.os_name(), flags | OFlags::NOATIME) {
             Err(Errno::PERM) => open(directory, entry.os_name(), flags),
@@ -160,7 +163,7 @@ impl<'a, 'b> Reader<'a, 'b> {
             Entry { depth: entry.depth, attributes: Handle::Open(&source).attributes()?, ..describe(&stat) };
         let file = fresh.file_mut().ok_or_else(|| io::Error::other("it is no longer a regular file"))?;
         let (before, scanned) = (file.clone(), entry.file().and_then(|file| file.stamp));
-        // What has changed since the scan may have dirtied a page since the cleaning.
+        // Keep no stamp if the file has changed since the scan: it may have pages that were dirtied after the sync.
         file.stamp = file.stamp.filter(|&it| Some(it) == scanned && self.stamps.vouches(it, &source, stat.st_dev));
         let source = fs::File::from(source);
         if (stat.st_blocks as u64) * 512 < file.bytes {
@@ -175,7 +178,7 @@ impl<'a, 'b> Reader<'a, 'b> {
 
     fn read_data(&mut self, source: &fs::File, file: &mut File) -> io::Result<()> {
         file.place = self.output.bytes;
-        let is_alone = file.data_bytes() >= COMPRESSED_BELOW_BYTES;
+        let is_alone = file.data_bytes() >= SMALL_FILE_BYTES;
         self.output.cuts.extend(is_alone.then_some(self.output.filled));
         for extent in file.clone().extents() {
             let end = self.read_extent(source, extent.clone())?;
@@ -189,14 +192,15 @@ impl<'a, 'b> Reader<'a, 'b> {
         Ok(())
     }
 
-    /// Returns how far it came before the file ended.
+    /// Reads one extent. Returns the offset reached, which is short of the extent's end if the file has shrunk.
     fn read_extent(&mut self, source: &fs::File, Range { mut start, end }: Range<u64>) -> io::Result<u64> {
         while start < end {
             if self.output.filled == self.output.buffer.len() {
                 if self.output.filled > 0 {
                     self.send(None)?;
                 }
-                // No larger than it needs to be, since each of its leaves keeps all of it in memory.
+                // Allocate no more than is needed, since each leaf that is cut from the buffer keeps all of it in
+                // memory.
                 let expected = self.output.expected_bytes.saturating_sub(self.output.bytes);
                 self.output.buffer = vec![0; expected.max(end - start).min(BATCH_BYTES) as usize];
             }

@@ -1,5 +1,5 @@
-//! A restore: directories from the top down, files in the order of their data, links and devices, and last the
-//! directories' own modes and times from the bottom up.
+//! Restores a directory backup. It creates directories from the top down, then files in stream order, then links and
+//! devices, and last sets the directories' modes and times from the bottom up.
 
 use std::{
     collections::HashMap,
@@ -29,7 +29,7 @@ use crate::{
 
 #[derive(Debug)]
 pub struct Restored {
-    /// Of any kind, but for the top directory.
+    /// The number of entries of every kind, not counting the top directory.
     pub files: usize,
     pub problems: Vec<Problem>,
     /// What should have been restored too, but could not be read when the backup was made.
@@ -53,7 +53,7 @@ pub async fn restore(
         drop(encoded);
         let (chosen, missing) = (catalog.find(&path)?, catalog.missing(&path));
         target.parent().map(fs::create_dir_all).transpose()?;
-        // If it is to get the backup's mode in the end, it is closed to others until then.
+        // If the target will get the backup's mode at the end, keep it private until then.
         fs::DirBuilder::new().recursive(true).mode(if chosen.start == 0 { 0o700 } else { 0o777 }).create(&target)?;
         let target =
             Target { catalog, top: open_top(&target)?, written, problems: Mutex::default(), failed: Mutex::default() };
@@ -69,7 +69,7 @@ impl Target {
     fn restore(&self, client: &Client, root: &Root, chosen: std::ops::Range<usize>) -> Result<()> {
         let (entries, mut cursor) = (self.catalog.entries(), Cursor::new(&self.top));
         let (mut directories, mut files, mut others, mut links) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        // Those on the way to what is chosen are left as they are, if they exist.
+        // Create the missing parents of the chosen path. Those that exist are left as they are.
         let above: Vec<_> = self.catalog.ancestors(chosen.start).skip(1).filter(|&index| index > 0).collect();
         for index in above.into_iter().rev() {
             if cursor.enter(&self.catalog.path(index)).is_err() {
@@ -78,7 +78,7 @@ impl Target {
         }
         let mut firsts = HashMap::new();
         for index in chosen {
-            // During a backup, the inode of a file that is removed may go to another.
+            // Compare the time and the size too, because an inode may have been reused during the backup.
             let Entry { link, modified, .. } = &entries[index];
             let identity = link
                 .as_ref()
@@ -110,7 +110,7 @@ impl Target {
         Ok(())
     }
 
-    /// It stays closed to others until it is finished.
+    /// Creates a directory, which stays private until `finish_directory` sets its mode.
     fn make_directory(&self, cursor: &mut Cursor, index: usize) -> io::Result<()> {
         let (above, entry) = self.locate(cursor, index)?;
         let name = if index == 0 { ".".as_ref() } else { entry.os_name() };
@@ -120,7 +120,7 @@ impl Target {
         }
         match open(above, name, OFlags::RDONLY | OFlags::DIRECTORY) {
             Ok(there) => {
-                // If it is somebody else's, it may let us in all the same.
+                // Ignore a failure: another user's directory may be writable all the same.
                 let _ = fchmod(&there, Mode::from_raw_mode(fstat(&there)?.st_mode) | Mode::RWXU);
                 Ok(())
             }

@@ -1,24 +1,25 @@
-//! Takes the data of unchanged files over from the backup before, without reading it here or there.
+//! Reuses the data of unchanged files from the previous backup, without reading it from disk or from the grid.
 //!
-//! Small files share leaves. A leaf is taken over whole if any of its files is unchanged, so it may carry dead bytes.
+//! Small files share leaves. A leaf is reused whole if any of its files is unchanged, so it may carry dead bytes.
 
 use std::ops::Range;
 
 use gridvault_api::Root;
 use gridvault_client::{Child, Client, Part};
 
-use crate::{Encoded, Entry, File, Result, read::COMPRESSED_BELOW_BYTES};
+use crate::{Encoded, Entry, File, Result, read::SMALL_FILE_BYTES};
 
-/// The files in leaves that are partly dead are read and compressed anew once one byte in so many is dead,
+/// Once there is more than one dead byte for this many live bytes, the files in wasteful leaves are read and packed
+/// again.
 const DEAD_ONE_IN: u64 = 5;
-/// unless it is too little to matter.
+/// Fewer dead bytes than this are never worth repacking.
 const MIN_DEAD_BYTES: u64 = 4 << 20;
 
-/// What a new stream begins with.
+/// The reused data, with which the new stream begins.
 #[derive(Default)]
 pub(crate) struct Reused {
     pub subtrees: Vec<Child>,
-    /// Of the files whose data lies in those, in order.
+    /// The sorted indexes of the files whose data lies in `subtrees`.
     pub indexes: Vec<usize>,
 }
 
@@ -37,7 +38,7 @@ pub(crate) async fn reuse(client: &Client, previous: &Root, old: &Encoded, entri
         };
         let wasteful: Vec<_> = parts.iter().map(Part::range).filter(is_wasteful).collect();
         let stays =
-            |data: Range<u64>| length(&data) >= COMPRESSED_BELOW_BYTES || overlaps(&wasteful, &data).sum::<u64>() == 0;
+            |data: Range<u64>| length(&data) >= SMALL_FILE_BYTES || overlaps(&wasteful, &data).sum::<u64>() == 0;
         indexes.retain(|&index| entries[index].file().map(File::range).is_some_and(stays));
         live = merged(entries, &indexes);
         parts = client.subtrees_for_ranges(previous, &live).await?;
@@ -56,9 +57,9 @@ pub(crate) async fn reuse(client: &Client, previous: &Root, old: &Encoded, entri
     Ok(Reused { subtrees: parts.into_iter().map(|part| part.child).collect(), indexes })
 }
 
-/// Walks both catalogs side by side, as they are in the same order.
+/// Finds the unchanged files, and returns their indexes. Walks both catalogs together, as they have the same order.
 fn unchanged(old: &Encoded, entries: &mut [Entry]) -> Result<Vec<usize>> {
-    // The old entry's path is also a new one's down to this depth.
+    // The old entry's path also exists in the new catalog down to `shared_depth`.
     let (mut shared_depth, mut next, mut indexes) = (0, 0, Vec::new());
     for old in old.entries() {
         let old = old?;
@@ -82,7 +83,7 @@ fn unchanged(old: &Encoded, entries: &mut [Entry]) -> Result<Vec<usize>> {
     Ok(indexes)
 }
 
-/// The data of these files, in as few ranges as can be.
+/// The stream ranges of these files, sorted and merged.
 fn merged(entries: &[Entry], indexes: &[usize]) -> Vec<Range<u64>> {
     let ranges = indexes.iter().filter_map(|&index| entries[index].file()).map(File::range);
     let mut ranges: Vec<_> = ranges.filter(|range| !range.is_empty()).collect();
@@ -97,7 +98,7 @@ fn merged(entries: &[Entry], indexes: &[usize]) -> Vec<Range<u64>> {
     ranges
 }
 
-/// The bytes that `range` has in common with each of `sorted` that it meets.
+/// The length of the overlap of `range` with each range of `sorted` that it meets.
 fn overlaps(sorted: &[Range<u64>], range: &Range<u64>) -> impl Iterator<Item = u64> {
     let after = sorted[sorted.partition_point(|other| other.end <= range.start)..].iter();
     after

@@ -1,4 +1,4 @@
-//! Lists a tree, a level at a time and on several threads. No regular file is opened.
+//! Scans a directory tree breadth first, on several threads. No regular file is opened.
 
 use std::{
     ffi::OsStr,
@@ -66,14 +66,14 @@ fn depth_first(first: Entry, levels: Vec<Vec<Vec<Found>>>) -> Vec<Entry> {
 
 struct Scan<'a> {
     options: &'a BackupOptions,
-    /// Of the top directory.
+    /// The device of the top directory.
     device: u64,
     problems: Mutex<Vec<Problem>>,
 }
 
 struct Found {
     entry: Entry,
-    /// Otherwise a directory is kept, but as if it were empty.
+    /// If false, a directory is stored as if it were empty.
     is_entered: bool,
 }
 
@@ -115,7 +115,7 @@ impl Scan<'_> {
             return Ok(None);
         }
         let mut entry = entry?;
-        // A regular file's come with its data.
+        // A regular file's attributes are read later, with its data.
         if entry.file().is_none() {
             match Handle::Located(&open(directory, name, OFlags::PATH)?).attributes() {
                 Ok(attributes) => entry.attributes = attributes,
@@ -128,7 +128,7 @@ impl Scan<'_> {
         Ok(Some(Found { entry, is_entered: !self.options.one_file_system || stat?.st_dev == self.device }))
     }
 
-    /// What is removed during a backup is not missed.
+    /// Records an error as a loss, unless the file was deleted during the backup.
     fn unless_gone<T>(&self, path: &Path, outcome: io::Result<T>) -> Option<T> {
         if let Err(error) = &outcome
             && error.kind() != ErrorKind::NotFound

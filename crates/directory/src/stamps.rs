@@ -1,7 +1,8 @@
-//! Deciding whether a file's stamp vouches for the bytes that are read after it.
+//! Change detection: decides whether a file's stamp (inode and ctime) is sure to change if its content does.
 //!
-//! Linux moves a file's times when a write begins, not when its bytes land, and only by the tick. Through `mmap`, a
-//! write begins when a clean page is first dirtied. So before a file is read, its tick must be over, its pages clean, and
+//! Linux updates a file's times when a write begins, not when its bytes land, and only to the clock's tick. Through
+//! `mmap`, a write begins when a clean page is first dirtied. So before a file is read, the tick of its last change
+//! must be over, its pages must be clean, and no `write` may be in progress.
 //! no `write` under way.
 
 use std::{
@@ -18,18 +19,18 @@ use crate::Stamp;
 
 /// The system's clock for files ticks at least this often. A file that changes twice in one tick keeps its stamp.
 const TICK: Duration = Duration::from_millis(20);
-/// On file systems that keep no fractions of a second.
+/// The tick on file systems that store only whole seconds.
 const COARSE_TICK: Duration = Duration::from_secs(2);
-/// The magic numbers of tmpfs, ramfs and hugetlbfs. They never clean a page.
+/// The magic numbers of tmpfs, ramfs and hugetlbfs, which never write pages back and so never clean them.
 const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
 
 pub(crate) struct Stamps {
-    /// For each device, when the cleaning of its pages began. `None` if they cannot be cleaned.
+    /// For each device, when its `syncfs` began. `None` if its pages cannot be cleaned.
     cleaned: Mutex<HashMap<u64, Option<SystemTime>>>,
 }
 
 impl Stamps {
-    /// Takes those that the scan found on the files that are to be read.
+    /// Takes the stamps of the files that are to be read, and waits a tick if any of them has only just changed.
     pub fn after_scan(mut scanned: impl Iterator<Item = Stamp>) -> Self {
         let now = SystemTime::now();
         if scanned.any(|stamp| is_in_tick(stamp, now)) {
@@ -38,7 +39,7 @@ impl Stamps {
         Self { cleaned: Mutex::default() }
     }
 
-    /// Whether the file will lose the stamp that it was `scanned` with, if it changes at any time from now on.
+    /// Whether any change to the file from now on is sure to change the stamp that it was `scanned` with.
     pub fn vouches(&self, scanned: Stamp, file: &OwnedFd, device: u64) -> bool {
         let cleaned = *self.cleaned.lock().entry(device).or_insert_with(|| clean_pages(file));
         wait_for_writes(file);
@@ -46,15 +47,15 @@ impl Stamps {
     }
 }
 
-/// Once for the whole file system. To sync each file would take a flush of the disk for each, and could take from a
-/// database the news that one of its writes has failed.
+/// Syncs the whole file system once. An `fsync` of each file would flush the disk each time, and could consume a write
+/// error that a database needed to see.
 fn clean_pages(file: &OwnedFd) -> Option<SystemTime> {
     let began = SystemTime::now();
     let is_on_disk = !IN_MEMORY.contains(&(fstatfs(file).ok()?.f_type as u32));
     (is_on_disk && syncfs(file).is_ok()).then_some(began)
 }
 
-/// ext4 and btrfs let a read overtake a `write`, but not a search for data.
+/// Waits for a `write` in progress. On ext4 and btrfs a read can overtake it, but `SEEK_DATA` cannot.
 fn wait_for_writes(file: &OwnedFd) {
     let _ = seek(file, SeekFrom::Data(0));
 }
@@ -74,7 +75,7 @@ mod tests {
     #[test]
     fn no_read_overtakes_a_write_that_has_moved_the_stamp() {
         const BYTES: usize = 32 << 20;
-        // Beside the test's program, since the usual place may be in memory.
+        // Use the test binary's folder, since the temporary folder may be in memory.
         let file = tempfile::tempfile_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
         file.set_len(BYTES as u64).unwrap();
         file.set_modified(SystemTime::UNIX_EPOCH).unwrap();

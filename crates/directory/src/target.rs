@@ -1,4 +1,4 @@
-//! The directory that a restore writes into, and what has gone wrong there.
+//! The directory that a restore writes into, and the errors that have occurred there.
 
 use std::{
     collections::HashSet,
@@ -43,7 +43,7 @@ impl Target {
     }
 }
 
-/// Makes something new under `name`. What was there is never written to, and stays until the new one is complete.
+/// Creates a file under `name`. An existing file is never written to, and stays until its replacement is complete.
 pub(crate) fn replace<T>(
     directory: BorrowedFd,
     name: &OsStr,
@@ -58,7 +58,7 @@ pub(crate) fn replace<T>(
         made => (made?, None),
     };
     let move_in = |aside| match renameat(directory, aside, directory, name) {
-        // Only an empty directory gives way.
+        // A directory is replaced only if it is empty.
         Err(Errno::ISDIR) => {
             unlinkat(directory, name, AtFlags::REMOVEDIR).and_then(|()| renameat(directory, aside, directory, name))
         }

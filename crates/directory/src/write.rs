@@ -1,4 +1,4 @@
-//! Reads the stream once, in order, and deals its files out to threads that write them.
+//! Restores file data: downloads the stream once, in order, and hands its files to writer threads.
 
 use std::{
     ffi::OsStr,
@@ -26,16 +26,16 @@ use crate::{
     target::{Target, replace},
 };
 
-/// What a thread is given at a time.
+/// How much a writer thread is given at a time.
 const BATCH_BYTES: u64 = 2 << 20;
 const MAX_FILES_IN_BATCH: usize = 512;
-/// To read over this much that is not wanted is quicker than to start a new download.
+/// Reading through a gap of up to this size is quicker than starting a new download.
 const LONGEST_GAP_BYTES: u64 = 1 << 20;
 
 /// An entry's index, and its file.
 type Wanted<'a> = (usize, &'a File);
 
-/// Files that follow one another in the stream, and that part of it.
+/// Files that are adjacent in the stream, and their data.
 struct Batch<'a> {
     files: &'a [Wanted<'a>],
     data: Feed,
@@ -90,7 +90,7 @@ fn deal<'a>(client: &Client, root: &Root, mut run: &'a [Wanted], writers: &SyncS
                 place += piece.len() as u64;
                 pieces.push(piece);
             }
-            // A writer that has failed wants no more.
+            // A writer that has failed takes no more data, and has reported its own error.
             drop(feeder.send(pieces));
         }
     }
@@ -125,12 +125,12 @@ struct Feed {
     pieces: Receiver<Vec<Bytes>>,
     ready: std::vec::IntoIter<Bytes>,
     piece: Bytes,
-    /// Of `piece` in the stream.
+    /// The offset of `piece` in the stream.
     place: u64,
 }
 
 impl Feed {
-    /// At least one byte, and at most `most`.
+    /// Takes at least one byte, and at most `most`.
     fn take(&mut self, most: u64) -> io::Result<Bytes> {
         while self.piece.is_empty() {
             match self.ready.next() {

@@ -1,4 +1,4 @@
-//! Stores a request's body as a tree, and checks it against all that the request says of it.
+//! Stores a request's body as a tree of blocks, and verifies its length, MD5 and checksums.
 
 use std::{io, time::Duration};
 
@@ -31,16 +31,16 @@ use crate::{
 pub const MAX_BYTES: u64 = 5 << 30;
 const PIECE_BYTES: usize = 1 << 20;
 const FIRST_PIECE_BYTES: usize = 128 << 10;
-/// A client holds memory while it sends, so each piece must arrive within this.
+/// Each piece must arrive within this time, since a client holds memory while it sends.
 const PIECE_TIMEOUT: Duration = Duration::from_secs(120);
-/// Less than this is hashed sooner than it is handed to another thread.
+/// A piece below this size is hashed in place, which is quicker than handing it to another thread.
 const HASHED_IN_PLACE_BYTES: usize = 64 << 10;
 
 pub struct Body {
     frames: StreamingBlob,
     pub bytes: u64,
     left_bytes: u64,
-    /// What is left of a frame that ran over the end of a piece.
+    /// The remainder of a frame that extended past the end of the last piece.
     rest: Bytes,
     backlog: Backlog,
     headers: HeaderMap,
@@ -78,18 +78,20 @@ impl Body {
         })
     }
 
-    /// Whether it is better to find out that the request is hopeless first, than to save a round trip.
+    /// Whether the body is large enough that the request should be validated before it is read, at the cost of a round
+    /// trip.
     pub fn is_large(&self) -> bool {
         self.bytes > PIECE_BYTES as u64
     }
 
-    /// After an error the tree has no root, and the grid collects it.
+    /// Stores the body, but writes no root. After an error, garbage collection therefore frees the blocks.
     pub async fn store(mut self, caller: &Caller, key: &Key) -> S3Result<Received> {
         let mut digests = Digests::new(self.algorithm);
-        // A client that only promises much gets no room for it. A chunk, though, may need all of that room.
+        // Reserve memory only once some data has arrived, so that a large Content-Length alone holds none. An
+        // `aws-chunked` body reserves first, since a single chunk may need it all.
         let must_show = self.is_large() && !self.headers.contains_key("x-amz-decoded-content-length");
         let first = if must_show { self.next_piece(FIRST_PIECE_BYTES, &mut digests).await? } else { None };
-        let (client, _room) = caller.memory.transfer(&caller.client, self.bytes).await?;
+        let (client, _reservation) = caller.memory.transfer(&caller.client, self.bytes).await?;
         let rest = stream::try_unfold((&mut self, &mut digests), |(body, digests)| async {
             let piece = body.next_piece(PIECE_BYTES, digests).await.map_err(io::Error::other)?;
             Ok(piece.map(|piece| (piece, (body, digests))))
@@ -123,7 +125,8 @@ impl Body {
         Ok(piece)
     }
 
-    /// `None` only after the stream's own end, which is where `s3s` checks a signed payload.
+    /// Reads the next piece. Returns `None` only after the stream itself has ended, which is when `s3s` verifies a
+    /// signed payload.
     async fn gather(&mut self, most_bytes: usize) -> S3Result<Option<Bytes>> {
         let wanted = self.left_bytes.min(most_bytes as u64) as usize;
         let mut piece = BytesMut::with_capacity(wanted);
@@ -146,7 +149,7 @@ impl Body {
     }
 }
 
-/// `s3s` keeps the types of these errors to itself.
+/// Matches on the message, because `s3s` does not export the types of these errors.
 fn bad_body(error: StdError) -> S3Error {
     match error.to_string() {
         why if why.contains("SignatureMismatch") => s3_error!(SignatureDoesNotMatch, "a chunk's signature is wrong"),
@@ -169,7 +172,8 @@ pub async fn digests_of(
     digests.finish().await
 }
 
-/// MD5 is the slowest step of an upload and cannot be shared out, so it gets a thread to itself, one piece behind.
+/// Computes a body's digests on another thread, one piece behind. MD5 is the slowest step of an upload, and cannot be
+/// parallelized.
 struct Digests(BoxFuture<'static, S3Result<Hashers>>);
 
 type Hashers = Box<(Md5, Option<Hasher>)>;

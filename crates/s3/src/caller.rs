@@ -1,4 +1,5 @@
-//! Who is asking. A token's two halves are an access key and its secret, and the endpoint calls the grid as that token.
+//! Authentication and authorization. A token's id and secret serve as S3's access key and secret key, and the endpoint
+//! calls the grid as that token.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -28,49 +29,52 @@ use crate::{
     record::Record,
 };
 
-/// Tokens whose connections are kept while they are idle.
+/// The most idle tokens whose connections are kept.
 const MAX_IDLE: usize = 256;
-/// A client keeps to one gateway, so a busy token has several.
+/// Clients for each token. A client sticks to one gateway, so several spread a busy token's load.
 const LANES: usize = 4;
-/// What a request for a page of a listing holds, or one with a small document.
+/// The memory reserved for a request that is not streamed: enough for a page of a listing, or a small XML body.
 const REQUEST_BYTES: u64 = 1 << 20;
 
-/// All its clients bear the token's serial number and its domain, and so end when it is revoked.
+/// The sender of a request, with its clients of the grid. They all carry the token's serial number and domain, so they
+/// stop working when it is revoked.
 pub struct Caller {
     pub grant: Grant,
-    /// For objects. The grid holds it to the token's role and prefix, whatever the endpoint does.
+    /// The client for objects. The grid limits it to the token's role and prefix, whatever the endpoint does.
     pub client: Client,
-    /// For a version that is written under a legal hold, which has no end. Only after [`Caller::may_lock_for`].
-    pub legal_holder: Client,
-    /// For the endpoint's records, and only after [`Caller::may`].
-    pub clerk: Client,
-    /// For amendments, likewise.
-    pub warden: Client,
+    /// The client for writing a version under a legal hold, which exceeds any lock limit. Use it only after
+    /// [`Caller::may_lock_for`].
+    pub legal_hold_client: Client,
+    /// The client for the endpoint's own records, under reserved keys. Use it only after [`Caller::may`].
+    pub records_client: Client,
+    /// The client, with an administrator's role, that amends tags and holds. Use it only after [`Caller::may`].
+    pub amend_client: Client,
     pub memory: Memory,
 }
 
 impl Caller {
     fn new(grant: &Grant, key: &TokenKey, connect: &Connect, memory: Memory) -> Self {
         let client = |role, prefix: &str| connect(key.sign(&Grant { role, prefix: prefix.into(), ..grant.clone() }));
-        // An administrator would also see other domains' objects, and judge them by its own buckets' settings.
+        // Cap the role: an administrator would also see other domains' objects, and apply its own buckets' settings to
+        // them.
         let role = grant.role.min(Role::Write);
         Self {
             client: client(role, &grant.prefix),
-            legal_holder: connect(key.sign(&Grant { role, longest_lock: None, ..grant.clone() })),
-            clerk: client(Role::Write, RESERVED_KEYS),
-            warden: client(Role::Admin, ""),
+            legal_hold_client: connect(key.sign(&Grant { role, longest_lock: None, ..grant.clone() })),
+            records_client: client(Role::Write, RESERVED_KEYS),
+            amend_client: client(Role::Admin, ""),
             grant: grant.clone(),
             memory,
         }
     }
 
-    /// For a key, or for all that begin so.
+    /// Checks that the token has `role` for `key`, which may also be a prefix.
     pub fn may(&self, role: Role, key: &str) -> S3Result<()> {
         let allowed = self.grant.require(role, "do that").and_then(|()| self.grant.may_name(key));
         allowed.map_err(|why| s3_error!(AccessDenied, "{why}"))
     }
 
-    /// For a retention in either mode.
+    /// Checks that the token may set a retention of this length, in either mode.
     pub fn may_lock_for(&self, length_ms: u64) -> S3Result<()> {
         self.grant.may_lock_for(Duration::from_millis(length_ms)).map_err(|why| s3_error!(AccessDenied, "{why}"))
     }
@@ -79,12 +83,12 @@ impl Caller {
         self.may(Role::Read, &self.narrowed(format!("{bucket}/")))
     }
 
-    /// The token's own prefix, if that lies within this one.
+    /// Narrows `prefix` to the token's own prefix, if that lies within it.
     pub fn narrowed(&self, prefix: String) -> String {
         if self.grant.prefix.starts_with(&prefix) { self.grant.prefix.clone() } else { prefix }
     }
 
-    /// Whatever a token can see is its domain's.
+    /// The owner that replies name. All that a token can see belongs to its domain.
     pub fn owner(&self) -> Owner {
         Owner { id: Some(format!("{:064x}", self.grant.domain.0)), display_name: Some(self.grant.name.clone()) }
     }
@@ -98,9 +102,9 @@ impl Caller {
         }
     }
 
-    /// A change that keeps a record in a root of the empty stream.
-    pub async fn note(&self, key: &Key, record: &(impl Record + Sync)) -> S3Result<Change> {
-        let (metadata, receipt) = (record.encode()?, self.clerk.store(key, stream::empty()).await.s3()?);
+    /// A change that stores `record` as the metadata of a root with no data.
+    pub async fn record_change(&self, key: &Key, record: &(impl Record + Sync)) -> S3Result<Change> {
+        let (metadata, receipt) = (record.encode()?, self.records_client.store(key, stream::empty()).await.s3()?);
         Ok(Change { retain: Some(Retention { receipt, metadata }), ..Change::default() })
     }
 }
@@ -128,7 +132,7 @@ impl Callers {
         Self { key, connect, memory, by_access_key: Mutex::default() }
     }
 
-    /// The lane with the fewest requests under way.
+    /// Returns the token's caller that has the fewest requests in progress.
     fn caller(&self, access_key: &str) -> S3Result<Arc<Caller>> {
         let mut callers = self.by_access_key.lock();
         if let Some(lane) = callers.get(access_key).into_iter().flatten().min_by_key(|lane| Arc::strong_count(lane)) {
@@ -155,21 +159,22 @@ impl S3Access for Callers {
         caller.grant.require(Role::Read, "use S3").map_err(|why| s3_error!(AccessDenied, "{why}"))?;
         caller.check_expected_owner(request.headers())?;
 
-        // These take room as they need it. For the others any body is read whole, and parsed, before they are called.
+        // Streamed operations reserve memory as they need it. The body of any other is read and parsed whole before its
+        // handler runs, so its memory is reserved here.
         let is_streamed = matches!(operation, "GetObject" | "HeadObject" | "PutObject" | "UploadPart");
         let length = request.headers().get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
         let unknown = if request.headers().contains_key("transfer-encoding") { u64::MAX } else { 0 };
         let document_bytes = length.unwrap_or(unknown).min(MAX_XML_BYTES as u64);
 
         if !is_streamed && document_bytes > 0 {
-            // Or a token that has been revoked could still hold memory, by sending its document slowly.
-            caller.clerk.look_up(&names::bucket("")?, None).await.if_found()?;
+            // Ask the grid first. Otherwise a revoked token could still hold memory, by sending its body slowly.
+            caller.records_client.look_up(&names::bucket("")?, None).await.if_found()?;
         }
 
         let extensions = request.extensions_mut();
         extensions.get::<Arc<Permit>>().map_or(Ok(()), |permit| permit.take(caller.grant.serial))?;
         if !is_streamed {
-            extensions.insert(Arc::new(caller.memory.room(REQUEST_BYTES + 4 * document_bytes).await?));
+            extensions.insert(Arc::new(caller.memory.reserve(REQUEST_BYTES + 4 * document_bytes).await?));
         }
         extensions.insert(caller);
         let body = extensions.remove::<SharedBody>().ok_or_else(|| s3_error!(InternalError))?;

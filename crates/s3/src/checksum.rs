@@ -1,4 +1,4 @@
-//! S3's checksums. The grid has no need of them, but they guard the way between a client and the endpoint.
+//! S3's checksums (CRC and SHA). The grid does not need them, but they protect data between a client and the endpoint.
 
 use base64_simd::STANDARD as BASE64;
 use crc_fast::CrcAlgorithm;
@@ -42,7 +42,7 @@ impl Algorithm {
         found.ok_or_else(|| s3_error!(InvalidRequest, "the checksum algorithm {name} is not supported"))
     }
 
-    /// The one for which a request brings a value, in a header or in a trailer.
+    /// The algorithm of the checksum that a request sends, in a header or in a trailer.
     pub fn sent(headers: &HeaderMap) -> S3Result<Option<Self>> {
         let trailer = headers.get("x-amz-trailer").map(|name| String::from_utf8_lossy(name.as_bytes()));
         let trailer = trailer.map(|name| Self::named(name.to_ascii_lowercase().trim_start_matches("x-amz-checksum-")));
@@ -54,7 +54,7 @@ impl Algorithm {
         }
     }
 
-    /// The one for which a request brings a value, or else the one that it names for the endpoint to compute.
+    /// The algorithm of the checksum that a request sends, or else the algorithm that it asks the endpoint to compute.
     pub fn requested(headers: &HeaderMap) -> S3Result<Option<Self>> {
         let [named, by_sdk] =
             ["x-amz-checksum-algorithm", "x-amz-sdk-checksum-algorithm"].map(|it| Self::named_in(headers, it));
@@ -66,7 +66,7 @@ impl Algorithm {
         name.map(|name| Self::named(&String::from_utf8_lossy(name.as_bytes()))).transpose()
     }
 
-    /// Only these can be had for a whole object from those of its parts.
+    /// The CRC's parameters, if this is a CRC. Only CRCs of parts can be combined into a checksum of the whole object.
     pub fn crc(self) -> Option<CrcAlgorithm> {
         match self {
             Self::Crc32 => Some(CrcAlgorithm::Crc32IsoHdlc),
@@ -77,7 +77,7 @@ impl Algorithm {
     }
 }
 
-/// What a request says that its body's MD5 is, if it says.
+/// A request's `Content-MD5`, if it has one.
 pub struct ContentMd5(Option<[u8; 16]>);
 
 impl ContentMd5 {
@@ -97,7 +97,7 @@ impl ContentMd5 {
     }
 }
 
-/// Refuses a request that names another type of checksum than the one that its object gets.
+/// Refuses a request whose `x-amz-checksum-type` differs from the type that its object will get.
 pub fn check_type(headers: &HeaderMap, actual: Option<ChecksumType>) -> S3Result<()> {
     match headers.get("x-amz-checksum-type").filter(|named| !named.is_empty()) {
         Some(named) if actual.is_none_or(|actual| named != actual.as_str()) => {
@@ -152,7 +152,7 @@ impl Hasher {
 pub struct Checksum {
     pub algorithm: Algorithm,
     digest: Vec<u8>,
-    /// How many parts' checksums it is a checksum of, or 0 if it is one of the data.
+    /// For a composite checksum (a checksum of the parts' checksums), the number of parts. Otherwise 0.
     pub parts: u16,
 }
 
@@ -179,7 +179,7 @@ impl Checksum {
         }
     }
 
-    /// Whether a client's value is this one. It may leave out the number of parts.
+    /// Whether a client's value equals this checksum. The client may leave out the number of parts.
     pub fn is(&self, text: &[u8]) -> bool {
         text == self.text().as_bytes() || BASE64.decode_to_vec(text).is_ok_and(|digest| digest == self.digest)
     }

@@ -1,11 +1,11 @@
-//! The grid's errors, in S3's words.
+//! Translates the grid's errors into S3's error codes.
 
 use gridvault_api as api;
 use gridvault_client::Error;
 use hyper::StatusCode;
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
-/// How often a change is tried again after another has come between the reading and the writing.
+/// How often a compare-and-swap is tried when concurrent changes keep making it fail.
 pub const MAX_ATTEMPTS: usize = 16;
 
 pub fn from_grid(error: Error) -> S3Error {
@@ -24,7 +24,7 @@ pub fn from_grid(error: Error) -> S3Error {
         }
         Error::NotAStream => s3_error!(InvalidObjectState, "{why}"),
         Error::Input(error) => error.downcast().unwrap_or_else(|_| s3_error!(IncompleteBody, "{why}")),
-        // Every S3 client tries these again.
+        // Every S3 client retries this error.
         Error::Refused(_) | Error::TimedOut(_) | Error::InDoubt(_) => {
             tracing::warn!(why, "the grid did not serve a request");
             s3_error!(ServiceUnavailable, "{why}")
@@ -40,7 +40,7 @@ pub fn wrong_payload_hash() -> S3Error {
     unlisted("XAmzContentSHA256Mismatch", StatusCode::BAD_REQUEST, "the body is not the one that was signed")
 }
 
-/// One that `s3s` has no name for.
+/// An error with a code that `s3s` does not define.
 pub fn unlisted(code: &'static str, status: StatusCode, why: impl Into<String>) -> S3Error {
     let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), why.into());
     error.set_status_code(status);
@@ -54,7 +54,7 @@ pub trait InS3Terms<T> {
     fn if_found(self) -> S3Result<Option<T>>;
 
     /// `None` if a root request's condition did not hold.
-    fn unless_overtaken(self) -> S3Result<Option<T>>;
+    fn unless_conflict(self) -> S3Result<Option<T>>;
 }
 
 impl<T> InS3Terms<T> for Result<T, Error> {
@@ -69,7 +69,7 @@ impl<T> InS3Terms<T> for Result<T, Error> {
         }
     }
 
-    fn unless_overtaken(self) -> S3Result<Option<T>> {
+    fn unless_conflict(self) -> S3Result<Option<T>> {
         match self {
             Err(Error::Refused(api::Error::Conflict)) => Ok(None),
             other => other.s3().map(Some),

@@ -1,8 +1,8 @@
-//! An S3 endpoint. See `docs/s3.md`.
+//! An S3-compatible endpoint, with multipart uploads, versioning and Object Lock. See `docs/s3.md`.
 //!
-//! It is a client of the grid and keeps nothing: the object `o` in the bucket `b` is the key `b/o`, and buckets and
-//! multipart uploads are roots under reserved keys. Any number of endpoints may serve one grid. `s3s` parses requests
-//! and checks their signatures.
+//! The endpoint is a stateless client of the grid: the object `o` in the bucket `b` is the key `b/o`, and buckets and
+//! multipart uploads are roots under reserved keys. Any number of endpoints may serve one grid. The `s3s` library
+//! parses requests and checks their signatures.
 
 mod body;
 mod bucket;
@@ -38,24 +38,24 @@ use crate::{
     record::Record,
 };
 
-/// The one that clients assume if they are told none. Requests may be signed for any.
+/// The region that clients assume by default. Requests may be signed for any region.
 pub const REGION: &str = "us-east-1";
 /// Enough to name ten thousand parts with their checksums, or a thousand of the longest keys.
 const MAX_XML_BYTES: usize = 4 << 20;
 
-/// Makes a client that bears a token. It must not connect before it is used.
+/// Makes a client of the grid for a token. The client must not connect until it is used.
 pub type Connect = Box<dyn Fn(Token) -> Client + Send + Sync>;
 
 pub struct Endpoint {
-    /// A signature is checked by making it again, so the endpoint must be able to work out every token's secret.
+    /// The key that signs tokens. S3 signatures are checked by recomputing them, which needs every token's secret.
     pub token_key: TokenKey,
     pub connect: Connect,
     pub tls: Acceptor,
-    /// For the data of all requests together.
+    /// Memory for the data of all requests together.
     pub memory_bytes: u64,
     /// How long a multipart upload may go without a new part.
     pub abandon_after: Duration,
-    /// Where `BUCKET.NAME` names a bucket. Buckets can always be named by the path.
+    /// The domain under which `BUCKET.NAME` names a bucket. Path-style addressing always works.
     pub dns_name: Option<String>,
 }
 
@@ -78,7 +78,7 @@ impl Endpoint {
     }
 }
 
-/// Whether this version says that its object has been deleted, and is not an empty backup.
+/// Whether this version is an S3 delete marker, as opposed to an empty backup.
 pub fn is_delete_marker(root: &Root) -> bool {
     root.bytes == 0 && Description::of(root).is_some_and(|description| description.is_delete_marker)
 }

@@ -1,4 +1,4 @@
-//! The listings of objects and of versions.
+//! `ListObjects`, `ListObjectsV2` and `ListObjectVersions`.
 
 use std::collections::VecDeque;
 
@@ -15,9 +15,9 @@ use crate::{
     walk::{Entry, Walk},
 };
 
-/// What all listings are asked, and how they spell a key.
+/// The parameters that all listings share, including how keys are encoded in the reply.
 pub struct Query {
-    /// The start of the bucket's keys.
+    /// The prefix of the bucket's keys: its name and a slash.
     bucket: String,
     prefix: String,
     delimiter: String,
@@ -37,7 +37,7 @@ impl Query {
         let most = most.map_err(|_| s3_error!(InvalidArgument, "the size of a page cannot be negative"))?;
         let (prefix, delimiter) = (prefix.unwrap_or_default(), delimiter.unwrap_or_default());
         let query = Self { bucket: format!("{bucket}/"), prefix, delimiter, most: most.min(MAX_LISTED), encoding };
-        // A listing that reaches beyond the token's prefix shows what lies within.
+        // A listing that is wider than the token's prefix is allowed, and shows only the keys within that prefix.
         caller.may(Role::Read, &caller.narrowed(query.key(&query.prefix)))?;
         Ok(query)
     }
@@ -46,7 +46,7 @@ impl Query {
         format!("{}{name}", self.bucket)
     }
 
-    /// Over the keys that begin with `home`, and then as the objects' keys do.
+    /// Walks the keys that consist of `home` and then the key of a matching object.
     pub fn walk<'a>(&'a self, client: &'a gridvault_client::Client, home: &str) -> Walk<'a> {
         Walk::new(client, format!("{home}{}", self.key(&self.prefix)), &self.delimiter, self.most + 1)
     }
@@ -56,7 +56,7 @@ impl Query {
     }
 
     /// XML cannot carry every character, so a client may ask for names to be encoded as in a URL.
-    pub fn spelt(&self, name: &str) -> Option<String> {
+    pub fn encoded(&self, name: &str) -> Option<String> {
         Some(match self.encoding {
             Some(_) => urlencoding::encode(name).replace("%2F", "/"),
             None => name.to_owned(),
@@ -64,13 +64,13 @@ impl Query {
     }
 
     pub fn folder(&self, key: &str) -> CommonPrefix {
-        CommonPrefix { prefix: self.spelt(self.name(key)) }
+        CommonPrefix { prefix: self.encoded(self.name(key)) }
     }
 
     /// The prefix, the delimiter, the size of the page and the encoding, as a reply repeats them.
     pub fn echo(&self) -> (Option<String>, Option<String>, Option<i32>, Option<EncodingType>) {
-        let delimiter = self.spelt(&self.delimiter).filter(|delimiter| !delimiter.is_empty());
-        (self.spelt(&self.prefix), delimiter, Some(self.most as i32), self.encoding.clone())
+        let delimiter = self.encoded(&self.delimiter).filter(|delimiter| !delimiter.is_empty());
+        (self.encoded(&self.prefix), delimiter, Some(self.most as i32), self.encoding.clone())
     }
 }
 
@@ -96,7 +96,7 @@ async fn page(caller: &Caller, bucket: &str, query: &Query, after: &str, owner: 
                 let object = Object::from(root);
                 let checksum = object.description.checksum.as_ref();
                 page.objects.push(dto::Object {
-                    key: query.spelt(query.name(last.insert(object.root.key.to_string()))),
+                    key: query.encoded(query.name(last.insert(object.root.key.to_string()))),
                     size: Some(length(object.root.bytes)),
                     e_tag: Some(object.etag()),
                     last_modified: Some(modified(&object.root)),
@@ -123,9 +123,9 @@ pub async fn objects(caller: &Caller, input: ListObjectsInput) -> S3Result<ListO
     let (prefix, delimiter, max_keys, encoding_type) = query.echo();
     Ok(ListObjectsOutput {
         name: Some(input.bucket),
-        marker: query.spelt(&marker),
+        marker: query.encoded(&marker),
         is_truncated: Some(page.next.is_some()),
-        next_marker: page.next.and_then(|next| query.spelt(&next)),
+        next_marker: page.next.and_then(|next| query.encoded(&next)),
         contents: Some(page.objects),
         common_prefixes: Some(page.folders),
         prefix,
@@ -149,7 +149,7 @@ pub async fn objects_v2(caller: &Caller, input: ListObjectsV2Input) -> S3Result<
     let (prefix, delimiter, max_keys, encoding_type) = query.echo();
     Ok(ListObjectsV2Output {
         name: Some(input.bucket),
-        start_after: input.start_after.and_then(|name| query.spelt(&name)),
+        start_after: input.start_after.and_then(|name| query.encoded(&name)),
         continuation_token: input.continuation_token,
         key_count: Some((page.objects.len() + page.folders.len()) as i32),
         is_truncated: Some(page.next.is_some()),
@@ -164,13 +164,13 @@ pub async fn objects_v2(caller: &Caller, input: ListObjectsV2Input) -> S3Result<
     })
 }
 
-/// The grid lists a key's versions oldest first and S3 newest first, so each key's are gathered and turned round.
+/// One key's versions. They are gathered and reversed, because the grid lists the oldest first and S3 the newest.
 #[derive(Default)]
 struct History {
-    /// The newest of those that are still to be listed, and no more than a page takes.
+    /// The newest of the versions that are still to be listed, up to about a page of them.
     versions: VecDeque<Object>,
     latest: Version,
-    /// Only the newest null version has that name. Others are left by writers who may not delete.
+    /// The version whose id is "null": the newest null version. Older ones are left by writers who may not delete.
     null: Version,
 }
 
@@ -200,7 +200,7 @@ impl VersionPage {
                 return;
             }
             let version_id = Some(if root.version == history.null { NULL.into() } else { root.version.to_string() });
-            let (key, is_latest) = (query.spelt(query.name(root.key.as_str())), Some(root.version == history.latest));
+            let (key, is_latest) = (query.encoded(query.name(root.key.as_str())), Some(root.version == history.latest));
             let (last_modified, owner) = (Some(modified(root)), Some(owner.clone()));
             if object.description.is_delete_marker {
                 self.markers.push(DeleteMarkerEntry { is_latest, key, last_modified, owner, version_id });
@@ -225,7 +225,7 @@ pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Resu
     let query =
         Query::new(caller, &input.bucket, (input.prefix, input.delimiter), input.max_keys, input.encoding_type)?;
     let marker = input.key_marker.unwrap_or_default();
-    // Of the marker's key, the versions below this are still to be listed.
+    // For the marker's own key, only the versions below this one are still to be listed.
     let below = match input.version_id_marker.as_deref().filter(|_| !marker.is_empty()) {
         None | Some("") => None,
         Some(NULL) => {
@@ -268,11 +268,12 @@ pub async fn versions(caller: &Caller, input: ListObjectVersionsInput) -> S3Resu
     let (prefix, delimiter, max_keys, encoding_type) = query.echo();
     Ok(ListObjectVersionsOutput {
         name: Some(input.bucket),
-        key_marker: query.spelt(&marker),
+        key_marker: query.encoded(&marker),
         version_id_marker: Some(input.version_id_marker.unwrap_or_default()),
         is_truncated: Some(next_key.is_some()),
-        next_key_marker: next_key.and_then(|name| query.spelt(&name)),
-        // Always a number, which keeps its place even if that version is deleted before the next page.
+        next_key_marker: next_key.and_then(|name| query.encoded(&name)),
+        // Always a number and never "null", so that the marker still works if its version is deleted before the next
+        // page.
         next_version_id_marker: next_version.flatten().map(|version| version.to_string()),
         versions: Some(page.versions),
         delete_markers: Some(page.markers),

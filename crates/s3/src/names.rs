@@ -1,4 +1,5 @@
-//! Which key holds what. Objects are plain keys; the endpoint's own records lie where only administrators reach.
+//! Maps S3's names to keys. Objects are ordinary keys, and the endpoint's own records lie under a reserved prefix that
+//! only administrators can reach.
 
 use gridvault_api::Key;
 use s3s::{S3Result, s3_error};
@@ -6,7 +7,7 @@ use s3s::{S3Result, s3_error};
 pub const BUCKETS: &str = ".gridvault/s3/buckets/";
 pub const UPLOADS: &str = ".gridvault/s3/uploads/";
 pub const PARTS: &str = ".gridvault/s3/parts/";
-/// Between an object's key and an upload's id. It sorts first, so uploads are listed in the order of their objects.
+/// Separates an object's key from an upload's id. It sorts first, so uploads are listed in the order of their objects.
 pub const BEFORE_ID: char = '\u{1}';
 const ID_DIGITS: usize = 32;
 
@@ -38,7 +39,7 @@ pub struct UploadName {
 }
 
 impl UploadName {
-    /// Ids sort by the time at which they were made.
+    /// Names a new upload. Ids sort by creation time.
     pub fn fresh(object: Key, now_ms: u64) -> Self {
         Self { object, id: format!("{:032x}", u128::from(now_ms) << 80 | rand::random::<u128>() >> 48) }
     }
@@ -54,7 +55,7 @@ impl UploadName {
         Self::parse(key.as_str().strip_prefix(UPLOADS)?)
     }
 
-    /// With the part's number.
+    /// Parses a part's key into its upload and its part number.
     pub fn of_part(key: &Key) -> Option<(Self, u16)> {
         let (upload, number) = key.as_str().strip_prefix(PARTS)?.rsplit_once('/')?;
         Some((Self::parse(upload)?, number.parse().ok()?))
@@ -69,7 +70,7 @@ impl UploadName {
         key(format!("{UPLOADS}{}{BEFORE_ID}{}", self.object, self.id))
     }
 
-    /// What the keys of all its parts begin with.
+    /// The prefix of the keys of all the upload's parts.
     pub fn parts(&self) -> String {
         format!("{PARTS}{}{BEFORE_ID}{}/", self.object, self.id)
     }

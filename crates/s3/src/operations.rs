@@ -1,4 +1,4 @@
-//! Which function serves which of S3's operations. Each must also be in the allow-list, `http/allowed.rs`.
+//! Dispatches S3's operations to their handlers. Each must also be in the allow-list, `http/allowed.rs`.
 
 use std::sync::Arc;
 
@@ -20,12 +20,12 @@ fn caller<T>(request: &S3Request<T>) -> S3Result<Arc<Caller>> {
     request.extensions.get().cloned().ok_or_else(|| s3_error!(AccessDenied))
 }
 
-/// For an operation whose reply says nothing.
+/// The reply of an operation that returns nothing.
 fn done<T: Default>((): ()) -> S3Response<T> {
     S3Response::new(T::default())
 }
 
-/// For something that a bucket can have in S3 but never has here.
+/// The reply for a bucket configuration that S3 offers and Gridvault never has, such as CORS.
 async fn never_set<T>(caller: &Caller, bucket: &str, code: S3ErrorCode) -> Reply<T> {
     bucket::settings(caller, bucket).await?;
     Err(S3Error::new(code))

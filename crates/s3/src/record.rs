@@ -1,4 +1,4 @@
-//! What the endpoint keeps in the metadata of roots, and how it tells the time.
+//! The encoding of the records that the endpoint keeps in roots' metadata, and conversions of time.
 
 use std::time::{Duration, SystemTime};
 
@@ -8,7 +8,7 @@ use s3s::{S3Error, S3Result, dto::Timestamp, s3_error};
 use serde::{Serialize, de::DeserializeOwned};
 use time::OffsetDateTime;
 
-/// Four bytes that name its kind and version, then its fields in postcard's encoding.
+/// A record is four bytes that name its kind and version, and then its fields in postcard's encoding.
 pub trait Record: Serialize + DeserializeOwned {
     const MAGIC: &[u8; 4];
 
@@ -34,7 +34,7 @@ pub fn timestamp(ms: u64) -> Timestamp {
     (SystemTime::UNIX_EPOCH + Duration::from_millis(ms.min(LAST_TIME_MS))).into()
 }
 
-/// In whole seconds, as HTTP has it, so that a listing and a header agree.
+/// A root's time in whole seconds, as in HTTP, so that a listing and a header agree.
 pub fn modified(root: &Root) -> Timestamp {
     timestamp(root.time_ms / 1000 * 1000)
 }

@@ -1,4 +1,4 @@
-//! What a bucket's record and an object's keep of Object Lock.
+//! The Object Lock settings that are stored in the records of buckets and objects.
 
 use hyper::StatusCode;
 use s3s::{S3Result, dto::*, s3_error};
@@ -31,7 +31,7 @@ impl Mode {
     }
 }
 
-/// Why the grid holds a version.
+/// The reasons for the grid's hold on a version: a retention in governance mode, and a legal hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Holds {
     pub governed_until_ms: u64,
@@ -54,7 +54,7 @@ impl Holds {
     }
 }
 
-/// What a bucket gives each new version that asks for nothing else.
+/// A bucket's default retention, for each new version that does not ask for its own.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DefaultLock {
     pub mode: Mode,

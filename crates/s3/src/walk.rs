@@ -1,4 +1,4 @@
-//! Walks the keys under a prefix as S3 lists them, with all that lies beyond a delimiter rolled up into one entry.
+//! Walks the keys under a prefix as S3 lists them, with keys that contain the delimiter rolled up into common prefixes.
 
 use std::collections::VecDeque;
 
@@ -8,12 +8,12 @@ use s3s::S3Result;
 
 use crate::errors::InS3Terms;
 
-/// Every page is asked of every supernode, so a short one saves little.
+/// Every page is requested from every supernode, so a shorter page would save little.
 const SHORTEST_PAGE: usize = 16;
 
 pub enum Entry {
     Root(Root),
-    /// The start of some keys, up to and including the delimiter.
+    /// A common prefix: the start of some keys, up to and including the delimiter.
     Folder(String),
 }
 
@@ -21,9 +21,9 @@ pub struct Walk<'a> {
     client: &'a Client,
     request: ListRequest,
     delimiter: &'a str,
-    /// What follows the last of these in a key is no part of its name, and is not searched for the delimiter.
+    /// A key's name ends at the last occurrence of this character. The rest is not searched for the delimiter.
     name_end: Option<char>,
-    /// A root that this refuses is passed over, and does not bring its folder into being either.
+    /// A filter. A root that it rejects is skipped, and does not make its folder appear either.
     shows: &'a (dyn Fn(&Root) -> bool + Sync),
     page: VecDeque<Root>,
     more: bool,
@@ -36,7 +36,7 @@ pub struct Walk<'a> {
 impl<'a> Walk<'a> {
     /// `wanted` is a guess at how many entries will be asked for.
     pub fn new(client: &'a Client, prefix: String, delimiter: &'a str, wanted: usize) -> Self {
-        // No key has such a beginning.
+        // No key can begin with a prefix that is too long or contains NUL.
         let more = prefix.len() <= MAX_KEY_BYTES && !prefix.contains('\0');
         let request = ListRequest { prefix, limit: wanted.clamp(1, MAX_LISTED) as u32, ..ListRequest::default() };
         Self {
@@ -65,7 +65,7 @@ impl<'a> Walk<'a> {
         Self { shows, ..self }
     }
 
-    /// Begins after that version of that key, or after the folder that the key lies in.
+    /// Begins after the given version of `key`, or after the folder that contains the key.
     pub fn after(mut self, key: &str, version: Version) -> Self {
         self.folder = self.folder_of(key).map(str::to_owned);
         self.request.after = nearest_key(key).map(|key| (key, version));
@@ -78,7 +78,7 @@ impl<'a> Walk<'a> {
                 if !self.more {
                     return Ok(None);
                 }
-                self.turn_the_page().await?;
+                self.fetch_page().await?;
                 continue;
             };
             if self.is_in_last_folder(root.key.as_str()) || !(self.shows)(&root) {
@@ -90,12 +90,13 @@ impl<'a> Walk<'a> {
         }
     }
 
-    async fn turn_the_page(&mut self) -> S3Result<()> {
+    async fn fetch_page(&mut self) -> S3Result<()> {
         let last = self.request.after.as_ref().map(|(key, _)| key.clone());
         let beyond = self.folder.as_ref().and_then(|folder| nearest_key(&format!("{folder}{}", char::MAX)));
         let limit = self.request.limit as usize;
         let limit = if beyond > last {
-            // Leap over the rest of the folder. Where folders are large, long pages are mostly thrown away.
+            // Skip the rest of the folder. Shorten the page if folders are large, since most of it would be thrown
+            // away.
             self.request.after = beyond.map(|key| (key, Version::default()));
             if self.yielded == 1 { limit / 4 } else { limit * 2 }
         } else if last.is_some() && self.yielded < limit {

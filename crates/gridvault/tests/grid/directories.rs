@@ -164,7 +164,7 @@ fn later_nights_read_and_store_only_what_has_changed() {
         assert_restores(&grid, "many");
     }
 
-    // What is left of leaves that are mostly dead is compressed anew.
+    // What is left of leaves that are mostly dead is packed again.
     (0..3000).filter(|number| number % 5 > 0).for_each(|number| fs::remove_file(file(number)).unwrap());
     let live: u64 = grid.run("backup fresh in --json").json()["bytes"].as_u64().unwrap();
     assert!(back_up()["bytes"].as_u64().unwrap() < live / 4 * 5);

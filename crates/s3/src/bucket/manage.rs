@@ -1,4 +1,4 @@
-//! The requests that make, list and delete buckets, and turn versioning on and off.
+//! Bucket operations: create, list and delete, and turning versioning on and off.
 
 use std::collections::BTreeMap;
 
@@ -17,10 +17,10 @@ use crate::{
 
 const MAX_LISTED: usize = 10_000;
 
-/// As in `us-east-1`, it is no error if the bucket is there already.
+/// Creates a bucket. As in AWS's `us-east-1`, it is no error if the bucket already exists.
 pub async fn create(caller: &Caller, input: CreateBucketInput) -> S3Result<CreateBucketOutput> {
     let (bucket, has_object_lock) = (&input.bucket, input.object_lock_enabled_for_bucket == Some(true));
-    // Tools make their bucket before they write, even with a token for one folder of it.
+    // Tools create their bucket before they write, so allow this even to a token for one folder of the bucket.
     let prefix = format!("{bucket}/");
     caller.may(Role::Append, &if has_object_lock { prefix } else { caller.narrowed(prefix) })?;
     let versioning = if has_object_lock { Versioning::Enabled } else { Versioning::Never };
@@ -33,7 +33,8 @@ pub async fn create(caller: &Caller, input: CreateBucketInput) -> S3Result<Creat
     Ok(CreateBucketOutput { location: Some(format!("/{bucket}")) })
 }
 
-/// An object that is stored at the same moment is not lost: its key keeps the bucket in being.
+/// Deletes an empty bucket. An object that is stored concurrently is not lost, since its key keeps the bucket in
+/// existence.
 pub async fn delete(caller: &Caller, bucket: &str) -> S3Result<()> {
     caller.may(Role::Write, &format!("{bucket}/"))?;
     let (_, version) = find(caller, bucket).await?.ok_or_else(|| s3_error!(NoSuchBucket))?;
@@ -41,7 +42,7 @@ pub async fn delete(caller: &Caller, bucket: &str) -> S3Result<()> {
         return Err(s3_error!(BucketNotEmpty));
     };
     multipart::abort_all(caller, bucket).await?;
-    caller.clerk.delete(&names::bucket(bucket)?, Deletion::Through(version)).await.s3()
+    caller.records_client.delete(&names::bucket(bucket)?, Deletion::Through(version)).await.s3()
 }
 
 pub async fn list(caller: &Caller, input: ListBucketsInput) -> S3Result<ListBucketsOutput> {
@@ -58,7 +59,7 @@ pub async fn list(caller: &Caller, input: ListBucketsInput) -> S3Result<ListBuck
         }
     };
     let own = caller.grant.prefix.split('/').next().unwrap_or_default();
-    let mut records = Walk::new(&caller.clerk, format!("{}{own}", names::BUCKETS), "", usize::MAX);
+    let mut records = Walk::new(&caller.records_client, format!("{}{own}", names::BUCKETS), "", usize::MAX);
     while let Some(Entry::Root(record)) = records.next().await? {
         let created = Settings::of(&record).map_or(modified(&record), |settings| timestamp(settings.created_ms));
         add(record.key.as_str().trim_start_matches(names::BUCKETS), created);

@@ -1,4 +1,4 @@
-//! Buckets. One exists if it has a record, or if any key begins with its name and a slash.
+//! Buckets and their settings. A bucket exists if it has a record, or if any key begins with its name and a slash.
 
 pub mod manage;
 
@@ -36,15 +36,15 @@ pub enum Versioning {
     Suspended,
 }
 
-/// Read afresh for each request: a stale copy could overwrite a version that should have been kept.
+/// Reads a bucket's settings. They are never cached: a stale copy could let a write delete a version that must be kept.
 pub async fn settings(caller: &Caller, bucket: &str) -> S3Result<Settings> {
     Ok(find(caller, bucket).await?.ok_or_else(|| s3_error!(NoSuchBucket))?.0)
 }
 
-/// With the version of its record, if it has one.
+/// A bucket's settings, and the version of its record if it has one.
 async fn find(caller: &Caller, bucket: &str) -> S3Result<Option<(Settings, Option<Version>)>> {
     caller.may_see_bucket(bucket)?;
-    if let Some(record) = caller.clerk.look_up(&names::bucket(bucket)?, None).await.if_found()? {
+    if let Some(record) = caller.records_client.look_up(&names::bucket(bucket)?, None).await.if_found()? {
         let settings = Settings::of(&record).ok_or_else(|| s3_error!(InternalError, "a bucket's record is garbled"))?;
         return Ok(Some((settings, Some(record.version))));
     }
@@ -59,7 +59,7 @@ async fn first_key(caller: &Caller, bucket: &str) -> S3Result<Option<Root>> {
     }
 }
 
-/// Changes a bucket's settings, or gives it its first, in one step.
+/// Creates or changes a bucket's settings atomically, by compare-and-swap.
 async fn edit(caller: &Caller, bucket: &str, edit: impl Fn(Option<Settings>) -> S3Result<Settings>) -> S3Result<()> {
     let key = names::bucket(bucket)?;
     for _ in 0..MAX_ATTEMPTS {
@@ -69,8 +69,8 @@ async fn edit(caller: &Caller, bucket: &str, edit: impl Fn(Option<Settings>) -> 
             return Ok(());
         }
         let (delete, only_if) = (version.map(Deletion::Through), Some(Condition::still(version)));
-        let change = Change { delete, only_if, ..caller.note(&key, &new).await? };
-        if caller.clerk.change(&key, change).await.unless_overtaken()?.is_some() {
+        let change = Change { delete, only_if, ..caller.record_change(&key, &new).await? };
+        if caller.records_client.change(&key, change).await.unless_conflict()?.is_some() {
             return Ok(());
         }
     }

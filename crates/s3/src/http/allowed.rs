@@ -94,7 +94,8 @@ impl Allowed {
     }
 }
 
-/// The headers that can change what a request means, and so must be allowed. The others are HTTP's and the proxies'.
+/// The headers that can change a request's meaning, and so must be on the allow-list. All others belong to HTTP or to
+/// proxies, and are ignored.
 const SCREENED_HEADERS: &str =
     "x-amz-* if-* range content-range transfer-encoding content-md5 digest content-digest repr-digest";
 
@@ -103,7 +104,7 @@ const EVERY_REQUEST: [&str; 3] = [
     // Checksums, which are verified whatever the body is.
     "x-amz-content-sha256 content-md5 x-amz-sdk-checksum-algorithm x-amz-checksum-crc32 x-amz-checksum-crc32c
      x-amz-checksum-crc64nvme x-amz-checksum-sha1 x-amz-checksum-sha256",
-    // These ask for nothing: they describe the client, or say what it would accept.
+    // These headers request nothing: they describe the client, or say what it would accept.
     "x-amz-user-agent x-amz-api-version x-amz-te x-amz-request-payer",
 ];
 const NEW_BUCKET: &str = "x-amz-bucket-object-lock-enabled x-amz-acl x-amz-object-ownership x-amz-bucket-namespace";
@@ -126,7 +127,7 @@ const LOCK_CONFIGURATION_XML: &str =
 const PARTS_XML: &str = "Part/PartNumber Part/ETag
     Part/ChecksumCRC32 Part/ChecksumCRC32C Part/ChecksumCRC64NVME Part/ChecksumSHA1 Part/ChecksumSHA256";
 
-/// The values of a header or a parameter that the endpoint can honour, if no operation's own code judges them.
+/// The supported values of a header or a parameter. `None` if the operation's own code validates them.
 fn values_of(name: &str) -> Option<&'static str> {
     Some(match name {
         // A domain owns all that is in its buckets, and nobody else has access.
@@ -153,7 +154,7 @@ pub fn is_screened_header(name: &str) -> bool {
     lists(SCREENED_HEADERS, name)
 }
 
-/// Takes a value with commas for a list. An empty one asks for nothing: rclone sends such an `x-amz-acl`.
+/// Checks each item of a comma-separated value. An empty value is allowed, since rclone sends an empty `x-amz-acl`.
 pub fn is_allowed_value(name: &str, value: &str) -> bool {
     let mut items = value.split(',').map(str::trim).filter(|item| !item.is_empty());
     values_of(name).is_none_or(|values| {
@@ -161,7 +162,7 @@ pub fn is_allowed_value(name: &str, value: &str) -> bool {
     })
 }
 
-/// A listed name that ends in `*` stands for all that begin like it.
+/// Whether `names` contains `name`. A listed name that ends in `*` matches as a prefix.
 pub fn lists(names: &str, name: &str) -> bool {
     let matches = |listed: &str| listed.strip_suffix('*').map_or(listed == name, |start| name.starts_with(start));
     names.split_ascii_whitespace().any(matches)

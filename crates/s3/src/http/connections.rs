@@ -1,4 +1,5 @@
-//! Bounds the connections on which a request has been signed. Until then they wait in the handshake limiter.
+//! Limits the number of authenticated connections, in all and for each token. Until its first signed request, a
+//! connection counts against the handshake limiter instead.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -19,7 +20,7 @@ struct Counts {
     of_token: BTreeMap<Serial, usize>,
 }
 
-/// One connection's place. It counts against the token that first signs on it.
+/// One connection's share of the limits. It counts against the first token that signs a request on the connection.
 pub struct Permit {
     connections: Arc<Connections>,
     token: SetOnce<Serial>,

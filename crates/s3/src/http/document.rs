@@ -1,4 +1,4 @@
-//! Checks a body that is not an object's data, before `s3s` parses it: its checksums, and what its XML contains.
+//! Validates a request body that is not object data, before `s3s` parses it: its checksums, and its XML elements.
 
 use hyper::HeaderMap;
 use quick_xml::{Reader, events::Event};
@@ -35,7 +35,7 @@ pub async fn check_document(operation: &str, kind: Body, headers: &HeaderMap, bo
         return Err(wrong_payload_hash());
     }
     ContentMd5::sent(headers)?.check(Md5::checksum(&document))?;
-    // The checksum in a completion is that of the object, and is verified when the parts are joined.
+    // The checksum in a `CompleteMultipartUpload` is the object's, and is verified when the parts are joined.
     if let Some(algorithm) = Algorithm::requested(headers)?.filter(|_| operation != "CompleteMultipartUpload") {
         let mut hasher = Hasher::new(algorithm);
         hasher.update(&document);
@@ -44,7 +44,8 @@ pub async fn check_document(operation: &str, kind: Body, headers: &HeaderMap, bo
     check_elements(&document, elements)
 }
 
-/// `s3s` skips unknown elements, stray text and CDATA. It would delete `a` for `<Key>a<![CDATA[b]]></Key>`.
+/// Refuses unknown elements, stray text and CDATA, all of which `s3s` would skip. For example, it would delete `a` for
+/// `<Key>a<![CDATA[b]]></Key>`.
 fn check_elements(document: &[u8], allowed: &str) -> S3Result<()> {
     let mut reader = Reader::from_reader(document);
     reader.config_mut().expand_empty_elements = true;

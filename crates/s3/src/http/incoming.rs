@@ -1,4 +1,5 @@
-//! A request's body on its way to `s3s`: how much of it may pile up there, and what becomes of one that is refused.
+//! Wraps a request's body on its way to `s3s`: limits how much `s3s` may buffer, and drains the body of a refused
+//! request.
 
 use std::{
     future::poll_fn,
@@ -21,17 +22,17 @@ use hyper::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
-/// `s3s` gathers each chunk of an `aws-chunked` body whole, however long its sender says that it is.
+/// A limit on each chunk of an `aws-chunked` body, since `s3s` buffers a whole chunk however long it claims to be.
 const MAX_CHUNK_BYTES: usize = 8 << 20;
-/// For what is read ahead, and for the framing.
+/// An allowance for read-ahead and for the chunks' framing.
 const SPARE_BYTES: usize = 256 << 10;
-/// About what it takes to keep a frame, apart from its data.
+/// The approximate memory overhead of a frame, apart from its data.
 const FRAME_BYTES: usize = 64;
-/// For a backlog to be taken up: for a chunk, or all of an XML document, to arrive.
+/// How long a chunk, or a whole XML document, may take to arrive.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(120);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The bytes that have been read from the socket since any were last taken up by the request's handler.
+/// The bytes that have been read from the socket since the request's handler last consumed any.
 #[derive(Clone, Default)]
 pub struct Backlog(Arc<AtomicUsize>);
 
@@ -49,7 +50,7 @@ struct State {
     backlog: Backlog,
     most_backlog_bytes: usize,
     deadline: Option<Pin<Box<Sleep>>>,
-    /// The client sends nothing until the body is first asked for.
+    /// The client sent `Expect: 100-continue`, and sends nothing until the body is first read.
     is_held_back: bool,
     has_ended: bool,
     /// The whole body, if the endpoint has read it and `s3s` has yet to.
@@ -90,11 +91,13 @@ impl Shared {
         Ok(Some(all))
     }
 
-    /// Whether the connection can take another request.
+    /// Drains the rest of the body, and returns whether the connection can take another request.
     ///
-    /// Most clients read no reply until they have sent all, and would see only a reset if the rest were left unread.
+    /// Most clients read no reply until they have sent everything, and would see only a reset if the rest were left
+    /// unread.
     pub async fn finish(&self) -> bool {
-        // An empty body is never asked for, and botocore misreads the next reply on a connection where it was not.
+        // No `100 Continue` was sent, as happens with an empty body. botocore would misread the next reply on this
+        // connection.
         if self.0.lock().is_held_back {
             return false;
         }
@@ -137,7 +140,7 @@ impl Body for Shared {
                 return Poll::Ready(None);
             }
         };
-        // `s3s` reads only the trailers within an `aws-chunked` body, and would drop a checksum in HTTP's own.
+        // `s3s` reads only the trailers inside an `aws-chunked` body, and would ignore a checksum in an HTTP trailer.
         let data = frame.data_ref().ok_or_else(|| io::Error::other("HTTP trailers are not supported"))?;
         let bytes = FRAME_BYTES + data.len();
         Poll::Ready(Some(match state.backlog.0.fetch_add(bytes, Relaxed) < state.most_backlog_bytes {

@@ -1,4 +1,4 @@
-//! HTTP, and all that must hold before a request is known to be anybody's.
+//! The HTTP server: connections, timeouts, and the checks that come before a request is authenticated.
 
 mod allowed;
 mod connections;
@@ -38,9 +38,9 @@ pub use self::{
     screen::check_head,
 };
 
-/// For a request's head to arrive, and so also how long an idle connection is kept.
+/// How long a request's head may take to arrive, and so also how long an idle connection is kept.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
-/// For a client to take any of a reply.
+/// How long a client may go without reading any of a reply.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The longest head, and the most that is read from a socket at once.
 const BUFFER_BYTES: usize = 128 << 10;
@@ -68,7 +68,7 @@ pub async fn serve(listener: TcpListener, tls: Acceptor, service: S3Service) -> 
 }
 
 async fn open(socket: TcpStream, tls: Acceptor, service: S3Service, permit: Arc<Permit>) {
-    // Without it the connection is only slower.
+    // A failure only makes the connection slower.
     let _ = socket.set_nodelay(true);
     let Ok(socket) = tls.accept(socket).await else { return };
     let mut socket = TimeoutWriter::new(socket);
@@ -113,7 +113,7 @@ async fn answer(
     Ok(response)
 }
 
-/// Takes a host under this name for a bucket's name, and any other for the endpoint's own.
+/// Virtual-hosted-style addressing: a host `BUCKET.NAME` names a bucket, and any other host is the endpoint itself.
 pub struct BucketsAsHosts(pub String);
 
 impl S3Host for BucketsAsHosts {

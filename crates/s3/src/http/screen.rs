@@ -1,4 +1,5 @@
-//! Checks a request's head: before `s3s` sees it, and again once `s3s` has verified it and named its operation.
+//! Validates a request's headers and query: before `s3s` sees them, and again once `s3s` has verified the signature and
+//! identified the operation.
 
 use std::collections::BTreeMap;
 
@@ -16,9 +17,9 @@ pub const UNSIGNED_PAYLOAD: &str = "UNSIGNED-PAYLOAD";
 const V2_PARAMETERS: &str = "AWSAccessKeyId Expires Signature";
 const V4_PARAMETERS: &str =
     "X-Amz-Algorithm X-Amz-Credential X-Amz-Date X-Amz-Expires X-Amz-SignedHeaders X-Amz-Signature";
-/// A signature of version 2 does not cover every parameter that chooses an operation.
+/// The operations that allow Signature Version 2, which does not cover every parameter that selects an operation.
 const V2_OPERATIONS: &str = "GetObject HeadObject PutObject DeleteObject UploadPart";
-/// The headers that presigners move into the query.
+/// The headers that SDKs move into the query of a presigned URL.
 const HEADERS_IN_QUERY: &str = "x-amz-* content-type content-md5";
 /// `s3s` takes an empty header for an absent one. For these, that would make the request do more than was asked.
 const NEVER_EMPTY: &str = "if-* x-amz-copy-source*";
@@ -54,7 +55,7 @@ impl Query {
         Ok(query)
     }
 
-    /// Looks in the same order as `s3s`.
+    /// The kind of signature, detected in the same order as `s3s` does.
     fn signature(&self) -> Signature {
         if self.parameters.contains_key("Signature") {
             Signature::V2InQuery
@@ -66,9 +67,9 @@ impl Query {
     }
 }
 
-/// Refuses what `s3s` must not be given, and copies the headers in the query to where all later code looks for them.
+/// Refuses requests that are unsafe to give to `s3s`, and copies headers that are in the query into the header map.
 ///
-/// The signature covers those too: version 4 signs the whole query, and version 2 signs them as headers.
+/// The signature covers those headers too: version 4 signs the whole query, and version 2 signs them as headers.
 pub fn prepare(head: &mut Parts) -> S3Result<()> {
     for (name, value) in Query::parse(&head.uri)?.headers {
         let (Ok(header), Ok(value)) = (HeaderName::try_from(&name), HeaderValue::try_from(value.trim())) else {
@@ -80,23 +81,24 @@ pub fn prepare(head: &mut Parts) -> S3Result<()> {
         head.headers.try_insert(header, value).map_err(|_| s3_error!(InvalidArgument, "there are too many headers"))?;
     }
     let text = |name: &str| head.headers.get(name).map(|value| String::from_utf8_lossy(value.as_bytes()));
-    // `s3s` would gather the whole file in memory, before it has looked at the signature.
+    // `s3s` would buffer a form's whole file in memory before it checked the signature.
     let is_form = |kind: &str| kind.to_ascii_lowercase().contains("multipart/form-data");
     if head.method == Method::POST && text(CONTENT_TYPE.as_str()).is_some_and(|kind| is_form(&kind)) {
         return Err(s3_error!(NotImplemented, "uploads from forms are not supported; use a presigned PUT"));
     }
     match text(AUTHORIZATION.as_str()) {
-        // Such a request could be replayed for ever.
+        // A request with an older signature in its header could be replayed for ever.
         Some(scheme) if !scheme.starts_with("AWS4-") => {
             Err(s3_error!(InvalidRequest, "this way of signing is not supported; use AWS4-HMAC-SHA256"))
         }
-        // If it is signed for STS, `s3s` would take its body before the endpoint could check that.
+        // Without this header, `s3s` would read the body of a request signed for STS before the endpoint could check
+        // it.
         Some(_) if text(PAYLOAD_HASH).is_none() => Err(s3_error!(InvalidRequest, "{PAYLOAD_HASH} is missing")),
         _ => Ok(()),
     }
 }
 
-/// Holds a signed request to the allow-list, and returns the kind of body that it may have.
+/// Checks a signed request against the allow-list, and returns the kind of body that it may have.
 pub fn check_head(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Result<Body> {
     let query = Query::parse(uri)?;
     check_headers_are_signed(operation, &query, headers)?;
@@ -108,7 +110,8 @@ pub fn check_head(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Result<B
     Ok(allowed.body)
 }
 
-/// Otherwise whoever is given a URL to upload to could add `x-amz-copy-source`, or a lock for a hundred years.
+/// Refuses unsigned `x-amz-*` headers. Otherwise the holder of a presigned upload URL could add `x-amz-copy-source`, or
+/// a lock for a hundred years.
 fn check_headers_are_signed(operation: &str, query: &Query, headers: &HeaderMap) -> S3Result<()> {
     let signed = match query.signature() {
         Signature::V2InQuery if lists(V2_OPERATIONS, operation) => return Ok(()),
@@ -161,7 +164,8 @@ fn check_headers(operation: &str, allowed: &Allowed, headers: &HeaderMap) -> S3R
         if value.is_empty() && lists(NEVER_EMPTY, name) {
             return Err(s3_error!(InvalidArgument, "{name} is empty"));
         }
-        // Only one value would be heeded. The exception is a list, which some SDKs send as a header for each item.
+        // Refuse a repeated header, since only one value would be used. The exception is a list, which some SDKs send
+        // as a header for each item.
         if name != "x-amz-object-attributes" && headers.get_all(name).iter().nth(1).is_some() {
             return Err(s3_error!(InvalidArgument, "{name} is given twice"));
         }

@@ -1,4 +1,4 @@
-//! Joins an upload's parts into the very tree that one `put` of the whole would have made.
+//! `CompleteMultipartUpload`: joins the parts into the same tree that a single `put` of the whole would have made.
 
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
@@ -27,20 +27,20 @@ use crate::{
         Object,
         description::Digest,
         read::length,
-        write::{Draft, Expectation},
+        write::{Draft, WriteCondition},
     },
     record::Record,
 };
 
 const MIN_PART_BYTES: u64 = 5 << 20;
-/// After this the reply is begun, and kept alive with white space. An error then comes under the status 200.
-const SILENCE: Duration = Duration::from_secs(20);
+/// After this long the reply is begun, and kept alive with white space. A later error then comes with the status 200.
+const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(20);
 
 pub async fn complete(
     caller: Arc<Caller>,
     request: S3Request<CompleteMultipartUploadInput>,
 ) -> S3Result<CompleteMultipartUploadOutput> {
-    // A client that gives up and asks again finds it done, rather than starting it over.
+    // Run as a separate task, so that a client that times out and retries finds the work done.
     let completing = tokio::spawn(async move {
         let object = join(&caller, &request.input, &request.headers).await?;
         let checksum = object.description.checksum.as_ref();
@@ -56,7 +56,7 @@ pub async fn complete(
         Ok(with_checksum!(output, checksum))
     });
     let mut completing = completing.map(|joined| joined.map_err(S3Error::internal_error)?).boxed();
-    match timeout(SILENCE, &mut completing).await {
+    match timeout(KEEP_ALIVE_AFTER, &mut completing).await {
         Ok(completed) => completed,
         Err(_) => Ok(CompleteMultipartUploadOutput { future: Some(completing), ..Default::default() }),
     }
@@ -67,7 +67,7 @@ async fn join(caller: &Caller, input: &CompleteMultipartUploadInput, headers: &H
     let (upload, bucket) = futures::try_join!(Upload::look_up(caller, &name), bucket::settings(caller, &input.bucket))?;
     let chosen = input.multipart_upload.as_ref().and_then(|upload| upload.parts.as_deref()).unwrap_or_default();
     let etag = etag_of(chosen);
-    // The upload may also have been completed from other parts than these.
+    // A retry succeeds only if the object was completed from this upload, and from these same parts.
     let is_it = |Object { description, root }: &Object| {
         description.upload.as_ref() == Some(&name.id)
             && description.etag == etag
@@ -76,7 +76,7 @@ async fn join(caller: &Caller, input: &CompleteMultipartUploadInput, headers: &H
     let made = || async { Ok::<_, S3Error>(Object::look_up(caller, &name.object, None).await?.filter(is_it)) };
     let Some((upload, record)) = upload else { return made().await?.ok_or_else(|| s3_error!(NoSuchUpload)) };
     let joining = async {
-        let (client, _room) = caller.memory.transfer(&caller.client, u64::MAX).await?;
+        let (client, _reservation) = caller.memory.transfer(&caller.client, u64::MAX).await?;
         let parts = choose(caller, &name, chosen).await?;
         let sizes: Vec<u64> = parts.iter().map(|(_, root)| root.bytes).collect();
         let bytes = sizes.iter().try_fold(0u64, |sum, &bytes| sum.checked_add(bytes));
@@ -87,26 +87,26 @@ async fn join(caller: &Caller, input: &CompleteMultipartUploadInput, headers: &H
         (description.etag, description.checksum, description.upload) = (etag, checksum, Some(name.id.clone()));
         description.set_parts(&sizes);
 
-        let (key, expectation) = (name.object.clone(), Expectation::given(headers)?);
+        let (key, condition) = (name.object.clone(), WriteCondition::given(headers)?);
         let stretches = parts.into_iter().zip(sizes).map(|((_, root), bytes)| (root, 0..bytes));
         let receipt = client.splice(&key, stretches.collect()).await.s3()?;
-        Draft { key, description, protection: upload.protection, expectation }.commit(caller, &bucket, receipt).await
+        Draft { key, description, protection: upload.protection, condition }.commit(caller, &bucket, receipt).await
     };
     let object = match joining.await {
         Ok(object) => object,
-        // An earlier attempt may have got there first, and taken the parts away or spoilt the expectation.
+        // An earlier attempt may have finished first, and so have deleted the parts or broken the precondition.
         Err(error) => match made().await {
             Ok(Some(object)) => object,
             _ => return Err(error),
         },
     };
-    if let Err(error) = discard(&caller.clerk, &name, Some(&record)).await {
+    if let Err(error) = discard(&caller.records_client, &name, Some(&record)).await {
         tracing::warn!(%error, "the parts of a completed upload are left for the sweep");
     }
     Ok(object)
 }
 
-/// The object's ETag, if its parts are what they are said to be.
+/// The object's ETag, computed from the ETags that the request gives for its parts.
 fn etag_of(chosen: &[CompletedPart]) -> Digest {
     let mut md5 = Md5::new();
     for etag in chosen.iter().filter_map(|part| part.e_tag.as_ref()) {
@@ -122,7 +122,7 @@ async fn choose(caller: &Caller, name: &UploadName, chosen: &[CompletedPart]) ->
     if !chosen.is_sorted_by(|a, b| a.part_number < b.part_number) {
         return Err(s3_error!(InvalidPartOrder));
     }
-    let (mut roots, mut stored) = (pin!(caller.clerk.list(&name.parts(), false)), BTreeMap::new());
+    let (mut roots, mut stored) = (pin!(caller.records_client.list(&name.parts(), false)), BTreeMap::new());
     while let Some(root) = roots.try_next().await.s3()? {
         if let (Some((of, number)), Some(part)) = (UploadName::of_part(&root.key), Part::of(&root))
             && of == *name
@@ -142,7 +142,8 @@ async fn choose(caller: &Caller, name: &UploadName, chosen: &[CompletedPart]) ->
     }
 }
 
-/// A checksum that the part was not stored with cannot be verified, so it counts as wrong.
+/// Whether a stored part matches the request's ETag and checksums. A checksum that the part was not stored with cannot
+/// be verified, so it counts as wrong.
 fn is_described(part: &Part, wanted: &CompletedPart) -> bool {
     let checksums = [
         (Algorithm::Crc32, &wanted.checksum_crc32),
@@ -158,7 +159,7 @@ fn is_described(part: &Part, wanted: &CompletedPart) -> bool {
     wanted.e_tag.as_ref().is_some_and(|etag| etag.weak_cmp(&part.etag())) && checksums.into_iter().all(agrees)
 }
 
-/// The object's checksum, by the algorithm that the upload began with or else by that of the completion's.
+/// The object's checksum, in the algorithm that the upload began with, or else in the algorithm of the completion.
 fn checksum(upload: &Upload, parts: &[(Part, Root)], headers: &HeaderMap) -> S3Result<Option<Checksum>> {
     let Some(algorithm) = upload.algorithm.or(Algorithm::sent(headers)?) else { return Ok(None) };
     let of_part = |(part, root): &(Part, Root)| {

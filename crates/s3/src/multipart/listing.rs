@@ -1,4 +1,4 @@
-//! The listings of uploads that are under way, and of their parts.
+//! `ListMultipartUploads` and `ListParts`.
 
 use gridvault_api::{Role, Version};
 use s3s::{S3Result, dto, dto::*};
@@ -20,14 +20,14 @@ pub async fn uploads(caller: &Caller, input: ListMultipartUploadsInput) -> S3Res
     let asked = (input.prefix, input.delimiter);
     let query = Query::new(caller, &input.bucket, asked, input.max_uploads, input.encoding_type)?;
     let marker = input.key_marker.unwrap_or_default();
-    // Without an id, it lies after every upload of that object.
+    // Without an upload id, the marker sorts after every upload of its object.
     let after_id = input.upload_id_marker.as_deref().filter(|id| !id.is_empty()).unwrap_or("~");
     let after = format!("{UPLOADS}{}{BEFORE_ID}{after_id}", query.key(&marker));
     let is_shown = |record: &gridvault_api::Root| {
         let name = UploadName::of_record(&record.key);
         name.is_some_and(|name| caller.may(Role::Read, name.object.as_str()).is_ok())
     };
-    let walk = query.walk(&caller.clerk, UPLOADS).names_ending_at(BEFORE_ID).showing(&is_shown);
+    let walk = query.walk(&caller.records_client, UPLOADS).names_ending_at(BEFORE_ID).showing(&is_shown);
     let mut walk = walk.after(&after, Version::default());
     let (mut uploads, mut folders, mut last, mut next) = (Vec::new(), Vec::new(), None, None);
     while let Some(entry) = walk.next().await? {
@@ -45,7 +45,7 @@ pub async fn uploads(caller: &Caller, input: ListMultipartUploadsInput) -> S3Res
             }
         };
         let (Some(name), Some(upload)) = (UploadName::of_record(&record.key), Upload::of(&record)) else { continue };
-        let (key, upload_id) = (query.spelt(query.name(name.object.as_str())), Some(name.id));
+        let (key, upload_id) = (query.encoded(query.name(name.object.as_str())), Some(name.id));
         last = Some((key.clone(), upload_id.clone()));
         uploads.push(MultipartUpload {
             key,
@@ -62,7 +62,7 @@ pub async fn uploads(caller: &Caller, input: ListMultipartUploadsInput) -> S3Res
     let (is_truncated, (next_key_marker, next_upload_id_marker)) = (Some(next.is_some()), next.unwrap_or_default());
     Ok(ListMultipartUploadsOutput {
         bucket: Some(input.bucket),
-        key_marker: query.spelt(&marker),
+        key_marker: query.encoded(&marker),
         upload_id_marker: input.upload_id_marker,
         uploads: Some(uploads),
         common_prefixes: Some(folders),
@@ -82,7 +82,8 @@ pub async fn parts(caller: &Caller, input: ListPartsInput) -> S3Result<ListParts
     let (upload, _) = Upload::find(caller, &name).await?;
     let most = input.max_parts.unwrap_or(i32::MAX).clamp(0, 1000);
     let after = name.part(input.part_number_marker.unwrap_or(0).clamp(0, u16::MAX.into()) as u16)?;
-    let mut walk = Walk::new(&caller.clerk, name.parts(), "", usize::MAX).after(after.as_str(), Version::default());
+    let mut walk =
+        Walk::new(&caller.records_client, name.parts(), "", usize::MAX).after(after.as_str(), Version::default());
     let (mut parts, mut is_truncated) = (Vec::new(), false);
     while let Some(Entry::Root(root)) = walk.next().await? {
         let (Some((of, number)), Some(part)) = (UploadName::of_part(&root.key), Part::of(&root)) else { continue };

@@ -1,4 +1,4 @@
-//! Multipart uploads. An upload and each of its parts are roots in the grid, so any endpoint can carry one on.
+//! Multipart uploads. An upload and each of its parts are roots in the grid, so any endpoint can continue an upload.
 
 pub mod complete;
 pub mod listing;
@@ -25,13 +25,13 @@ use crate::{
 
 const DELETED_AT_ONCE: usize = 64;
 
-/// What was said of the object when its upload began.
+/// The record of an upload: the object's metadata and lock, as given when the upload began.
 #[derive(Serialize, Deserialize)]
 pub struct Upload {
     description: Description,
     protection: Protection,
     algorithm: Option<Algorithm>,
-    /// Whether the object's checksum is to be one of its parts' checksums, rather than of its data.
+    /// Whether the object's checksum is to be computed from its parts' checksums, rather than from its data.
     is_composite: bool,
 }
 
@@ -42,9 +42,10 @@ impl Record for Upload {
 impl Upload {
     async fn look_up(caller: &Caller, name: &UploadName) -> S3Result<Option<(Self, Root)>> {
         caller.may(Role::Append, name.object.as_str())?;
-        let record = caller.clerk.look_up(&name.record()?, None).await.if_found()?;
+        let record = caller.records_client.look_up(&name.record()?, None).await.if_found()?;
         if record.as_ref().is_some_and(|record| record.token != caller.grant.serial) {
-            // To abort it, or to complete it with fewer parts, destroys what another has sent.
+            // Another token's upload needs the write role: aborting it, or completing it with fewer parts, destroys
+            // data.
             caller.may(Role::Write, name.object.as_str())?;
         }
         Ok(record.and_then(|record| Some((Self::of(&record)?, record))))
@@ -77,7 +78,7 @@ pub async fn create(
     let (upload, name) =
         (Upload { description, protection, algorithm, is_composite }, UploadName::fresh(key, now_ms()));
     let record = name.record()?;
-    caller.clerk.change(&record, caller.note(&record, &upload).await?).await.s3()?;
+    caller.records_client.change(&record, caller.record_change(&record, &upload).await?).await.s3()?;
     Ok(CreateMultipartUploadOutput {
         bucket: Some(input.bucket),
         key: Some(input.key),
@@ -91,30 +92,31 @@ pub async fn create(
 pub async fn abort(caller: &Caller, input: AbortMultipartUploadInput) -> S3Result<()> {
     let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
     let (_, record) = Upload::find(caller, &name).await?;
-    discard(&caller.clerk, &name, Some(&record)).await
+    discard(&caller.records_client, &name, Some(&record)).await
 }
 
 pub async fn abort_all(caller: &Caller, bucket: &str) -> S3Result<()> {
-    let mut records = pin!(caller.clerk.list(&format!("{}{bucket}/", names::UPLOADS), false));
+    let mut records = pin!(caller.records_client.list(&format!("{}{bucket}/", names::UPLOADS), false));
     while let Some(record) = records.try_next().await.s3()? {
         if let Some(name) = UploadName::of_record(&record.key) {
-            discard(&caller.clerk, &name, Some(&record)).await?;
+            discard(&caller.records_client, &name, Some(&record)).await?;
         }
     }
     Ok(())
 }
 
-/// The record goes first, so nobody finds an upload that has lost some of its parts. The sweep takes any that are left.
-async fn discard(clerk: &Client, name: &UploadName, record: Option<&Root>) -> S3Result<()> {
+/// Deletes an upload. The record goes first, so that nobody finds an upload with missing parts. If this fails half way,
+/// the sweep deletes the remaining parts.
+async fn discard(records_client: &Client, name: &UploadName, record: Option<&Root>) -> S3Result<()> {
     let delete = |root: Root| async move {
         let change = Change { delete: Some(Deletion::Through(root.version)), ..Change::default() };
-        clerk.change(&root.key, change).await.map(drop)
+        records_client.change(&root.key, change).await.map(drop)
     };
     if let Some(record) = record {
         delete(record.clone()).await.s3()?;
     }
-    // Another object's name may begin like this upload's keys.
+    // Check each key, since the parts of an object with a crafted name may share this upload's prefix.
     let is_its_own = |part: &Root| ready(UploadName::of_part(&part.key).is_some_and(|(of, _)| of == *name));
-    let parts = clerk.list(&name.parts(), false).try_filter(is_its_own);
+    let parts = records_client.list(&name.parts(), false).try_filter(is_its_own);
     parts.try_for_each_concurrent(DELETED_AT_ONCE, delete).boxed().await.s3()
 }

@@ -1,4 +1,4 @@
-//! Storing a part, from a request's body or from a range of an object.
+//! `UploadPart` and `UploadPartCopy`: stores a part from a request's body, or from a range of an object.
 
 use std::ops::Range;
 
@@ -43,7 +43,7 @@ impl Part {
 
     async fn retain(&self, caller: &Caller, key: &Key, receipt: Receipt) -> S3Result<Root> {
         let change = Change { retain: Some(Retention { receipt, metadata: self.encode()? }), ..Change::default() };
-        caller.clerk.change(key, change).await.s3()?.ok_or_else(|| s3_error!(InternalError))
+        caller.records_client.change(key, change).await.s3()?.ok_or_else(|| s3_error!(InternalError))
     }
 }
 
@@ -54,7 +54,7 @@ fn key_of(name: &UploadName, number: i32) -> S3Result<Key> {
     }
 }
 
-/// A part that is sent again becomes a newer version of the same key. The older goes when the upload ends.
+/// A part that is sent again becomes a newer version of the same key. Both are deleted when the upload ends.
 pub async fn upload(
     caller: &Caller,
     mut request: S3Request<UploadPartInput>,
@@ -79,7 +79,7 @@ pub async fn upload(
     Ok(S3Response::with_headers(UploadPartOutput { e_tag: Some(part.etag()), ..Default::default() }, headers))
 }
 
-/// The data is read only if the upload wants a checksum of it.
+/// Copies a range as a part. All of its data is read only if the upload needs a checksum.
 pub async fn copy(caller: &Caller, input: UploadPartCopyInput) -> S3Result<UploadPartCopyOutput> {
     let name = UploadName::new(&input.bucket, &input.key, &input.upload_id)?;
     let key = key_of(&name, input.part_number)?;
@@ -89,7 +89,7 @@ pub async fn copy(caller: &Caller, input: UploadPartCopyInput) -> S3Result<Uploa
         return Err(s3_error!(EntityTooLarge, "a part has at most 5 GiB"));
     }
 
-    let (client, _room) = caller.memory.transfer(&caller.client, range.end - range.start).await?;
+    let (client, _reservation) = caller.memory.transfer(&caller.client, range.end - range.start).await?;
     let digests = match upload.algorithm {
         Some(algorithm) => Some(digests_of(&client, &source.root, range.clone(), algorithm).await?),
         None => None,

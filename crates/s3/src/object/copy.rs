@@ -1,4 +1,4 @@
-//! A copy is a second root over the same tree.
+//! `CopyObject`. A copy is a second root that shares the source's blocks.
 
 use s3s::{S3ErrorCode, S3Request, S3Result, dto::*, s3_error};
 
@@ -17,7 +17,8 @@ use crate::{
     record::{Record, modified},
 };
 
-/// `CopyObject` and `UploadPartCopy` name their source by the same fields, in types of their own.
+/// Finds a copy's source. It is a macro because `CopyObject` and `UploadPartCopy` have the same fields in different
+/// types.
 macro_rules! source_of {
     ($caller:expr, $input:expr) => {{
         let preconditions = $crate::object::read::Preconditions {
@@ -40,7 +41,8 @@ pub async fn source(caller: &Caller, source: &CopySource, preconditions: Precond
             S3ErrorCode::MethodNotAllowed => s3_error!(InvalidRequest, "a delete marker cannot be copied"),
             _ => error,
         })?;
-    // A directory backup, for one, cannot be restored without its metadata, and a move goes on to delete the original.
+    // Refuse to drop foreign metadata. A directory backup cannot be restored without it, and a client's move would go
+    // on to delete the original.
     if !object.root.metadata.is_empty() && Description::of(&object.root).is_none() {
         return Err(s3_error!(
             InvalidObjectState,
@@ -72,7 +74,7 @@ pub async fn copy(caller: &Caller, request: S3Request<CopyObjectInput>) -> S3Res
         new.tags = old.tags;
     }
     let all = 0..source.root.bytes;
-    let (client, _room) = caller.memory.transfer(&caller.client, all.end).await?;
+    let (client, _reservation) = caller.memory.transfer(&caller.client, all.end).await?;
     if let Some(algorithm) = algorithm.filter(|&it| new.checksum.as_ref().is_none_or(|old| old.algorithm != it)) {
         let (md5, checksum) = digests_of(&client, &source.root, all.clone(), algorithm).await?;
         (new.etag, new.checksum, new.parts) = (Digest { bytes: md5, parts: 0 }, checksum, Vec::new());

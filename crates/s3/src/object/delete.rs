@@ -1,4 +1,4 @@
-//! Deleting deletes versions, or in a bucket that keeps them, covers them with a delete marker.
+//! `DeleteObject` and `DeleteObjects`: deletes versions or, in a versioned bucket, adds a delete marker.
 
 use futures::{StreamExt, stream};
 use gridvault_api::{Condition, Deletion, Role};
@@ -9,7 +9,7 @@ use super::{
     Object,
     description::Description,
     lock::Protection,
-    write::{Draft, Expectation},
+    write::{Draft, WriteCondition},
 };
 use crate::{
     bucket::{self, Settings, Versioning},
@@ -25,7 +25,7 @@ const AT_ONCE: usize = 64;
 struct DeleteRequest {
     name: String,
     version_id: Option<String>,
-    expectation: Expectation,
+    condition: WriteCondition,
     bypasses_governance: bool,
 }
 
@@ -34,7 +34,7 @@ pub async fn one(caller: &Caller, input: DeleteObjectInput) -> S3Result<DeleteOb
     let deletion = DeleteRequest {
         name: input.key,
         version_id: input.version_id,
-        expectation: input.if_match.map(Expectation::Matching).unwrap_or_default(),
+        condition: input.if_match.map(WriteCondition::Matching).unwrap_or_default(),
         bypasses_governance: input.bypass_governance_retention == Some(true),
     };
     let deleted = deletion.run(caller, &input.bucket, &settings).await?;
@@ -49,9 +49,9 @@ pub async fn batch(caller: &Caller, input: DeleteObjectsInput) -> S3Result<Delet
     }
     let (bucket, settings) = (&bucket, &bucket::settings(caller, &bucket).await?);
     let deletions = stream::iter(objects).map(|ObjectIdentifier { key, version_id, e_tag, .. }| async move {
-        let expectation = e_tag.map(ETagCondition::ETag).map(Expectation::Matching).unwrap_or_default();
+        let condition = e_tag.map(ETagCondition::ETag).map(WriteCondition::Matching).unwrap_or_default();
         let bypasses_governance = bypass_governance_retention == Some(true);
-        let deletion = DeleteRequest { name: key, version_id, expectation, bypasses_governance };
+        let deletion = DeleteRequest { name: key, version_id, condition, bypasses_governance };
         deletion.run(caller, bucket, settings).await.map_err(|error| Error {
             code: Some(error.code().as_str().into()),
             message: error.message().map(Into::into),
@@ -72,13 +72,14 @@ pub async fn batch(caller: &Caller, input: DeleteObjectsInput) -> S3Result<Delet
 impl DeleteRequest {
     async fn run(&self, caller: &Caller, bucket: &str, settings: &Settings) -> S3Result<DeletedObject> {
         let key = names::object(bucket, &self.name)?;
-        // For a marker too, which destroys nothing but hides a backup from whoever restores the newest.
+        // A delete marker needs the write role too. It destroys nothing, but hides a backup from whoever restores the
+        // newest.
         caller.may(Role::Write, key.as_str())?;
         let marker = if self.version_id.is_none() && settings.versioning != Versioning::Never {
             let receipt = caller.client.store(&key, stream::empty()).await.s3()?;
             let description = Description { is_delete_marker: true, ..Description::default() };
-            let (protection, expectation) = (Protection::default(), self.expectation.clone());
-            Some(Draft { key, description, protection, expectation }.commit(caller, settings, receipt).await?)
+            let (protection, condition) = (Protection::default(), self.condition.clone());
+            Some(Draft { key, description, protection, condition }.commit(caller, settings, receipt).await?)
         } else {
             self.delete(caller, &key).await?.filter(|object| object.description.is_delete_marker)
         };
@@ -90,14 +91,13 @@ impl DeleteRequest {
         })
     }
 
-    /// Returns what was there.
+    /// Deletes the version, or all versions, and returns the object that was there.
     async fn delete(&self, caller: &Caller, key: &gridvault_api::Key) -> S3Result<Option<Object>> {
         for _ in 0..MAX_ATTEMPTS {
             let found = Object::look_up(caller, key, self.version_id.as_deref()).await?;
-            self.expectation.check(found.as_ref())?;
+            self.condition.check(found.as_ref())?;
             let Some(mut object) = found else { return Ok(None) };
-            // Versioning may have been enabled since the request began, and this version be one that it promised to
-            // keep.
+            // Versioning may have been enabled since the request began, in which case this version must be kept.
             if self.version_id.is_none()
                 && !object.description.is_null
                 && bucket::settings(caller, names::bucket_of(key)).await?.versioning != Versioning::Never
@@ -114,11 +114,12 @@ impl DeleteRequest {
             let version = object.root.version;
             let (delete, only_if) = match self.version_id {
                 Some(_) => (Deletion::Only(version), None),
-                // Even with no expectation. A write that came between may have had one, and so cannot count as later.
+                // Conditional even if this request is not. A write that came in between may have been conditional, and
+                // then cannot be ordered after this deletion.
                 None => (Deletion::Through(version), Some(Condition::Newest(version))),
             };
             let change = Change { delete: Some(delete), only_if, ..Change::default() };
-            if caller.client.change(key, change).await.unless_overtaken()?.is_some() {
+            if caller.client.change(key, change).await.unless_conflict()?.is_some() {
                 return Ok(Some(object));
             }
         }

@@ -1,4 +1,4 @@
-//! All that S3 knows of an object and the grid does not.
+//! An object's S3 metadata, which is opaque to the grid: ETag, checksum, headers, tags, holds and part sizes.
 
 use std::ops::Range;
 
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{checksum::Checksum, record::Record, retention::Holds};
 
-/// Returned as they were given, like those that begin with `x-amz-meta-`.
+/// The headers that are stored and returned unchanged, in addition to `x-amz-meta-*`.
 const KEPT_HEADERS: [&str; 7] = [
     "cache-control",
     "content-disposition",
@@ -30,7 +30,7 @@ const KEPT_HEADERS: [&str; 7] = [
     "x-amz-website-redirect-location",
 ];
 const MAX_TAGS: usize = 10;
-/// Parts are nearly always of one size. Where they are of more than this many, the sizes are not kept.
+/// Part sizes are run-length encoded, since they are nearly always equal. With more runs than this, they are not kept.
 const MAX_RUNS: usize = 128;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -40,13 +40,13 @@ pub struct Description {
     pub etag: Digest,
     pub checksum: Option<Checksum>,
     pub headers: Vec<(String, Bytes)>,
-    /// Those that it was written with, unless an [`Annotation`] has replaced them.
+    /// The tags that the object was written with, unless an [`Annotation`] has replaced them.
     pub tags: Vec<(String, String)>,
-    /// Likewise.
+    /// The holds that the object was written with, unless an [`Annotation`] has replaced them.
     pub holds: Holds,
     /// Runs of parts of one size: how many, and the bytes of each.
     pub parts: Vec<(u16, u64)>,
-    /// The id of the upload that it was completed from, by which a repeated completion is known.
+    /// The id of the multipart upload that made the object, by which a retried completion is recognized.
     pub upload: Option<String>,
 }
 
@@ -54,7 +54,7 @@ impl Record for Description {
     const MAGIC: &[u8; 4] = b"gvo\x01";
 }
 
-/// The parts of a description that can change. They are kept in the root's annotation, since its metadata cannot.
+/// The mutable parts of a description. They are kept in the root's annotation, since its metadata is immutable.
 #[derive(Serialize, Deserialize)]
 pub struct Annotation {
     pub tags: Vec<(String, String)>,
@@ -69,7 +69,7 @@ impl Record for Annotation {
     }
 }
 
-/// An ETag. Clients take one without a number of parts for the MD5 of the data.
+/// An ETag. Clients assume that an ETag without a number of parts is the MD5 of the data.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Digest {
     pub bytes: [u8; 16],
@@ -77,7 +77,7 @@ pub struct Digest {
 }
 
 impl Digest {
-    /// For data whose MD5 nobody has computed.
+    /// A substitute for an MD5 that was never computed: the start of the data's address.
     pub fn standing_for(address: Address) -> [u8; 16] {
         std::array::from_fn(|index| address.0[index])
     }
@@ -91,7 +91,7 @@ impl From<Digest> for ETag {
 }
 
 impl Description {
-    /// For a root that did not come through S3.
+    /// The description of a root that was not written through S3.
     pub fn of_a_backup(root: &Root) -> Self {
         Self { etag: Digest { bytes: Digest::standing_for(root.address), parts: 1 }, ..Self::default() }
     }
@@ -100,7 +100,7 @@ impl Description {
         let kept = headers.iter().filter_map(|(name, value)| {
             let (name, mut value) = (name.as_str(), value.as_bytes().to_vec());
             if name == "content-encoding" {
-                // That one tells only how the body came.
+                // Drop `aws-chunked`, which describes only the transfer and not the object.
                 let codings = value.split(|&byte| byte == b',').filter(|it| it.trim_ascii() != b"aws-chunked");
                 value = codings.collect::<Vec<_>>().join(&b',').trim_ascii().to_vec();
             }
@@ -111,7 +111,8 @@ impl Description {
         let tags = tags.transpose().map_err(|_| s3_error!(InvalidTag, "x-amz-tagging is not a query string"))?;
         let tags = checked_tags(tags.unwrap_or_default())?;
         let description = Self { headers: kept.collect(), tags, ..Self::default() };
-        // With room for all that is added later, so that it is refused before its data has been sent.
+        // Check the size with an allowance for later fields, so that an oversized description is refused before the
+        // data is sent.
         Self { upload: Some(" ".repeat(2 << 10)), ..description.clone() }.encode()?;
         Ok(description)
     }
@@ -120,7 +121,7 @@ impl Description {
         let headers = self.headers.iter().filter_map(|(name, value)| {
             Some((HeaderName::try_from(name).ok()?, HeaderValue::from_maybe_shared(value.clone()).ok()?))
         });
-        // Whoever wrote the root may have put anything there.
+        // Filter again, since the root's metadata is untrusted.
         let is_kept = |name: &str| name.starts_with("x-amz-meta-") || KEPT_HEADERS.contains(&name);
         let mut headers: HeaderMap = headers.filter(|(name, _)| is_kept(name.as_str())).collect();
         headers.entry("content-type").or_insert(HeaderValue::from_static("binary/octet-stream"));
@@ -138,7 +139,7 @@ impl Description {
         }
     }
 
-    /// Where a part lies, counting from 1. An object that has none is its own first part.
+    /// The byte range of a part, numbered from 1. An object without parts counts as a single part.
     pub fn part(&self, number: u64, object_bytes: u64) -> Option<Range<u64>> {
         if self.parts.is_empty() {
             return (number == 1).then_some(0..object_bytes);

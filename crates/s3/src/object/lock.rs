@@ -1,7 +1,7 @@
-//! Object Lock. The grid enforces all of it, so it binds those who go round the endpoint too.
+//! S3 Object Lock (WORM). The grid enforces all of it, so it also binds clients that bypass the endpoint.
 //!
 //! Compliance mode is a retention lock, which nobody can lift. Governance mode and legal holds are a hold, which an
-//! administrator can.
+//! administrator can lift.
 
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use crate::{
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
-/// What a write asks for.
+/// The retention and the legal hold that a write asks for.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Protection {
     retention: Option<(Mode, u64)>,
@@ -39,7 +39,7 @@ impl Protection {
         Ok(Self { retention: retention(text("x-amz-object-lock-mode"), until)?, legal_hold })
     }
 
-    /// What the version gets in this bucket, if the caller may give it that.
+    /// The lock and the holds that a new version gets in this bucket. Fails if the caller may not set them.
     pub fn within(self, caller: &Caller, bucket: &Settings) -> S3Result<(Option<Lock>, Holds)> {
         if self.retention.is_some() || self.legal_hold.is_some() {
             check_enabled(bucket)?;
@@ -88,7 +88,7 @@ impl Object {
     }
 }
 
-/// An object in a bucket that has Object Lock.
+/// Finds an object, and fails unless its bucket has Object Lock.
 pub async fn lockable(caller: &Caller, bucket: &str, name: &str, version_id: Option<&str>) -> S3Result<Object> {
     check_enabled(&bucket::settings(caller, bucket).await?)?;
     Object::find(caller, bucket, name, version_id).await
@@ -108,14 +108,14 @@ pub async fn set_retention(caller: &Caller, input: PutObjectRetentionInput) -> S
     let bypasses = input.bypass_governance_retention == Some(true) && caller.grant.role == Role::Admin;
     let govern = |object: &Object| {
         let holds = object.description.holds;
-        // Even if it seems to have run out: the endpoint's clock is only one.
+        // Refuse even if the retention seems to have expired, since this endpoint's clock may be wrong.
         if holds.governed_until_ms > until_ms && !bypasses {
             return Err(s3_error!(AccessDenied, "only an administrator who bypasses governance can shorten it"));
         }
         if mode == Mode::Compliance && holds.governed_until_ms > now_ms().max(locked_until_ms) && !bypasses {
             return Err(s3_error!(AccessDenied, "only an administrator who bypasses governance can change its mode"));
         }
-        // The hold makes way only for a lock that lasts as long.
+        // In compliance mode the hold is dropped, because the lock takes its place.
         let governed_until_ms = if mode == Mode::Governance { until_ms } else { 0 };
         Ok(Description { holds: Holds { governed_until_ms, ..holds }, ..object.description.clone() })
     };
@@ -150,7 +150,7 @@ pub async fn configure(caller: &Caller, input: PutObjectLockConfigurationInput) 
         return Err(s3_error!(MalformedXML, "Object Lock can only be Enabled"));
     }
     let default_lock = rule.and_then(|rule| rule.default_retention).map(DefaultLock::given).transpose()?;
-    // Others' writes will carry it out, so it would otherwise be a way round the caller's own limit.
+    // Other tokens' writes will apply the default, so without this check it would bypass the caller's own limit.
     caller.may_lock_for(default_lock.map_or(0, |lock| lock.days() * DAY_MS))?;
     let set = |settings: &mut Settings| {
         if settings.versioning != Versioning::Enabled {

@@ -1,4 +1,4 @@
-//! An object is one version of a key, and what S3 knows of it besides is in that root's metadata and annotation.
+//! S3 objects. An object is one version of a key, with its S3 metadata in that root's metadata and annotation.
 
 pub mod copy;
 pub mod delete;
@@ -28,7 +28,7 @@ use crate::{
     record::Record,
 };
 
-/// The id of a version that was written while its bucket kept no others.
+/// The version id of an object that was written while versioning was not enabled.
 pub const NULL: &str = "null";
 
 #[derive(Clone)]
@@ -43,7 +43,8 @@ impl From<Root> for Object {
         if let Some(Annotation { tags, holds }) = Annotation::of(&root) {
             (description.tags, description.holds) = (tags, holds);
         }
-        // Holds that the grid does not keep have been released.
+        // If the grid no longer holds the version that long, the holds were lifted outside S3, as by `gridvault
+        // release`.
         if description.holds.until_ms() > root.held_until_ms {
             description.holds = Default::default();
         }
@@ -52,7 +53,7 @@ impl From<Root> for Object {
 }
 
 impl Object {
-    /// That version, or else the newest. It may be a delete marker.
+    /// Looks up the given version, or else the newest. The result may be a delete marker.
     pub async fn look_up(caller: &Caller, key: &Key, version_id: Option<&str>) -> S3Result<Option<Self>> {
         let version = match version_id {
             None => None,
@@ -70,7 +71,7 @@ impl Object {
         Ok(newest)
     }
 
-    /// One that has data, or the error that S3 gives instead.
+    /// Like [`Self::look_up`], but a missing object or a delete marker is the error that S3 gives for it.
     pub async fn find(caller: &Caller, bucket: &str, name: &str, version_id: Option<&str>) -> S3Result<Self> {
         match Self::look_up(caller, &names::object(bucket, name)?, version_id).await? {
             Some(marker) if marker.description.is_delete_marker => Err(marker.refusal_of_a_marker(version_id)),
@@ -97,7 +98,7 @@ impl Object {
         self.numbered().unwrap_or_else(|| NULL.into())
     }
 
-    /// Its version's id as a reply gives it: not at all, if the bucket kept no versions.
+    /// The version id for a reply, which leaves it out for a null version.
     pub fn numbered(&self) -> Option<String> {
         (!self.description.is_null).then(|| self.root.version.to_string())
     }
@@ -110,7 +111,7 @@ impl Object {
         condition.as_etag().is_none_or(|etag| etag.weak_cmp(&self.etag()))
     }
 
-    /// Changes its tags and its holds in one step, and has the grid hold it for as long as those say.
+    /// Changes the object's tags and holds atomically, and sets the grid's hold on the version to match.
     pub async fn amend(mut self, caller: &Caller, edit: impl Fn(&Self) -> S3Result<Description>) -> S3Result<Self> {
         for _ in 0..MAX_ATTEMPTS {
             let (description, Root { key, version, annotation, .. }) = (edit(&self)?, &self.root);
@@ -123,7 +124,7 @@ impl Object {
                     "this would replace an annotation that another program made"
                 ));
             }
-            // A hold that was set through the block API is not S3's to lift.
+            // S3 must not lift a hold that was set through the block API.
             let foreign = Some(self.root.held_until_ms).filter(|&until| until > self.description.holds.until_ms());
             let amendment = Amendment {
                 version: *version,
@@ -133,7 +134,7 @@ impl Object {
                 held_until_ms: description.holds.until_ms().max(foreign.unwrap_or(0)),
             };
             let change = Change { amend: Some(amendment), ..Change::default() };
-            if let Some(root) = caller.warden.change(key, change).await.unless_overtaken()?.flatten() {
+            if let Some(root) = caller.amend_client.change(key, change).await.unless_conflict()?.flatten() {
                 return Ok(root.into());
             }
             self = caller.client.look_up(key, Some(*version)).await.s3()?.into();

@@ -1,4 +1,4 @@
-//! `GetObject`, and the calls that read an object's description.
+//! `GetObject`, `HeadObject` and `GetObjectAttributes`.
 
 use std::{ops::Range, sync::Arc};
 
@@ -45,7 +45,7 @@ impl Preconditions {
     }
 }
 
-/// `GetObject` and `HeadObject` take the same fields and give the same, in types of their own.
+/// Builds the reply. It is a macro because `GetObject` and `HeadObject` have the same fields in different types.
 macro_rules! answer {
     ($object:expr, $input:expr, $Output:ident) => {{
         let (object, input): (&Object, _) = ($object, $input);
@@ -89,11 +89,11 @@ pub async fn get(caller: Arc<Caller>, input: GetObjectInput) -> S3Result<S3Respo
     remove_all(&mut response.headers, overridden);
     response.output.tag_count = Some(object.description.tags.len() as i32).filter(|&tags| tags > 0);
 
-    let (client, room) = caller.memory.transfer(&caller.client, range.end - range.start).await?;
+    let (client, reservation) = caller.memory.transfer(&caller.client, range.end - range.start).await?;
     let mut download = client.get(&object.root, range);
-    // Once the head has gone, a failure can only be told by closing the connection short of the length.
+    // Read the first piece now. Once the headers are sent, a failure can be reported only by closing the connection.
     let first = download.next().await.s3()?;
-    let rest = stream::try_unfold((download, (room, caller)), |(mut download, held)| async move {
+    let rest = stream::try_unfold((download, (reservation, caller)), |(mut download, held)| async move {
         Ok::<_, S3Error>(download.next().await.s3()?.map(|bytes| (bytes, (download, held))))
     });
     let body = sync_wrapper::SyncStream::new(stream::iter(first.map(Ok)).chain(rest));
@@ -101,7 +101,7 @@ pub async fn get(caller: Arc<Caller>, input: GetObjectInput) -> S3Result<S3Respo
     Ok(response)
 }
 
-/// `s3s` sets these itself, from the request's parameters.
+/// The headers that the request overrides by its `response-*` parameters, which `s3s` sets itself.
 fn overridden(input: &GetObjectInput) -> Vec<&'static str> {
     let headers = [
         ("cache-control", input.response_cache_control.is_some()),
@@ -118,7 +118,7 @@ fn remove_all(headers: &mut HeaderMap, names: Vec<&str>) {
     names.into_iter().for_each(|name| drop(headers.remove(name)));
 }
 
-/// The bytes that are asked for, of which there is at least one, or `None` for the whole object.
+/// The requested byte range, which is never empty, or `None` for the whole object.
 fn select(object: &Object, range: Option<s3s::dto::Range>, part: Option<i32>) -> S3Result<Option<Range<u64>>> {
     let bytes = object.root.bytes;
     match (range, part) {

@@ -1,4 +1,4 @@
-//! `PutObject`, and the step that all writes end in: making a tree the newest version of its key.
+//! `PutObject`, and the commit step of all writes, which makes a tree the newest version of its key.
 
 use futures::try_join;
 use gridvault_api::{self as api, Condition, Deletion, Key, Retention, Role};
@@ -23,16 +23,16 @@ use crate::{
     record::Record,
 };
 
-/// What a write asks of the object that it would replace.
+/// The precondition of a conditional write: `If-Match`, or `If-None-Match: *`.
 #[derive(Clone, Default)]
-pub enum Expectation {
+pub enum WriteCondition {
     #[default]
     Anything,
     Nothing,
     Matching(ETagCondition),
 }
 
-impl Expectation {
+impl WriteCondition {
     pub fn given(headers: &HeaderMap) -> S3Result<Self> {
         match (headers.get(header::IF_MATCH), headers.get(header::IF_NONE_MATCH)) {
             (None, None) => Ok(Self::Anything),
@@ -54,12 +54,12 @@ impl Expectation {
     }
 }
 
-/// A version that lacks only its tree.
+/// A new version of an object, complete except for its data.
 pub struct Draft {
     pub key: Key,
     pub description: Description,
     pub protection: Protection,
-    pub expectation: Expectation,
+    pub condition: WriteCondition,
 }
 
 impl Draft {
@@ -67,7 +67,7 @@ impl Draft {
         let key = names::object(bucket, name)?;
         caller.may(Role::Append, key.as_str())?;
         let (description, protection) = (Description::given(headers)?, Protection::given(headers)?);
-        Ok(Self { key, description, protection, expectation: Expectation::given(headers)? })
+        Ok(Self { key, description, protection, condition: WriteCondition::given(headers)? })
     }
 
     pub async fn commit(mut self, caller: &Caller, bucket: &Settings, receipt: Receipt) -> S3Result<Object> {
@@ -82,21 +82,23 @@ impl Draft {
         self.place(caller, bucket.versioning, change).await
     }
 
-    /// The expectation is checked against one version, and the grid takes the root only if that is still the newest.
+    /// Writes the root by compare-and-swap: the precondition is checked against one version, and the grid accepts the
+    /// root only if that version is still the newest.
     async fn place(&self, caller: &Caller, versioning: Versioning, mut change: Change) -> S3Result<Object> {
-        let is_conditional = !matches!(self.expectation, Expectation::Anything);
-        // What cannot be deleted stays behind as an older version, and the write goes ahead.
+        let is_conditional = !matches!(self.condition, WriteCondition::Anything);
+        // If the old version cannot be deleted, it stays as an older version, and the write goes ahead.
         let mut replaces = versioning != Versioning::Enabled && caller.grant.role >= Role::Write;
-        let client = if self.description.holds.is_legal() { &caller.legal_holder } else { &caller.client };
+        let client = if self.description.holds.is_legal() { &caller.legal_hold_client } else { &caller.client };
         for attempt in 0..MAX_ATTEMPTS {
-            // Most keys are new, and a wrong guess is only a conflict.
-            let newest = match attempt > 0 || matches!(self.expectation, Expectation::Matching(_)) {
+            // First assume that the key is new, as most are. A wrong guess only costs a conflict and a retry.
+            let newest = match attempt > 0 || matches!(self.condition, WriteCondition::Matching(_)) {
                 true => Object::look_up(caller, &self.key, None).await?,
                 false => None,
             };
-            self.expectation.check(newest.as_ref())?;
+            self.condition.check(newest.as_ref())?;
             let version = newest.map(|object| object.root.version);
-            // A body may take hours. Only what was there before versioning was last seen unchanged may be deleted.
+            // An upload may take hours, so check that versioning is still unchanged. Only versions that were seen
+            // before this check may be deleted.
             if replaces && version.is_some() {
                 replaces = bucket::settings(caller, names::bucket_of(&self.key)).await?.versioning == versioning;
             }
@@ -106,7 +108,7 @@ impl Draft {
                 }
                 version => version.map(Deletion::Through),
             };
-            // A plain write to a key that many fight over stops insisting on being the only version.
+            // Under heavy contention, an unconditional write stops insisting on being the only version.
             let insists = is_conditional || replaces && attempt < MAX_ATTEMPTS / 2;
             change.only_if = insists.then(|| Condition::still(version));
             match client.change(&self.key, change.clone()).await {
@@ -130,8 +132,8 @@ pub async fn put(caller: &Caller, mut request: S3Request<PutObjectInput>) -> S3R
     let bucket = async {
         let bucket = bucket::settings(caller, &input.bucket).await?;
         draft.protection.within(caller, &bucket)?;
-        if is_large && !matches!(draft.expectation, Expectation::Anything) {
-            draft.expectation.check(Object::look_up(caller, &draft.key, None).await?.as_ref())?;
+        if is_large && !matches!(draft.condition, WriteCondition::Anything) {
+            draft.condition.check(Object::look_up(caller, &draft.key, None).await?.as_ref())?;
         }
         Ok(bucket)
     };
