@@ -85,7 +85,7 @@ def decode(name, body):
 
 
 def frames(data, offset=0):
-    """Their bodies, up to the first that is torn or has rotted."""
+    """Yields the body of each frame, and stops at the first frame that is torn or corrupt."""
     while offset + 16 <= len(data):
         length, checksum = struct.unpack_from("<QQ", data, offset)
         body = bytes(data[offset + 16 : offset + 16 + length])
@@ -109,7 +109,7 @@ def path_of(name):
 
 
 class Disk:
-    """A folder, as it would be once its journal had been applied."""
+    """A disk's folder, as it would be after replaying its journal (the write-ahead log)."""
 
     def __init__(self, folder):
         self.folder, self.edits = pathlib.Path(folder), collections.defaultdict(list)
@@ -164,7 +164,7 @@ def column_bytes(payload):
 
 
 def times(a, b):
-    """In GF(2^8)."""
+    """Multiplies in GF(2^8)."""
     return 0 if b == 0 else (a if b & 1 else 0) ^ times(a << 1 ^ (0x11D if a & 128 else 0), b >> 1)
 
 
@@ -172,7 +172,8 @@ TIMES = [bytes(times(a, b) for b in range(256)) for a in range(256)]
 
 
 def solve(columns):
-    """Columns 0 to 8 from any nine, by Gaussian elimination. Each row is its coefficients, followed by its column."""
+    """Reed-Solomon decoding: recovers data columns 0 to 8 from any nine columns, by Gaussian elimination."""
+    # Each row of the matrix is a column's coefficients, followed by that column's bytes.
     weight = lambda slot, j: int(slot == j) if slot < COLUMNS else TIMES[slot ^ j].index(1)
     matrix = [bytes(weight(slot, j) for j in range(COLUMNS)) + column for slot, column in columns.items()]
     for j in range(COLUMNS):
@@ -191,7 +192,7 @@ class Grid:
         for disk in map(Disk, folders):
             if any(identity["format"] != 4 for identity in disk.decode("identity", "Identity")):
                 sys.exit(f"{disk.folder} is of another format")
-            # Of no use here, but for showing that their layouts are right.
+            # Recovery needs neither file. They are decoded only to check that their documented layouts are right.
             disk.decode("map", "Map", "MapDelta"), disk.decode("generation", "Generation")
             for path in disk.paths:
                 chain, _, file = path.rpartition("/")
@@ -241,7 +242,7 @@ class Grid:
         payload, columns = location["payload"], {}
         width = column_bytes(payload)
         for slot in range(SLOTS):
-            # Other supernodes have containers of the same name, whose checksums will not hold.
+            # Other supernodes have containers of the same name, but their fragments will fail the checksum.
             for disk, path in self.containers[container_name(location["container"], slot)]:
                 fragment = bytes(disk.read(path)[location["offset"] : location["offset"] + width + 4])
                 checksum = xxhash.xxh3_64_intdigest(fragment[:width], (payload["digest"] + slot) % 2**64) % 2**32

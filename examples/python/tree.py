@@ -27,13 +27,13 @@ from gridvault_pb2_grpc import BlocksStub
 LEAF_BYTES = 64 << 10
 CHILDREN = 32
 TIMEOUT_SECONDS = 120
-# These would only be repeated. After any other code, the same request is sent again.
+# Errors that a retry would only repeat. After any other code, the same request is sent again.
 FINAL = {"INVALID_ARGUMENT", "OUT_OF_RANGE", "NOT_FOUND", "PERMISSION_DENIED", "FAILED_PRECONDITION", "ABORTED", "DATA_LOSS"}
 
 
 class Grid:
     def __init__(self, config):
-        # Gateways are known by the grid's own authority, under one name, whatever their addresses.
+        # Every gateway has a certificate from the grid's own CA, with the same name, whatever its address.
         credentials = grpc.composite_channel_credentials(
             grpc.ssl_channel_credentials(config["authority"].encode()),
             grpc.access_token_call_credentials(config["token"]),
@@ -43,7 +43,7 @@ class Grid:
         self.domain = self.call("Hello", api.HelloRequest()).domain
 
     def call(self, method, request):
-        """Every call may be repeated, and any gateway answers it."""
+        """Makes a call, with retries. Every call is idempotent, and any gateway can answer it."""
         give_up = time.monotonic() + TIMEOUT_SECONDS
         while True:
             gateways = self.gateways
@@ -79,7 +79,7 @@ class Grid:
             addresses = addresses[len(blocks) :]
 
     def write_root(self, **change):
-        """All attempts bear one id and one epoch, so the change is made once."""
+        """Writes a root. Every retry has the same id and epoch, so the change is made only once."""
         epoch = self.call("Hello", api.HelloRequest()).epoch
         return self.call("WriteRoot", api.WriteRootRequest(id=os.urandom(16), epoch=epoch, **change)).root
 
@@ -102,7 +102,7 @@ def decompress(compressed):
 
 
 class Backup:
-    """A growing tree. It keeps a receipt only for blocks that have no parent yet, and renews those."""
+    """A tree that is being built. It keeps, and renews, the receipts of the blocks that have no parent yet."""
 
     def __init__(self, grid):
         self.grid, self.lock = grid, threading.Lock()
@@ -110,7 +110,7 @@ class Backup:
         threading.Thread(target=self.keep_receipts, daemon=True).start()
 
     def keep_receipts(self):
-        """Runs by itself, since the input may be idle for longer than a receipt lasts."""
+        """Renews receipts on its own thread, since the input may be idle for longer than a receipt is valid."""
         while True:
             time.sleep(0.5)
             with self.lock:

@@ -10,7 +10,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand, builder::TypedValueParser, value_parser};
 use gridvault_bench::{Connector, Recipe, Run, Settings, Shard, Workload};
 use gridvault_client::{Client, Options};
-use gridvault_grpc::{ClientConfig, Pass, Traffic};
+use gridvault_grpc::{ClientConfig, ClientCredentials, Traffic};
 use gridvault_os::OsHost;
 
 use crate::{
@@ -209,7 +209,7 @@ impl RunArgs {
             let config = grid.config()?;
             let connector = Arc::new(Clients {
                 host: OsHost::current(),
-                pass: config.pass()?,
+                pass: config.credentials()?,
                 config,
                 timeout: grid.timeout(),
                 traffic: Arc::default(),
@@ -233,7 +233,7 @@ impl RunArgs {
 struct Clients {
     host: Arc<OsHost>,
     config: ClientConfig,
-    pass: Pass,
+    pass: ClientCredentials,
     timeout: Duration,
     traffic: Arc<Traffic>,
 }

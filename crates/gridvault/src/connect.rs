@@ -12,7 +12,7 @@ use anyhow::Context;
 use gridvault_api::Gateway;
 use gridvault_block::Domain;
 use gridvault_client::{Client, Options};
-use gridvault_grpc::{ClientConfig, Pass, Remote, Traffic};
+use gridvault_grpc::{ClientConfig, ClientCredentials, Remote, Traffic};
 use gridvault_os::OsHost;
 use gridvault_protocol::{QUORUM, SLOTS};
 
@@ -69,7 +69,7 @@ impl GridArgs {
     fn connect(
         &self,
         config: &ClientConfig,
-        adjust: impl Fn(Pass) -> Pass,
+        adjust: impl Fn(ClientCredentials) -> ClientCredentials,
         traffic: Arc<Traffic>,
     ) -> anyhow::Result<Client> {
         let options = Options {
@@ -78,16 +78,25 @@ impl GridArgs {
             discover: config.discover,
             ..Options::default()
         };
-        let pass = adjust(config.pass().context("cannot use the client's configuration")?);
+        let pass = adjust(config.credentials().context("cannot use the client's configuration")?);
         Ok(client(OsHost::current(), config.gateways.clone(), pass, options, traffic))
     }
 }
 
-pub fn client(host: Arc<OsHost>, gateways: Vec<String>, pass: Pass, options: Options, traffic: Arc<Traffic>) -> Client {
+pub fn client(
+    host: Arc<OsHost>,
+    gateways: Vec<String>,
+    pass: ClientCredentials,
+    options: Options,
+    traffic: Arc<Traffic>,
+) -> Client {
     Client::new(host, gateways, connector(pass, traffic), options)
 }
 
-pub fn connector(pass: Pass, traffic: Arc<Traffic>) -> impl Fn(&str) -> gridvault_api::Result<Arc<dyn Gateway>> {
+pub fn connector(
+    pass: ClientCredentials,
+    traffic: Arc<Traffic>,
+) -> impl Fn(&str) -> gridvault_api::Result<Arc<dyn Gateway>> {
     move |to| Ok(Arc::new(Remote::new(to, &pass, traffic.clone())?))
 }
 

@@ -1,8 +1,8 @@
-//! Bounds what clients can make a gateway use.
+//! Admission control: bounds the memory that clients' requests can make a gateway use.
 //!
-//! A request waits here before its body is read, so HTTP/2's flow control passes the wait on to the client. Writes,
-//! reads and all else each have their own room. One connection can fill only a part of it, and so can all those of one
-//! token: a client that freezes in mid-request, or means harm, does not hold up the others.
+//! A request waits here before its body is read, so HTTP/2's flow control passes the backpressure on to the client.
+//! Each [`Kind`] of request has its own memory pool. One connection may use only part of a pool, and so may all the
+//! connections of one token. So a client that freezes in mid-request, or is hostile, does not hold up the others.
 
 use std::{
     collections::BTreeMap,
@@ -18,23 +18,29 @@ use tonic::Status;
 use crate::{MAX_REQUEST_BYTES, errors::to_status};
 
 pub const MAX_CONNECTIONS: usize = 16_384;
-const ROOM_BYTES: usize = 192 << 20;
+/// The size of each of the gateway's pools.
+const POOL_BYTES: usize = 192 << 20;
+/// How much of each pool one connection may use.
 const SHARE_BYTES: usize = 32 << 20;
-/// The least that a request is charged, which makes the bound on bytes one on count as well.
+/// The minimum charge for a request, so that the limit on bytes also limits the number of requests.
 const MIN_BYTES: usize = 32 << 10;
-/// Writes up to this size have a room of their own, or a small backup would queue behind hundreds of full writes.
+/// Writes up to this size have their own pool, or a small backup would queue behind hundreds of full writes.
 const SMALL_WRITE_BYTES: usize = 512 << 10;
-/// A gateway gathers several pages to make one. A status, which asks every node, is charged the same.
+/// The charge for a listing, since a gateway merges several pages into one. An admin call, such as a status that polls
+/// every node, is charged the same.
 const LISTING_BYTES: usize = 4 * MAX_LISTING_BYTES;
-/// Leaders decompress and hash all that is written, so a write is charged at least one byte for this many decompressed.
+/// Leaders decompress and hash everything that is written, so a write is charged at least one byte for every this many
+/// decompressed bytes.
 const DECOMPRESSED_PER_BYTE: usize = 4;
-/// Each may have a stream's window of bytes buffered. Those beyond are told to try again.
+/// The most requests that may wait for one pool. Each may have a stream's window of bytes buffered. Further requests
+/// are rejected as overloaded.
 const MAX_WAITING: usize = 512;
-/// For replies that turn out larger than what their requests were charged, from before they are fetched until they
-/// have been sent.
+/// An extra pool for replies that turn out larger than their requests' charge. It is held from before a reply is
+/// fetched until it has been sent.
 const OVERDRAFT_BYTES: usize = 512 << 20;
 const MAX_CALLS: usize = 65_536;
-/// One token's part of each of those. An administrator's has all, since it could do worse than keep others waiting.
+/// One token may use this fraction of each gateway-wide limit. An administrator may use all of it, since an
+/// administrator could do worse than keep others waiting.
 const PARTS: usize = 4;
 
 #[derive(Clone, Copy)]
@@ -58,7 +64,7 @@ impl Kind {
     }
 }
 
-/// The length of a request's body, going by its first bytes.
+/// The length of a request's body, according to the gRPC length prefix in its first bytes.
 pub fn declared_bytes(start: &[u8]) -> usize {
     match *start {
         [_compressed, a, b, c, d, ..] => MAX_REQUEST_BYTES.min(5 + u32::from_be_bytes([a, b, c, d]) as usize),
@@ -66,57 +72,57 @@ pub fn declared_bytes(start: &[u8]) -> usize {
     }
 }
 
-type Rooms = [Arc<Semaphore>; 5];
+type Pools = [Arc<Semaphore>; 5];
 
-fn rooms(size: usize) -> Rooms {
+fn pools(size: usize) -> Pools {
     std::array::from_fn(|_| Arc::new(Semaphore::new(size)))
 }
 
-/// A gateway's room for each kind of request.
+/// The gateway-wide limits.
 pub struct Admission {
-    room: Rooms,
-    waiting: Rooms,
+    memory: Pools,
+    waiting: Pools,
     decompressing: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
-    /// By token and by the size of its part, since the S3 endpoint makes amendments as an administrator under any
-    /// serial.
-    allowances: Mutex<BTreeMap<(Serial, usize), Weak<Allowance>>>,
+    /// Keyed by token and by the divisor of its limits, because the S3 endpoint makes amendments as an administrator
+    /// under other tokens' serial numbers.
+    allowances: Mutex<BTreeMap<(Serial, usize), Weak<TokenAllowance>>>,
 }
 
-/// One token's part of it.
-pub struct Allowance {
+/// One token's part of the gateway's limits.
+pub struct TokenAllowance {
     whole: Arc<Admission>,
-    room: Rooms,
-    waiting: Rooms,
+    memory: Pools,
+    waiting: Pools,
     decompressing: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
     connections: Arc<Semaphore>,
     calls: Arc<Semaphore>,
 }
 
-/// One connection's part of it.
-pub struct Share(Rooms);
+/// One connection's part of the memory pools.
+pub struct ConnectionShare(Pools);
 
-/// Room that has been given to a request.
+/// The memory that an admitted request holds.
 pub struct Admitted {
     permits: [OwnedSemaphorePermit; 3],
-    /// The token's and the gateway's, once the reply has turned out larger than the room.
+    /// The token's and the gateway's overdraft permits, if the reply has turned out larger than the charge.
     overdraft: Mutex<Vec<[OwnedSemaphorePermit; 2]>>,
-    allowance: Arc<Allowance>,
+    allowance: Arc<TokenAllowance>,
 }
 
 impl Admission {
     pub fn new() -> Arc<Self> {
         Arc::new(Self {
-            room: rooms(ROOM_BYTES),
-            waiting: rooms(MAX_WAITING),
-            decompressing: Arc::new(Semaphore::new(ROOM_BYTES)),
+            memory: pools(POOL_BYTES),
+            waiting: pools(MAX_WAITING),
+            decompressing: Arc::new(Semaphore::new(POOL_BYTES)),
             overdraft: Arc::new(Semaphore::new(OVERDRAFT_BYTES)),
             allowances: Mutex::default(),
         })
     }
 
-    pub fn allowance(self: &Arc<Self>, grant: &Grant) -> Arc<Allowance> {
+    pub fn allowance(self: &Arc<Self>, grant: &Grant) -> Arc<TokenAllowance> {
         let parts = if grant.role == Role::Admin { 1 } else { PARTS };
         let mut allowances = self.allowances.lock();
         if let Some(allowance) = allowances.get(&(grant.serial, parts)).and_then(Weak::upgrade) {
@@ -124,11 +130,11 @@ impl Admission {
         }
         allowances.retain(|_, allowance| allowance.strong_count() > 0);
         let part = |whole: usize| Arc::new(Semaphore::new(whole / parts));
-        let allowance = Arc::new(Allowance {
+        let allowance = Arc::new(TokenAllowance {
             whole: self.clone(),
-            room: rooms(ROOM_BYTES / parts),
-            waiting: rooms(MAX_WAITING / parts),
-            decompressing: part(ROOM_BYTES),
+            memory: pools(POOL_BYTES / parts),
+            waiting: pools(MAX_WAITING / parts),
+            decompressing: part(POOL_BYTES),
             overdraft: part(OVERDRAFT_BYTES),
             connections: part(MAX_CONNECTIONS),
             calls: part(MAX_CALLS),
@@ -138,30 +144,35 @@ impl Admission {
     }
 }
 
-impl Default for Share {
+impl Default for ConnectionShare {
     fn default() -> Self {
-        Self(rooms(SHARE_BYTES))
+        Self(pools(SHARE_BYTES))
     }
 }
 
-impl Allowance {
+impl TokenAllowance {
     pub fn connect(&self) -> Result<OwnedSemaphorePermit, Status> {
         let refusal = |_| Status::unavailable("this token has too many connections to the gateway");
         self.connections.clone().try_acquire_owned().map_err(refusal)
     }
 
-    /// From a call's first byte, whether or not any more follow.
+    /// Counts a call against the token's limit from its first byte, whether or not more bytes follow.
     pub fn call(&self) -> Result<OwnedSemaphorePermit, Status> {
         self.calls.clone().try_acquire_owned().map_err(overloaded)
     }
 
-    pub async fn admit(self: &Arc<Self>, share: &Share, kind: Kind, declared: usize) -> Result<Admitted, Status> {
+    pub async fn admit(
+        self: &Arc<Self>,
+        share: &ConnectionShare,
+        kind: Kind,
+        declared: usize,
+    ) -> Result<Admitted, Status> {
         let kind = if matches!(kind, Kind::Write) && declared <= SMALL_WRITE_BYTES { Kind::SmallWrite } else { kind };
         let (bytes, kind) = (kind.charge(declared) as u32, kind as usize);
         let _own_place = self.waiting[kind].try_acquire().map_err(overloaded)?;
         let _place = self.whole.waiting[kind].try_acquire().map_err(overloaded)?;
-        let take = async |rooms: &Rooms| rooms[kind].clone().acquire_many_owned(bytes).await.map_err(overloaded);
-        let permits = [take(&share.0).await?, take(&self.room).await?, take(&self.whole.room).await?];
+        let take = async |pools: &Pools| pools[kind].clone().acquire_many_owned(bytes).await.map_err(overloaded);
+        let permits = [take(&share.0).await?, take(&self.memory).await?, take(&self.whole.memory).await?];
         Ok(Admitted { permits, overdraft: Mutex::default(), allowance: self.clone() })
     }
 }
@@ -171,48 +182,50 @@ fn overloaded<E>(_: E) -> Status {
 }
 
 impl Admitted {
-    /// Waits for more room, if a write that decompresses to this many bytes has been charged too little. That room is
-    /// of its own kind, so no write holds some of what it waits for.
+    /// Waits for an extra charge, if a write was charged too little for its decompressed size. The extra comes from a
+    /// separate pool, so that no write waits for a pool of which it already holds a part, which could deadlock.
     pub async fn admit_decompressing(
         &self,
         decompressed_bytes: usize,
     ) -> Result<Option<[OwnedSemaphorePermit; 2]>, Error> {
-        // The gateway refuses a larger one without decompressing it.
+        // The gateway refuses a larger write without decompressing it.
         let charge = decompressed_bytes.min(MAX_DECOMPRESSED_BYTES) / DECOMPRESSED_PER_BYTE;
         let excess = charge.saturating_sub(self.permits[0].num_permits()) as u32;
         if excess == 0 {
             return Ok(None);
         }
         let take =
-            async |room: &Arc<Semaphore>| room.clone().acquire_many_owned(excess).await.or(Err(Error::Overloaded));
+            async |pool: &Arc<Semaphore>| pool.clone().acquire_many_owned(excess).await.or(Err(Error::Overloaded));
         Ok(Some([take(&self.allowance.decompressing).await?, take(&self.allowance.whole.decompressing).await?]))
     }
 
-    /// Makes room for a reply of this many bytes in all. It does not wait, since it may hold some of that room already.
+    /// Reserves memory for a reply of this total size. It fails rather than waits, since the request may already hold
+    /// some of that pool.
     pub fn reserve(&self, reply_bytes: usize) -> Result<(), Error> {
         let mut overdraft = self.overdraft.lock();
         let held = self.permits[0].num_permits() + overdraft.iter().map(|[own, _]| own.num_permits()).sum::<usize>();
         if reply_bytes > held {
             let excess = u32::try_from(reply_bytes - held).or(Err(Error::Overloaded))?;
-            let take = |room: &Arc<Semaphore>| room.clone().try_acquire_many_owned(excess).or(Err(Error::Overloaded));
+            let take = |pool: &Arc<Semaphore>| pool.clone().try_acquire_many_owned(excess).or(Err(Error::Overloaded));
             overdraft.push([take(&self.allowance.overdraft)?, take(&self.allowance.whole.overdraft)?]);
         }
         Ok(())
     }
 
-    /// Keeps the room taken until these bytes of the reply have been sent, however slowly the client reads.
-    pub fn cover(self: &Arc<Self>, bytes: Bytes) -> Result<Bytes, Status> {
+    /// Keeps the request's memory reserved until these bytes of the reply have been sent, however slowly the client
+    /// reads.
+    pub fn hold_until_sent(self: &Arc<Self>, bytes: Bytes) -> Result<Bytes, Status> {
         self.reserve(bytes.len()).map_err(to_status)?;
-        Ok(Bytes::from_owner(Covered { bytes, _room: self.clone() }))
+        Ok(Bytes::from_owner(HeldBytes { bytes, _admitted: self.clone() }))
     }
 }
 
-struct Covered {
+struct HeldBytes {
     bytes: Bytes,
-    _room: Arc<Admitted>,
+    _admitted: Arc<Admitted>,
 }
 
-impl AsRef<[u8]> for Covered {
+impl AsRef<[u8]> for HeldBytes {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
@@ -225,7 +238,7 @@ mod tests {
     #[test]
     fn a_token_does_not_inherit_the_part_of_an_administrator_who_acts_for_it() {
         let admission = Admission::new();
-        let _warden = admission.allowance(&Grant::founder());
+        let _admin = admission.allowance(&Grant::founder());
         let own = admission.allowance(&Grant { role: Role::Append, ..Grant::founder() });
         assert_eq!(own.connections.available_permits(), MAX_CONNECTIONS / PARTS);
     }

@@ -1,3 +1,5 @@
+//! The protobuf codec, hardened against hostile messages.
+
 use std::{any::TypeId, marker::PhantomData};
 
 use bytes::Buf;
@@ -13,7 +15,8 @@ use tonic::{
 
 use crate::proto::WriteRequest;
 
-/// Like tonic's own codec, but it sizes its buffer once, counts before it allocates, and blames a malformed message on the sender.
+/// Like tonic's own codec, except that it sizes its buffer once, counts a message's entries before allocating them, and
+/// reports a malformed message as `INVALID_ARGUMENT`.
 pub struct Protobuf<Out, In>(PhantomData<(Out, In)>);
 
 impl<Out, In> Default for Protobuf<Out, In> {
@@ -53,16 +56,19 @@ impl<Out, In: Message + Default + 'static> Decoder for Protobuf<Out, In> {
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<In>, Status> {
         let malformed = |error: DecodeError| Status::invalid_argument(error.to_string());
-        if is_overcrowded(buffer.chunk(), TypeId::of::<In>() == TypeId::of::<WriteRequest>()).map_err(malformed)? {
+        if has_too_many_entries(buffer.chunk(), TypeId::of::<In>() == TypeId::of::<WriteRequest>())
+            .map_err(malformed)?
+        {
             return Err(Status::invalid_argument("the message has too many addresses, receipts or blocks"));
         }
         In::decode(buffer).map(Some).map_err(malformed)
     }
 }
 
-/// An empty receipt takes two bytes on the wire and a hundred once decoded, so a message's length is no bound on its
-/// memory. These limits are loose: the exact ones are the gateway's. Only a write has lists within its list.
-fn is_overcrowded(message: &[u8], is_write: bool) -> Result<bool, DecodeError> {
+/// Whether a message has too many entries to decode safely. An empty receipt takes two bytes on the wire and a hundred
+/// once decoded, so a message's length does not bound its memory. These limits are loose, and the gateway applies the
+/// exact ones. Only a write has nested lists.
+fn has_too_many_entries(message: &[u8], is_write: bool) -> Result<bool, DecodeError> {
     let (mut outer, mut inner) = (0, 0);
     for_each_field(message, |tag, content| {
         outer += 1;
@@ -77,7 +83,7 @@ fn is_overcrowded(message: &[u8], is_write: bool) -> Result<bool, DecodeError> {
     Ok(outer > 2 * MAX_ADDRESSES || inner > MAX_WRITE_BYTES / 64)
 }
 
-/// Visits the fields that have a length, which the entries of lists do.
+/// Visits the length-delimited fields, which include the entries of lists.
 fn for_each_field(
     mut message: &[u8],
     mut visit: impl FnMut(u32, &[u8]) -> Result<(), DecodeError>,
@@ -102,10 +108,11 @@ mod tests {
 
     #[test]
     fn a_flood_of_empty_entries_is_seen_without_decoding_it() {
-        let overcrowded = |blocks, children| {
+        let too_many = |blocks, children| {
             let block = NewBlock { children: vec![Receipt::default(); children], ..NewBlock::default() };
-            is_overcrowded(&WriteRequest { blocks: vec![block; blocks], bulk: false }.encode_to_vec(), true).unwrap()
+            has_too_many_entries(&WriteRequest { blocks: vec![block; blocks], bulk: false }.encode_to_vec(), true)
+                .unwrap()
         };
-        assert!(!overcrowded(MAX_ADDRESSES, 9) && overcrowded(100_000, 0) && overcrowded(1, 100_000));
+        assert!(!too_many(MAX_ADDRESSES, 9) && too_many(100_000, 0) && too_many(1, 100_000));
     }
 }

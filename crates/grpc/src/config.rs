@@ -1,4 +1,4 @@
-//! What a client needs to reach a grid.
+//! The client's configuration file: gateway addresses, a token and the grid's CA certificate.
 
 use std::{fs, io, path::Path};
 
@@ -8,12 +8,13 @@ use gridvault_tls::Connector;
 use hyper::header::HeaderValue;
 use serde::{Deserialize, Serialize};
 
-/// What `client.toml` holds. It names no other file, so it can be copied anywhere.
+/// The contents of `client.toml`. It refers to no other file, so it can be copied anywhere.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClientConfig {
-    /// Any nodes, as `host:port`.
+    /// The addresses of some of the grid's nodes, as `host:port`.
     pub gateways: Vec<String>,
-    /// Turn it off where the nodes' own addresses are out of reach, as behind a load balancer.
+    /// Whether to also use the gateways that the grid reports. Turn it off where the nodes' own addresses are
+    /// unreachable, as behind a load balancer.
     #[serde(default = "on")]
     pub discover: bool,
     pub token: Option<Token>,
@@ -25,21 +26,21 @@ fn on() -> bool {
     true
 }
 
-/// A client's token, and its trust in the grid. The default has neither, for a grid that runs with `--insecure`.
+/// A client's token and TLS settings. The default has neither, for a grid that runs with `--insecure`.
 #[derive(Clone, Default)]
-pub struct Pass {
+pub struct ClientCredentials {
     pub(crate) tls: Connector,
     pub(crate) authorization: Option<HeaderValue>,
     pub(crate) domain: Option<Domain>,
 }
 
-impl Pass {
-    /// For one who makes its own tokens. Without TLS the token is left out.
+impl ClientCredentials {
+    /// For a caller that signs its own tokens. Without TLS the token is not sent.
     pub fn new(tls: Connector, token: &Token) -> Self {
         Self { authorization: tls.0.as_ref().and_then(|_| bearer(token)), tls, domain: None }
     }
 
-    /// For calls that act in this domain alone. See [`Grant::within`].
+    /// Restricts calls to this domain. See [`Grant::within`].
     pub fn within(self, domain: Domain) -> Self {
         Self { domain: Some(domain), ..self }
     }
@@ -55,7 +56,7 @@ impl ClientConfig {
     }
 
     pub fn parse(text: &str) -> io::Result<Self> {
-        // The whole error would quote the line, which may be the token's.
+        // The parser's full message would quote the line, which may contain the token.
         let config: Self = toml::from_str(text).map_err(|error| {
             let line = 1 + text.bytes().take(error.span().map_or(0, |span| span.start)).filter(|b| *b == b'\n').count();
             let why = error.message().split('"').next().unwrap_or_default().trim();
@@ -64,23 +65,23 @@ impl ClientConfig {
         if config.gateways.is_empty() { Err(io::Error::other("it names no gateways")) } else { Ok(config) }
     }
 
-    /// What its token says that it allows.
+    /// The grant that the token claims, unverified.
     pub fn grant(&self) -> Option<Grant> {
         Token::stated_grant(&self.token.as_ref()?.id).ok()
     }
 
-    /// With the token in it.
+    /// The configuration as TOML, including the secret token.
     pub fn text(&self) -> io::Result<String> {
         toml::to_string_pretty(self).map_err(io::Error::other)
     }
 
-    pub fn pass(&self) -> io::Result<Pass> {
+    pub fn credentials(&self) -> io::Result<ClientCredentials> {
         let tls = self.authority.as_deref().map(|pem| gridvault_tls::client_config(pem, &["h2"])).transpose()?;
         let authorization = match &self.token {
             None => None,
             Some(_) if tls.is_none() => return Err(io::Error::other("a token is never sent without an `authority`")),
             Some(token) => Some(bearer(token).ok_or_else(|| io::Error::other("the token is damaged"))?),
         };
-        Ok(Pass { tls: Connector(tls), authorization, domain: None })
+        Ok(ClientCredentials { tls: Connector(tls), authorization, domain: None })
     }
 }

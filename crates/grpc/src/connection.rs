@@ -1,3 +1,5 @@
+//! A client's HTTP/2 connection to a gateway.
+
 use std::{
     net::SocketAddr,
     sync::Arc,
@@ -20,19 +22,19 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::body::Body;
 
 use crate::{
-    DOMAIN_HEADER, FRAME_BYTES, Pass, Traffic,
+    ClientCredentials, DOMAIN_HEADER, FRAME_BYTES, Traffic,
     errors::{from_status, unreachable},
     proto::{PulseRequest, blocks_client::BlocksClient},
     socket::Socket,
 };
 
-/// Room for a whole reply, so that a caller who is slow to take it does not keep the gateway's memory in use.
+/// The flow-control window fits a whole reply, so that a slow caller does not keep the gateway's memory in use.
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
-/// How long one address of a name is tried alone.
+/// How long to try one address of a host name before also trying the next.
 const HEAD_START: Duration = Duration::from_millis(250);
 
-/// One HTTP/2 connection to a gateway, with its pulse. It closes when the last clone is dropped.
+/// One HTTP/2 connection to a gateway, with its heartbeat (the `Pulse` call). It closes when the last clone is dropped.
 #[derive(Clone)]
 pub struct Connection {
     sender: SendRequest<Body>,
@@ -42,10 +44,15 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// A name may stand for many nodes, of which some are dead or frozen. The first to answer is taken.
-    pub async fn open(endpoint: &str, origin: Uri, pass: &Pass, traffic: Arc<Traffic>) -> Result<Self> {
+    /// A host name may resolve to many nodes, some of them dead or frozen. The first that answers is used.
+    pub async fn open(
+        endpoint: &str,
+        origin: Uri,
+        credentials: &ClientCredentials,
+        traffic: Arc<Traffic>,
+    ) -> Result<Self> {
         let addresses = Socket::resolve(endpoint, &traffic).await.map_err(|error| unreachable(endpoint, error))?;
-        let open = |address| Self::open_at(address, endpoint, origin.clone(), pass, traffic.clone());
+        let open = |address| Self::open_at(address, endpoint, origin.clone(), credentials, traffic.clone());
         first_to_answer(addresses.into_iter().map(open).collect())
             .await
             .unwrap_or_else(|| Err(unreachable(endpoint, "the name has no address")))
@@ -55,10 +62,10 @@ impl Connection {
         address: SocketAddr,
         endpoint: &str,
         origin: Uri,
-        pass: &Pass,
+        credentials: &ClientCredentials,
         traffic: Arc<Traffic>,
     ) -> Result<Self> {
-        let connect = async { pass.tls.connect(Socket::connect(address, traffic).await?).await };
+        let connect = async { credentials.tls.connect(Socket::connect(address, traffic).await?).await };
         let socket = connect.await.map_err(|error| unreachable(endpoint, error))?;
         let (sender, driver) = Builder::new(TokioExecutor::new())
             .max_frame_size(FRAME_BYTES)
@@ -71,8 +78,9 @@ impl Connection {
             .map_err(|error| unreachable(endpoint, error))?;
         tokio::spawn(driver);
 
-        // The pulse is awaited before any other call is made, or it could be queued behind megabytes of writes.
-        let bare = Self { sender, authorization: pass.authorization.clone(), domain: pass.domain, pulse: None };
+        // The heartbeat is started before any other call, or it could be queued behind megabytes of writes.
+        let bare =
+            Self { sender, authorization: credentials.authorization.clone(), domain: credentials.domain, pulse: None };
         let mut client = BlocksClient::with_origin(bare.clone(), origin);
         let mut beats = client
             .pulse(PulseRequest {})
@@ -91,8 +99,8 @@ impl Connection {
     }
 }
 
-/// Begins each attempt when the one before has failed or had its head start, as in RFC 8305. Returns the first answer,
-/// even if that is a refusal, or else the last failure. `None` if there are no attempts.
+/// Happy Eyeballs (RFC 8305): starts each attempt when the previous one has failed or had its head start. Returns the
+/// first answer, even if that is a refusal, or else the last failure. `None` if there are no attempts.
 async fn first_to_answer<T>(attempts: Vec<impl Future<Output = Result<T>>>) -> Option<Result<T>> {
     let (mut waiting, mut running, mut failure) = (attempts.into_iter().peekable(), FuturesUnordered::new(), None);
     loop {

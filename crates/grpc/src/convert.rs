@@ -1,4 +1,4 @@
-//! Between the API's types and the generated messages. On the way in, every field is checked.
+//! Conversions between the API's types and the generated protobuf messages. Decoding validates every field.
 
 use std::time::Duration;
 

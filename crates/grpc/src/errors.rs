@@ -1,11 +1,12 @@
-//! Each kind of error has a gRPC code or a trailer of its own, so nothing is lost either way.
+//! The mapping between API errors and gRPC statuses. Each kind of error has its own code or trailer, so the mapping
+//! loses nothing in either direction.
 
 use std::error::Error as _;
 
 use gridvault_api::Error;
 use tonic::{Code, Status, metadata::MetadataValue};
 
-/// gRPC's own way to ask for a pause, which its libraries heed when they retry.
+/// gRPC's standard trailer for requesting a backoff, which its libraries obey when they retry.
 const PUSHBACK: &str = "grpc-retry-pushback-ms";
 
 pub fn to_status(error: Error) -> Status {
@@ -27,7 +28,7 @@ pub fn to_status(error: Error) -> Status {
 }
 
 pub fn from_status(status: Status, gateway: &str) -> Error {
-    // A status with a cause was made up on this side from a failure of the transport, whatever its code.
+    // A status that has a source was created locally from a transport failure, whatever its code.
     if status.source().is_some() {
         return unreachable(gateway, root_cause(&status));
     }

@@ -1,4 +1,4 @@
-//! The public API over gRPC: [`serve`] puts any gateway on a socket, and [`Remote`] is that gateway from the far end.
+//! The public API over gRPC: [`serve`] is the server for any gateway, and [`Remote`] is the client.
 //!
 //! `proto/gridvault.proto` is the contract for other languages. This crate knows nothing of how a grid answers, and
 //! never retries.
@@ -16,12 +16,12 @@ mod socket;
 
 use std::time::Duration;
 
-pub use config::{ClientConfig, Pass};
+pub use config::{ClientConfig, ClientCredentials};
 pub use remote::Remote;
 pub use server::serve;
 pub use socket::Traffic;
 
-/// The number of the one domain in which a call is to act.
+/// The header with which a call selects the domain to act in.
 const DOMAIN_HEADER: hyper::header::HeaderName = hyper::header::HeaderName::from_static("gridvault-domain");
 
 /// The messages, clients and servers that are generated from `gridvault.proto`.
@@ -29,9 +29,9 @@ pub mod proto {
     tonic::include_proto!("gridvault.v1");
 }
 
-/// A block's weight is more than it takes in a message, so the largest write fits.
+/// A block's weight overestimates its size in a message, so the largest write fits.
 const MAX_REQUEST_BYTES: usize = gridvault_api::MAX_WRITE_BYTES + (64 << 10);
 const MAX_REPLY_BYTES: usize = 64 << 20;
-/// HTTP/2's own 16 KiB would cost a system call for every quarter of a block.
+/// HTTP/2's default of 16 KiB would cost a system call for every quarter of a block.
 const FRAME_BYTES: u32 = 512 << 10;
 const PULSE_EVERY: Duration = Duration::from_millis(400);

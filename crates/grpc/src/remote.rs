@@ -1,3 +1,5 @@
+//! The gRPC client: implements the API's traits by calling a remote gateway.
+
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -11,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::{
-    MAX_REPLY_BYTES, Pass, Traffic,
+    ClientCredentials, MAX_REPLY_BYTES, Traffic,
     connection::Connection,
     convert::{Wire, from_document, to_document},
     errors::from_status,
@@ -24,19 +26,25 @@ use crate::{
 pub struct Remote {
     endpoint: String,
     origin: Uri,
-    pass: Pass,
+    credentials: ClientCredentials,
     traffic: Arc<Traffic>,
-    /// The latest attempt to connect. All who call while it is under way share its outcome.
+    /// The latest attempt to connect. Calls that are made while it is in progress share its outcome.
     attempt: Mutex<Arc<OnceCell<Result<Connection>>>>,
 }
 
 impl Remote {
     /// `endpoint` is `host:port`.
-    pub fn new(endpoint: &str, pass: &Pass, traffic: Arc<Traffic>) -> Result<Self> {
+    pub fn new(endpoint: &str, credentials: &ClientCredentials, traffic: Arc<Traffic>) -> Result<Self> {
         let origin = (endpoint.parse::<Authority>().ok().filter(|authority| authority.port().is_some()))
             .and_then(|authority| Uri::builder().scheme("http").authority(authority).path_and_query("/").build().ok())
             .ok_or_else(|| Error::Invalid(format!("a gateway is given as host:port, not as {endpoint:?}")))?;
-        Ok(Self { endpoint: endpoint.into(), origin, pass: pass.clone(), traffic, attempt: Mutex::default() })
+        Ok(Self {
+            endpoint: endpoint.into(),
+            origin,
+            credentials: credentials.clone(),
+            traffic,
+            attempt: Mutex::default(),
+        })
     }
 
     async fn connection(&self) -> Result<Connection> {
@@ -47,7 +55,7 @@ impl Remote {
             }
             attempt.clone()
         };
-        let connect = || Connection::open(&self.endpoint, self.origin.clone(), &self.pass, self.traffic.clone());
+        let connect = || Connection::open(&self.endpoint, self.origin.clone(), &self.credentials, self.traffic.clone());
         attempt.get_or_init(connect).await.clone()
     }
 

@@ -1,3 +1,5 @@
+//! The gRPC server: accepts connections, authenticates each call, and applies admission control.
+
 use std::{
     convert::Infallible,
     io,
@@ -8,7 +10,7 @@ use std::{
 use futures::{StreamExt, stream};
 use gridvault_api::{Gate, Grant, Serial};
 use gridvault_block::Domain;
-use gridvault_tls::{Acceptor, Guest, HandshakeLimiter};
+use gridvault_tls::{Acceptor, HandshakeLimiter, PendingHandshake};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use hyper::{
     HeaderMap, Request, Response,
@@ -30,21 +32,22 @@ use tower::ServiceExt;
 
 use crate::{
     DOMAIN_HEADER, FRAME_BYTES, MAX_REQUEST_BYTES,
-    admission::{Admission, Allowance, Kind, MAX_CONNECTIONS, Share, declared_bytes},
+    admission::{Admission, ConnectionShare, Kind, MAX_CONNECTIONS, TokenAllowance, declared_bytes},
     errors::to_status,
     proto::{blocks_server::BlocksServer, operator_server::OperatorServer},
     services::Services,
 };
 
 const OPERATOR: &str = "/gridvault.v1.Operator/";
-/// An order is parsed before its sender's role is checked, and may take several times its length once parsed.
+/// The size limit of an admin command. It is small because a command is parsed before its sender's role is checked, and
+/// may take several times its length once parsed.
 const MAX_COMMAND_BYTES: usize = 128 << 10;
 const MAX_STREAMS: u32 = 256;
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
-/// After which a request that is still trickling in gives up its room.
+/// After this time a call fails and frees its memory, even if its request is still trickling in.
 const LONGEST_CALL: Duration = Duration::from_secs(300);
 
-/// Answers clients until it is dropped, which ends their connections too.
+/// Serves clients until the future is dropped, which also closes their connections.
 pub async fn serve(listener: TcpListener, gate: Arc<dyn Gate>, tls: Acceptor) -> io::Result<()> {
     let (admission, handshake_limiter) = (Admission::new(), HandshakeLimiter::default());
     let mut connections = JoinSet::new();
@@ -55,12 +58,12 @@ pub async fn serve(listener: TcpListener, gate: Arc<dyn Gate>, tls: Acceptor) ->
             accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                 Ok((socket, client)) => {
                     let caller = Arc::new(Caller::new(gate.clone(), admission.clone()));
-                    let (guest, tls) = (handshake_limiter.enter(client.ip()), tls.clone());
+                    let (handshake, tls) = (handshake_limiter.enter(client.ip()), tls.clone());
                     connections.spawn(async move {
                         let outcome = tokio::select! {
                             biased;
-                            outcome = converse(socket, tls, caller.clone()) => outcome,
-                            outcome = caller.until_unwelcome(guest) => outcome,
+                            outcome = handle_connection(socket, tls, caller.clone()) => outcome,
+                            outcome = caller.until_rejected(handshake) => outcome,
                         };
                         if let Err(error) = outcome {
                             tracing::debug!(%client, %error, "a client's connection failed");
@@ -68,7 +71,7 @@ pub async fn serve(listener: TcpListener, gate: Arc<dyn Gate>, tls: Acceptor) ->
                     });
                 }
                 Err(error) => {
-                    // Most likely out of file descriptors, which passes.
+                    // The process is most likely out of file descriptors, which is temporary.
                     tracing::warn!(%error, "cannot accept a client");
                     sleep(Duration::from_millis(100)).await;
                 }
@@ -77,7 +80,7 @@ pub async fn serve(listener: TcpListener, gate: Arc<dyn Gate>, tls: Acceptor) ->
     }
 }
 
-async fn converse(socket: TcpStream, tls: Acceptor, caller: Arc<Caller>) -> io::Result<()> {
+async fn handle_connection(socket: TcpStream, tls: Acceptor, caller: Arc<Caller>) -> io::Result<()> {
     socket.set_nodelay(true)?;
     let service = service_fn(move |request| {
         let caller = caller.clone();
@@ -104,24 +107,26 @@ async fn converse(socket: TcpStream, tls: Acceptor, caller: Arc<Caller>) -> io::
         .map_err(io::Error::other)
 }
 
-/// The gateway, as one connection sees it.
+/// The server's state for one connection.
 struct Caller {
     gate: Arc<dyn Gate>,
     admission: Arc<Admission>,
-    share: Share,
-    /// The first token that it showed. The connection counts as that one's, and ends with it.
-    owner: OnceLock<(Serial, Arc<Allowance>, OwnedSemaphorePermit)>,
+    share: ConnectionShare,
+    /// The first valid token on the connection. The connection counts towards that token's limit, and is closed when
+    /// the token is revoked.
+    owner: OnceLock<(Serial, Arc<TokenAllowance>, OwnedSemaphorePermit)>,
     has_owner: Notify,
-    /// Usually the same, but a proxy may pass on the calls of many.
+    /// A cache of the latest authentication. It is usually the owner's, but a proxy may forward the calls of many
+    /// tokens.
     latest: Mutex<Option<Arc<Bearer>>>,
 }
 
-/// Whoever has shown a good token.
+/// A caller that has presented a valid token.
 struct Bearer {
     authorization: Option<HeaderValue>,
     domain: Option<Domain>,
     services: Arc<Services>,
-    allowance: Arc<Allowance>,
+    allowance: Arc<TokenAllowance>,
 }
 
 impl Caller {
@@ -130,12 +135,13 @@ impl Caller {
         Self { gate, admission, share, owner, has_owner, latest }
     }
 
-    async fn until_unwelcome(&self, guest: Guest) -> io::Result<()> {
+    /// Fails when the connection must be closed: it has not authenticated in time, or its token has been revoked.
+    async fn until_rejected(&self, handshake: PendingHandshake) -> io::Result<()> {
         let owner = async {
             self.has_owner.notified().await;
             self.owner.get().map(|(serial, ..)| *serial).ok_or(io::ErrorKind::PermissionDenied.into())
         };
-        self.gate.revocation(guest.prove(owner).await?).await;
+        self.gate.revocation(handshake.authenticate(owner).await?).await;
         Err(io::Error::other("its token has been revoked"))
     }
 
@@ -147,7 +153,7 @@ impl Caller {
         {
             return Ok(bearer.clone());
         }
-        // So that the time which that comparison takes cannot be tried again and again.
+        // The comparison above is not constant-time. Clearing the cache keeps an attacker from timing it repeatedly.
         *latest = None;
         let token = authorization.and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
         let grant = self.gate.authenticate(token).map_err(to_status)?;
@@ -171,7 +177,7 @@ impl Caller {
         let bearer = self.bearer(request.headers())?;
         let call = bearer.allowance.call()?;
         let kind = match request.uri().path() {
-            // An overloaded gateway is not a dead one.
+            // The heartbeat bypasses admission control, so that an overloaded gateway does not look dead.
             "/gridvault.v1.Blocks/Pulse" => {
                 let beats = bearer.route(request.map(Body::new), 0).await;
                 return Ok(beats.map(|beats| Body::new(beats.map_frame(move |frame| (frame, &call).0))));
@@ -187,9 +193,9 @@ impl Caller {
         let start = body.next().await.transpose().map_err(|error| Status::from_error(error.into()))?;
         let start = start.unwrap_or_default();
         let declared = declared_bytes(&start);
-        let room = Arc::new(bearer.allowance.admit(&self.share, kind, declared).await?);
-        head.extensions.insert(room.clone());
-        // A second message would take memory that nobody has been charged for.
+        let admitted = Arc::new(bearer.allowance.admit(&self.share, kind, declared).await?);
+        head.extensions.insert(admitted.clone());
+        // The body may not exceed its declared length: a second message would take memory that was not charged for.
         let mut unread = declared;
         let body = stream::iter([Ok(start)]).chain(body).map(move |data| {
             let data = data.map_err(|error| Status::from_error(error.into()))?;
@@ -197,15 +203,15 @@ impl Caller {
             Ok::<_, Status>(Frame::data(data))
         });
         let reply = bearer.route(Request::from_parts(head, Body::new(StreamBody::new(body))), MAX_REQUEST_BYTES).await;
-        // An error is headers alone, and must be seen to be: gRPC's own libraries take an empty body for a broken one.
+        // An error reply must stay headers-only, because gRPC libraries treat an empty body as a broken one.
         if reply.body().is_end_stream() {
             return Ok(reply);
         }
-        let cover = move |frame: Result<Frame<_>, Status>| match frame?.into_data() {
-            Ok(bytes) => room.cover(bytes).map(Frame::data),
+        let hold_until_sent = move |frame: Result<Frame<_>, Status>| match frame?.into_data() {
+            Ok(bytes) => admitted.hold_until_sent(bytes).map(Frame::data),
             Err(trailers) => Ok(trailers),
         };
-        Ok(reply.map(|body| Body::new(StreamBody::new(BodyStream::new(body).map(cover)))))
+        Ok(reply.map(|body| Body::new(StreamBody::new(BodyStream::new(body).map(hold_until_sent)))))
     }
 }
 

@@ -1,4 +1,4 @@
-//! The generated services, answered by a gateway.
+//! Implements the generated gRPC services by calling a gateway.
 
 use std::sync::Arc;
 
@@ -24,7 +24,7 @@ async fn reply<T>(answer: impl Future<Output = gridvault_api::Result<T>>) -> Rep
     answer.await.map(Response::new).map_err(to_status)
 }
 
-fn room_of<T>(request: &Request<T>) -> Result<Arc<Admitted>, Status> {
+fn admission_of<T>(request: &Request<T>) -> Result<Arc<Admitted>, Status> {
     request.extensions().get().cloned().ok_or_else(|| Status::internal("the request has not been admitted"))
 }
 
@@ -51,19 +51,20 @@ impl Blocks for Services {
     }
 
     async fn write(&self, request: Request<WriteRequest>) -> Reply<WriteReply> {
-        let room = room_of(&request)?;
+        let admitted = admission_of(&request)?;
         let WriteRequest { blocks, bulk } = request.into_inner();
         reply(async {
             let (blocks, pace) =
                 (Vec::<gridvault_api::NewBlock>::decode(blocks)?, if bulk { Pace::Bulk } else { Pace::Prompt });
             let decompressed_bytes = blocks.iter().map(|block| block.compressed.data_bytes as usize).sum();
-            let receipts = match room.admit_decompressing(decompressed_bytes).await? {
+            let receipts = match admitted.admit_decompressing(decompressed_bytes).await? {
                 None => self.0.write(blocks, pace).await?,
-                // Leaders cannot be called back. If hanging up freed the room, a client could order work without end.
+                // A write cannot be cancelled at the leaders, so it keeps its charge even if the client hangs up.
+                // Otherwise a client could start unlimited work.
                 Some(decompressing) => {
                     let gateway = self.0.clone();
                     let write = tokio::spawn(async move {
-                        let _charged = (room, decompressing);
+                        let _charged = (admitted, decompressing);
                         gateway.write(blocks, pace).await
                     });
                     write.await.map_err(|error| gridvault_api::Error::Unavailable(error.to_string()))??
@@ -85,8 +86,8 @@ impl Blocks for Services {
     }
 
     async fn read(&self, request: Request<ReadRequest>) -> Reply<ReadReply> {
-        let room = room_of(&request)?;
-        let (addresses, reserve) = (Wire::decode(request.into_inner().addresses), |bytes| room.reserve(bytes));
+        let admitted = admission_of(&request)?;
+        let (addresses, reserve) = (Wire::decode(request.into_inner().addresses), |bytes| admitted.reserve(bytes));
         reply(async { Ok(ReadReply { blocks: self.0.read_within(addresses?, &reserve).await?.encode() }) }).await
     }
 

@@ -1,3 +1,5 @@
+//! A client's TCP socket, with a failure detector for the gateway and counters of its traffic.
+
 use std::{
     io::{self, IoSlice},
     net::SocketAddr,
@@ -18,22 +20,23 @@ use tokio::{
     time::{Instant, Sleep, sleep, timeout},
 };
 
-/// A gateway from which nothing has come for this long, not even its pulse, is given up.
+/// A gateway that has sent nothing for this long, not even its heartbeat, is considered dead.
 const LONGEST_SILENCE: Duration = Duration::from_millis(1400);
-/// A gateway that speaks again after this long was probably behind a saturated network. Leaving it, and sending all
-/// again, would add to that. So for a while, silence is borne for some multiple of the gap.
+/// A gap this long, followed by more data, suggests a saturated network. Failing over and sending everything again
+/// would add to the load, so for [`LATENESS_LASTS`] the timeout is raised to a multiple of the gap.
 const LATE: Duration = Duration::from_millis(800);
 const LATENESS_LASTS: Duration = Duration::from_secs(10);
 const LONGEST_SILENCE_WHEN_LATE: Duration = Duration::from_secs(8);
-/// If it was this process that stood still, its timer fires before it has seen what arrived meanwhile.
-const LAST_LOOK: Duration = Duration::from_millis(100);
+/// A grace period after the timeout. If this process was itself paused, its timer fires before it has seen the data
+/// that arrived meanwhile.
+const GRACE_PERIOD: Duration = Duration::from_millis(100);
 
-/// The bytes that have passed through some sockets, framing included.
+/// Counts the bytes that a set of sockets has sent and received, including framing.
 #[derive(Debug, Default)]
 pub struct Traffic {
     sent: AtomicU64,
     received: AtomicU64,
-    /// The worst recent gap on any of them, and when it ended.
+    /// The longest recent silence on any of the sockets, and when it ended.
     lateness: Mutex<Option<(Duration, Instant)>>,
 }
 
@@ -69,15 +72,15 @@ pub struct Socket {
 }
 
 impl Socket {
-    /// In a random order, which spreads the clients of one name over its addresses.
+    /// Resolves a host name. The addresses are shuffled, which spreads the name's clients over them.
     pub async fn resolve(endpoint: &str, traffic: &Traffic) -> io::Result<Vec<SocketAddr>> {
-        let mut addresses: Vec<_> = timeout(traffic.timeout() + LAST_LOOK, lookup_host(endpoint)).await??.collect();
+        let mut addresses: Vec<_> = timeout(traffic.timeout() + GRACE_PERIOD, lookup_host(endpoint)).await??.collect();
         addresses.shuffle(&mut rand::rng());
         Ok(addresses)
     }
 
     pub async fn connect(address: SocketAddr, traffic: Arc<Traffic>) -> io::Result<Self> {
-        let stream = timeout(traffic.timeout() + LAST_LOOK, TcpStream::connect(address)).await??;
+        let stream = timeout(traffic.timeout() + GRACE_PERIOD, TcpStream::connect(address)).await??;
         stream.set_nodelay(true)?;
         Ok(Self {
             stream,
@@ -102,15 +105,15 @@ impl Socket {
     fn poll_silence<T>(&mut self, context: &mut Context<'_>) -> Poll<io::Result<T>> {
         loop {
             ready!(self.alarm.as_mut().poll(context));
-            let borne_until = self.heard_at + self.traffic.timeout();
-            if Instant::now() < borne_until {
-                self.alarm.as_mut().reset(borne_until);
+            let deadline = self.heard_at + self.traffic.timeout();
+            if Instant::now() < deadline {
+                self.alarm.as_mut().reset(deadline);
                 continue;
             }
             if std::mem::replace(&mut self.overdue, true) {
                 return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "it has fallen silent")));
             }
-            self.alarm.as_mut().reset(Instant::now() + LAST_LOOK);
+            self.alarm.as_mut().reset(Instant::now() + GRACE_PERIOD);
         }
     }
 }
@@ -138,12 +141,12 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(context, slices)? else {
-            // HTTP/2 stops reading while it owes the gateway a frame that it cannot write, so watch here too.
+            // HTTP/2 stops reading while it has a frame that it cannot write, so the timeout is checked here too.
             self.backed_up = true;
             return self.poll_silence(context);
         };
         if std::mem::take(&mut self.backed_up) {
-            // Room in a socket that was full was made by the other end.
+            // Space in a full socket means that the other end has acknowledged data, so it is alive.
             self.heard();
         }
         self.traffic.sent.fetch_add(written as u64, Relaxed);

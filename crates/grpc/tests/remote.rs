@@ -1,4 +1,4 @@
-//! A remote gateway behaves as the one behind it does, and fails in time when it cannot.
+//! Tests of the gRPC client and server: a remote gateway behaves like a local one, and fails promptly when it cannot.
 
 use std::{
     sync::{
@@ -24,17 +24,17 @@ use tokio::{
     time::sleep,
 };
 
-/// Makes each answer from its question, so that a field lost in either direction shows.
+/// A gateway that derives each reply from its request, so that a field that is lost in either direction shows.
 #[derive(Default)]
 struct Mirror {
     failure: Option<Error>,
     writes_held: watch::Sender<bool>,
     writes: AtomicUsize,
-    /// Reads that have had room for their replies. `writes_held` holds them too.
+    /// Reads that have reserved memory for their replies. `writes_held` blocks them too.
     reads: AtomicUsize,
 }
 
-/// With every number as long as it can be on the wire.
+/// A receipt in which every number has its longest encoding.
 fn receipt(address: Address) -> Receipt {
     let subtree = Subtree { height: 32, bytes: u64::MAX };
     Receipt { address, domain: Domain(u32::MAX), subtree, epoch: Epoch(u64::MAX - 1), mac: [9; 16] }
@@ -102,9 +102,9 @@ impl BlockApi for Mirror {
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
-        let packings =
+        let payloads =
             [Compressed::new(&vec![0; 9000].into())].into_iter().chain(vec![block(1 << 20, 0).compressed; 9]);
-        Ok(packings.map(|compressed| StoredBlock { children: addresses.clone(), compressed }).collect())
+        Ok(payloads.map(|compressed| StoredBlock { children: addresses.clone(), compressed }).collect())
     }
 
     async fn read_within(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
@@ -139,7 +139,7 @@ impl AdminApi for Mirror {
 }
 
 async fn listen() -> (TcpListener, String) {
-    // Not the address that connections come from, which could take the port of a gateway while it is dead.
+    // This is not the address that connections come from, since one of those could take the port of a stopped gateway.
     let listener = TcpListener::bind("127.0.23.81:0").await.unwrap();
     let endpoint = listener.local_addr().unwrap().to_string();
     (listener, endpoint)
@@ -167,7 +167,7 @@ async fn writes_reach(mirror: &Mirror, count: usize) {
     }
 }
 
-/// One connection to `gateway`, on which what the client sends trickles, and which freezes when told to.
+/// A proxy for one connection to `gateway`. It forwards the client's bytes slowly, and freezes when told to.
 async fn slow_link(gateway: String, mut frozen: watch::Receiver<bool>) -> String {
     let (listener, endpoint) = listen().await;
     tokio::spawn(async move {
@@ -380,7 +380,7 @@ async fn a_write_is_charged_for_what_it_decompresses_to_even_after_its_client_ha
     let zeros = NewBlock { compressed: Compressed::new(&vec![0; 1 << 20].into()), ..block(0, 0) };
     let bomb = vec![zeros; MAX_DECOMPRESSED_BYTES >> 20];
     let remote = remote(&endpoint);
-    // Each charge is just under 4 MiB, of 192.
+    // Each write is charged just under 4 MiB, and the pool has 192 MiB.
     for sent in 1..=48 {
         tokio::select! {
             answer = remote.write(bomb.clone(), Pace::Prompt) => panic!("it was to be held: {answer:?}"),

@@ -26,9 +26,9 @@ pub async fn serve(listener: TcpListener, tls: Acceptor, subject: Arc<dyn Subjec
         while connections.try_join_next().is_some() {}
         match listener.accept().await {
             Ok((socket, caller)) => {
-                let (routes, tls, guest) = (routes.clone(), tls.clone(), handshake_limiter.enter(caller.ip()));
+                let (routes, tls, handshake) = (routes.clone(), tls.clone(), handshake_limiter.enter(caller.ip()));
                 connections.spawn(async move {
-                    if let Err(error) = guest.prove(converse(socket, tls, &routes)).await {
+                    if let Err(error) = handshake.authenticate(converse(socket, tls, &routes)).await {
                         tracing::debug!(%caller, %error, "a connection for monitoring failed");
                     }
                 });

@@ -1,13 +1,15 @@
+//! A real disk: a folder, and a pool of I/O threads.
+
 use std::{io, path::Path, sync::Arc};
 
 use gridvault_platform::{Disk, Files, Job};
 
 use crate::{folder::Folder, pool::Pool};
 
-/// Enough for a drive to reorder reads and for syncs to share a flush.
+/// Enough threads for a drive to reorder reads, and for concurrent syncs to share a flush.
 const THREADS: usize = 16;
 
-/// A folder with threads of its own, so that when it stalls no other disk does.
+/// A folder with threads of its own, so that a stalled disk does not stall the others.
 pub struct OsDisk {
     label: String,
     folder: Arc<Folder>,
@@ -15,7 +17,7 @@ pub struct OsDisk {
 }
 
 impl OsDisk {
-    /// Creates the folder if need be, and locks it for as long as the disk lives. Blocks.
+    /// Creates the folder if necessary, and locks it until the disk is dropped. This call blocks.
     pub fn open(path: &Path) -> io::Result<Arc<Self>> {
         let folder = Arc::new(Folder::open(path)?);
         Ok(Arc::new(Self { label: path.display().to_string(), folder, threads: Pool::new("disk", THREADS) }))

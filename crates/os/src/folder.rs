@@ -1,4 +1,4 @@
-//! [`Files`] in a real folder.
+//! Implements [`Files`] in a real folder, with the syncs of files and folders that make changes survive a crash.
 
 use std::{
     collections::HashSet,
@@ -15,17 +15,17 @@ use memmap2::MmapMut;
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    kernel::open_past_the_cache,
+    kernel::open_direct,
     open_files::{OpenFile, OpenFiles},
     reading::{fill, prefetch},
     shelf::Shelf,
 };
 
-/// A process that has just been killed holds its lock for a moment longer.
+/// How long to wait for the folder's lock. A process that has just been killed holds it for a moment longer.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
-/// A longer read is first cut down to the file's length, so that a wild one allocates nothing.
+/// A longer read is first clipped to the file's length, so that a corrupt length cannot cause a huge allocation.
 const PLAUSIBLE_READ_BYTES: usize = 1 << 20;
-/// Kept open by one scattered read.
+/// The most files that one scattered read keeps open.
 const FILES_AT_ONCE: usize = 128;
 const PAGE_BYTES: usize = 4096;
 
@@ -33,16 +33,18 @@ pub(crate) struct Folder {
     root: PathBuf,
     /// The lock is on the folder itself: a lock file could be deleted, or copied along with the data.
     locked: File,
-    /// Shared by those who open or create something, and exclusive for those who take a name away. So a folder is not
-    /// pruned between being made and getting its file, and a file is not cached under a name that it has just lost.
+    /// Held shared to open or create a file, and exclusively to remove or rename one. This keeps a new folder from
+    /// being pruned before its file is created, and a file from being cached under a name that it has just lost.
     names: RwLock<()>,
     open: OpenFiles,
     shelf: Shelf,
-    /// Two who ask for the same extent at once would each get some of its pages, and the disk many small requests.
-    reading_around: Mutex<()>,
+    /// Serializes prefetching. Two threads that prefetched the same extent at once would each get some of its pages,
+    /// and the disk would get many small requests.
+    prefetching: Mutex<()>,
     /// Subfolders whose own names are known to be durable.
     synced_folders: Mutex<HashSet<PathBuf>>,
-    /// The first failure of a sync. It fails all later ones, since the kernel has dropped what it could not write.
+    /// The first failure of a sync. Every later sync fails too, since the kernel has dropped the data that it could not
+    /// write.
     sync_failure: OnceLock<(ErrorKind, String)>,
 }
 
@@ -63,8 +65,8 @@ impl Folder {
                 _ => return Err(io::Error::new(ErrorKind::ResourceBusy, "another process is using the folder")),
             }
         }
-        let (names, open, shelf, reading_around, synced_folders, sync_failure) = Default::default();
-        Ok(Self { root, locked, names, open, shelf, reading_around, synced_folders, sync_failure })
+        let (names, open, shelf, prefetching, synced_folders, sync_failure) = Default::default();
+        Ok(Self { root, locked, names, open, shelf, prefetching, synced_folders, sync_failure })
     }
 
     fn path(&self, name: &str) -> io::Result<PathBuf> {
@@ -79,7 +81,8 @@ impl Folder {
         path.ancestors().skip(1).take_while(|folder| *folder != self.root).collect()
     }
 
-    /// Never makes the root again: if that has vanished, the disk has.
+    /// Creates the subfolders that lead to `path`. It never recreates the root: if that has vanished, the disk has
+    /// failed.
     fn make_folders(&self, path: &Path) -> io::Result<()> {
         self.subfolders(path).into_iter().rev().try_for_each(|folder| match fs::create_dir(folder) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
@@ -87,7 +90,7 @@ impl Folder {
         })
     }
 
-    /// Need not be durable, as an empty folder is not seen.
+    /// Removes the empty folders above `path`. This need not be durable, since listings ignore empty folders.
     fn prune_folders(&self, path: &Path) {
         let _names = self.names.write();
         for folder in self.subfolders(path) {
@@ -103,8 +106,8 @@ impl Folder {
             return Ok(file);
         }
         let path = self.path(name)?;
-        // A failure is remembered, and reported by the next sync.
-        self.open.make_room(|file| drop(self.sync_bytes(file)));
+        // If syncing an evicted file fails, the failure is remembered, and the next sync reports it.
+        self.open.evict_until_one_fits(|file| drop(self.sync_bytes(file)));
         let _names = self.names.read();
         let open = || File::options().read(true).write(true).create(create).open(&path);
         let file = match open() {
@@ -119,7 +122,8 @@ impl Folder {
         Ok(self.open.insert(name, file?))
     }
 
-    /// What we delete ourselves leaves the cache first.
+    /// Whether another process has deleted the file. A file that this process deletes leaves the cache of open files
+    /// first.
     fn was_deleted_by_another(&self, name: &str, open: &Arc<OpenFile>) -> io::Result<bool> {
         Ok(open.file.metadata()?.nlink() == 0 && self.open.get(name).is_some_and(|now| Arc::ptr_eq(&now, open)))
     }
@@ -127,11 +131,11 @@ impl Folder {
     fn change(&self, name: &str, change: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
         let open = self.file(name, true)?;
         let outcome = change(&open.file);
-        open.note_a_change();
+        open.mark_changed();
         outcome
     }
 
-    fn judge_sync(&self, outcome: io::Result<()>) -> io::Result<()> {
+    fn record_sync_outcome(&self, outcome: io::Result<()>) -> io::Result<()> {
         if let Err(error) = outcome {
             self.sync_failure.get_or_init(|| (error.kind(), format!("a sync has failed: {error}")));
         }
@@ -141,14 +145,15 @@ impl Folder {
     fn sync_bytes(&self, open: &OpenFile) -> io::Result<()> {
         let _alone = open.name_synced.lock();
         open.dirty.store(false, SeqCst);
-        self.judge_sync(open.file.sync_data())
+        self.record_sync_outcome(open.file.sync_data())
     }
 
     fn sync_parent(&self, path: &Path) -> io::Result<()> {
-        self.judge_sync(File::open(path.parent().unwrap_or(&self.root))?.sync_all())
+        self.record_sync_outcome(File::open(path.parent().unwrap_or(&self.root))?.sync_all())
     }
 
-    /// Makes a name durable, and the names of any new folders that lead to it. Its file keeps them from being pruned.
+    /// Makes a file's name durable, and the names of any new folders that lead to it. The file keeps them from being
+    /// pruned.
     fn sync_name(&self, path: &Path) -> io::Result<()> {
         self.sync_parent(path)?;
         for folder in self.subfolders(path) {
@@ -160,11 +165,11 @@ impl Folder {
         Ok(())
     }
 
-    /// Makes it durable that a name has gone.
+    /// Makes the removal of a name durable.
     fn sync_absence(&self, path: &Path) -> io::Result<()> {
         for gone in std::iter::once(path).chain(self.subfolders(path)) {
             match self.sync_parent(gone) {
-                // Its folder has been pruned meanwhile, so make that durable instead.
+                // The parent folder has been pruned meanwhile, so its own removal is made durable instead.
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 outcome => return outcome,
             }
@@ -219,7 +224,7 @@ impl Files for Folder {
     fn read_uncached(&self, name: &str) -> io::Result<()> {
         let open = self.file(name, false)?;
         // Not every file system can bypass the cache. Where one can, the buffer must be a whole page.
-        let file = open.direct.get_or_init(|| open_past_the_cache(&open.file).ok()).as_ref().unwrap_or(&open.file);
+        let file = open.direct.get_or_init(|| open_direct(&open.file).ok()).as_ref().unwrap_or(&open.file);
         match file.read_at(&mut MmapMut::map_anon(PAGE_BYTES)?, 0) {
             Err(error) if error.kind() == ErrorKind::InvalidInput => self.read(name, 0, 1).map(drop),
             outcome => outcome.map(drop),
@@ -237,7 +242,7 @@ impl Files for Folder {
                 }
             }
             reads += if reach == Reach::Around { self.shelf.read(&mut opened) } else { 0 };
-            let turn = (reach == Reach::Around).then(|| self.reading_around.lock());
+            let turn = (reach == Reach::Around).then(|| self.prefetching.lock());
             reads += opened.iter().map(|(open, stretches)| prefetch(&open.file, stretches, reach)).sum::<usize>();
             drop(turn);
             for (open, stretches) in opened {
@@ -260,11 +265,11 @@ impl Files for Folder {
     fn sync(&self, name: &str) -> io::Result<()> {
         let open = self.file(name, false)?;
         self.sync_bytes(&open)?;
-        // Writing to a deleted file succeeds, and must not pass for durable.
+        // Writing to a deleted file succeeds, but the data is not durable.
         if self.was_deleted_by_another(name, &open)? {
             return Err(vanished());
         }
-        // Even a name that was found here may be one that a killed process never synced.
+        // Even a file that already existed may have a name that a killed process never synced.
         let mut name_synced = open.name_synced.lock();
         if !*name_synced {
             self.sync_name(&self.path(name)?)?;
@@ -304,7 +309,7 @@ impl Files for Folder {
     fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.path(name)?;
         let names = self.names.write();
-        // Kept open, so that the slow part, freeing its blocks, is done after the lock has been let go.
+        // The file is kept open, so that the slow part, freeing its blocks, happens after the lock is released.
         let closing = (self.open.take(name), File::open(&path));
         match fs::remove_file(&path) {
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),

@@ -1,3 +1,5 @@
+//! The real [`Host`]: a tokio runtime, a pool of compute threads, the system clock, and the process's resource usage.
+
 use std::{io, sync::Arc, time::SystemTime};
 
 use futures::future::BoxFuture;
@@ -54,14 +56,16 @@ impl Host for OsHost {
     }
 }
 
-/// Preferred to `getrusage`, whose peak may be that of the program which started this one.
+/// The process's peak resident memory. This is preferred to `getrusage`, whose peak may be inherited from the parent
+/// process.
 pub fn peak_memory_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
     let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.trim().strip_suffix(" kB")?;
     Some(kib.parse::<u64>().ok()? << 10)
 }
 
-/// The usual soft limit of 1024 is too low for the sockets of a hundred nodes, or of a thousand clients.
+/// Raises the limit on open files. The usual soft limit of 1024 is too low for the sockets of a hundred nodes, or of a
+/// thousand clients.
 pub fn allow_many_open_files() -> io::Result<()> {
     let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
     Ok(setrlimit(Resource::RLIMIT_NOFILE, hard, hard)?)

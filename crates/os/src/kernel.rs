@@ -1,4 +1,5 @@
-//! The calls into Linux that make a restore cheap, and have no safe wrappers. Any of them may fail, at a cost in speed.
+//! Linux calls that speed up restores and have no safe wrappers: io_uring, `O_DIRECT` and `cachestat`. If any of them
+//! fails, reads are only slower.
 
 #![allow(unsafe_code)]
 
@@ -21,7 +22,7 @@ thread_local! {
     static RING: RefCell<Option<IoUring>> = const { RefCell::new(None) };
 }
 
-/// Its offset and its place in memory must be whole pages.
+/// A direct read. Its offset and its range in memory must be aligned to pages.
 pub(crate) struct Read<'a> {
     pub file: &'a File,
     pub offset: u64,
@@ -64,12 +65,12 @@ fn new_ring() -> io::Result<IoUring> {
     IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(entries).or_else(|_| IoUring::new(entries))
 }
 
-/// The very same file, whatever has become of its name.
-pub(crate) fn open_past_the_cache(file: &File) -> io::Result<File> {
+/// Reopens a file with `O_DIRECT`, even if it has been renamed or deleted.
+pub(crate) fn open_direct(file: &File) -> io::Result<File> {
     File::options().read(true).custom_flags(libc::O_DIRECT).open(format!("/proc/self/fd/{}", file.as_raw_fd()))
 }
 
-/// Whether the kernel has the page at `offset`. Before Linux 6.5 it cannot say, which counts as no.
+/// Whether the page at `offset` is in the page cache. Before Linux 6.5 the kernel cannot say, which counts as no.
 pub(crate) fn is_cached(file: &File, offset: u64) -> bool {
     const CACHESTAT: libc::c_long = 451;
     let (range, mut pages) = ([offset, 1], [0u64; 5]);

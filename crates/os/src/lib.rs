@@ -1,4 +1,5 @@
-//! The traits of `gridvault_platform`, filled for real machines: threads, folders, TCP, and a file or etcd as registry.
+//! Implements the traits of `gridvault_platform` for real machines: threads, folders, TCP, and a file or etcd as the
+//! registry.
 //!
 //! This crate knows nothing of blocks or chains.
 

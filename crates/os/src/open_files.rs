@@ -1,3 +1,5 @@
+//! An LRU cache of a folder's open file descriptors.
+
 use std::{
     collections::HashMap,
     fs::File,
@@ -13,23 +15,25 @@ const MAX_OPEN: usize = 512;
 
 pub(crate) struct OpenFile {
     pub file: File,
-    /// Written since it was last synced. The kernel may forget a failed write-back once the file is closed.
+    /// The file has been written since it was last synced. The kernel may forget a failed write-back once the file is
+    /// closed.
     pub dirty: AtomicBool,
-    /// Whether its name is known to be durable. Locked for the whole of a sync, because the kernel reports a failure
-    /// to only one of several syncs that overlap.
+    /// Whether the file's name is known to be durable. The lock is held throughout a sync, because the kernel reports a
+    /// failure to only one of several overlapping syncs.
     pub name_synced: Mutex<bool>,
-    /// A second descriptor, which reads past the kernel's cache, if the file system allows that.
+    /// A second descriptor with `O_DIRECT`, if the file system allows that.
     pub direct: OnceLock<Option<File>>,
     version: AtomicU64,
 }
 
 impl OpenFile {
-    /// Names its bytes as they are now. No other file has it, nor will this one once it has changed.
+    /// A number that identifies the file's current contents. It is unique among all files, and changes with every
+    /// write.
     pub fn version(&self) -> u64 {
         self.version.load(SeqCst)
     }
 
-    pub fn note_a_change(&self) {
+    pub fn mark_changed(&self) {
         self.dirty.store(true, SeqCst);
         self.version.store(new_version(), SeqCst);
     }
@@ -40,13 +44,13 @@ fn new_version() -> u64 {
     NEXT.fetch_add(1, SeqCst)
 }
 
-/// The files of a folder that were used last. A file that is in use is never closed, so a name has one entry.
+/// The most recently used files of a folder. A file that is in use is never closed, so each name has at most one entry.
 #[derive(Default)]
 pub(crate) struct OpenFiles(Mutex<Table>);
 
 #[derive(Default)]
 struct Table {
-    /// With when each was last used.
+    /// Each file, with the value of `now` when it was last used.
     files: HashMap<String, (Arc<OpenFile>, u64)>,
     now: u64,
 }
@@ -60,7 +64,7 @@ impl OpenFiles {
         Some(file.clone())
     }
 
-    /// Returns the file that is already there, if another thread was quicker.
+    /// Adds a file. If another thread has added that name first, its file is returned instead.
     pub fn insert(&self, name: &str, file: File) -> Arc<OpenFile> {
         let (dirty, name_synced, direct) = Default::default();
         let file = Arc::new(OpenFile { file, dirty, name_synced, direct, version: new_version().into() });
@@ -68,13 +72,14 @@ impl OpenFiles {
         files.entry(name.into()).or_insert((file, *now)).0.clone()
     }
 
-    /// The caller should drop it with no lock held: the last close of a removed file frees all its blocks.
+    /// Removes a file from the cache. Drop it with no lock held: the last close of a deleted file frees all its blocks,
+    /// which is slow.
     pub fn take(&self, name: &str) -> Option<Arc<OpenFile>> {
         self.0.lock().files.remove(name).map(|(file, _)| file)
     }
 
-    /// Closes files until there is room for another, clean ones first. A dirty one is handed to `sync` beforehand.
-    pub fn make_room(&self, sync: impl Fn(&OpenFile)) {
+    /// Evicts files until another fits, clean ones first. A dirty file is passed to `sync` before it is closed.
+    pub fn evict_until_one_fits(&self, sync: impl Fn(&OpenFile)) {
         loop {
             let mut table = self.0.lock();
             if table.files.len() < MAX_OPEN {

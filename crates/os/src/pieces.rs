@@ -1,4 +1,4 @@
-//! Reads a stream into buffers that are used again, since fresh memory costs more than hashing it.
+//! Reads a stream into pooled buffers, since faulting in fresh memory costs more than hashing it.
 
 use std::{
     fs::File,
@@ -10,16 +10,16 @@ use bytes::Bytes;
 use memmap2::MmapMut;
 use parking_lot::Mutex;
 
-/// One huge page, which is faulted in ten times as fast as 512 small ones.
+/// The size of one huge page, which is faulted in ten times as fast as 512 small pages.
 const BUFFER_BYTES: usize = 2 << 20;
-/// Most small streams end within this, and so take no buffer.
+/// The first piece is small. Most small streams end within it, and so need no pooled buffer.
 const FIRST_PIECE_BYTES: usize = 512 << 10;
 const MAX_SPARE: usize = 64;
 
-/// The last to come back is the first to go out, since it may still be in a cache.
+/// The pool of free buffers. It is a stack, since the most recently used buffer may still be in a CPU cache.
 static SPARE: Mutex<Vec<MmapMut>> = Mutex::new(Vec::new());
 
-/// All of `source`, in pieces of at most `most_bytes`.
+/// Reads all of `source`, in pieces of at most `most_bytes`.
 pub fn pieces(mut source: impl Read + Send, most_bytes: usize) -> impl Iterator<Item = io::Result<Bytes>> + Send {
     let mut wanted = Some(FIRST_PIECE_BYTES.min(most_bytes));
     std::iter::from_fn(move || {
@@ -30,7 +30,7 @@ pub fn pieces(mut source: impl Read + Send, most_bytes: usize) -> impl Iterator<
     })
 }
 
-/// So many bytes of `file`, or fewer at its end.
+/// Reads `bytes` bytes of `file` at `offset`, or fewer at the end of the file.
 pub fn piece_at(file: &File, offset: u64, bytes: usize) -> io::Result<Bytes> {
     read(At { file, offset }, bytes)
 }
@@ -72,7 +72,7 @@ fn read_large(mut source: impl Read) -> io::Result<Bytes> {
 
 fn new_buffer() -> io::Result<MmapMut> {
     let memory = MmapMut::map_anon(BUFFER_BYTES)?;
-    // Where there are no huge pages, small ones will do.
+    // This is only advice. Without huge pages the buffer still works.
     #[cfg(target_os = "linux")]
     let _ = memory.advise(memmap2::Advice::HugePage);
     Ok(memory)

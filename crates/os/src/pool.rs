@@ -1,3 +1,5 @@
+//! A thread pool for blocking jobs, which grows on demand and shrinks when idle.
+
 use std::{
     collections::VecDeque,
     panic::{AssertUnwindSafe, catch_unwind},
@@ -14,7 +16,8 @@ const LINGER: Duration = Duration::from_secs(10);
 
 /// A bounded number of threads, each started only when a job would otherwise have to wait.
 ///
-/// Submitting never blocks. What bounds the queue is that jobs come from requests, and those are admitted by count.
+/// Submitting never blocks. The queue is bounded indirectly: jobs come from requests, and admission control limits
+/// those.
 pub(crate) struct Pool(Arc<Shared>);
 
 struct Shared {
@@ -64,7 +67,8 @@ impl Shared {
         let mut state = self.state.lock();
         loop {
             while let Some(job) = state.jobs.pop_front() {
-                // The S3 endpoint outlives a panic, and a thread that ended here would still be counted.
+                // A panic is caught because the S3 endpoint keeps running after one, and a thread that died here would
+                // still be counted.
                 MutexGuard::unlocked(&mut state, || drop(catch_unwind(AssertUnwindSafe(job))));
             }
             state.idle += 1;

@@ -1,7 +1,7 @@
-//! Reading open files through the kernel's cache.
+//! Reading files through the page cache, with read-ahead for hard disks.
 //!
-//! A hard disk passes over a megabyte in the time of one seek, so it is asked for long stretches, all at once, and the
-//! cache keeps them. Only the bytes that are wanted are copied out of that.
+//! A hard disk transfers a megabyte in the time of one seek. So long extents are requested, all at once, and stay in
+//! the page cache. Only the wanted bytes are copied out of it.
 
 use std::{fs::File, io, ops::Range, os::unix::fs::FileExt};
 
@@ -11,18 +11,19 @@ use nix::{
     sys::resource::{UsageWho, getrusage},
 };
 
-/// The kernel ignores what goes beyond one request to the device, which is seldom less than this.
+/// The most to prefetch in one call. The kernel ignores whatever exceeds one device request, which is seldom smaller
+/// than this.
 const MAX_ADVISED_BYTES: u64 = 1 << 20;
-/// Stretches this close together are one request to the disk.
+/// Ranges that are this close together are merged into one request to the disk.
 const MAX_GAP_BYTES: u64 = 256 << 10;
 /// A restore reads whole extents of this size, which takes a hard disk a sixth longer than one fragment.
 const EXTENT_BYTES: u64 = 256 << 10;
-/// It takes two thirds longer.
+/// The extent for a restore that wants more of a file. It takes a hard disk two thirds longer than one fragment.
 const LONG_EXTENT_BYTES: u64 = 1 << 20;
-/// A few fragments.
-const MUCH_BYTES: u64 = 16 << 10;
+/// A range of this size, which is a few fragments, gets the long extent.
+const LONG_EXTENT_FROM_BYTES: u64 = 16 << 10;
 
-/// Fills less than all of `buffer` only at the end of the file.
+/// Reads into `buffer`, and returns the count. It is less than the buffer's length only at the end of the file.
 pub(crate) fn fill(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
     let mut filled = 0;
     while filled < buffer.len() {
@@ -36,7 +37,7 @@ pub(crate) fn fill(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<us
     Ok(filled)
 }
 
-/// Brings the stretches that have not been read into the cache, or starts to. Returns how many requests that took.
+/// Starts to prefetch the unread stretches into the page cache. Returns how many requests went to the device.
 pub(crate) fn prefetch(file: &File, stretches: &[Stretch], reach: Reach) -> usize {
     let unread: Vec<_> = stretches.iter().filter(|it| it.outcome.is_none()).map(Stretch::range).collect();
     if unread.is_empty() {
@@ -51,26 +52,26 @@ pub(crate) fn prefetch(file: &File, stretches: &[Stretch], reach: Reach) -> usiz
     requests(&unread, unit).into_iter().filter(went_to_the_device).count()
 }
 
-/// It does not wait, so the device sees all the requests at once and can order them.
+/// Requests a prefetch without waiting, so that the device sees all the requests at once and can reorder them.
 fn advise(file: &File, request: Range<u64>) {
     for start in request.clone().step_by(MAX_ADVISED_BYTES as usize) {
         let length = MAX_ADVISED_BYTES.min(request.end - start);
-        // Only advice: the read that follows meets any failure.
+        // Errors are ignored, since the read that follows reports any failure.
         let _ = posix_fadvise(file, start as i64, length as i64, PosixFadviseAdvice::POSIX_FADV_WILLNEED);
     }
 }
 
-/// In what units to read a file of which these ranges are wanted. The more of it that one request of a restore wants,
-/// the likelier the next ones are to want the rest.
+/// The extent size in which to read a file, given the wanted ranges. The more of a file that one request of a restore
+/// wants, the likelier its next requests are to want the rest.
 fn unit(wanted: &[Range<u64>], reach: Reach) -> u64 {
     match (reach, wanted) {
         (Reach::Exact, _) => 1,
-        (Reach::Around, [only]) if only.end - only.start < MUCH_BYTES => EXTENT_BYTES,
+        (Reach::Around, [only]) if only.end - only.start < LONG_EXTENT_FROM_BYTES => EXTENT_BYTES,
         (Reach::Around, _) => LONG_EXTENT_BYTES,
     }
 }
 
-/// What to ask of the disk for these ranges, which are in order.
+/// Rounds the sorted ranges out to `unit`, and merges those that are close together into requests for the disk.
 fn requests(wanted: &[Range<u64>], unit: u64) -> Vec<Range<u64>> {
     let mut requests = Vec::<Range<u64>>::new();
     for range in wanted {

@@ -1,18 +1,18 @@
-//! Whether a disk seeks, going by how long its reads take. What it says of itself is no guide: virtual ones all claim to
-//! rotate, and a volume may be held to any rate.
+//! Detects whether a disk is a hard disk or an SSD, from how long its reads take. What a device reports is unreliable:
+//! virtual disks all claim to rotate, and a volume may be throttled to any rate.
 
 use std::time::{Duration, Instant};
 
 use crate::kernel::MAX_READS;
 
-/// A hard disk takes five times as long over a read, and an SSD a fortieth.
+/// The time allowed for one read. A hard disk takes five times as long, and an SSD a fortieth.
 const ALLOWANCE: Duration = Duration::from_millis(2);
-/// What quick reads can save up, so that a hiccup is not taken for seeking.
+/// The most unused allowance that fast reads can save up, so that a hiccup is not mistaken for seeking.
 const MAX_CREDIT: Duration = Duration::from_millis(300);
 const FIRST_CREDIT: Duration = Duration::from_millis(40);
 /// A disk that has yet to earn credit is tried with so many reads at once, which a hard disk does in a sixth of a second.
 const TRIAL_READS: usize = 16;
-/// Between trials of a disk that seeks. It doubles each time.
+/// The pause between trials of a disk that seeks. It doubles each time.
 const SHORTEST_REST: Duration = Duration::from_secs(10);
 const LONGEST_REST: Duration = Duration::from_secs(600);
 
@@ -29,7 +29,7 @@ impl Default for Seeks {
 }
 
 impl Seeks {
-    /// How many small reads it may be given. None, if it seeks.
+    /// How many small reads the disk may be given at once, or 0 if it seeks.
     pub fn reads_at_once(&self) -> usize {
         match self.credit {
             _ if Instant::now() < self.next_trial => 0,

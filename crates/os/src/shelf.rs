@@ -1,4 +1,4 @@
-//! A restore's way to a disk that does not seek: past the kernel's cache, onto a small shelf of our own.
+//! The read cache for SSDs (the shelf): a restore reads with direct I/O into a small cache, bypassing the page cache.
 //!
 //! To fill the kernel's cache costs more CPU, page by page, than all else that a peer does for a restore. Here the disk
 //! writes whole extents straight into memory that is used again and again, and a few hundred stay for the
@@ -19,7 +19,7 @@ use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 
 use crate::{
-    kernel::{self, Read, is_cached, open_past_the_cache},
+    kernel::{self, Read, is_cached, open_direct},
     open_files::OpenFile,
     reading::fill,
     seeks::Seeks,
@@ -78,7 +78,7 @@ impl Shelf {
         let (mut parts, mut outcomes) = (Vec::new(), Vec::new());
         for (open, stretches) in files {
             let (open, version) = (&**open, open.version());
-            let Some(file) = open.direct.get_or_init(|| open_past_the_cache(&open.file).ok()) else { continue };
+            let Some(file) = open.direct.get_or_init(|| open_direct(&open.file).ok()) else { continue };
             for Stretch { offset, buffer, outcome, .. } in stretches.iter_mut() {
                 if is_cached(&open.file, *offset) {
                     *outcome = Some(fill(&open.file, *offset, buffer));

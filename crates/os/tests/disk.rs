@@ -1,3 +1,5 @@
+//! Tests of the real disk: file operations, locking and scattered reads.
+
 use std::{fs, io::ErrorKind, ops::Range, sync::Arc, thread};
 
 use gridvault_os::OsDisk;
@@ -120,7 +122,7 @@ async fn a_stalled_disk_does_not_stall_another() {
     sound.run(|files| files.write("x", 0, b"x")).await.unwrap();
 }
 
-/// The stretches of one file, read when the kernel has none of it.
+/// Reads ranges of one file after evicting the file from the page cache.
 fn read_cold(folder: &TempDir, files: &dyn Files, ranges: &[Range<usize>], reach: Reach) -> Vec<Vec<u8>> {
     files.sync("file").unwrap();
     let file = fs::File::open(folder.path().join("file")).unwrap();
@@ -148,7 +150,7 @@ fn an_uncached_read_works_on_a_short_file_in_any_file_system() {
 
 #[test]
 fn scattered_reads_give_what_the_file_has_now() {
-    // More than a restore keeps at hand, with a ragged end.
+    // The file is larger than the read cache, and ends in a partial extent.
     const LENGTH: usize = (40 << 20) + 1234;
     let content = |salt: usize| (0..LENGTH).map(|at| (at % 251 + at / 4096 + salt) as u8).collect::<Vec<_>>();
     let mut ranges = vec![0..0, 0..1, 65_535..65_537, 70_000..400_000];

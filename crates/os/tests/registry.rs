@@ -1,4 +1,4 @@
-//! One contract, kept by both registries. Needs `etcd` on the path.
+//! Tests that both registries, the folder and etcd, keep the same contract. They need `etcd` on the path.
 
 use std::{
     net::TcpListener,
@@ -16,7 +16,7 @@ use nix::{
 };
 use tempfile::{TempDir, tempdir};
 
-/// A registry may fail at any time, and on a busy machine etcd does. It must answer in the end.
+/// Retries until the registry answers. A registry may fail at any time, and on a busy machine etcd does.
 async fn get(registry: &dyn Registry, key: &str) -> Option<(Revision, Bytes)> {
     let started = Instant::now();
     loop {

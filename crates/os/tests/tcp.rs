@@ -1,3 +1,5 @@
+//! Tests of the TCP transport between the processes of a grid.
+
 use std::{
     sync::{
         Arc,
@@ -194,7 +196,8 @@ async fn a_call_does_not_wait_for_ever_on_a_handshake_that_its_peer_has_forgotte
     let trust = gridvault_tls::client_config(Authority::create(folder.path()).unwrap().certificate(), &[]).unwrap();
     let network = TcpNetwork::with_tls(Connector(Some(trust)), Acceptor::default());
     let call = tokio::spawn(async move { network.call(&endpoint, Lane::Ask, "hello".into()).await });
-    // Like a machine that has lost power since it took the first message. No nudge can be sent before its answer.
+    // Like a machine that lost power after the first handshake message. No keepalive frame can be sent before its
+    // answer.
     let (mut socket, _) = listener.accept().await.unwrap();
     socket.read_u8().await.unwrap();
     tokio::time::pause();
@@ -203,7 +206,7 @@ async fn a_call_does_not_wait_for_ever_on_a_handshake_that_its_peer_has_forgotte
 }
 
 #[tokio::test]
-async fn a_nudge_is_not_answered() {
+async fn a_keepalive_is_not_answered() {
     let peer = Peer::start().await;
     let mut caller = TcpStream::connect(&peer.endpoint).await.unwrap();
     caller.write_all(&[GREETING, &[0; 4], &[0xff; 8], &header(1), b"?"].concat()).await.unwrap();

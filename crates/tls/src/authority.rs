@@ -1,4 +1,5 @@
-//! The one key from which all of a grid's trust follows. No running process needs it.
+//! The grid's certificate authority (CA). Its key signs the members' certificates, and the token key is derived from
+//! it. No running process needs the CA's key.
 
 use std::{io, path::Path};
 
@@ -18,12 +19,12 @@ pub struct Authority {
     certificate: String,
 }
 
-/// Who is to hold a certificate.
+/// Who a certificate is issued to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Subject {
     /// One of the grid's own daemons.
     Member,
-    /// It gets no key for tokens.
+    /// An etcd server, which does not get the token key.
     Etcd,
 }
 
@@ -50,7 +51,7 @@ impl Authority {
         Ok(Self { key, certificate: read_public(&folder.join(AUTHORITY_FILE))? })
     }
 
-    /// In PEM. It is no secret.
+    /// The CA's public certificate, in PEM.
     pub fn certificate(&self) -> &str {
         &self.certificate
     }
@@ -59,7 +60,8 @@ impl Authority {
         TokenKey(blake3::derive_key("gridvault 2027-01-04 token key", self.key.serialized_der()))
     }
 
-    /// Fills `folder` with credentials. `hosts` are the names and addresses that programs other than ours will check.
+    /// Writes new credentials into `folder`. `hosts` are the extra names and addresses for the certificate, which
+    /// programs other than Gridvault will check.
     pub fn issue(&self, name: &str, hosts: &[String], subject: Subject, folder: &Path) -> io::Result<()> {
         let names: Vec<_> = std::iter::once(SERVER_NAME.to_owned()).chain(hosts.iter().cloned()).collect();
         let mut params = CertificateParams::new(names).map_err(io::Error::other)?;
@@ -80,7 +82,7 @@ impl Authority {
     }
 }
 
-/// Certificates are valid from 1975 to 4096. A wrong clock, or a forgotten renewal, must not cut a grid apart.
+/// Certificates are valid from 1975 to 4096, so that a wrong clock or a forgotten renewal cannot partition a grid.
 fn own_params(key: &KeyPair) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name = named(&format!("Gridvault {}", &blake3::hash(key.public_key_raw()).to_hex()[..12]));

@@ -1,4 +1,4 @@
-//! What a member of a grid holds, and the settings of TLS that follow from it.
+//! A grid member's certificate and keys, and the TLS configurations that are built from them.
 
 use std::{
     io,
@@ -21,7 +21,7 @@ use crate::{
     files::{about, read_public, read_secret},
 };
 
-/// The cheapest first. TLS 1.2 is for etcd 3.4, and for older clients of S3.
+/// The cipher suites, cheapest first. TLS 1.2 is there for etcd 3.4 and for older S3 clients.
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     use aws_lc_rs::{cipher_suite::*, kx_group};
     Arc::new(CryptoProvider {
@@ -45,7 +45,7 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    /// From a folder that [`crate::Authority::issue`] has filled.
+    /// Loads a folder that [`crate::Authority::issue`] has written.
     pub fn load(folder: &Path) -> io::Result<Self> {
         let (authority, certificate) = (folder.join(AUTHORITY_FILE), folder.join(CERTIFICATE_FILE));
         let (authority, certificate) = (read_public(&authority)?, read_public(&certificate)?);
@@ -70,18 +70,19 @@ impl Credentials {
         &self.token_key
     }
 
-    /// For a port that anybody may call. `protocols` are those of ALPN, such as `h2`.
+    /// The configuration of a public port, which asks for no client certificate. `protocols` are ALPN names, such as
+    /// `h2`.
     pub fn server_config(&self, protocols: &[&str]) -> io::Result<Arc<ServerConfig>> {
         self.serve(WebPkiClientVerifier::no_client_auth(), protocols)
     }
 
-    /// For a port that only the grid's members may call.
+    /// The configuration of a port that only the grid's members may call (mutual TLS).
     pub fn peer_server_config(&self) -> io::Result<Arc<ServerConfig>> {
         let members = WebPkiClientVerifier::builder_with_provider(roots(&self.authority)?, PROVIDER.clone());
         self.serve(members.build().map_err(io::Error::other)?, &[])
     }
 
-    /// For calling another member, or etcd.
+    /// The configuration for calling another member, or etcd.
     pub fn peer_client_config(&self, protocols: &[&str]) -> io::Result<Arc<ClientConfig>> {
         Ok(finish(trusting(&self.authority)?.with_client_cert_resolver(self.own.clone()), protocols))
     }
@@ -91,13 +92,13 @@ impl Credentials {
         let mut config =
             builder.map_err(io::Error::other)?.with_client_cert_verifier(callers).with_cert_resolver(self.own.clone());
         config.alpn_protocols = protocols.iter().map(|protocol| protocol.as_bytes().into()).collect();
-        // Connections last long, and the next is usually to another node.
+        // Session resumption is off: connections are long-lived, and the next is usually to another node.
         (config.send_tls13_tickets, config.session_storage) = (0, Arc::new(NoServerSessionStorage {}));
         Ok(Arc::new(config))
     }
 }
 
-/// For a client, which trusts this authority's certificate and no other.
+/// The configuration of a client, which trusts only this CA certificate.
 pub fn client_config(authority: &str, protocols: &[&str]) -> io::Result<Arc<ClientConfig>> {
     Ok(finish(trusting(authority)?.with_no_client_auth(), protocols))
 }

@@ -1,4 +1,4 @@
-//! Files that only their owner may read.
+//! Reading and writing secret files, which only their owner may read.
 
 use std::{
     fs::{self, DirBuilder, File},
@@ -7,12 +7,12 @@ use std::{
     path::Path,
 };
 
-/// Whoever reads the file sees the old content or the new, and it is never open to others, even for a moment.
+/// Replaces a file atomically. The file is never readable by other users, even for a moment.
 pub fn write_secret(path: &Path, content: impl AsRef<[u8]>) -> io::Result<()> {
     let write = || {
         let folder = make_folder_of(path)?;
         let draft = path.with_added_extension("new");
-        // One that was left behind would keep its own mode.
+        // A leftover temporary file would keep its old permissions.
         let _ = fs::remove_file(&draft);
         create_private(&draft, content.as_ref())?;
         fs::rename(&draft, path)?;
@@ -42,7 +42,8 @@ fn create_private(path: &Path, content: &[u8]) -> io::Result<()> {
     file.sync_data()
 }
 
-/// Refuses a file that everybody can read. A group is the operator's choice, as are systemd's credentials.
+/// Refuses a file that every user can access. Group access is allowed, as the operator or systemd's credentials may
+/// need it.
 pub fn read_secret(path: &Path) -> io::Result<Vec<u8>> {
     let read = || {
         let (mut file, mut content) = (File::open(path)?, Vec::new());

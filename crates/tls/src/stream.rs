@@ -1,4 +1,4 @@
-//! Streams of bytes with TLS on them, or with none where the operator has turned it off.
+//! Byte streams with TLS, or without it where the operator has turned it off.
 
 use std::{
     io::{self, IoSlice},
@@ -16,10 +16,10 @@ use tokio_util::{either::Either, io::poll_read_buf};
 use crate::SERVER_NAME;
 
 const READ_AHEAD_BYTES: usize = 96 << 10;
-/// As much as one system call takes: 64 records.
+/// The limit on TLS's send buffer. It is as much as one system call takes: 64 records.
 const UNSENT_BYTES: usize = 1 << 20;
 
-/// What is written may stay in it until it is flushed.
+/// A stream with or without TLS. Written bytes may stay buffered until it is flushed.
 pub type Stream<S> = Either<S, Box<TlsStream<ReadAhead<S>>>>;
 
 /// The default adds no TLS.
@@ -41,7 +41,7 @@ impl Connector {
 }
 
 impl Acceptor {
-    /// It waits for as long as the caller likes. See [`crate::HandshakeLimiter`].
+    /// The handshake has no timeout of its own. See [`crate::HandshakeLimiter`].
     pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(&self, socket: S) -> io::Result<Stream<S>> {
         let Some(config) = self.0.clone() else { return Ok(Either::Left(socket)) };
         let mut stream = TlsAcceptor::from(config).accept(ReadAhead::new(socket)).await?;
@@ -59,8 +59,8 @@ fn explain(error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{advice} ({error})"))
 }
 
-/// rustls asks for 4 KiB at a time, which would be a system call each. An idle connection has no buffer, since a node
-/// has thousands.
+/// A read buffer under TLS. Rustls reads 4 KiB at a time, which would otherwise be a system call each. An idle
+/// connection frees its buffer, since a node has thousands of connections.
 pub struct ReadAhead<S> {
     socket: S,
     unread: BytesMut,

@@ -1,4 +1,4 @@
-//! Gateways that fail, and epochs that pass.
+//! Tests of the client while gateways fail and epochs pass.
 
 use std::{
     collections::BTreeSet,

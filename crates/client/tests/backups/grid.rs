@@ -1,5 +1,5 @@
-//! The block API's contract over a map in memory, with faults at chosen calls. It is here to put the client in exact
-//! corners and to count what it sends; the simulator runs it against real nodes.
+//! A fake grid: the block API over an in-memory map, with faults injected at chosen calls. It lets tests put the client
+//! in exact corner cases and count what it sends. The simulator tests the client against real nodes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -42,7 +42,7 @@ pub struct State {
     pub postponed: Epoch,
     /// Writes are answered with receipts for other blocks.
     pub misnames: bool,
-    /// Before a write takes effect.
+    /// The delay before a write takes effect.
     pub write_time: Duration,
     pub read_time: Duration,
     pub announced: BTreeSet<Address>,
@@ -59,12 +59,12 @@ impl Grid {
         self.0.lock()
     }
 
-    /// `faults` is given the gateway's name and the call's.
+    /// Injects faults. `faults` is called with the gateway's name and the call's name.
     pub fn fail(&self, faults: impl FnMut(&mut State, &str, &str) -> Fault + Send + 'static) {
         self.state().faults = Some(Box::new(faults));
     }
 
-    /// It is told of gateway `a`, and can learn of `b` and `c`.
+    /// A client that is configured with gateway `a`, and can discover `b` and `c`.
     pub fn client(&self) -> Client {
         let grid = self.clone();
         let options = Options { chunking: Chunking::new(256, 4), window_bytes: WINDOW_BYTES, ..Options::default() };
@@ -218,7 +218,7 @@ impl BlockApi for Door {
         };
         let read_time = self.grid.state().read_time;
         tokio::time::sleep(read_time).await;
-        // Short, as a real reply may be.
+        // The reply is cut short, as a real reply may be.
         self.serve("read", |state| addresses.iter().take(5).map(|address| read(state, address)).collect()).await
     }
 

@@ -1,4 +1,4 @@
-//! What the client promises, on a virtual clock.
+//! Tests of backup and restore against a fake grid, on a virtual clock.
 
 mod faults;
 mod grid;
@@ -87,7 +87,7 @@ async fn a_file_that_is_read_at_several_places_is_the_same_stream_and_ends_where
     let (data, piece) = (Bytes::from(noise("file", 200_000)), client.options().piece_bytes());
     for end in [0, 100, piece, 7 * piece - 1, 7 * piece, 150_000] {
         let file = data.clone();
-        // It grows just after its end has been read.
+        // The file grows just after its end has been read.
         let read = move |offset: u64, bytes| {
             let range = offset as usize..offset as usize + bytes;
             Ok(file.slice(if range.contains(&end) { range.start..end } else { range }))
@@ -219,7 +219,7 @@ fn root_of(address: Address, bytes: u64) -> Root {
     }
 }
 
-/// As `docs/streams.md` lays it out.
+/// Builds a pointer block as `docs/streams.md` specifies it.
 fn pointer(children: &[(Address, u8, u64)]) -> Block {
     let entries = children.iter().flat_map(|(_, height, bytes)| [*height].into_iter().chain(bytes.to_le_bytes()));
     Block {

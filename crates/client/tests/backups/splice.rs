@@ -1,4 +1,4 @@
-//! Joining stored streams.
+//! Tests of `splice`, which concatenates stored streams.
 
 use std::ops::Range;
 

@@ -148,7 +148,7 @@ where
 async fn main() -> Result<()> {
     let (Args { dir, command }, began) = (Args::parse(), Instant::now());
     let config = ClientConfig::read(&dir.join("client.toml"))?;
-    let connect = |endpoint: &String| Ok(Remote::new(endpoint, &config.pass()?, Default::default())?);
+    let connect = |endpoint: &String| Ok(Remote::new(endpoint, &config.credentials()?, Default::default())?);
     let grid: &Grid = Box::leak(Box::new(Grid(config.gateways.iter().map(connect).collect::<Result<_>>()?)));
     match command {
         Command::Fill { blocks } => {

@@ -8,7 +8,7 @@ use std::{
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use gridvault_api::{Grant, Token, TokenKey};
-use gridvault_grpc::Pass;
+use gridvault_grpc::ClientCredentials;
 use gridvault_os::OsHost;
 use gridvault_platform::Endpoint;
 use gridvault_tls::{Acceptor, Connector};
@@ -102,11 +102,12 @@ async fn serve(options: Options) -> anyhow::Result<()> {
     }
     let token_key = security.token_key().unwrap_or(NO_SECRET);
     let client_options = gridvault_client::Options { timeout: GRID_TIMEOUT, ..Default::default() };
-    let own_pass = Pass::new(trust.clone(), &token_key.sign(&Grant::authority()));
+    let own_pass = ClientCredentials::new(trust.clone(), &token_key.sign(&Grant::authority()));
     let own_client = connect::client(OsHost::current(), gateways, own_pass, client_options, Default::default());
     tokio::spawn(keep_discovering_gateways(own_client.clone()));
-    let connect =
-        move |token| own_client.sibling(connect::connector(Pass::new(trust.clone(), &token), Default::default()));
+    let connect = move |token| {
+        own_client.sibling(connect::connector(ClientCredentials::new(trust.clone(), &token), Default::default()))
+    };
     let endpoint = gridvault_s3::Endpoint {
         token_key,
         connect: Box::new(connect),

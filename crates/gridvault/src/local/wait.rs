@@ -45,7 +45,7 @@ fn is_up(status: &Status, name: &str) -> bool {
 
 async fn until(grid: &Grid, mut is_reached: impl FnMut(&Status) -> bool) -> anyhow::Result<()> {
     let started = Instant::now();
-    let pass = grid.config_for(&Grant::authority(), Vec::new())?.pass()?;
+    let pass = grid.config_for(&Grant::authority(), Vec::new())?.credentials()?;
     let watched: Vec<&Member> = grid.members().iter().filter(|member| member.pid().is_some()).collect();
     // Ask the nodes in turn, so that one frozen node cannot hold this up.
     for node in watched.iter().filter(|member| member.role == Role::Node).cycle() {

@@ -402,7 +402,7 @@ async fn a_revoked_token_is_ended_on_every_node_and_all_is_on_record() {
     grid.run_as("thief", "put loot").succeeds();
     grid.run_as("thief", "rm loot").succeeds();
     let config = ClientConfig::read(&grid.path("thief.toml")).unwrap();
-    let connect = |endpoint: &String| Remote::new(endpoint, &config.pass().unwrap(), Arc::default()).unwrap();
+    let connect = |endpoint: &String| Remote::new(endpoint, &config.credentials().unwrap(), Arc::default()).unwrap();
     let open: Vec<_> = config.gateways.iter().map(connect).collect();
     for gateway in &open {
         gateway.hello().await.unwrap();

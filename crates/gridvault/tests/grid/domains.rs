@@ -81,7 +81,7 @@ async fn the_api_neither_guesses_a_domain_nor_lets_a_tenant_choose_one() {
     assert_eq!(versions, [1, 3, 4]);
 
     let within = |config: &str, domain| {
-        let pass = ClientConfig::read(&grid.path(config)).unwrap().pass().unwrap();
+        let pass = ClientConfig::read(&grid.path(config)).unwrap().credentials().unwrap();
         Retrying(Remote::new(&grid.endpoint(), &pass.within(domain), Default::default()).unwrap())
     };
     let blue = grid.gateway_as("blue.toml").hello().await.unwrap().domain;

@@ -244,7 +244,7 @@ fn a_delete_that_began_before_versioning_deletes_nothing_that_it_keeps() {
     let connect = move |token: Token| {
         let is_for_objects =
             Token::stated_grant(&token.id).is_ok_and(|it| it.role == Role::Write && it.prefix.is_empty());
-        let pass = ClientConfig { token: Some(token), ..config.clone() }.pass().unwrap();
+        let pass = ClientConfig { token: Some(token), ..config.clone() }.credentials().unwrap();
         let (stop, once) = (stopping.clone(), once.clone());
         let remote = move |to: &str| {
             if is_for_objects {
@@ -350,7 +350,7 @@ fn a_job_that_panics_fails_its_request_and_no_other() {
     let host = Arc::new(PanickingJobs { host: runtime.block_on(async { OsHost::current() }), is_broken: false.into() });
     let (of_clients, config) = (host.clone(), ClientConfig::read(&grid.path("grid/client.toml")).unwrap());
     let connect = move |token| {
-        let pass = ClientConfig { token: Some(token), ..config.clone() }.pass().unwrap();
+        let pass = ClientConfig { token: Some(token), ..config.clone() }.credentials().unwrap();
         let remote = move |to: &str| Ok(Arc::new(Remote::new(to, &pass, Arc::default())?) as _);
         Client::new(of_clients.clone(), config.gateways.clone(), remote, Options::default())
     };

@@ -1,4 +1,4 @@
-//! Each register is a key in etcd, and its revision is the one at which etcd last changed that key.
+//! The registry in etcd. Each registry key is an etcd key, and its revision is etcd's `mod_revision`.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ mod proto {
     tonic::include_proto!("etcdserverpb");
 }
 
-/// How long one member may take before the next is asked.
+/// The timeout for one member, after which the next is asked.
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Talks to one member of an etcd cluster at a time, and moves to the next when that one fails.
@@ -34,7 +34,7 @@ pub struct EtcdRegistry {
 
 #[derive(Clone)]
 struct Current {
-    /// How often it has moved on.
+    /// The number of failovers so far, which selects the member.
     turn: usize,
     channel: Channel,
 }
@@ -53,7 +53,7 @@ impl EtcdRegistry {
         format!("{}{key}", self.prefix).into()
     }
 
-    /// Asks each member at most once. Returns the first reply, and the last failure before it.
+    /// Asks each member at most once. Returns the first reply, with the last failure before it, if any.
     async fn ask<M: Clone, R, F: Future<Output = Result<Response<R>, Status>>>(
         &self,
         message: M,
@@ -63,7 +63,7 @@ impl EtcdRegistry {
         for _ in &self.members {
             let Current { turn, channel } = self.current.lock().clone();
             let mut request = Request::new(message.clone());
-            // A member that is cut off from the others then says so at once.
+            // With this header, a member that is partitioned from the others fails at once.
             request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
             let client = KvClient::new(channel).max_decoding_message_size(usize::MAX);
             let why = match tokio::time::timeout(TIMEOUT, call(client, request)).await {
@@ -74,7 +74,7 @@ impl EtcdRegistry {
             failures.push(format!("{}: {why}", self.member(turn).uri()));
             let mut current = self.current.lock();
             if current.turn == turn {
-                // Always a new connection, as an old one may be half dead.
+                // Always open a new connection, as an old one may be half dead.
                 *current = Current { turn: turn + 1, channel: self::channel(self.member(turn + 1), &self.tls) };
             }
         }
@@ -125,13 +125,13 @@ impl Registry for EtcdRegistry {
             compare: vec![Compare { target: Target::Mod.into(), key: key.clone(), mod_revision }],
             success: vec![RequestOp { request_put: Some(PutRequest { key, value }) }],
         };
-        // Sending it again is safe, since only one copy can find the expected revision.
+        // A retry is safe, since only one copy of the transaction can find the expected revision.
         match self.ask(txn, |mut client, request| async move { client.txn(request).await }).await? {
             (reply, _) if reply.succeeded => match reply.header {
                 Some(header) => Ok(Some(Revision(header.revision as u64))),
                 None => Err(RegistryError("etcd's reply has no revision".into())),
             },
-            // What it lost to may be its own earlier copy, so it would be wrong to say that it did not happen.
+            // The comparison may have failed because an earlier attempt succeeded, so the outcome is unknown.
             (_, Some(earlier_failure)) => Err(earlier_failure),
             (_, None) => Ok(None),
         }

@@ -1,5 +1,5 @@
-//! Each register is a file, replaced whole by a rename: the magic, a checksum of the rest, the format's number,
-//! the revision and the value.
+//! The registry in a local folder. Each key is a file, which is replaced atomically by a rename. A file holds the
+//! magic, a checksum of the rest, the format's version, the revision and the value.
 
 use std::{collections::HashMap, io, path::Path, sync::Arc};
 
@@ -22,12 +22,12 @@ pub struct FileRegistry {
     durable: Arc<Mutex<Durable>>,
 }
 
-/// The registers whose files are known to be durable. Only these are ever shown.
+/// A cache of the values whose files are known to be durable. No other value is ever returned.
 #[derive(Default)]
 struct Durable(HashMap<String, Register>);
 
 impl FileRegistry {
-    /// Creates the folder if need be. Blocks.
+    /// Creates the folder if necessary. This call blocks.
     pub fn open(folder: &Path) -> io::Result<Self> {
         Ok(Self { disk: OsDisk::open(folder)?, durable: Arc::default() })
     }
@@ -72,7 +72,7 @@ impl Durable {
         if let Some(register) = self.0.get(name) {
             return Ok(register.clone());
         }
-        // Synced first, since whoever wrote it may have been killed before the rename was durable.
+        // The file is synced first, since its writer may have been killed before the rename was durable.
         let register = match files.sync(name) {
             Ok(()) => Some(decode(&files.read(name, 0, usize::MAX)?)?),
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
@@ -83,12 +83,12 @@ impl Durable {
     }
 
     fn set(&mut self, files: &dyn Files, name: &str, revision: Revision, value: Bytes) -> io::Result<()> {
-        // If this fails part way, only the disk knows which value stands.
+        // The cached value is dropped first: if the write fails part way, only the disk knows which value is current.
         self.0.remove(name);
         let draft = format!("{name}.new");
         files.set_length(&draft, 0)?;
         files.write(&draft, 0, &encode(revision, &value))?;
-        // In a real folder, this syncs the bytes first.
+        // In a real folder, renaming syncs the file's bytes first.
         files.rename(&draft, name)?;
         self.0.insert(name.into(), Some((revision, value)));
         Ok(())

@@ -1,4 +1,4 @@
-//! The registry, twice: in a folder for a grid with one coordinator, and in etcd for one with several.
+//! Two implementations of the registry: a folder for a grid with one coordinator, and etcd for a grid with several.
 
 mod etcd;
 mod file;

@@ -1,7 +1,8 @@
-//! The bytes on a connection. The caller opens with the magic and a lane's number. From then on both sides send
-//! frames: a length in 4 bytes and a call's number in 8, both little-endian, and then the request or the reply.
+//! The framing of the peer protocol. The caller opens a connection with the magic, the version and a lane's number.
+//! From then on both sides send frames: a length in 4 bytes and a call's number in 8, both little-endian, and then the
+//! request or the reply.
 //!
-//! A caller of another version is sent [`refusal`] in place of a frame. That much must hold in every version.
+//! A caller of another version is sent [`refusal`] in place of a frame. Every future version must keep to this.
 
 use std::io;
 
@@ -13,7 +14,7 @@ use super::lanes::{self, LANES};
 
 const MAGIC: [u8; 7] = *b"gvpeer\0";
 const VERSION: u8 = 1;
-/// A length is believed only this far. Beyond it, the buffer grows as the bytes really arrive.
+/// A frame's declared length is trusted only up to this size. Beyond it, the buffer grows as the bytes arrive.
 const FIRST_BUFFER_BYTES: usize = 1 << 20;
 const GROWTH: usize = 8;
 
@@ -23,8 +24,9 @@ pub struct Frame {
 }
 
 impl Frame {
-    /// Asks for nothing. It gives the kernel something to deliver, by which it finds out that a connection is dead.
-    pub const NUDGE: Self = Self { call: u64::MAX, body: Bytes::new() };
+    /// An empty frame that the receiver ignores. It gives the kernel something to deliver, so that it notices a dead
+    /// connection.
+    pub const KEEPALIVE: Self = Self { call: u64::MAX, body: Bytes::new() };
 
     pub fn header(&self) -> [u8; 12] {
         let mut header = [0; 12];
@@ -60,7 +62,7 @@ pub fn greeting(lane: Lane) -> Vec<u8> {
     [&MAGIC[..], &[VERSION, lanes::number(lane) as u8]].concat()
 }
 
-/// As long as a frame's header.
+/// The reply to a caller of another version. It has the length of a frame's header.
 pub fn refusal() -> Vec<u8> {
     [&MAGIC[..], &[VERSION, 0, 0, 0, 0]].concat()
 }

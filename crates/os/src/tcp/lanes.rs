@@ -1,10 +1,12 @@
+//! Admission control for the peer protocol: limits the requests that a process handles at once in each lane.
+
 use std::sync::Arc;
 
 use bytes::Bytes;
 use gridvault_platform::{Lane, Service};
 use tokio::sync::Semaphore;
 
-/// In the order of their numbers on the wire.
+/// The lanes, in the order of their numbers on the wire.
 pub const LANES: [Lane; 9] = [
     Lane::Control,
     Lane::Read,
@@ -37,7 +39,7 @@ fn limits(lane: Lane) -> (usize, usize) {
         // These requests are short and their replies long, so it is the count that bounds the memory.
         Lane::Read => (512, 64 << 20),
         Lane::Copy => (128, 64 << 20),
-        // Roomy, so that what is waiting for one stalled disk leaves space for the node's other disks.
+        // Large, so that requests that wait for one stalled disk leave space for the node's other disks.
         Lane::Append => (8192, 256 << 20),
         Lane::Control | Lane::Ask | Lane::Write | Lane::PassAsk | Lane::PassWrite | Lane::Background => {
             (4096, 64 << 20)
@@ -45,27 +47,27 @@ fn limits(lane: Lane) -> (usize, usize) {
     }
 }
 
-/// A service, and the room that is left in each of its lanes.
+/// A service, and the remaining capacity of each of its lanes.
 pub struct Lanes {
     service: Arc<dyn Service>,
-    room: [Arc<Semaphore>; LANES.len()],
+    capacity: [Arc<Semaphore>; LANES.len()],
 }
 
 impl Lanes {
     pub fn new(service: Arc<dyn Service>) -> Self {
-        Self { service, room: LANES.map(|lane| Arc::new(Semaphore::new(limits(lane).1))) }
+        Self { service, capacity: LANES.map(|lane| Arc::new(Semaphore::new(limits(lane).1))) }
     }
 
-    /// Waits for room in the lane, and then has the request handled in a task of its own.
+    /// Waits for capacity in the lane (backpressure), and then handles the request in a task of its own.
     pub async fn dispatch(&self, lane: Lane, request: Bytes, deliver: impl FnOnce(Bytes) + Send + 'static) {
         // Charging every request at least an equal share of the bytes bounds their count as well.
         let (most_requests, most_bytes) = limits(lane);
         let charge = request.len().clamp(most_bytes / most_requests, most_bytes);
-        let room = self.room[number(lane)].clone().acquire_many_owned(charge as u32).await;
+        let capacity = self.capacity[number(lane)].clone().acquire_many_owned(charge as u32).await;
         let service = self.service.clone();
         tokio::spawn(async move {
             deliver(service.handle(request).await);
-            drop(room);
+            drop(capacity);
         });
     }
 }

@@ -1,4 +1,4 @@
-//! The caller's end of a connection.
+//! The client side of a peer connection: multiplexes calls, and matches replies to them.
 
 use std::{
     collections::HashMap,
@@ -24,14 +24,14 @@ use super::{
     stream,
 };
 
-/// A link without calls for this long is closed. In a large grid, their memory would add up.
+/// A link that has had no calls for this long is closed. In a large grid, the memory of idle links would add up.
 const LONGEST_IDLE: Duration = Duration::from_secs(30);
-/// A link on which a call is waiting is never quiet for much longer than this.
-const NUDGE_AFTER: Duration = Duration::from_secs(2);
+/// While a call is waiting, a keepalive frame is sent if nothing else has been sent for this long.
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(2);
 
 type Outcome = Result<Bytes, String>;
 
-/// Its queue holds only the requests of callers who are still waiting, so it cannot outgrow what they hold anyway.
+/// One connection. Its queue needs no limit, since it holds only the requests of callers that are still waiting.
 #[derive(Default)]
 pub struct Link {
     queue: SendQueue,
@@ -46,7 +46,7 @@ struct Calls {
     closed: bool,
 }
 
-/// Dropping it takes its request back, unless that has been sent.
+/// A call in flight. Dropping it withdraws the request, unless that has already been sent.
 pub struct Call {
     link: Arc<Link>,
     number: u64,
@@ -83,11 +83,11 @@ impl Link {
         Call { link: self.clone(), number, place: self.queue.push(Frame { call: number, body }), outcome }
     }
 
-    fn nudge_if_quiet(&self) {
+    fn send_keepalive_if_quiet(&self) {
         let mut calls = self.calls.lock();
-        if calls.last_sent.is_none_or(|sent| sent.elapsed() >= NUDGE_AFTER) && self.queue.is_empty() {
+        if calls.last_sent.is_none_or(|sent| sent.elapsed() >= KEEPALIVE_AFTER) && self.queue.is_empty() {
             calls.last_sent = Some(Instant::now());
-            self.queue.push(Frame::NUDGE);
+            self.queue.push(Frame::KEEPALIVE);
         }
     }
 
@@ -137,9 +137,9 @@ impl Link {
 impl Call {
     pub async fn reply(mut self) -> Outcome {
         loop {
-            match timeout(NUDGE_AFTER, &mut self.outcome).await {
+            match timeout(KEEPALIVE_AFTER, &mut self.outcome).await {
                 Ok(outcome) => return outcome.unwrap_or_else(|_| Err("the process is ending".into())),
-                Err(_) => self.link.nudge_if_quiet(),
+                Err(_) => self.link.send_keepalive_if_quiet(),
             }
         }
     }

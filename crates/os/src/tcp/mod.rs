@@ -1,4 +1,4 @@
-//! Calls between the processes of a grid, as frames over TCP.
+//! The transport between the processes of a grid: multiplexed remote procedure calls over TCP.
 //!
 //! A process has one connection to each lane of each other process that it calls. Any number of calls share it, and
 //! their replies come in any order. All the frames that are waiting go out in one system call, so the busier a pair
@@ -33,7 +33,7 @@ pub struct TcpNetwork {
     connector: Connector,
     acceptor: Acceptor,
     links: Mutex<HashMap<Endpoint, [Weak<Link>; LANES.len()]>>,
-    /// What this process serves itself, and the endpoint by which others know it.
+    /// This process's own endpoint and service, so that its calls to itself can skip the socket.
     own: RwLock<Option<(Endpoint, Weak<Lanes>)>>,
 }
 
@@ -47,7 +47,7 @@ impl TcpNetwork {
         Arc::new(Self { connector, acceptor, ..Self::default() })
     }
 
-    /// Has `service` answer calls until the future is dropped. This process's own calls to `endpoint` skip the socket.
+    /// Serves calls with `service` until the future is dropped. This process's own calls to `endpoint` skip the socket.
     pub async fn serve(&self, listener: TcpListener, endpoint: Endpoint, service: Arc<dyn Service>) {
         let lanes = Arc::new(Lanes::new(service));
         *self.own.write() = Some((endpoint, Arc::downgrade(&lanes)));

@@ -1,3 +1,5 @@
+//! A connection's send queue, which batches waiting frames into vectored writes.
+
 use std::{
     collections::BTreeMap,
     convert::Infallible,
@@ -12,7 +14,7 @@ use tokio::{
 
 use super::frame::Frame;
 
-/// A write stops gathering frames at either of these. What it has gathered can no longer be withdrawn.
+/// The limits of one batch. A frame that is in a batch can no longer be withdrawn.
 const BATCH_FRAMES: usize = 256;
 const BATCH_BYTES: usize = 1 << 20;
 
@@ -26,19 +28,19 @@ pub struct SendQueue {
 
 #[derive(Default)]
 struct Waiting {
-    /// By place in the queue.
+    /// Keyed by position in the queue.
     frames: BTreeMap<u64, Frame>,
     next_place: u64,
     bytes: usize,
 }
 
-/// Counts its overhead too, so that a bound on bytes holds for empty frames as well.
+/// A frame's size including its overhead, so that a limit on bytes also limits empty frames.
 fn weight(frame: &Frame) -> usize {
     frame.body.len() + 2 * size_of::<Frame>()
 }
 
 impl SendQueue {
-    /// Returns its place.
+    /// Queues a frame, and returns its position for [`Self::withdraw`].
     pub fn push(&self, frame: Frame) -> u64 {
         let mut waiting = self.waiting.lock();
         let place = waiting.next_place;
@@ -50,7 +52,7 @@ impl SendQueue {
         place
     }
 
-    /// Does nothing if it is already on its way.
+    /// Removes a frame from the queue. Does nothing if the frame is already being sent.
     pub fn withdraw(&self, place: u64) {
         let mut waiting = self.waiting.lock();
         waiting.bytes -= waiting.frames.remove(&place).as_ref().map_or(0, weight);
@@ -60,7 +62,7 @@ impl SendQueue {
         self.waiting.lock().frames.is_empty()
     }
 
-    /// For one waiter at a time.
+    /// Waits until the queue holds at most `bytes`. Only one task may wait at a time.
     pub async fn drained_to(&self, bytes: usize) {
         while self.waiting.lock().bytes > bytes {
             self.drained.notified().await;

@@ -1,12 +1,12 @@
-//! The answering end of connections.
+//! The server side of peer connections.
 //!
-//! A request takes room in its lane only once it has arrived whole, and gives it back before its reply is sent. So a
-//! caller that freezes half way, in either direction, holds up its own connection and no other.
+//! A request takes capacity in its lane only once it has arrived whole, and releases it before its reply is sent. So a
+//! caller that freezes half way, in either direction, holds up only its own connection.
 
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use gridvault_platform::Lane;
-use gridvault_tls::{Acceptor, Guest, HandshakeLimiter};
+use gridvault_tls::{Acceptor, HandshakeLimiter, PendingHandshake};
 use tokio::{
     io::{AsyncRead, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -21,9 +21,9 @@ use super::{
     stream,
 };
 
-/// Every lane of a thousand nodes, twice over.
+/// About twice what every lane of a thousand nodes needs.
 const MAX_CONNECTIONS: usize = 16_384;
-/// No more requests are read from a caller who has left this much unread.
+/// Backpressure: no more requests are read from a caller while this many bytes of its replies are unsent.
 const MAX_UNSENT_BYTES: usize = 16 << 20;
 
 pub async fn accept(listener: TcpListener, tls: Acceptor, lanes: Arc<Lanes>) {
@@ -35,14 +35,14 @@ pub async fn accept(listener: TcpListener, tls: Acceptor, lanes: Arc<Lanes>) {
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                 Ok((socket, caller)) => {
-                    let (lanes, tls, guest) = (lanes.clone(), tls.clone(), handshake_limiter.enter(caller.ip()));
+                    let (lanes, tls, handshake) = (lanes.clone(), tls.clone(), handshake_limiter.enter(caller.ip()));
                     connections.spawn(async move {
-                        let Err(error) = converse(socket, &tls, guest, &lanes).await;
+                        let Err(error) = handle_connection(socket, &tls, handshake, &lanes).await;
                         tracing::debug!(%caller, %error, "a connection ended");
                     });
                 }
                 Err(error) => {
-                    // Most likely out of file descriptors, which passes.
+                    // The process is most likely out of file descriptors, which is temporary.
                     tracing::warn!(%error, "cannot accept a connection");
                     sleep(Duration::from_millis(100)).await;
                 }
@@ -51,19 +51,24 @@ pub async fn accept(listener: TcpListener, tls: Acceptor, lanes: Arc<Lanes>) {
     }
 }
 
-async fn converse(socket: TcpStream, tls: &Acceptor, guest: Guest, lanes: &Lanes) -> io::Result<Infallible> {
+async fn handle_connection(
+    socket: TcpStream,
+    tls: &Acceptor,
+    handshake: PendingHandshake,
+    lanes: &Lanes,
+) -> io::Result<Infallible> {
     let greeting = async {
         let (mut reader, mut writer) = stream::accept(socket, tls).await?;
         let lane = frame::read_greeting(&mut reader).await;
         if lane.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::Unsupported) {
             writer.write_all(&frame::refusal()).await?;
             writer.shutdown().await?;
-            // To close with its requests unread would reset the connection, and might take the refusal with it.
+            // Closing with requests unread would reset the connection, and the caller might never see the refusal.
             tokio::io::copy(&mut reader, &mut tokio::io::sink()).await?;
         }
         Ok((lane?, reader, writer))
     };
-    let (lane, reader, writer) = guest.prove(greeting).await?;
+    let (lane, reader, writer) = handshake.authenticate(greeting).await?;
     let replies = Arc::new(SendQueue::default());
     tokio::select! {
         failure = replies.send(writer) => failure,
@@ -80,7 +85,7 @@ async fn receive(
     loop {
         replies.drained_to(MAX_UNSENT_BYTES).await;
         let Frame { call, body } = Frame::read(&mut from).await?;
-        if call == Frame::NUDGE.call {
+        if call == Frame::KEEPALIVE.call {
             continue;
         }
         let replies = Arc::downgrade(replies);

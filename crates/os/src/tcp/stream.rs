@@ -11,16 +11,16 @@ use tokio::{
     time::timeout,
 };
 
-/// Time for the kernel to send its SYN twice.
+/// Long enough for the kernel to send its SYN twice.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// As long as the other end's handshake limiter waits. Until the handshake ends no nudge can be sent, so nothing else
-/// would tell that the other end has forgotten the connection.
+/// The same as the timeout of the other end's handshake limiter. No keepalive frame can be sent during the handshake,
+/// so nothing else would detect that the other end has forgotten the connection.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The kernel drops a connection that has made no headway for this long. Left alone it would back off for minutes,
-/// and the connection would stay silent long after a partition had healed.
+/// `TCP_USER_TIMEOUT`: the kernel drops a connection that has made no progress for this long. By default it would back
+/// off for minutes, and the connection would stay silent long after a network partition had healed.
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
-/// Probes only clear away the connections of callers that have vanished, since a live one closes an idle link sooner.
-/// A node has thousands, and probing each every few seconds would be most of its packets.
+/// TCP keepalive probes only clean up after callers that have vanished, since a live caller closes an idle link sooner.
+/// They are rare because a node has thousands of connections, and frequent probes would be most of its packets.
 const PROBES: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(90)).with_interval(LONGEST_SILENCE);
 
 pub async fn connect(
@@ -31,7 +31,7 @@ pub async fn connect(
     Ok(halves(timeout(HANDSHAKE_TIMEOUT, tls.connect(tuned(socket)?)).await??))
 }
 
-/// With TLS, it returns only once the caller has proved to be a member of the grid.
+/// With TLS, this returns only once the caller has proved that it is a member of the grid.
 pub async fn accept(
     socket: TcpStream,
     tls: &Acceptor,

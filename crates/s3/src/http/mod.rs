@@ -56,11 +56,11 @@ pub async fn serve(listener: TcpListener, tls: Acceptor, service: S3Service) -> 
                 continue;
             }
         };
-        let (guest, permit, tls, service) =
+        let (handshake, permit, tls, service) =
             (handshake_limiter.enter(from.ip()), connections.permit(), tls.clone(), service.clone());
         tokio::spawn(async move {
             tokio::select! {
-                Err(error) = guest.prove(permit.until_taken().map(Ok)) => tracing::debug!(%error, %from, "closing"),
+                Err(error) = handshake.authenticate(permit.until_taken().map(Ok)) => tracing::debug!(%error, %from, "closing"),
                 () = open(socket, tls, service, permit.clone()) => {}
             }
         });

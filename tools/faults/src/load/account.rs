@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use gridvault_api::Token;
 use gridvault_block::Domain;
-use gridvault_grpc::{ClientConfig, Pass, Remote};
+use gridvault_grpc::{ClientConfig, ClientCredentials, Remote};
 
 use super::tap::Tap;
 use crate::record::Recorder;
@@ -19,15 +19,15 @@ pub struct Account {
 
 impl Account {
     pub fn new(config: &ClientConfig, domain: Domain) -> anyhow::Result<Self> {
-        Self::with_pass(config, config.pass()?, domain)
+        Self::with_pass(config, config.credentials()?, domain)
     }
 
     /// An administrator who acts in one domain alone, as with `--domain`.
     pub fn within(config: &ClientConfig, domain: Domain) -> anyhow::Result<Self> {
-        Self::with_pass(config, config.pass()?.within(domain), domain)
+        Self::with_pass(config, config.credentials()?.within(domain), domain)
     }
 
-    fn with_pass(config: &ClientConfig, pass: Pass, domain: Domain) -> anyhow::Result<Self> {
+    fn with_pass(config: &ClientConfig, pass: ClientCredentials, domain: Domain) -> anyhow::Result<Self> {
         let mut gateways = Vec::new();
         for endpoint in &config.gateways {
             gateways.push((endpoint.clone(), Arc::new(Remote::new(endpoint, &pass, Arc::default())?)));

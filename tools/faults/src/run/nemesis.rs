@@ -248,7 +248,7 @@ impl Nemesis<'_> {
     where
         F: Future<Output = gridvault_api::Result<T>>,
     {
-        let (gateways, pass) = (self.grid.gateways(), self.grid.client_config().pass().ok()?);
+        let (gateways, pass) = (self.grid.gateways(), self.grid.client_config().credentials().ok()?);
         let gateway = &gateways[now() as usize % gateways.len()];
         self.runtime.block_on(async { limited(call(Remote::new(gateway, &pass, Arc::default())?)).await }).ok()
     }

@@ -21,7 +21,7 @@ static NODES: LazyLock<Vec<NodeReport>> = LazyLock::new(|| {
 pub fn run(input: &[u8]) {
     let text = String::from_utf8_lossy(input);
     _ = (parse_size(&text), parse_duration(&text), text.parse::<Key>(), text.parse::<Prefix>());
-    _ = gridvault_grpc::ClientConfig::parse(&text).and_then(|config| config.pass());
+    _ = gridvault_grpc::ClientConfig::parse(&text).and_then(|config| config.credentials());
     _ = gridvault_api::Token::stated_grant(&text);
     assert!(text.parse().and_then(|token| gridvault_api::TokenKey([1; 32]).verify(&token)).is_err());
     _ = gridvault_grpc::Remote::new(&text, &Default::default(), Arc::default());

@@ -39,7 +39,7 @@ const METHODS: [&str; 11] = [
     "Blocks/LookUp",
     "Blocks/List",
     "Operator/Status",
-    "Operator/AdminCommand",
+    "Operator/Execute",
 ];
 
 struct Ends {

@@ -216,7 +216,7 @@ impl Grid {
 
     /// The same, with the token in the configuration of this name.
     pub fn gateway_as(&self, config: &str) -> Retrying {
-        let pass = gridvault_grpc::ClientConfig::read(&self.path(config)).unwrap().pass().unwrap();
+        let pass = gridvault_grpc::ClientConfig::read(&self.path(config)).unwrap().credentials().unwrap();
         Retrying(Remote::new(&self.endpoint(), &pass, Arc::default()).unwrap())
     }
 }
