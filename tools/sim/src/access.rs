@@ -1,7 +1,8 @@
-//! What users do with tokens, locks, holds and conditions during a random run, and what the grid owes them afterwards.
+//! The access-control workload of a random run (tokens, locks, holds and conditional writes), and the checks on it
+//! afterwards.
 //!
-//! Anybody may try any of it. Its link checks that it is denied to those who have no right to it, and the key's history
-//! checks the rest.
+//! Any user may try any activity. The user's `Link` checks that calls without the right are denied, and the
+//! linearizability check covers the rest.
 
 use std::time::Duration;
 
@@ -85,7 +86,7 @@ impl AccessActivity {
     }
 }
 
-/// Of any role but the administrator's. The domains are few, so that tokens meet in them.
+/// A random token of any role but admin. There are few domains, so that tokens share them.
 pub fn any_token(dice: &Dice, name: String) -> NewToken {
     let roles = [Role::Watch, Role::Read, Role::Append, Role::Append, Role::Write, Role::Write, Role::Write];
     let role = dice.pick(roles).unwrap_or(Role::Write);
@@ -147,7 +148,7 @@ pub async fn end_locks(administrator: &User, roots: &[Root]) -> Check {
     Ok(())
 }
 
-/// Once every version has been deleted, the log has an entry for the deletion of each.
+/// Checks, after every version has been deleted, that the audit log has an entry for each deletion.
 pub async fn check_log(administrator: &User) -> Check {
     let (mut unlogged, mut after) = (administrator.grid.transcript.roots_seen(), AuditEventId::default());
     while let Some(first) = unlogged.first() {
@@ -166,7 +167,7 @@ pub async fn check_log(administrator: &User) -> Check {
     Ok(())
 }
 
-/// Some locks end during the random run, and some outlast the run.
+/// A random end for a lock. Some locks end during the random run, and some outlast it.
 fn any_end(user: &User) -> Until {
     let world = &user.grid.world;
     let length = Duration::from_millis(world.dice.scale(100..=1_000_000));
@@ -174,7 +175,8 @@ fn any_end(user: &User) -> Until {
     if world.dice.chance(0.5) { Until::After(length) } else { Until::At { time_ms } }
 }
 
-/// Never a tree that was made block by block: after a disaster those cannot be healed, and have to be deleted.
+/// A random backup. Never a tree that was built block by block: after a disaster those cannot be healed, and must stay
+/// deletable.
 async fn any_backup(user: &User) -> Option<Root> {
     let roots = user.roots().await.ok()?;
     user.grid.world.dice.pick(roots.into_iter().filter(|root| user.grid.transcript.content_of(root).is_some()))

@@ -1,4 +1,4 @@
-//! The machines of a simulated grid, and the hands that start and stop them.
+//! The machines of a simulated grid: starting, stopping and destroying its nodes and coordinators.
 
 use std::{
     collections::BTreeMap,
@@ -39,7 +39,8 @@ pub struct Shape {
     pub limits: Limits,
 }
 
-/// One supernode with tiny containers and checkpoints, which neither splits, collects nor rebuilds unless asked to.
+/// The default is one supernode with tiny containers and checkpoints. It splits, collects garbage and rebuilds only
+/// when asked to.
 impl Default for Shape {
     fn default() -> Self {
         let settings = Settings {
@@ -68,7 +69,7 @@ pub struct Grid {
     machines: Mutex<BTreeMap<String, Machine>>,
     known: Mutex<Known>,
     oracle: Mutex<Oracle>,
-    /// Of every node's process that has ever run.
+    /// The spill memory of every node process that has ever run.
     spill_memories: Mutex<Vec<(String, Arc<Memory>)>>,
 }
 
@@ -81,11 +82,11 @@ struct Known {
 }
 
 struct Machine {
-    /// A coordinator has none.
+    /// Empty for a coordinator.
     disks: Vec<Arc<SimDisk>>,
     process: Arc<Process>,
     node: Option<Arc<Node>>,
-    /// It never runs again.
+    /// The machine never runs again.
     scrapped: bool,
 }
 
@@ -117,7 +118,7 @@ impl Grid {
         (0..self.shape.coordinators).map(|number| format!("coord{number}")).collect()
     }
 
-    /// Up or down, but not scrapped.
+    /// The nodes that are up or down, but not destroyed.
     pub fn nodes(&self) -> Vec<String> {
         let machines = self.machines.lock();
         let nodes = machines.iter().filter(|(_, machine)| !machine.disks.is_empty() && !machine.scrapped);
@@ -152,7 +153,7 @@ impl Grid {
         self.gate(name).map(|(process, gate)| (process, gate.gateway(Grant::founder())))
     }
 
-    /// The truth: what is in the registry, or was until it was lost.
+    /// The map that is in the registry, or was until the registry was lost.
     pub fn map(&self) -> Option<Arc<Map>> {
         let mut known = self.known.lock();
         if let Some(bytes) = self.registry.peek(MAP_KEY).filter(|bytes| *bytes != known.bytes) {
@@ -162,13 +163,13 @@ impl Grid {
         known.map.clone()
     }
 
-    /// The last that has been opened, which a rebuilt map may not know.
+    /// The last epoch that has been opened, which a rebuilt map may not know.
     pub fn epoch(&self) -> Epoch {
         self.map();
         self.known.lock().epoch
     }
 
-    /// An order that no node had heard of is lost with the registry.
+    /// How often the registry has been lost. An admin command that no node had heard of is lost with it.
     pub fn registries_lost(&self) -> u64 {
         self.known.lock().registries_lost
     }
@@ -216,7 +217,7 @@ impl Grid {
         self.machines.lock().entry(name.to_owned()).and_modify(|machine| machine.scrapped = true);
     }
 
-    /// Scraps one node, and restarts another with that one's disks beside its own.
+    /// Destroys the node `from`, and restarts `into` with the disks of both.
     pub fn salvage(self: &Arc<Self>, from: &str, into: &str) {
         self.scrap(from);
         self.strike(into, Blow::Kill);
@@ -240,7 +241,7 @@ impl Grid {
         process.resume();
     }
 
-    /// Ends every fault that is not damage.
+    /// Ends every temporary fault. Destroyed data stays destroyed.
     pub fn calm(self: &Arc<Self>) {
         self.world.wires.calm();
         self.registry.process.resume();
@@ -250,7 +251,7 @@ impl Grid {
         }
     }
 
-    /// Nodes hold the world, and through its tasks the grid.
+    /// Kills all machines. This breaks a reference cycle: nodes hold the world, whose tasks hold the grid.
     pub fn dismantle(&self) {
         let machines = std::mem::take(&mut *self.machines.lock());
         machines.values().for_each(|machine| machine.process.strike(Blow::Kill));

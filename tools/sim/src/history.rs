@@ -1,4 +1,5 @@
-//! P2: all that was asked and answered about one key must fit a single order of events that respects real time.
+//! The linearizability checker (P2): all requests and replies about one key must fit a single order of events that
+//! respects real time.
 //!
 //! The search is Wing and Gong's, over a model of one key that is written from `docs/security.md` and shares no code
 //! with the grid. So the same check covers conditions, locks, holds, amendments, and what each domain sees.
@@ -241,7 +242,7 @@ impl Model {
         match why {
             Refusal::Conflict => self.conflicts(by, change),
             Refusal::NotFound => extension.is_some_and(|(live, _)| live.is_none()),
-            // A lock that has run out may still stand in the way of one attempt. The reckoning checks that locks end.
+            // An expired lock may still refuse one attempt. The final checks of the run make sure that locks end.
             Refusal::Denied => {
                 self.named(by, change.delete).iter().any(|(_, live)| live.lock_ms.1.max(live.held_until_ms) > 0)
                     || extension.is_some_and(|(live, end)| live.is_some_and(|live| live.lock_ms.1 > *end.start()))

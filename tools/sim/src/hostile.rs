@@ -1,4 +1,4 @@
-//! What a hostile client tries during a random run, with a genuine token and the raw API.
+//! The attacks that a hostile client tries during a random run, with a genuine token and the raw API.
 //!
 //! To add an attack, give it a variant, a place in [`Attack::ALL`] and an arm in [`Attack::perform`]. What the grid may
 //! accept goes through `user.call`, which checks it and enters it in the transcript like an honest call. What it must
@@ -27,7 +27,7 @@ use crate::{
     workload::{await_epoch, blank_request, retain, store},
 };
 
-/// The token that [`Attack::PileUpRefusals`] uses, and its room. Nothing else is sent under that number.
+/// The token of [`Attack::PileUpRefusals`], and its quota. Nothing else is sent under that serial number.
 pub const CRAMPED: Serial = Serial(u32::MAX - 1);
 pub const CRAMPED_ROOM_BYTES: u64 = 1 << 10;
 
@@ -53,7 +53,8 @@ pub enum Attack {
     ReplayOthersId,
     /// Many calls at once, which leave garbage, postpone epochs, and announce blocks that never come.
     Flood,
-    /// Many root requests at once that are refused, by a token with little room. The oracle checks how many are kept.
+    /// Many concurrent root requests that are refused, from a token with a small quota. The oracle checks how many are
+    /// remembered.
     PileUpRefusals,
 }
 
@@ -330,7 +331,7 @@ async fn flood(user: &User) -> Result<()> {
     Ok(())
 }
 
-/// The deletions name a live version if there is one, since a deletion that succeeds needs no room.
+/// The deletions name a live version if there is one, since a deletion that succeeds needs no quota.
 async fn pile_up_refusals(user: &User, own_key: Key) -> Result<()> {
     let (dice, room_bytes) = (&user.grid.world.dice, Some(CRAMPED_ROOM_BYTES));
     let grant = Grant { serial: CRAMPED, role: Role::Write, prefix: String::new(), room_bytes, ..user.grant.clone() };

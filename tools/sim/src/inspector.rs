@@ -1,8 +1,8 @@
-//! Checks that read what a power cut would leave on the disks, and trust no status.
+//! Durability checks, which read what a power cut would leave on the disks and trust no status.
 //!
-//! The node's fragment count, behind `gridvault inspect`, counts much the same. This shares only the reading of a disk
-//! with it, on purpose: it judges a running grid, counts previous owners too, and takes the live blocks from the
-//! transcript, not from the grid.
+//! `gridvault inspect` counts much the same. On purpose, this module shares only the reading of a disk with it: these
+//! checks judge a running grid, count previous owners too, and take the live blocks from the transcript and not from
+//! the grid.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,7 +23,7 @@ use crate::{Check, grid::Grid, world::SimDisk};
 
 struct Platters<'a> {
     map: &'a Map,
-    /// By node.
+    /// Each node's disks, by its name.
     disks: BTreeMap<String, Vec<Inspector>>,
 }
 
@@ -109,7 +109,8 @@ impl<'a> Platters<'a> {
     fn of(grid: &Grid, map: &'a Map) -> Self {
         let recover = |node: &str, disk: &SimDisk| {
             let recovered = Inspector::recover_with(disk.platter(), &grid.shape.limits);
-            // A replay stops at rot. So if it refuses what it reads, the node has written what it cannot read back.
+            // A replay stops at corruption. So if it rejects what it reads, the node has written what it cannot read
+            // back.
             if let Some(error) = recovered.as_ref().err().filter(|error| error.kind() == ErrorKind::InvalidData) {
                 grid.world.fail(format!("R19: {node} could not start from its disk: {error}"));
             }
@@ -138,7 +139,7 @@ impl<'a> Platters<'a> {
         self.disks.get(self.name(holder)).into_iter().flatten()
     }
 
-    /// From the longest log that has reached the present term, if there is one yet.
+    /// The supernode's state, from the longest log that has reached the present term, if there is one yet.
     fn state(&self, supernode: &Supernode) -> Option<State> {
         let disks = supernode.slots.iter().flat_map(|slot| self.at(slot.owner));
         let mut logs: Vec<_> = disks.map(|disk| (disk.last(supernode.prefix), disk)).collect();

@@ -1,6 +1,8 @@
-//! One grid of any size, taken through all that happens to a grid, with the cost of each stage in messages.
+//! A scalability test: takes one grid of any size through backups, failures, growth and garbage collection, and counts
+//! the messages of each stage.
 //!
-//! Random runs find races, and are small so that there can be many. This finds what grows with the square of the size.
+//! Random runs find races, and are small so that there can be many. This finds costs that grow with the square of the
+//! size.
 
 use std::{sync::Arc, time::Duration};
 
@@ -92,7 +94,7 @@ async fn live(grid: &Arc<Grid>, mut report: impl FnMut(Stage)) -> Check {
     grid.transcript.check_histories()
 }
 
-/// New data from each machine, about a block for each node in all.
+/// A night's backups: new data from each machine, about one block for each node in all.
 async fn night(grid: &Arc<Grid>) -> Check {
     let back_up = async |number| {
         let (name, bytes) = (format!("machine{number}"), 256 * grid.shape.nodes / BACKUPS + 2000);

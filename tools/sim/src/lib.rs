@@ -1,7 +1,8 @@
-//! A whole grid of the real node, coordinator and client code, on one thread and on virtual time.
+//! Deterministic simulation testing: a whole grid of the real node, coordinator and client code, on one thread and on
+//! virtual time, with fault injection.
 //!
 //! A seed decides everything, so a seed and a commit replay any failure. [`run_seed`] draws a grid, a workload and a
-//! set of faults, and checks the promises. [`SimGrid`] offers the same rig to short scripted scenarios.
+//! set of faults, and checks the promises. [`SimGrid`] runs short scripted scenarios under the same checks.
 
 mod access;
 mod grid;
@@ -33,5 +34,5 @@ pub use scenario::{Past, SimGrid};
 pub use wide::WideTree;
 pub use world::{Ailment, Blow, Leg, Marks};
 
-/// Says why, if a promise was broken.
+/// The result of a check. The error says which promise was broken, and how.
 pub type Check<T = ()> = Result<T, String>;

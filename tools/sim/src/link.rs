@@ -1,7 +1,7 @@
-//! A client's connection to one gateway, in place of gRPC.
+//! A simulated client's connection to one gateway, in place of gRPC.
 //!
-//! Every call is checked and entered in the transcript at the gateway's end, where it takes the least time and where
-//! even a reply that will be lost can be seen.
+//! Every call is checked and recorded in the transcript at the gateway's end. There the call's interval is shortest,
+//! and even a reply that will be lost can be seen.
 
 use std::{
     sync::{Arc, OnceLock},

@@ -1,4 +1,4 @@
-//! Runs many seeds, or replays one with its log.
+//! The simulator's command line: runs many seeds, or replays one with its log.
 
 use std::{num::NonZero, ops::Range, process::ExitCode, time::Instant};
 
@@ -30,7 +30,7 @@ struct Args {
     /// Instead of a random run, take a grid of so many nodes through its life, and print the messages of each stage
     #[arg(long, requires = "seed", value_parser = clap::value_parser!(u16).range(18..))]
     nodes: Option<u16>,
-    /// For that grid. A full one of 240 nodes has about 200
+    /// Slots for each node of the grid of --nodes. A full grid of 240 nodes has about 200
     #[arg(long, requires = "nodes", default_value_t = 12)]
     slots_per_node: u32,
 }
@@ -44,7 +44,7 @@ fn main() -> ExitCode {
         return if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     }
     let (mut seeds, mut failed, mut virtual_seconds, mut marks) = (0, 0, 0, gridvault_sim::Marks::new());
-    // The same for two builds just when every message and every write came at the same time in both.
+    // Two builds give the same hash exactly if every message and every write came at the same time in both.
     let mut trace = 0;
     let mut tally = |outcome: Outcome| {
         trace ^= outcome.trace_hash;

@@ -1,7 +1,9 @@
-//! Judges every collection round by a plain mark and sweep of the same frozen state, as it lies on the platters.
+//! A test oracle for garbage collection: checks every round against a plain mark and sweep of the same frozen state, as
+//! it lies on the disks.
 //!
-//! It looks in the instant in which the registry opens the next epoch. Every supernode then has its round result, and
-//! none can have acted on it. It takes no time and draws nothing, so a run is the same with it and without.
+//! It runs in the instant in which the registry opens the next epoch. Every supernode then has its round result, and
+//! none can have acted on it. The oracle takes no virtual time and draws no random numbers, so it does not change a
+//! run.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,7 +37,7 @@ type Peers = (u8, [Option<Mount>; SLOTS]);
 #[derive(Default)]
 pub struct Oracle {
     last: Option<Arc<Map>>,
-    /// The last that has been opened, which a rebuilt map may not know.
+    /// The last epoch that has been opened, which a rebuilt map may not know.
     epoch: Epoch,
     audit_has_failed: bool,
     terms: BTreeMap<(Prefix, Term), Peers>,
@@ -46,7 +48,7 @@ struct Block {
     children: BTreeSet<Address>,
     before: RefCount,
     judged: RefCount,
-    /// In the round's own epoch, which it cannot see.
+    /// Whether the block was touched in the round's own epoch, which the round cannot see.
     touched_since: bool,
 }
 
@@ -89,7 +91,7 @@ impl Oracle {
                 format!("R17: epoch {epoch} has ended, and no disk has the round result of {prefix:?}")
             })?;
             check_remembered_requests(&state)?;
-            // It is its parent's, if the supernode has written nothing yet.
+            // The state is the parent's, if the supernode has written nothing since its split.
             state.roots.narrow(prefix);
             state.roots.frozen().for_each(|(top, change)| *counts.entry(top).or_default() += change);
             for (address, entry) in state.index.range(prefix.addresses()) {
@@ -133,8 +135,8 @@ impl Oracle {
     }
 }
 
-/// R2: a token's room bounds what is remembered of its requests. This counts less for each than any could take, and so
-/// does not rest on the state's own accounts.
+/// R2: a token's quota bounds the requests that are remembered for it. This counts less for each request than any could
+/// take, and so does not rely on the state's own accounting.
 fn check_remembered_requests(state: &State) -> Check {
     let keys = state.roots.requests.senders().filter(|(token, _)| *token == CRAMPED);
     match keys.map(|(_, key)| 64 + key.as_str().len() as u64).sum() {

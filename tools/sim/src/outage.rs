@@ -1,5 +1,5 @@
-//! An outage beyond P1 that is then undone. More than three of a supernode's peers fail at once, but at most three lose
-//! anything. Whatever the grid and a hasty operator do meanwhile, every backup must be whole once the others are back.
+//! A temporary outage beyond P1. More than three of a supernode's peers fail at once, but at most three lose data.
+//! Whatever the grid and a hasty operator do meanwhile, every backup must be whole once the peers are back.
 
 use std::{sync::Arc, time::Duration};
 
@@ -17,7 +17,7 @@ use crate::{
     world::{Ailment, Blow},
 };
 
-/// R20. `checker` is a patient client.
+/// Checks R20, that the last copies are never deleted. `checker` must have a long timeout.
 pub async fn outage(grid: &Arc<Grid>, checker: &User) -> Check {
     let dice = &grid.world.dice;
     let away_count = if dice.chance(0.6) { SLOTS - QUORUM } else { dice.within(2..=6) };
@@ -81,7 +81,7 @@ pub async fn outage(grid: &Arc<Grid>, checker: &User) -> Check {
     }
     wait_for_all_nodes(grid, checker).await?;
     if given_up {
-        // The collection below must not be what brings a backup back.
+        // Check this first: the garbage collection below must not be what brings a backup back.
         within(HEALING_TIME, "R20: mending every backup", wait_for_all_fragments(grid, checker)).await?;
         // R6: with four holders given up, even a block that was never acknowledged counts as lost until it is
         // collected.

@@ -1,7 +1,8 @@
-//! What a seed is going to try.
+//! The plan of a random run: the grid, the workload and the faults that a seed draws.
 //!
-//! Each seed takes only some of the faults and some of the activities. With all of them at once, one hides another: a
-//! grid that is always cut in two never gets far enough with a split to be killed in the middle of it.
+//! This is swarm testing: each seed takes only some of the faults and some of the activities. With all of them at once,
+//! one hides another: a grid that is always partitioned never gets far enough with a split to crash in the middle of
+//! it.
 
 use std::time::Duration;
 
@@ -59,7 +60,7 @@ impl Theme {
 pub struct Plan {
     pub themes: Vec<Theme>,
     pub shape: Shape,
-    /// They are administrators.
+    /// The number of users with an administrator's token.
     pub users: usize,
     /// Further users, each with a token of its own and its own activities.
     pub tenants: Vec<(NewToken, Vec<Activity>)>,
@@ -70,11 +71,12 @@ pub struct Plan {
     /// The longest pause between two faults.
     pub fault_gap_ms: u64,
     pub random_run: Duration,
-    /// So much is backed up as the random run begins, while no container is filled: enough for one split after another.
+    /// This much is backed up as the random run begins, while no container is filled: enough for one split after
+    /// another.
     pub flood_bytes: Option<usize>,
     /// It is written as the random run begins.
     pub wide_tree: Option<WideTree>,
-    /// Afterwards, more nodes are destroyed than the code can make up for.
+    /// Whether, afterwards, more nodes are destroyed than the erasure code can make up for.
     pub disaster: bool,
 }
 

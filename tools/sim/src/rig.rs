@@ -1,4 +1,4 @@
-//! The runtime that a simulated grid lives in.
+//! The single-threaded tokio runtime, with a paused clock, in which a simulated grid runs.
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,4 +1,5 @@
-//! What each token may do, written from `docs/security.md`. It shares no code with the guard that it is held against.
+//! A reference model of authorization: what each token may do, written from `docs/security.md`. It shares no code with
+//! the gateway's guard, which it checks.
 
 use gridvault_api::{DELETE_MARKER, Grant, Key, NewToken, RESERVED_KEYS, Role, RootRequest, Token, Until};
 use gridvault_block::Domain;
@@ -68,7 +69,7 @@ pub fn to_write_root(grant: &Grant, request: &RootRequest) -> Right {
     }
 }
 
-/// Whether the request may be denied for the token's room or its longest lock, whatever the key's versions are.
+/// Whether the request may be denied for the token's quota or its longest lock, whatever the key's versions are.
 pub fn may_exceed_a_limit(grant: &Grant, request: &RootRequest) -> bool {
     let too_long = |longest| request.lock.is_some_and(|it| !matches!(it.until, Until::After(time) if time <= longest));
     grant.room_bytes.is_some_and(|room| room < NewToken::USUAL_ROOM_BYTES) || grant.longest_lock.is_some_and(too_long)

@@ -1,4 +1,4 @@
-//! One seed: a random run of faults under load, and then everything that the grid owes once it has passed.
+//! The run of one seed: faults under load, and then the checks that the grid recovers and has kept its promises.
 
 use std::{
     ops::Range,
@@ -41,7 +41,7 @@ pub struct Outcome {
     pub result: Check,
     pub marks: Marks,
     pub virtual_time: Duration,
-    /// Of every message and every write to a disk, with its time.
+    /// A hash of every message and every write to a disk, with its time.
     pub trace_hash: u64,
 }
 
@@ -218,7 +218,8 @@ async fn disaster(grid: &Arc<Grid>) -> Check {
     Ok(())
 }
 
-/// The grid must heal, keep every live backup through 3 more losses, and collect exactly the rest.
+/// The final checks: the grid must heal, keep every live backup through 3 more losses, and garbage collect exactly the
+/// rest.
 async fn reckon(grid: &Arc<Grid>) -> Check {
     // An exact count is fair only once the slowest message of the random run has arrived.
     sleep(Duration::from_millis(8_100)).await;

@@ -1,6 +1,6 @@
-//! What the gateways were asked and what they answered, kept apart from the grid so that it can be held against it.
+//! The history of a run: every request to a gateway and its reply, recorded outside the grid for the checkers.
 //!
-//! Each backup bears a tag of its own as its root's metadata, by which a root that turns up anywhere is traced to it.
+//! Each backup has a unique tag as its root's metadata, so any root that turns up can be traced to its backup.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -171,7 +171,8 @@ impl Transcript {
         Ok(())
     }
 
-    /// If so, its blocks may be gone. Neither a locked version may be, nor one that only other domains have named.
+    /// Whether a deletion of this version may have succeeded, so that its blocks may be gone. Never true of a locked
+    /// version, nor of a version that only other domains have tried to delete.
     pub fn may_be_deleted(&self, root: &Root) -> bool {
         let books = self.0.lock();
         let deletes = |Asked { by, request, ended, .. }: &Asked| {
@@ -200,7 +201,7 @@ impl Transcript {
         self.0.lock().beyond_the_promise = beyond;
     }
 
-    /// The plain mark phase, with which collection has to agree.
+    /// The blocks that `roots` reach: a plain mark phase, with which garbage collection has to agree.
     pub fn reachable_from(&self, roots: &[Root]) -> BTreeSet<Address> {
         let books = self.0.lock();
         let (mut reached, mut edge) = (BTreeSet::new(), roots.iter().map(|root| root.address).collect::<Vec<_>>());

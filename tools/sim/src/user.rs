@@ -1,4 +1,4 @@
-//! Somebody with the real client, who knows what each of its answers ought to be.
+//! A simulated user: the real client, with checks on each of its results.
 
 use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
@@ -24,7 +24,7 @@ use crate::{
     world::Process,
 };
 
-/// How long a grid without faults may take to heal, or to carry out an order.
+/// How long a grid without faults may take to heal, or to carry out an admin command.
 pub const HEALING_TIME: Duration = Duration::from_secs(300);
 const RETRY_EVERY: Duration = Duration::from_millis(300);
 
@@ -177,7 +177,8 @@ impl User {
         self.wait_until("healthy and settled", settled).await
     }
 
-    /// It must be done within [`HEALING_TIME`] of first being given, even if it is lost with the registry meanwhile.
+    /// Runs an admin command to its end. That must take at most [`HEALING_TIME`], even if the command is lost with the
+    /// registry meanwhile.
     pub async fn carry_out(&self, command: AdminCommand) -> Check<Status> {
         tracing::info!("{command:?}");
         let losses = || self.grid.registries_lost();
@@ -192,7 +193,8 @@ impl User {
                 }
                 Err(error) => return Err(format!("{command:?} failed: {error}")),
             };
-            // Only an order that no node had heard of is lost. One that the rebuilt map has must go on by itself.
+            // Only a command that no node had heard of is lost. A command that the rebuilt map has must go on by
+            // itself.
             let is_lost = || losses() != before && self.grid.map().is_some_and(|map| !knows_of(&map, &admin_reply));
             let is_over = |status: &Status| is_lost() || admin_reply.is_done(status);
             let status = self.wait_at_most(deadline, &format!("done with {command:?}"), is_over).await?;

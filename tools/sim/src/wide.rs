@@ -1,4 +1,4 @@
-//! A client whose trees are far wider or deeper than a backup's, so that rounds have more to hold than fits in memory.
+//! A workload whose trees are far wider or deeper than a backup's, so that garbage collection has to spill to disk.
 
 use bytes::Bytes;
 use gridvault_api::{self as api, BlockApi, NewBlock, Pace, RequestId, Retention, RootRequest};

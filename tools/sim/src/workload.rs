@@ -1,4 +1,5 @@
-//! What users do during the random run. They share a few keys and most of their data, so that they meet.
+//! The users' workload during a random run. They share a few keys and most of their data, so that their operations
+//! race.
 
 use std::{io, time::Duration};
 

@@ -1,4 +1,4 @@
-//! Faults that wait for a step of some protocol, and strike whoever takes it.
+//! Crash points: faults that wait for a step of some protocol, and hit the process that takes it.
 
 use gridvault_wire::{
     Request,
@@ -89,7 +89,8 @@ impl Nemesis {
         self.ambush_at(dice.several(3, steps), 16, blow).await
     }
 
-    /// Strikes at one of the `first` few times that any of `steps` is taken.
+    /// Waits until one of `steps` is taken, skipping fewer than `first` occurrences, and strikes the process that took
+    /// it.
     async fn ambush_at(&self, steps: Vec<Step>, first: u64, blow: Blow) -> Option<String> {
         let (world, dice) = (&self.grid.world, self.dice());
         let mut traps: Vec<_> =

@@ -8,7 +8,7 @@ pub enum Fault {
     StrikeCoordinator,
     /// Waits for a step of some protocol, and strikes whoever takes it.
     Ambush,
-    /// The same, but the whole grid loses power at that step.
+    /// Like `Ambush`, but the whole grid loses power at that step.
     Blackout,
     Partition,
     BadWeather,
@@ -28,7 +28,7 @@ pub enum Fault {
     TornDirectWrite,
     /// Too many disks are slow for any one to be blamed, and perhaps the network is too.
     GeneralStall,
-    /// No checkpoint gets on for a while, so logs grow to their limit. Then the power may fail just after a trim.
+    /// Checkpoints are blocked for a while, so logs grow to their limit. Then the power may fail just after a trim.
     HeldCheckpoints,
     /// The registry is restored from a snapshot of itself, or of a stray one.
     OldRegistry,
@@ -47,7 +47,7 @@ pub enum Harm {
     RollBack,
     FailingDisk,
     Scrap,
-    /// An operator gives up a node that then comes back.
+    /// An operator gives up a node (`node forget`), which then comes back.
     Forsake,
 }
 

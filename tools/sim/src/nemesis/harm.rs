@@ -1,4 +1,4 @@
-//! Faults that destroy something.
+//! Faults that destroy data: bit rot, bad sectors, and wiped, rolled-back or dead disks.
 //!
 //! They stay within P1: they harm at most 3 nodes, and then wait until the grid itself says that it is healthy again.
 //! If it says so too early, data is lost and the run fails.
@@ -23,12 +23,13 @@ pub(super) struct Books {
     /// Only a scrub would find some of the harm.
     hidden: bool,
     leaving: BTreeSet<String>,
-    /// These stay harmed, since the order to forget them may be delivered again at any time.
+    /// Nodes that were given up. They count as harmed for good, since the `Forget` command may be delivered again at
+    /// any time.
     forsaken: BTreeSet<String>,
 }
 
 impl Nemesis {
-    /// Allows 3 more nodes to be harmed, if the grid says that it has made good all harm so far.
+    /// Allows 3 more nodes to be harmed, if the grid says that it has repaired all harm so far.
     pub async fn forgive(&self) -> Check {
         let (harms, hidden) = match &*self.books.lock() {
             books if books.harms_forgiven == books.harms_begun || books.harms_ended < books.harms_begun => {
@@ -71,7 +72,8 @@ impl Nemesis {
         }
     }
 
-    /// A drained node is destroyed outside the allowance, since nothing may depend on it.
+    /// Drains a node and destroys it. That does not count among the 3 harmed nodes, since nothing may depend on a
+    /// drained node.
     pub(super) async fn drain(&self) -> Check {
         let Some(node) = self.dice().pick(self.grid.nodes()) else { return Ok(()) };
         let is_member = self.grid.map().is_some_and(|map| map.nodes.values().any(|member| member.info.name == node));

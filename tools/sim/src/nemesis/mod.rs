@@ -1,4 +1,5 @@
-//! The faults of a random run. Those that only cost time come in any number, and those that do [`harm`] are rationed.
+//! Fault injection for a random run. Temporary faults come in any number, and those that do [`harm`] to data are
+//! limited.
 
 mod ambush;
 mod fault;
@@ -26,11 +27,11 @@ const MAX_NODES: usize = 22;
 pub struct Nemesis {
     grid: Arc<Grid>,
     operator: User,
-    /// They can be cut off too.
+    /// The users' processes, which partitions can cut off too.
     users: Vec<String>,
-    /// No fault begins after this.
+    /// Once this is cancelled, no new fault begins.
     pub spent: CancellationToken,
-    /// Every fault ends at this.
+    /// Once this is cancelled, every fault ends.
     pub calm: CancellationToken,
     books: Mutex<Books>,
     mishaps: Mutex<Mishaps>,
@@ -121,7 +122,7 @@ impl Nemesis {
         self.dice().pick([Blow::Freeze, Blow::Kill, Blow::PowerOff]).unwrap_or(Blow::Kill)
     }
 
-    /// Mostly one node, and a leader more often than chance would have it.
+    /// Chooses nodes to hit: usually one, and disproportionately often a leader.
     fn victims(&self) -> Vec<String> {
         let (dice, nodes) = (self.dice(), self.grid.nodes());
         let leader = self.grid.map().and_then(|map| {
@@ -150,7 +151,8 @@ impl Nemesis {
             [self.grid.machines(), self.users.clone(), vec![self.grid.registry.process.name.clone()]].concat();
         let side = if dice.chance(0.5) { self.victims() } else { dice.several(dice.within(1..=12), everyone.clone()) };
         let others = everyone.into_iter().filter(|name| !side.contains(name));
-        // If some can still reach both sides, each of the three has its own idea of who is down.
+        // Sometimes a partial partition: if some processes still reach both sides, the three groups disagree on who is
+        // down.
         let others = dice.several(if dice.chance(0.3) { dice.within(1..=12) } else { usize::MAX }, others);
         let directions = dice.several(dice.within(1..=2), [(&side, &others), (&others, &side)]);
         let cuts: Vec<_> = directions.into_iter().map(|(from, to)| wires.cut(from, to)).collect();

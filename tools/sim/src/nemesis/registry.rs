@@ -1,4 +1,5 @@
-//! What a careless operator does to the registry (R8), and the one thing that a careful one does about it.
+//! Registry faults (R8): lost, outdated and duplicate registries, and the rebuilds by which an operator recovers from
+//! them.
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,14 +17,14 @@ const STATUS_EVERY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Mishaps {
-    /// Of the grid's registry and of stray ones, at various times.
+    /// Snapshots of the grid's registry and of stray registries, from various times.
     snapshots: Vec<Registers>,
     stray_coordinators: usize,
     is_watched: bool,
 }
 
 impl Nemesis {
-    /// One rebuild must be enough for this, so it sets no operator to watch the status.
+    /// Loses the registry and rebuilds it. One rebuild must be enough, so no operator is set to watch the status.
     pub(super) async fn lose_registry(&self) {
         self.keep_snapshot(&self.grid.registry);
         self.grid.lose_registry();
@@ -109,7 +110,7 @@ impl Nemesis {
     }
 }
 
-/// With every node that still exists running, an operator does without the others.
+/// Whether every node that still exists is running. If so, an operator may force a rebuild without the others.
 fn all_run(grid: &Grid) -> bool {
     grid.nodes().iter().all(|node| grid.gateway(node).is_some() && grid.process(node).is_running())
 }

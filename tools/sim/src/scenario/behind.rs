@@ -1,5 +1,5 @@
-//! What a scenario can reach behind the client: one gateway, a node's peer port, messages on their way, and the
-//! platters.
+//! What a scenario can reach without going through the client: one gateway, a node's peer port, messages in flight, and
+//! the disks' durable content.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -23,7 +23,7 @@ impl SimGrid {
         self.run(async { process.run(call(&*gateway)).await.ok_or_else(|| format!("{node} died")) })
     }
 
-    /// The same for a lookup, which is left running.
+    /// Like [`Self::call`], for a lookup that is left running.
     pub fn begin_look_up_at(&self, node: &str, key: &api::Key) -> JoinHandle<api::Result<Root>> {
         let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
         let key = key.clone();
@@ -70,7 +70,7 @@ impl SimGrid {
             .expect("a copy can be recovered")
     }
 
-    /// The nodes on whose platters a block has a good fragment.
+    /// The nodes that durably hold a good fragment of a block.
     pub fn holders_of(&self, address: Address) -> Vec<String> {
         self.act(|grid| inspector::holders_of(grid, &address)).unwrap_or_default().into_keys().collect()
     }

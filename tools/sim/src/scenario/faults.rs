@@ -1,4 +1,4 @@
-//! What a scenario can do to the machines, the disks, the network and the registry.
+//! The faults that a scenario can inject into the machines, the disks, the network and the registry.
 
 use std::{sync::Arc, time::Duration};
 
@@ -98,7 +98,7 @@ impl SimGrid {
         self.act(|grid| nodes.iter().for_each(|node| grid.scrap(node)));
     }
 
-    /// Scraps one node, and restarts another with that one's disks beside its own.
+    /// Destroys the node `from`, and restarts `into` with the disks of both.
     pub fn salvage(&self, from: &str, into: &str) {
         self.act(|grid| grid.salvage(from, into));
     }
@@ -127,7 +127,7 @@ impl SimGrid {
             .for_each(|node| self.execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: false }));
     }
 
-    /// The same, whatever it costs.
+    /// Like [`Self::forget`], even if data is lost.
     #[track_caller]
     pub fn forget_accepting_loss(&self, nodes: &[String]) {
         nodes.iter().for_each(|node| self.execute(AdminCommand::Forget { node: node.clone(), accept_data_loss: true }));
@@ -137,12 +137,12 @@ impl SimGrid {
         self.act(|grid| machines.iter().for_each(|name| grid.revive(name)));
     }
 
-    /// In both directions.
+    /// Partitions two sets of machines, in both directions.
     pub fn cut(&self, these: &[String], from: &[String]) {
         self.act(|grid| [grid.world.wires.cut(these, from), grid.world.wires.cut(from, these)]);
     }
 
-    /// They still hear the others.
+    /// A one-way partition: `these` cannot send to `towards`, but still hear them.
     pub fn mute(&self, these: &[String], towards: &[String]) {
         self.act(|grid| grid.world.wires.cut(these, towards));
     }
@@ -207,7 +207,7 @@ impl SimGrid {
         self.roll_back(Past(nodes.iter().map(empty).collect()));
     }
 
-    /// Ends every fault that is not damage.
+    /// Ends every temporary fault. Destroyed data stays destroyed.
     pub fn calm(&self) {
         self.act(Grid::calm);
     }

@@ -1,4 +1,5 @@
-//! The rig for short scripted scenarios. Time stands still between two calls, and every check of a random run applies.
+//! Short scripted scenarios on a simulated grid. Time stands still between two calls, and every check of a random run
+//! applies.
 //!
 //! A step that cannot be taken panics, as a test should. Set `GRIDVAULT_SIM_LOG=debug` to see what happens.
 
@@ -97,7 +98,7 @@ impl SimGrid {
         self.with(async |user| user.client.remove(&key(name), None).await.map_err(|error| error.to_string()));
     }
 
-    /// Does not wait for it to be carried out.
+    /// Submits an admin command, and does not wait for it to be carried out.
     #[track_caller]
     pub fn execute(&self, command: AdminCommand) {
         self.with(async |user| user.client.execute(command).await.map_err(|error| error.to_string()));
@@ -164,12 +165,12 @@ impl SimGrid {
         self.grid().epoch()
     }
 
-    /// The first, which in most scenarios is the only one.
+    /// The first supernode, which in most scenarios is the only one.
     pub fn supernode(&self) -> Supernode {
         self.map().supernodes.values().next().cloned().expect("a grid has a supernode")
     }
 
-    /// That supernode's, with the leader first.
+    /// The peers of the first supernode, with the leader first.
     pub fn peers(&self) -> Vec<String> {
         let (map, Supernode { mut slots, leader, .. }) = (self.map(), self.supernode());
         slots.rotate_left(leader.into());

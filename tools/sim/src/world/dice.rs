@@ -1,3 +1,5 @@
+//! The seeded random number generator.
+
 use std::{ops::RangeInclusive, time::Duration};
 
 use parking_lot::Mutex;

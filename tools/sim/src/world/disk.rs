@@ -1,4 +1,4 @@
-//! A disk that keeps exactly the promises of [`Files`], until it is told to break them.
+//! A simulated disk. It gives exactly the guarantees of [`Files`] and no more, until a fault is injected.
 
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
@@ -17,7 +17,7 @@ pub struct SimDisk {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Ailment {
-    /// No ailment at all: each job takes no time, so direct writes bypass the journal however small they are.
+    /// Not really a fault: each job takes no time, so direct writes bypass the journal however small they are.
     Quick,
     /// Each job takes up to a second.
     Slow,
@@ -31,8 +31,8 @@ pub enum Ailment {
     Failing(f64),
     /// Each read fails with this chance.
     Unreadable(f64),
-    /// Only those of checkpoints do. A real one takes thousands of reads, so a rare fault strikes it and spares the
-    /// log.
+    /// Each read of a checkpoint fails with this chance. A real checkpoint takes thousands of reads, so a rare fault
+    /// hits it and spares the log.
     RunsUnreadable(f64),
     /// Every read of the device fails, but the kernel's cache has all files except the containers.
     OnlyCached,
@@ -49,7 +49,7 @@ pub struct Snapshot(BTreeMap<String, File>);
 struct State {
     files: BTreeMap<String, File>,
     ailment: Option<Ailment>,
-    /// What is not ours, of the file system.
+    /// The space that other programs take on the file system.
     foreign_bytes: u64,
 }
 

@@ -1,4 +1,4 @@
-//! One file: what a reader sees, what is on the platter, and the changes that lie between the two.
+//! A simulated file: its cached content, its durable content, and the unsynced changes that a power cut may lose.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -77,7 +77,7 @@ impl File {
         self.durable.get_or_insert_default();
     }
 
-    /// Some changes never reach the platter, though readers still see them and a later sync succeeds.
+    /// A failed sync: some changes never become durable, though readers still see them and a later sync succeeds.
     pub fn fail_sync(&mut self, dice: &Dice) {
         self.write_back(|| dice.chance(0.5));
     }

@@ -1,4 +1,4 @@
-//! The platform's traits, filled with machines that exist only in memory and fail on request.
+//! The simulated platform: processes, disks, the network and the registry, in memory and with fault injection.
 //!
 //! All of it runs on one thread and on tokio's paused clock, and draws from one seeded generator. Nothing here knows
 //! what a grid is.

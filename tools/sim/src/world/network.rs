@@ -1,4 +1,5 @@
-//! Calls that are delayed, overtaken, lost on the way there or back, or delivered long after the caller gave up.
+//! The simulated network. Calls can be delayed, reordered, lost in either direction, cut off by a partition, or
+//! delivered long after the caller gave up.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +19,7 @@ use tokio::{
 
 use super::{Blow, Process, Step, process::Inside};
 
-/// The chances for each message. The default is a sound network.
+/// The probabilities of faults for each message. The default is a network without faults.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Weather {
     /// It takes up to half a second, or now and then as long as any caller waits.
@@ -120,8 +121,8 @@ impl Wires {
         self.holds.lock().iter().any(|(held, picks)| *held == leg && picks(to, request))
     }
 
-    /// Ends all cuts, holds and bad weather, and delivers at once the duplicates that are still on their way.
-    /// A message that is merely slow takes its time.
+    /// Ends all partitions, holds and message faults, and delivers at once the duplicates that are still in flight. A
+    /// message that is merely slow takes its time.
     pub fn calm(&self) {
         self.set_weather(Weather::default());
         self.congest(0);
@@ -159,7 +160,7 @@ impl Process {
         self.send(to, self.world.dice.chance(self.weather(to).late), answer)
     }
 
-    /// As often as the weather makes a request late, delivers one that has been sent already a second time.
+    /// With the probability of a late request, delivers a duplicate of a request that has already been sent.
     pub fn echo<T, F, A>(self: &Arc<Self>, to: &str, answer: A)
     where
         A: FnOnce() -> Option<(Arc<Process>, F)> + Send + 'static,

@@ -1,4 +1,4 @@
-//! A process is a set of tasks that are frozen, resumed and killed together.
+//! A simulated process: a set of tasks that are frozen, resumed and killed together.
 
 use std::{
     cell::{Cell, RefCell},

@@ -1,4 +1,5 @@
-//! A linearizable registry at the far end of the network, so that a swap can land late, or land with its reply lost.
+//! A simulated registry. It is linearizable, but across the network, so a compare-and-swap can take effect late or lose
+//! its reply.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -88,7 +89,7 @@ impl Registry for Connection {
         let (key, caller, registry) = (key.to_owned(), self.caller.clone(), self.registry.clone());
         self.call(move |registers| {
             (registers.get(&key).map(|(revision, _)| *revision) == expected).then(|| {
-                // Drawn, so that nothing can rely on their order.
+                // Revisions are random, so that nothing can rely on their order.
                 let revision = Revision(caller.world.dice.any());
                 (registry.observer)(&key, &value);
                 registers.insert(key, (revision, value));
