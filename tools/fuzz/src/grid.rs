@@ -20,7 +20,7 @@ use gridvault_protocol::{
     map::{NodeInfo, Settings},
     trend::Span,
 };
-use gridvault_sim::world::{Blow, Process, SimDisk, SimRegistry, World};
+use gridvault_sim::world::{Process, ProcessFault, SimDisk, SimRegistry, World};
 use gridvault_wire::{
     ask,
     control::{ProbeNodes, ReadTrend},
@@ -248,7 +248,7 @@ impl Grid {
         let supernodes = self.client.status().await.map(|status| status.supernodes).unwrap_or_default();
         let leads = |at: &usize| supernodes.iter().any(|supernode| supernode.leader == node_name(*at));
         let Machine { process, disk, .. } = self.machines.remove((1..self.machines.len()).rfind(leads).unwrap_or(1));
-        process.strike(Blow::Kill);
+        process.strike(ProcessFault::Kill);
         self.machines[1].disk.rot(8);
         _ = self.restore("b").await;
         _ = self.back_up("c", 300).await;

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use gridvault_sim::{Ailment, Blow, Shape, SimGrid};
+use gridvault_sim::{DiskFault, ProcessFault, Shape, SimGrid};
 
 const SEEDS: u64 = 3;
 const TICKS: usize = 600;
@@ -26,26 +26,32 @@ fn cut_off(grid: &SimGrid, from: Vec<String>) {
 fn congested(grid: &SimGrid, tick: usize, milliseconds: u64, freeze: bool) {
     once(tick, || grid.congest(milliseconds));
     if freeze && tick == 200 {
-        grid.strike(&grid.peers()[..1], Blow::Freeze);
+        grid.strike(&grid.peers()[..1], ProcessFault::Freeze);
     }
 }
 
 const TROUBLES: [(&str, Trouble); 14] = [
     ("nothing", |_, _| ()),
-    ("killed", |grid, tick| once(tick, || grid.strike(&grid.peers()[..1], Blow::Kill))),
-    ("frozen", |grid, tick| once(tick, || grid.strike(&grid.peers()[..1], Blow::Freeze))),
+    ("killed", |grid, tick| once(tick, || grid.strike(&grid.peers()[..1], ProcessFault::Kill))),
+    ("frozen", |grid, tick| once(tick, || grid.strike(&grid.peers()[..1], ProcessFault::Freeze))),
     ("cut off", |grid, tick| once(tick, || cut_off(grid, [grid.nodes(), grid.coordinators()].concat()))),
     ("cut off from nodes alone", |grid, tick| once(tick, || cut_off(grid, grid.nodes()))),
     ("frozen, messages 0.2 s", |grid, tick| congested(grid, tick, 200, true)),
     ("frozen, messages 0.5 s", |grid, tick| congested(grid, tick, 500, true)),
-    ("a disk stalls", |grid, tick| once(tick, || grid.ail(&grid.peers()[..1], Ailment::Stalled))),
-    ("a disk takes up to 1 s", |grid, tick| once(tick, || grid.ail(&grid.peers()[..1], Ailment::Slow))),
-    ("a disk takes up to 0.3 s", |grid, tick| once(tick, || grid.ail(&grid.peers()[..1], Ailment::Sluggish(300)))),
-    ("a disk takes up to 30 ms", |grid, tick| once(tick, || grid.ail(&grid.peers()[..1], Ailment::Sluggish(30)))),
-    ("all take up to 0.3 s", |grid, tick| once(tick, || grid.ail(&grid.nodes(), Ailment::Sluggish(300)))),
+    ("a disk stalls", |grid, tick| once(tick, || grid.inject_disk_fault(&grid.peers()[..1], DiskFault::Stalled))),
+    ("a disk takes up to 1 s", |grid, tick| once(tick, || grid.inject_disk_fault(&grid.peers()[..1], DiskFault::Slow))),
+    ("a disk takes up to 0.3 s", |grid, tick| {
+        once(tick, || grid.inject_disk_fault(&grid.peers()[..1], DiskFault::Sluggish(300)))
+    }),
+    ("a disk takes up to 30 ms", |grid, tick| {
+        once(tick, || grid.inject_disk_fault(&grid.peers()[..1], DiskFault::Sluggish(30)))
+    }),
+    ("all take up to 0.3 s", |grid, tick| {
+        once(tick, || grid.inject_disk_fault(&grid.nodes(), DiskFault::Sluggish(300)))
+    }),
     ("messages take up to 0.5 s", |grid, tick| congested(grid, tick, 500, false)),
     ("hiccups of 0.75 s", |grid, tick| match tick % 30 {
-        0 => grid.ail(&grid.nodes()[tick / 30 % 16..][..1], Ailment::Stalled),
+        0 => grid.inject_disk_fault(&grid.nodes()[tick / 30 % 16..][..1], DiskFault::Stalled),
         7 => grid.calm(),
         _ => {}
     }),

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use crate::{
     oracle::Oracle,
     transcript::Transcript,
-    world::{Blow, Process, Registers, SimDisk, SimRegistry, World},
+    world::{Process, ProcessFault, Registers, SimDisk, SimRegistry, World},
 };
 
 /// Every simulated grid asks for tokens, and signs them with this.
@@ -87,7 +87,7 @@ struct Machine {
     process: Arc<Process>,
     node: Option<Arc<Node>>,
     /// The machine never runs again.
-    scrapped: bool,
+    destroyed: bool,
 }
 
 impl Grid {
@@ -121,7 +121,7 @@ impl Grid {
     /// The nodes that are up or down, but not destroyed.
     pub fn nodes(&self) -> Vec<String> {
         let machines = self.machines.lock();
-        let nodes = machines.iter().filter(|(_, machine)| !machine.disks.is_empty() && !machine.scrapped);
+        let nodes = machines.iter().filter(|(_, machine)| !machine.disks.is_empty() && !machine.destroyed);
         nodes.map(|(name, _)| name.clone()).collect()
     }
 
@@ -204,30 +204,30 @@ impl Grid {
         process
     }
 
-    pub fn strike(&self, name: &str, blow: Blow) {
-        self.process(name).strike(blow);
-        if blow == Blow::PowerOff {
+    pub fn strike(&self, name: &str, fault: ProcessFault) {
+        self.process(name).strike(fault);
+        if fault == ProcessFault::PowerOff {
             self.disks(name).iter().for_each(|disk| disk.lose_power());
         }
     }
 
-    pub fn scrap(&self, name: &str) {
-        self.strike(name, Blow::PowerOff);
-        tracing::info!("Scrap {name}");
-        self.machines.lock().entry(name.to_owned()).and_modify(|machine| machine.scrapped = true);
+    pub fn destroy(&self, name: &str) {
+        self.strike(name, ProcessFault::PowerOff);
+        tracing::info!("Destroy {name}");
+        self.machines.lock().entry(name.to_owned()).and_modify(|machine| machine.destroyed = true);
     }
 
     /// Destroys the node `from`, and restarts `into` with the disks of both.
     pub fn salvage(self: &Arc<Self>, from: &str, into: &str) {
-        self.scrap(from);
-        self.strike(into, Blow::Kill);
+        self.destroy(from);
+        self.strike(into, ProcessFault::Kill);
         self.install(into, [self.disks(into), self.disks(from)].concat());
     }
 
     /// Two nodes restart, each with the other's disks.
     pub fn swap_disks(self: &Arc<Self>, one: &str, other: &str) {
         let (ones, others) = (self.disks(one), self.disks(other));
-        [one, other].iter().for_each(|node| self.strike(node, Blow::PowerOff));
+        [one, other].iter().for_each(|node| self.strike(node, ProcessFault::PowerOff));
         self.install(one, others);
         self.install(other, ones);
     }
@@ -235,7 +235,7 @@ impl Grid {
     /// Resumes or restarts a machine's process, if it needs that.
     pub fn revive(self: &Arc<Self>, name: &str) {
         let process = self.process(name);
-        if process.is_dead() && !self.machines.lock()[name].scrapped {
+        if process.is_dead() && !self.machines.lock()[name].destroyed {
             self.install(name, self.disks(name));
         }
         process.resume();
@@ -246,7 +246,7 @@ impl Grid {
         self.world.wires.calm();
         self.registry.process.resume();
         for name in self.machines() {
-            self.disks(&name).iter().for_each(|disk| disk.set_ailment(None));
+            self.disks(&name).iter().for_each(|disk| disk.set_fault(None));
             self.revive(&name);
         }
     }
@@ -254,7 +254,7 @@ impl Grid {
     /// Kills all machines. This breaks a reference cycle: nodes hold the world, whose tasks hold the grid.
     pub fn dismantle(&self) {
         let machines = std::mem::take(&mut *self.machines.lock());
-        machines.values().for_each(|machine| machine.process.strike(Blow::Kill));
+        machines.values().for_each(|machine| machine.process.strike(ProcessFault::Kill));
     }
 
     fn observe(&self, key: &str, value: &Bytes) {
@@ -288,7 +288,7 @@ impl Grid {
     fn install(self: &Arc<Self>, name: &str, disks: Vec<Arc<SimDisk>>) {
         tracing::info!("Start {name}");
         let process = Process::new(&self.world, name);
-        let machine = Machine { disks: disks.clone(), process: process.clone(), node: None, scrapped: false };
+        let machine = Machine { disks: disks.clone(), process: process.clone(), node: None, destroyed: false };
         let before = self.machines.lock().insert(name.to_owned(), machine);
         drop(before);
         if disks.is_empty() {
@@ -333,7 +333,7 @@ impl Grid {
             }
             Err(error) => {
                 tracing::warn!("cannot start: {error}");
-                process.strike(Blow::Kill);
+                process.strike(ProcessFault::Kill);
             }
         }
     }

@@ -21,7 +21,7 @@ use gridvault_protocol::{
 
 use crate::{Check, grid::Grid, world::SimDisk};
 
-struct Platters<'a> {
+struct DurableDisks<'a> {
     map: &'a Map,
     /// Each node's disks, by its name.
     disks: BTreeMap<String, Vec<Inspector>>,
@@ -30,11 +30,11 @@ struct Platters<'a> {
 /// P1, R11, R12: each of `blocks` has a good fragment on 12 nodes that the map names, less one for each `harmed` node.
 pub fn check_fragments(grid: &Grid, blocks: &BTreeSet<Address>, harmed: usize) -> Check {
     let Some(stored) = grid.map() else { return Ok(()) };
-    let platters = Platters::of(grid, &stored);
-    let map = platters.newer_map().unwrap_or_else(|| Map::clone(&stored));
-    let platters = Platters { map: &map, ..platters };
+    let durable = DurableDisks::of(grid, &stored);
+    let map = durable.newer_map().unwrap_or_else(|| Map::clone(&stored));
+    let durable = DurableDisks { map: &map, ..durable };
     for supernode in map.supernodes.values() {
-        let Some(state) = platters.state(supernode) else { continue };
+        let Some(state) = durable.state(supernode) else { continue };
         let blocks: Vec<_> = blocks.range(supernode.prefix.addresses()).collect();
         let locate = |address: &&Address| {
             let entry =
@@ -44,7 +44,7 @@ pub fn check_fragments(grid: &Grid, blocks: &BTreeSet<Address>, harmed: usize) -
         let locations = blocks.iter().map(locate).collect::<Check<Vec<_>>>()?;
         let mut found = vec![(BTreeSet::new(), BTreeSet::new()); blocks.len()];
         for (slot, holders) in (0..).zip(&supernode.slots) {
-            for (holder, disk) in holders.holders().flat_map(|it| platters.at(it).map(move |disk| (it, disk))) {
+            for (holder, disk) in holders.holders().flat_map(|it| durable.at(it).map(move |disk| (it, disk))) {
                 for (has, (slots, nodes)) in
                     disk.has_fragments(supernode.prefix, slot, &locations).iter().zip(&mut found)
                 {
@@ -70,19 +70,19 @@ pub fn check_fragments(grid: &Grid, blocks: &BTreeSet<Address>, harmed: usize) -
 /// P3: the grid has these blocks and no others, and no node has a file that it has no need of.
 pub fn check_nothing_else(grid: &Grid, blocks: &BTreeSet<Address>) -> Check {
     let map = grid.map().ok_or("there is no map")?;
-    let platters = Platters::of(grid, &map);
+    let durable = DurableDisks::of(grid, &map);
     let mut needed = BTreeSet::new();
     for supernode in map.supernodes.values() {
-        let (prefix, state) = (supernode.prefix, platters.state(supernode).ok_or("a supernode has no log")?);
+        let (prefix, state) = (supernode.prefix, durable.state(supernode).ok_or("a supernode has no log")?);
         if !state.index.range(..).map(|(address, _)| address).eq(blocks.range(prefix.addresses()).copied()) {
             return Err(format!("P3: after collection, {prefix:?} has other blocks than its roots reach"));
         }
-        for (slot, owner) in (0..).zip(supernode.slots.iter().map(|slot| platters.name(slot.owner))) {
+        for (slot, owner) in (0..).zip(supernode.slots.iter().map(|slot| durable.name(slot.owner))) {
             needed.insert((owner, prefix, None));
             needed.extend(state.index.containers().keys().map(|id| (owner, prefix, Some((*id, slot)))));
         }
     }
-    for (node, disk) in platters.disks.iter().flat_map(|(node, disks)| disks.iter().map(move |disk| (node, disk))) {
+    for (node, disk) in durable.disks.iter().flat_map(|(node, disks)| disks.iter().map(move |disk| (node, disk))) {
         for chain in disk.chains() {
             let mut files = [None].into_iter().chain(disk.containers(chain).into_iter().map(Some));
             if let Some(spare) = files.find(|file| !needed.contains(&(node.as_str(), chain, *file))) {
@@ -97,18 +97,18 @@ pub fn check_nothing_else(grid: &Grid, blocks: &BTreeSet<Address>) -> Check {
 /// With each are the slots of its fragments.
 pub fn holders_of(grid: &Grid, address: &Address) -> Option<BTreeMap<String, Vec<u8>>> {
     let map = grid.map()?;
-    let (platters, supernode) = (Platters::of(grid, &map), map.supernode_of(address)?);
-    let location = [platters.state(supernode)?.index.get(address)?.location];
+    let (durable, supernode) = (DurableDisks::of(grid, &map), map.supernode_of(address)?);
+    let location = [durable.state(supernode)?.index.get(address)?.location];
     let has = |disks: &[Inspector], slot| disks.iter().any(|it| it.has_fragments(supernode.prefix, slot, &location)[0]);
     let slots = |disks| (0..SLOTS as u8).filter(|slot| has(disks, *slot)).collect::<Vec<_>>();
-    let nodes = platters.disks.iter().map(|(node, disks)| (node.clone(), slots(disks)));
+    let nodes = durable.disks.iter().map(|(node, disks)| (node.clone(), slots(disks)));
     Some(nodes.filter(|(_, slots)| !slots.is_empty()).collect())
 }
 
-impl<'a> Platters<'a> {
+impl<'a> DurableDisks<'a> {
     fn of(grid: &Grid, map: &'a Map) -> Self {
         let recover = |node: &str, disk: &SimDisk| {
-            let recovered = Inspector::recover_with(disk.platter(), &grid.shape.limits);
+            let recovered = Inspector::recover_with(disk.durable_copy(), &grid.shape.limits);
             // A replay stops at corruption. So if it rejects what it reads, the node has written what it cannot read
             // back.
             if let Some(error) = recovered.as_ref().err().filter(|error| error.kind() == ErrorKind::InvalidData) {

@@ -20,7 +20,7 @@ use crate::{
     rig::Rig,
     run::collect_exactly,
     user::{User, key},
-    world::{Blow, Traffic},
+    world::{ProcessFault, Traffic},
 };
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -62,7 +62,7 @@ async fn live(grid: &Arc<Grid>, mut report: impl FnMut(Stage)) -> Check {
     user.roots().await?;
     end("listing");
 
-    grid.scrap(&dice.pick(grid.nodes()).unwrap_or_default());
+    grid.destroy(&dice.pick(grid.nodes()).unwrap_or_default());
     night(grid).await?;
     user.wait_until_settled().await?;
     end("a night while a node dies, and its repair");
@@ -73,7 +73,7 @@ async fn live(grid: &Arc<Grid>, mut report: impl FnMut(Stage)) -> Check {
     let (collect, kills) = (user.carry_out(AdminCommand::Collect { audit: false }), async {
         sleep(Duration::from_secs(3)).await;
         let victims = dice.several(2, grid.nodes());
-        victims.iter().for_each(|node| grid.strike(node, Blow::PowerOff));
+        victims.iter().for_each(|node| grid.strike(node, ProcessFault::PowerOff));
         night(grid).await?;
         grid.calm();
         Ok(())
@@ -88,7 +88,7 @@ async fn live(grid: &Arc<Grid>, mut report: impl FnMut(Stage)) -> Check {
     collect_exactly(&user).await?;
     end("collection, with an audit");
 
-    dice.several(3, grid.nodes()).iter().for_each(|node| grid.strike(node, Blow::PowerOff));
+    dice.several(3, grid.nodes()).iter().for_each(|node| grid.strike(node, ProcessFault::PowerOff));
     user.restore_all().await?;
     end("restoring all, with three nodes down");
     grid.transcript.check_histories()

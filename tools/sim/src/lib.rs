@@ -32,7 +32,7 @@ pub use plan::Theme;
 pub use run::{Outcome, run_seed, run_seeds};
 pub use scenario::{Past, SimGrid};
 pub use wide::WideTree;
-pub use world::{Ailment, Blow, Leg, Marks};
+pub use world::{DiskFault, Leg, Marks, ProcessFault};
 
 /// The result of a check. The error says which promise was broken, and how.
 pub type Check<T = ()> = Result<T, String>;

@@ -154,7 +154,7 @@ fn state_where(
 ) -> Option<(State, BTreeMap<Address, Children>)> {
     let holders = supernode.slots.iter().flat_map(|slot| slot.holders());
     let disks = holders.filter_map(|holder| map.nodes.get(&holder.node)).flat_map(|node| disks(&node.info.name));
-    disks.filter_map(|disk| Inspector::recover(disk.platter()).ok()).find_map(|disk| {
+    disks.filter_map(|disk| Inspector::recover(disk.durable_copy()).ok()).find_map(|disk| {
         supernode.prefix.lineage().find_map(|chain| {
             let state = disk.state(chain).ok()?.filter(&test)?;
             disk.children(chain, &state).ok().map(|children| (state, children))

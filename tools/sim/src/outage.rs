@@ -14,7 +14,7 @@ use crate::{
     grid::{Grid, within},
     inspector,
     user::{HEALING_TIME, User, key},
-    world::{Ailment, Blow},
+    world::{DiskFault, ProcessFault},
 };
 
 /// Checks R20, that the last copies are never deleted. `checker` must have a long timeout.
@@ -44,12 +44,12 @@ pub async fn outage(grid: &Arc<Grid>, checker: &User) -> Check {
     let only_disks_fail = dice.chance(0.3);
     for node in away {
         match only_disks_fail {
-            true => grid.disks(node).iter().for_each(|disk| disk.set_ailment(Some(Ailment::Dead))),
-            false => grid.strike(node, Blow::PowerOff),
+            true => grid.disks(node).iter().for_each(|disk| disk.set_fault(Some(DiskFault::Dead))),
+            false => grid.strike(node, ProcessFault::PowerOff),
         }
     }
     for (snapshots, node) in snapshots.extract_if(.., |(_, node)| rolled_back.contains(node)) {
-        grid.strike(&node, Blow::PowerOff);
+        grid.strike(&node, ProcessFault::PowerOff);
         grid.disks(&node).iter().zip(snapshots).for_each(|(disk, snapshot)| disk.roll_back(snapshot));
         grid.revive(&node);
     }
@@ -68,8 +68,8 @@ pub async fn outage(grid: &Arc<Grid>, checker: &User) -> Check {
     drop(hasty.restore(&root).await);
 
     for node in away {
-        grid.strike(node, Blow::PowerOff);
-        grid.disks(node).iter().for_each(|disk| disk.set_ailment(None));
+        grid.strike(node, ProcessFault::PowerOff);
+        grid.disks(node).iter().for_each(|disk| disk.set_fault(None));
     }
     if dice.chance(0.3) {
         grid.world.mark("fault: two nodes came back with each other's disks");

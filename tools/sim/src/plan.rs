@@ -16,7 +16,7 @@ use crate::{
     nemesis::Fault,
     wide::WideTree,
     workload::Activity,
-    world::{Blow, Dice},
+    world::{Dice, ProcessFault},
 };
 
 /// A change to the ordinary plan that steers a run towards something that it would otherwise meet only by chance.
@@ -180,7 +180,7 @@ impl Plan {
         self.faults.truncate(8);
         self.faults.extend(swarm(dice, &mishaps));
         self.faults.extend(&mishaps[..3]);
-        self.faults.extend([Fault::Strike(Blow::Kill), Fault::StrikeCoordinator]);
+        self.faults.extend([Fault::Strike(ProcessFault::Kill), Fault::StrikeCoordinator]);
         self.fault_gap_ms = dice.scale(1_000..=6_000);
     }
 

@@ -29,7 +29,7 @@ use crate::{
     rig::Rig,
     user::{HEALING_TIME, User, key},
     workload::Workload,
-    world::{Blow, Marks, Snapshot},
+    world::{Marks, ProcessFault, Snapshot},
 };
 
 /// How long a client may go without progress on a grid that has at most 3 nodes down and no other fault.
@@ -48,7 +48,7 @@ pub struct Outcome {
 pub fn run_seed(seed: u64, log: LevelFilter) -> Outcome {
     let plan = Plan::of(seed);
     let rig = Rig::new(seed, plan.shape.clone(), log);
-    let result = rig.run(weather(&rig.grid, &plan));
+    let result = rig.run(run_plan(&rig.grid, &plan));
     let (virtual_time, trace_hash) = rig.progress();
     Outcome { seed, result, marks: rig.grid.world.marks(), virtual_time, trace_hash }
 }
@@ -68,7 +68,7 @@ pub fn run_seeds(seeds: Range<u64>, theme: Option<Theme>, threads: usize, report
     });
 }
 
-async fn weather(grid: &Arc<Grid>, plan: &Plan) -> Check {
+async fn run_plan(grid: &Arc<Grid>, plan: &Plan) -> Check {
     tracing::info!("{plan:?}");
     plan.themes.iter().for_each(|theme| grid.world.mark(&format!("theme: {theme:?}")));
     User::new(grid, "checker", TIMEOUT).wait_until("formed", |status| status.writable).await?;
@@ -82,7 +82,7 @@ async fn weather(grid: &Arc<Grid>, plan: &Plan) -> Check {
     if plan.disaster {
         disaster(grid).await?;
     }
-    reckon(grid).await?;
+    check_recovery(grid).await?;
     access::check_log(&User::new(grid, "checker", TIMEOUT)).await?;
     grid.transcript.check_histories()
 }
@@ -141,10 +141,10 @@ async fn random_run(grid: &Arc<Grid>, plan: &Plan) -> Check {
     drop(timeout(plan.random_run, futures::future::join3(faults, forgiveness, inspections)).await);
     nemesis.spent.cancel();
 
-    let last_words = last_words(grid).await;
+    let final_backup = final_backup(grid).await;
     tracing::info!("the random run is over");
     nemesis.calm.cancel();
-    if let Some(root) = last_words {
+    if let Some(root) = final_backup {
         lose_three_after(grid, &root, nemesis.unsound()).await?;
     }
     grid.calm();
@@ -154,7 +154,7 @@ async fn random_run(grid: &Arc<Grid>, plan: &Plan) -> Check {
 }
 
 /// Backs up new data, if the grid can take it with the faults that it has.
-async fn last_words(grid: &Arc<Grid>) -> Option<Root> {
+async fn final_backup(grid: &Arc<Grid>) -> Option<Root> {
     // Long enough for its blocks to be its own.
     let content = Bytes::from(grid.world.dice.bytes(1500));
     let (user, key) = (User::new(grid, "last", TIMEOUT), key("last words"));
@@ -165,7 +165,7 @@ async fn last_words(grid: &Arc<Grid>) -> Option<Root> {
 async fn lose_three_after(grid: &Arc<Grid>, root: &Root, unsound: Vec<String>) -> Check {
     grid.world.mark("fault: 3 nodes lost right after an acknowledgement");
     if grid.world.dice.chance(0.5) {
-        grid.machines().iter().for_each(|name| grid.strike(name, Blow::PowerOff));
+        grid.machines().iter().for_each(|name| grid.strike(name, ProcessFault::PowerOff));
     }
     // Lets the faults undo themselves first, since they revive what they have struck.
     sleep(Duration::from_millis(1)).await;
@@ -185,10 +185,10 @@ async fn disaster(grid: &Arc<Grid>) -> Check {
     let lost = dice.several(dice.within(4..=8), grid.nodes());
     for node in &lost {
         if dice.chance(0.5) {
-            grid.scrap(node);
+            grid.destroy(node);
             grid.add_node();
         } else {
-            grid.strike(node, Blow::PowerOff);
+            grid.strike(node, ProcessFault::PowerOff);
             grid.disks(node).iter().for_each(|disk| disk.roll_back(Snapshot::default()));
             grid.revive(node);
         }
@@ -220,7 +220,7 @@ async fn disaster(grid: &Arc<Grid>) -> Check {
 
 /// The final checks: the grid must heal, keep every live backup through 3 more losses, and garbage collect exactly the
 /// rest.
-async fn reckon(grid: &Arc<Grid>) -> Check {
+async fn check_recovery(grid: &Arc<Grid>) -> Check {
     // An exact count is fair only once the slowest message of the random run has arrived.
     sleep(Duration::from_millis(8_100)).await;
     let user = User::new(grid, "checker", TIMEOUT);
@@ -252,5 +252,5 @@ pub async fn collect_exactly(user: &User) -> Check {
 fn power_three_off(grid: &Grid, among_them: Vec<String>) {
     let others = grid.nodes().into_iter().filter(|node| !among_them.contains(node));
     let others = grid.world.dice.several(SLOTS - QUORUM - among_them.len(), others);
-    among_them.iter().chain(&others).for_each(|node| grid.strike(node, Blow::PowerOff));
+    among_them.iter().chain(&others).for_each(|node| grid.strike(node, ProcessFault::PowerOff));
 }

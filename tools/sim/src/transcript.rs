@@ -23,9 +23,9 @@ use crate::{
 /// Locks keep their time while at most this many nodes have wrong clocks.
 const MAX_WRONG_CLOCKS: usize = 4;
 
-pub struct Transcript(Mutex<Books>);
+pub struct Transcript(Mutex<Records>);
 
-struct Books {
+struct Records {
     world: Arc<World>,
     now: Tick,
     backups: BTreeMap<Bytes, Backup>,
@@ -63,13 +63,13 @@ impl Transcript {
     pub fn new(world: &Arc<World>) -> Self {
         let (now, backups, requests, reads, blocks, revoked, beyond_the_promise) = Default::default();
         let world = world.clone();
-        Self(Mutex::new(Books { world, now, backups, requests, reads, blocks, revoked, beyond_the_promise }))
+        Self(Mutex::new(Records { world, now, backups, requests, reads, blocks, revoked, beyond_the_promise }))
     }
 
     pub fn tick(&self) -> Tick {
-        let mut books = self.0.lock();
-        books.now += 1;
-        books.now
+        let mut records = self.0.lock();
+        records.now += 1;
+        records.now
     }
 
     /// Returns the tag of a new backup.
@@ -106,11 +106,11 @@ impl Transcript {
 
     pub fn root_asked(&self, by: &Grant, request: &RootRequest) {
         let began = self.tick();
-        let books = &mut *self.0.lock();
-        let (id, began_ms) = ((by.serial, request.id), books.world.wall_clock_ms());
-        books.requests.entry(id).or_insert_with(|| {
+        let records = &mut *self.0.lock();
+        let (id, began_ms) = ((by.serial, request.id), records.world.wall_clock_ms());
+        records.requests.entry(id).or_insert_with(|| {
             if let Some(retention) = &request.retain {
-                books.backups.entry(retention.metadata.clone()).or_default().request = Some(id);
+                records.backups.entry(retention.metadata.clone()).or_default().request = Some(id);
             }
             Asked { by: by.clone(), request: request.clone(), began, ended: None, began_ms, locked_until_ms: None }
         });
@@ -130,9 +130,9 @@ impl Transcript {
             root.map_or(Ok(()), |root| self.saw(by, &request.key, root))?;
         }
         let now = self.moment();
-        let books = &mut *self.0.lock();
-        let clocks_are_right = books.clocks_are_right();
-        let Some(asked) = books.requests.get_mut(&(by.serial, request.id)) else { return Ok(()) };
+        let records = &mut *self.0.lock();
+        let clocks_are_right = records.clocks_are_right();
+        let Some(asked) = records.requests.get_mut(&(by.serial, request.id)) else { return Ok(()) };
         let (_, first) = *asked.ended.get_or_insert((now, answer.map(drop)));
         if first != answer.map(drop) {
             return Err(format!("R2: {request:?} was answered with both {first:?} and {answer:?}"));
@@ -174,14 +174,14 @@ impl Transcript {
     /// Whether a deletion of this version may have succeeded, so that its blocks may be gone. Never true of a locked
     /// version, nor of a version that only other domains have tried to delete.
     pub fn may_be_deleted(&self, root: &Root) -> bool {
-        let books = self.0.lock();
+        let records = self.0.lock();
         let deletes = |Asked { by, request, ended, .. }: &Asked| {
             request.key == root.key
                 && request.delete.is_some_and(|delete| delete.names(root.version))
                 && rights::sees(by, root.domain)
                 && ended.is_none_or(|(_, answer)| answer.is_ok())
         };
-        root.locked_until_ms <= books.latest_ms() && books.requests.values().any(deletes)
+        root.locked_until_ms <= records.latest_ms() && records.requests.values().any(deletes)
     }
 
     pub fn certainly_live(&self) -> Vec<Root> {
@@ -203,11 +203,11 @@ impl Transcript {
 
     /// The blocks that `roots` reach: a plain mark phase, with which garbage collection has to agree.
     pub fn reachable_from(&self, roots: &[Root]) -> BTreeSet<Address> {
-        let books = self.0.lock();
+        let records = self.0.lock();
         let (mut reached, mut edge) = (BTreeSet::new(), roots.iter().map(|root| root.address).collect::<Vec<_>>());
         while let Some(address) = edge.pop() {
             if reached.insert(address) {
-                edge.extend(books.blocks.get(&address).into_iter().flat_map(|(_, children)| children));
+                edge.extend(records.blocks.get(&address).into_iter().flat_map(|(_, children)| children));
             }
         }
         reached
@@ -215,12 +215,12 @@ impl Transcript {
 
     pub fn check_histories(&self) -> Check {
         let keys = self.keys();
-        let books = self.0.lock();
-        if let Some((tag, _)) = books.backups.iter().find(|(_, backup)| backup.denied && backup.root.is_some()) {
+        let records = self.0.lock();
+        if let Some((tag, _)) = records.backups.iter().find(|(_, backup)| backup.denied && backup.root.is_some()) {
             return Err(format!("P2: {tag:?} has a root, though its client said that none was written"));
         }
         keys.iter().try_for_each(|key| {
-            let history = books.history(key);
+            let history = records.history(key);
             if is_linearizable(&history) {
                 return Ok(());
             }
@@ -248,11 +248,11 @@ impl Transcript {
         if !rights::sees(by, root.domain) || !rights::may_name(by, &root.key) {
             return Err(format!("{by:?} was shown {root:?}, which is not its own"));
         }
-        let books = &mut *self.0.lock();
+        let records = &mut *self.0.lock();
         let unasked = || format!("P2: nobody asked for {root:?} under {key}");
-        let backup = books.backups.get_mut(&root.metadata).ok_or_else(unasked)?;
+        let backup = records.backups.get_mut(&root.metadata).ok_or_else(unasked)?;
         let Asked { by: writer, request, .. } =
-            backup.request.and_then(|id| books.requests.get(&id)).ok_or_else(unasked)?;
+            backup.request.and_then(|id| records.requests.get(&id)).ok_or_else(unasked)?;
         let address = request.retain.as_ref().map(|retention| retention.receipt.address);
         if (&request.key, key, address) != (&root.key, &root.key, Some(root.address))
             || (writer.domain, writer.serial) != (root.domain, root.token)
@@ -269,7 +269,7 @@ impl Transcript {
     }
 }
 
-impl Books {
+impl Records {
     fn clocks_are_right(&self) -> bool {
         self.world.wrong_clocks().iter().filter(|name| name.starts_with("node")).count() <= MAX_WRONG_CLOCKS
     }

@@ -164,7 +164,7 @@ impl User {
             match self.client.status().await {
                 Ok(status) if holds(&status) => return Ok(status),
                 status if Instant::now() > deadline => {
-                    self.log_predicament(status.ok()).await;
+                    self.log_diagnostics(status.ok()).await;
                     return Err(format!("the grid is not {what} after {HEALING_TIME:?}"));
                 }
                 _ => sleep(Duration::from_secs(1)).await,
@@ -205,7 +205,7 @@ impl User {
         }
     }
 
-    async fn log_predicament(&self, status: Option<Status>) {
+    async fn log_diagnostics(&self, status: Option<Status>) {
         let (Some(status), Some(map)) = (status, self.grid.map()) else { return };
         tracing::error!("{:?}", Status { nodes: Vec::new(), supernodes: Vec::new(), ..status });
         tracing::error!(map.version, map.loss_suspected, "{:?} {:?}", map.collection, map.scrub);
@@ -221,8 +221,8 @@ impl User {
             let Ok(report) = ask(&*self.process.platform().network, &node, &Probe::default(), RETRY_EVERY).await else {
                 continue;
             };
-            let ailing: Vec<_> = report.disks.iter().filter(|disk| disk.full || disk.failed).collect();
-            tracing::error!(node, map = ?report.map.map(|(_, version)| version), report.sweep_due, ?ailing);
+            let faulty: Vec<_> = report.disks.iter().filter(|disk| disk.full || disk.failed).collect();
+            tracing::error!(node, map = ?report.map.map(|(_, version)| version), report.sweep_due, ?faulty);
             for mut chain in report.leading {
                 chain.survey.iter_mut().for_each(|survey| survey.spreads.clear());
                 tracing::error!("{chain:?}");

@@ -18,7 +18,7 @@ use crate::{
     hostile::Attack,
     rights,
     user::{User, key},
-    world::{Blow, Dice},
+    world::{Dice, ProcessFault},
 };
 
 /// The longest wait for epochs, which a random run may keep from passing.
@@ -122,7 +122,7 @@ impl Workload {
                 let (awake, asleep) = (dice.millis(5..=500), dice.millis(500..=20_000));
                 tokio::spawn(async move {
                     sleep(awake).await;
-                    process.strike(Blow::Freeze);
+                    process.strike(ProcessFault::Freeze);
                     sleep(asleep).await;
                     process.resume();
                 });
@@ -190,10 +190,10 @@ async fn build_by_hand(user: &User, key: Key) -> api::Result<()> {
     let leaves = (0..dice.within(1..=2)).map(|_| store(user, vec![dice.within(0..4); 300].into(), Vec::new()));
     let mut receipts = futures::future::try_join_all(leaves).await?;
     for _ in 0..dice.within(1..=2) {
-        receipts = dawdle(user, receipts).await?;
+        receipts = delay_receipts(user, receipts).await?;
         receipts = vec![store(user, Bytes::new(), receipts).await?];
     }
-    let receipt = dawdle(user, receipts).await?[0];
+    let receipt = delay_receipts(user, receipts).await?[0];
     retain(user, key, receipt).await.map(drop)
 }
 
@@ -228,7 +228,7 @@ pub async fn store(user: &User, data: Bytes, children: Vec<Receipt>) -> api::Res
 }
 
 /// Often sits on the receipts until their last epoch, or just past it, and sometimes renews them then.
-async fn dawdle(user: &User, receipts: Vec<Receipt>) -> api::Result<Vec<Receipt>> {
+async fn delay_receipts(user: &User, receipts: Vec<Receipt>) -> api::Result<Vec<Receipt>> {
     let dice = &user.grid.world.dice;
     let issued = receipts.iter().map(|receipt| receipt.epoch).min().unwrap_or_default();
     await_epoch(user, Epoch(issued.0 + dice.pick([0, 0, 1, 1, 1, 1, 2]).unwrap_or_default())).await;

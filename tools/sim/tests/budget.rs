@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridvault_api::{AdminCommand, Health, Status};
-use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::{Checkpointing, Compare};
 
 /// Each node holds over 20,000 bytes of the backup, and may work through a quarter of that in this time.
@@ -44,7 +44,7 @@ fn r13_a_checkpoint_that_finds_no_room_waits_and_fails_no_disk() {
     grid.hold(Leg::Request, |_, _: Checkpointing| true);
     grid.back_up("ledger", &ledger);
     grid.wait(Duration::from_secs(5));
-    grid.ail(&grid.nodes(), Ailment::Crowded(2_000));
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::Crowded(2_000));
     grid.wait(Duration::from_secs(2));
     grid.let_go();
     grid.wait(Duration::from_secs(5));
@@ -67,9 +67,9 @@ fn r13_a_copy_of_a_log_that_finds_no_room_waits_and_fails_no_disk() {
     let spare: Vec<_> = grid.nodes().into_iter().filter(|node| !peers.contains(node)).collect();
     // Its room goes after it has been chosen, and before it copies.
     grid.hold(Leg::Request, |_, _: Compare| true);
-    grid.strike(&peers[11..], Blow::Kill);
+    grid.strike(&peers[11..], ProcessFault::Kill);
     grid.wait_for_map(|_| grid.peers().contains(&spare[0]));
-    grid.ail(&spare, Ailment::Crowded(30_000));
+    grid.inject_disk_fault(&spare, DiskFault::Crowded(30_000));
     grid.wait(Duration::from_millis(1100));
     grid.let_go();
     grid.wait(Duration::from_secs(5));

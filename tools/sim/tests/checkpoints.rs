@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gridvault_api::Health;
 use gridvault_protocol::prefix::Prefix;
-use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
     Fault,
     peer::{AskBases, CheckLog, CheckpointStep, Checkpointing, Compare, ReadRun, Shard},
@@ -29,13 +29,13 @@ fn trimmed(change: impl FnOnce(&mut Shape)) -> (SimGrid, Bytes) {
 /// Returns the peer that was killed, and its stand-in.
 fn replace(grid: &SimGrid, number: usize) -> [String; 2] {
     let before = grid.peers();
-    grid.strike(&before[number..=number], Blow::Kill);
+    grid.strike(&before[number..=number], ProcessFault::Kill);
     grid.wait_for_map(|_| !grid.peers().contains(&before[number]));
     [before[number].clone(), grid.peers().into_iter().find(|peer| !before.contains(peer)).unwrap()]
 }
 
 fn has_state(grid: &SimGrid, node: &str) -> bool {
-    matches!(grid.platter(node).state(Prefix::ALL), Ok(Some(_)))
+    matches!(grid.durable_copy(node).state(Prefix::ALL), Ok(Some(_)))
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use gridvault_api::AdminCommand;
 use gridvault_block::Epoch;
 use gridvault_protocol::map::Settings;
-use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::{Append, Fill};
 
 fn with(change: impl FnOnce(&mut Settings)) -> SimGrid {
@@ -76,13 +76,13 @@ fn a_grid_grows_and_drains_while_nodes_die() {
     let backup = grid.begin_back_up("monday", &ledger, Duration::from_secs(1));
     (0..6).for_each(|_| grid.add_node());
     grid.wait_for_map(|map| map.supernodes.len() > 1);
-    grid.scrap(&grid.peers()[..3]);
+    grid.destroy(&grid.peers()[..3]);
     grid.finish(backup).unwrap();
     grid.collect();
     let leaving = grid.nodes().into_iter().find(|node| first.contains(node)).unwrap();
     grid.carry_out(AdminCommand::Drain { node: leaving.clone() });
-    grid.scrap(&[leaving]);
-    grid.strike(&grid.peers()[..3], Blow::PowerOff);
+    grid.destroy(&[leaving]);
+    grid.strike(&grid.peers()[..3], ProcessFault::PowerOff);
     assert_eq!(grid.restore("monday"), Ok(ledger));
 }
 
@@ -97,7 +97,7 @@ fn a_compaction_that_finds_no_room_waits_and_fails_no_disk() {
     grid.hold(Leg::Request, |_, _: Fill| true);
     grid.execute(AdminCommand::Collect { audit: false });
     grid.wait(Duration::from_secs(120));
-    grid.ail(&grid.nodes(), Ailment::Crowded(250_000));
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::Crowded(250_000));
     grid.let_go();
     grid.wait(Duration::from_secs(10));
     grid.assert_reached("a container that has no room");

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridvault_api::AdminCommand;
 use gridvault_protocol::state::State;
-use gridvault_sim::{Ailment, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Shape, SimGrid};
 
 const A_WHILE: Duration = Duration::from_secs(30);
 
@@ -32,7 +32,7 @@ fn a_file_that_cannot_be_read_for_a_while_is_not_replaced_by_holes() {
     let (peers, ledger) = (grid.peers(), grid.data(500));
     grid.back_up("monday", &ledger);
     grid.settle();
-    grid.ail(&peers[1..5], Ailment::Unreadable(1.0));
+    grid.inject_disk_fault(&peers[1..5], DiskFault::Unreadable(1.0));
     assert!(grid.restore("monday").is_err());
     grid.wait(A_WHILE);
     grid.calm();
@@ -49,14 +49,15 @@ fn reads_that_fail_on_every_disk_leave_enough_checkpoints_for_three_more_failure
     let ledger = grid.data(300_000);
     grid.back_up("monday", &ledger);
     grid.wait(A_WHILE);
-    grid.ail(&grid.nodes(), Ailment::RunsUnreadable(0.7));
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::RunsUnreadable(0.7));
     for _ in 0..12 {
         grid.execute(AdminCommand::Scrub);
         grid.wait(2 * A_WHILE);
     }
     grid.assert_reached("a checkpoint that is too scarce to drop");
     for prefix in grid.map().supernodes.keys() {
-        let has_state = |node: &&String| grid.platter(node).state(*prefix).is_ok_and(|it| it.is_some_and(has_blocks));
+        let has_state =
+            |node: &&String| grid.durable_copy(node).state(*prefix).is_ok_and(|it| it.is_some_and(has_blocks));
         assert!(grid.nodes().iter().filter(has_state).count() > 3);
     }
     grid.calm();

@@ -37,14 +37,14 @@ fn r19_a_power_cut_at_any_moment_of_a_long_trim_costs_no_disk_its_log() {
     grid.back_up("monday", &monday);
     wait_for(&grid, "a held request");
     grid.back_up("tuesday", &tuesday);
-    let acknowledged = grid.platter(&grid.peers()[0]).last(Prefix::ALL);
+    let acknowledged = grid.durable_copy(&grid.peers()[0]).last(Prefix::ALL);
 
     grid.let_go();
     wait_for(&grid, "a trim that leaves a long log");
     // The other disks are each at some other step of the same trim.
     for _ in 0..50 {
         grid.wait(Duration::from_millis(1));
-        assert!(grid.nodes().iter().all(|node| grid.platter(node).last(Prefix::ALL) >= acknowledged));
+        assert!(grid.nodes().iter().all(|node| grid.durable_copy(node).last(Prefix::ALL) >= acknowledged));
     }
     grid.blackout();
     grid.settle();

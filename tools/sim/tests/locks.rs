@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridvault_api::{AdminCommand, Deletion, Error, Lock, RequestId, Retention, Root, RootRequest, Serial, Until};
-use gridvault_sim::{Blow, Shape, SimGrid};
+use gridvault_sim::{ProcessFault, Shape, SimGrid};
 
 const LENGTH: Duration = Duration::from_secs(120);
 const YEAR_MS: i64 = 365 * 24 * 3600 * 1000;
@@ -60,7 +60,7 @@ fn a_lock_outlives_its_leader_and_a_moment_in_which_every_clock_was_wrong() {
     grid.set_clock_error(&grid.nodes(), 0);
 
     let leader = grid.peers()[..1].to_vec();
-    grid.strike(&leader, Blow::Kill);
+    grid.strike(&leader, ProcessFault::Kill);
     grid.revive(&leader);
     grid.settle();
     grid.carry_out(AdminCommand::Collect { audit: true });

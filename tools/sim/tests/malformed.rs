@@ -29,7 +29,7 @@ const LOG: &str = "chains/p/log";
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn empty_disk() -> Arc<dyn Files> {
-    SimDisk::new(&World::new(0), "disk".into(), u64::MAX).platter()
+    SimDisk::new(&World::new(0), "disk".into(), u64::MAX).durable_copy()
 }
 
 /// A log of batches with these numbers, each padded with so many bytes.

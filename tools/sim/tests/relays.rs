@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridvault_api::{NewBlock, Pace};
 use gridvault_block::{Block, Compressed, Domain, Origin};
-use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::leader::Write;
 use tokio::time::Instant;
 
@@ -65,10 +65,10 @@ fn a_neighbour_that_cannot_pass_a_request_on_is_gone_round() {
 
 #[test]
 fn a_neighbour_that_dies_or_freezes_stalls_no_call_for_three_seconds() {
-    for blow in [Blow::Kill, Blow::Freeze] {
+    for fault in [ProcessFault::Kill, ProcessFault::Freeze] {
         let grid = large_grid();
         let [gateway, neighbour] = neighbours(&grid);
-        grid.strike(&[neighbour], blow);
+        grid.strike(&[neighbour], fault);
         assert!(write_and_ask(&grid, &gateway) < Duration::from_secs(3));
         grid.assert_reached(LOST);
         grid.wait(Duration::from_secs(4));
@@ -87,6 +87,6 @@ fn a_slow_write_that_loses_one_leader_is_finished_by_its_gateway() {
     grid.hold(Leg::Request, move |_, write: Write| write.leader == doomed);
     let write = grid.begin_write_at(&peers[1], blocks);
     grid.wait(Duration::from_secs(6));
-    grid.strike(&peers[..1], Blow::Kill);
+    grid.strike(&peers[..1], ProcessFault::Kill);
     assert_eq!(grid.finish(write).unwrap().len(), 300);
 }

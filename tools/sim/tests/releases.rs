@@ -9,7 +9,7 @@ use gridvault_protocol::{
     map::Position,
     prefix::Prefix,
 };
-use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
     Fault,
     control::Fence,
@@ -39,7 +39,7 @@ fn follower(grid: &SimGrid, number: u8) -> (String, Shard) {
 /// Kills a peer, and waits until the map has no more use for its disk. Returns it and its successor.
 fn replace_a_peer(grid: &SimGrid) -> [[String; 1]; 2] {
     let (old, term) = ([grid.peers().remove(5)], grid.supernode().term);
-    grid.strike(&old, Blow::Kill);
+    grid.strike(&old, ProcessFault::Kill);
     grid.wait_for_map(|_| grid.supernode().term > term);
     grid.wait_for_map(|_| grid.supernode().slots.iter().all(|slot| slot.previous_owners.is_empty()));
     [old, [grid.peers().remove(5)]]
@@ -142,10 +142,10 @@ fn a_release_that_is_overtaken_by_a_new_term_deletes_nothing() {
     grid.assert_reached("a held reply");
 
     // The old owner is the only spare, and the leader comes to count on the very files that it has released.
-    grid.strike(&new, Blow::Kill);
+    grid.strike(&new, ProcessFault::Kill);
     grid.wait(Duration::from_millis(1500));
     assert!(grid.peers().contains(&old[0]));
-    grid.scrap(&new);
+    grid.destroy(&new);
     grid.let_go();
     grid.hold(Leg::Request, |_, _: Fill| true);
     grid.watch_fragments(A_WHILE);

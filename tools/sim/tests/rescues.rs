@@ -12,7 +12,7 @@ use gridvault_protocol::{
     manifest::Link,
     map::{Map, Position},
 };
-use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::{Append, Join};
 
 #[derive(Clone, Copy, Debug)]
@@ -92,7 +92,7 @@ fn a_handover_is_rescued_however_few_disks_its_dead_leader_closed() {
             scene.begin(change);
             scene.grid.wait(Duration::from_millis(100));
             scene.grid.assert_reached("a held request");
-            scene.grid.scrap(&scene.peers[..1]);
+            scene.grid.destroy(&scene.peers[..1]);
             scene.assert_whole();
         }
     }
@@ -119,10 +119,10 @@ fn a_rescue_keeps_what_the_old_leader_acknowledged_after_the_handover_was_record
         let past = grid.snapshot(&peers[1..3]);
         grid.hold_maps(|_, map| is_handing_over(map));
         scene.begin(change);
-        grid.strike(&grid.coordinators(), Blow::Kill);
+        grid.strike(&grid.coordinators(), ProcessFault::Kill);
         let late = grid.data(1_000);
         grid.back_up("late", &late);
-        grid.scrap(&peers[..1]);
+        grid.destroy(&peers[..1]);
         grid.roll_back(past);
         grid.calm();
         scene.assert_whole();
@@ -138,14 +138,14 @@ fn a_rescue_keeps_what_the_new_term_has_acknowledged() {
         scene.hold_closing(0);
         scene.begin(change);
         grid.wait(Duration::from_millis(100));
-        grid.strike(&grid.coordinators(), Blow::Kill);
+        grid.strike(&grid.coordinators(), ProcessFault::Kill);
         grid.let_go();
         let late = grid.data(1_000);
         grid.back_up("late", &late);
         // Long enough for the old term's logs to be released.
         grid.wait(Duration::from_secs(10));
         assert!(is_handing_over(&grid.map()));
-        grid.scrap(&grid.peers()[..3]);
+        grid.destroy(&grid.peers()[..3]);
         grid.calm();
         scene.assert_whole();
         assert_eq!(grid.restore("late"), Ok(late));
@@ -161,7 +161,7 @@ fn one_child_of_a_split_is_rescued_while_the_other_is_at_work() {
     grid.hold(Leg::Request, move |_, Join(shard)| (shard.prefix, shard.term) == (late, parent.term.next()));
     scene.begin(Change::Split);
     grid.wait_for_map(|map| map.supernodes.values().filter(|child| child.predecessor.is_some()).count() == 1);
-    grid.scrap(&peers[1..4]);
+    grid.destroy(&peers[1..4]);
     scene.assert_whole();
 }
 
@@ -192,7 +192,7 @@ fn hand_over_while_messages_are_lost(seed: u64) {
     grid.hold_maps(move |to, map| to == leader && is_handing_over(map));
     scene.begin(Change::Move);
     grid.wait(Duration::from_millis(50));
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     // Most peers do not get the closing batch. One that does, and joins the next term, is sent it again.
     grid.cut(&peers[..1], &peers[2..]);
     grid.let_go();
@@ -201,7 +201,7 @@ fn hand_over_while_messages_are_lost(seed: u64) {
     grid.wait(Duration::from_secs(10));
     grid.assert_reached("a held reply");
     grid.calm();
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.back_up("tuesday", &grid.data(100));
     assert!(is_handing_over(&grid.map()));
 }
@@ -215,7 +215,7 @@ fn a_handover_that_the_last_coordinator_told_to_few_is_finished_without_it() {
             grid.hold_maps(move |to, map| is_handing_over(map) && !told.iter().any(|node| node == to));
             scene.begin(change);
             grid.wait(Duration::from_millis(50));
-            grid.strike(&grid.coordinators(), Blow::Kill);
+            grid.strike(&grid.coordinators(), ProcessFault::Kill);
             grid.wait(Duration::from_secs(5));
             grid.assert_reached("a map that came from another node");
             for node in grid.nodes() {
@@ -235,8 +235,8 @@ fn a_map_that_a_rebuild_has_missed_does_not_spread_afterwards() {
     grid.hold_maps(move |to, map| is_handing_over(map) && to != only);
     scene.begin(Change::Move);
     grid.wait(Duration::from_millis(50));
-    grid.strike(&grid.coordinators(), Blow::Kill);
-    grid.strike(&told, Blow::Freeze);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.strike(&told, ProcessFault::Freeze);
     grid.lose_and_rebuild_registry();
     assert!(!is_handing_over(&grid.map()), "the rebuilt map has the term before");
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::{Fill, ReadFragments};
 
 const QUIET: Duration = Duration::from_secs(20);
@@ -25,7 +25,7 @@ fn interleaved() -> (SimGrid, Vec<(String, Bytes)>) {
 
 /// How many containers the origins of a container overlap with, at the most.
 fn depth(grid: &SimGrid) -> usize {
-    let state = grid.platter(&grid.peers()[0]).state(grid.supernode().prefix).unwrap().unwrap();
+    let state = grid.durable_copy(&grid.peers()[0]).state(grid.supernode().prefix).unwrap().unwrap();
     let spans: Vec<_> = state.index.containers().values().map(|it| it.first_origin..it.last_origin).collect();
     spans.iter().map(|span| spans.iter().filter(|other| other.contains(&span.start)).count()).max().unwrap()
 }
@@ -37,7 +37,7 @@ fn assert_restorable(grid: &SimGrid, streams: &[(String, Bytes)]) {
 #[test]
 fn a_quiet_grid_brings_each_streams_blocks_together_and_then_rests() {
     let (grid, streams) = interleaved();
-    let containers = || grid.platter(&grid.peers()[0]).containers(grid.supernode().prefix);
+    let containers = || grid.durable_copy(&grid.peers()[0]).containers(grid.supernode().prefix);
     let before = depth(&grid);
     assert!(!grid.has_reached("regrouped containers"), "it did not wait for the backups to end");
 
@@ -54,7 +54,7 @@ fn a_quiet_grid_brings_each_streams_blocks_together_and_then_rests() {
 fn a_grid_is_not_settled_until_it_has_regrouped_and_deleted_the_sources() {
     let (grid, _) = interleaved();
     let is_settled = || grid.call(&grid.peers()[0], async |gateway| gateway.status().await).unwrap().settled;
-    let containers = || grid.platter(&grid.peers()[0]).containers(grid.supernode().prefix);
+    let containers = || grid.durable_copy(&grid.peers()[0]).containers(grid.supernode().prefix);
     grid.settle();
     grid.hold(Leg::Reply, |_, _: Fill| true);
     grid.wait(3 * QUIET);
@@ -78,11 +78,11 @@ fn a_regrouping_that_is_cut_short_loses_nothing() {
         assert!(grid.has_reached("a rewritten container") && !grid.has_reached("regrouped containers"));
         assert_restorable(&grid, &streams);
 
-        grid.strike(&if strike_all { grid.nodes() } else { grid.peers()[..1].to_vec() }, Blow::PowerOff);
+        grid.strike(&if strike_all { grid.nodes() } else { grid.peers()[..1].to_vec() }, ProcessFault::PowerOff);
         grid.calm();
         grid.wait(2 * QUIET);
         grid.collect();
-        grid.strike(&grid.peers()[..3], Blow::Kill);
+        grid.strike(&grid.peers()[..3], ProcessFault::Kill);
         assert_restorable(&grid, &streams);
     }
 }
@@ -111,7 +111,7 @@ fn a_read_does_not_wait_for_a_frozen_leader_to_be_given_up() {
     let (map, (leader, _)) = (grid.map(), grid.supernode().leader().unwrap());
     let leader = map.nodes[&leader].info.name.clone();
     let gateway = grid.nodes().into_iter().find(|node| *node != leader).unwrap();
-    grid.strike(&[leader], Blow::Freeze);
+    grid.strike(&[leader], ProcessFault::Freeze);
 
     // Less than it takes anybody to give a node up.
     let read = async |gateway: &dyn gridvault_api::Gateway| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use gridvault_api::{AdminCommand, Error, Gateway, Key, NewBlock, Pace};
 use gridvault_block::{Address, Block, Compressed, Domain, Origin};
 use gridvault_protocol::map::Slot;
-use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
     control::{Probe, SavedMap},
     leader::Write,
@@ -59,7 +59,7 @@ fn timeout_is_stretched_for_the_late_and_not_for_the_frozen() {
     assert_eq!(terms(&grid), before);
 
     let victim = &grid.peers()[..1];
-    grid.strike(victim, Blow::Freeze);
+    grid.strike(victim, ProcessFault::Freeze);
     // Stretched, the wait alone would be 8 s. Of these 6, finding the term's end takes two round trips of 1 s.
     assert!(under_load(&grid, "frozen", 100, || !grid.peers().contains(&victim[0])) < 60);
 }
@@ -168,7 +168,7 @@ fn a_gateway_that_reaches_too_few_peers_sends_its_readers_on_after_one_wait() {
         let mut nodes = grid.peers();
         nodes.extend(grid.nodes().into_iter().filter(|node| !grid.peers().contains(node)));
         let gateway = [nodes.remove(place)];
-        grid.strike(&grid.coordinators(), Blow::Kill);
+        grid.strike(&grid.coordinators(), ProcessFault::Kill);
         grid.mute(&gateway, &nodes[..cut_from.min(nodes.len())]);
         for _ in 0..2 {
             let time = time_to_fail(&grid, &gateway[0], async |gateway| gateway.read(vec![address; blocks]).await);
@@ -185,7 +185,7 @@ fn empty_stand_ins_do_not_keep_a_reader_at_a_gateway_that_cannot_reach_their_pre
     grid.hold(Leg::Request, |_, _: Fill| true);
     grid.execute(AdminCommand::Drain { node: peers[1].clone() });
     grid.wait_for_map(|_| !grid.peers().contains(&peers[1]));
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.cut(&peers[11..], &peers[1..5]);
     let time = time_to_fail(&grid, &peers[11], async |gateway| gateway.read(vec![address; 40]).await);
     assert!(time < 2 * LIMIT, "{time:?}");
@@ -238,7 +238,7 @@ fn leaders_move_away_from_a_partial_partition_between_a_few_nodes_and_do_not_wai
     let nodes = grid.nodes();
     let (these, those) = (&nodes[..2], &nodes[2..7]);
     grid.cut(these, those);
-    grid.strike(&nodes[23..], Blow::PowerOff);
+    grid.strike(&nodes[23..], ProcessFault::PowerOff);
     under_load(&grid, "backup", 90, || false);
 
     let map = grid.map();
@@ -265,7 +265,7 @@ fn a_node_that_is_cut_off_from_all_is_no_partial_partition_and_costs_no_other_le
         drop(grid.begin_look_up_at(gateway, &format!("key{number}").parse().unwrap()));
     }
     grid.wait(Duration::from_secs(10));
-    grid.strike(dead, Blow::PowerOff);
+    grid.strike(dead, ProcessFault::PowerOff);
     grid.wait(Duration::from_secs(5));
 
     let after = grid.map();

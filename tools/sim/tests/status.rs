@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridvault_api::{AdminCommand, Error, Health, Obstacle, Status};
 use gridvault_protocol::map::Settings;
-use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
     control::Fence,
     peer::{Fill, Join, TakeInventory},
@@ -48,7 +48,7 @@ fn a_gateway_learns_from_the_coordinator_of_nodes_that_it_cannot_reach() {
     // What the coordinator heard a moment ago is not good enough.
     grid.congest(400);
     grid.wait(Duration::from_secs(5));
-    grid.strike(&peers[5..6], Blow::Freeze);
+    grid.strike(&peers[5..6], ProcessFault::Freeze);
     assert_eq!(status_at(&grid, &gateway[0]).health, Health::Degraded);
 }
 
@@ -67,7 +67,7 @@ fn three_nodes_that_are_not_heard_do_not_take_the_rest_for_dead() {
 fn silent_nodes_do_make_the_grid_unavailable_with_a_coordinator_or_without() {
     for (frozen, coordinators) in [(4, 0), (4, 1), (12, 0), (12, 1)] {
         let grid = grid_with_a_backup(4, 16);
-        grid.strike(&[&grid.peers()[..frozen], &grid.coordinators()[..coordinators]].concat(), Blow::Freeze);
+        grid.strike(&[&grid.peers()[..frozen], &grid.coordinators()[..coordinators]].concat(), ProcessFault::Freeze);
         assert_eq!(grid.status().health, Health::Unavailable);
     }
 }
@@ -80,7 +80,7 @@ fn blocks_are_not_lost_because_their_previous_owner_holders_are_late() {
     grid.execute(AdminCommand::SetBudget { bytes_per_second: 1 });
     leaving.iter().for_each(|node| grid.execute(AdminCommand::Drain { node: node.clone() }));
     grid.wait_for_map(|_| !leaving.iter().any(|node| grid.peers().contains(node)));
-    grid.strike(&grid.peers()[6..8], Blow::Kill);
+    grid.strike(&grid.peers()[6..8], ProcessFault::Kill);
     grid.hold(Leg::Reply, move |to, _: TakeInventory| {
         previous_owners.iter().any(|previous_owner| previous_owner == to)
     });
@@ -99,7 +99,7 @@ fn blocks_that_only_their_leader_cannot_reach_are_not_lost_until_their_holders_d
     leaving.iter().for_each(|node| grid.execute(AdminCommand::Drain { node: node.clone() }));
     grid.wait_for_map(|_| !leaving.iter().any(|node| grid.peers().contains(node)));
     grid.cut(&grid.peers()[..1], &leaving);
-    grid.strike(&grid.peers()[6..8], Blow::Kill);
+    grid.strike(&grid.peers()[6..8], ProcessFault::Kill);
     for _ in 0..8 {
         grid.wait(Duration::from_secs(1));
         let status = grid.status();
@@ -108,7 +108,7 @@ fn blocks_that_only_their_leader_cannot_reach_are_not_lost_until_their_holders_d
     assert!(grid.map().loss_suspected, "R10 goes by the leader's word");
     assert!(grid.restore("monday").is_ok());
 
-    grid.strike(&leaving, Blow::Kill);
+    grid.strike(&leaving, ProcessFault::Kill);
     let status = grid.status();
     assert_eq!((status.health, status.lost_blocks), (Health::Unavailable, status.blocks));
 }
@@ -126,7 +126,7 @@ fn a_gateway_that_is_cut_off_refuses_to_judge_the_grid() {
 fn without_a_coordinator_a_gateway_learns_from_other_nodes_of_those_that_it_cannot_reach() {
     let grid = grid_with_a_backup(8, 16);
     let gateway = &all_but(&grid, &grid.peers())[..1];
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.cut(gateway, &grid.peers()[..5]);
     assert_eq!(status_at(&grid, &gateway[0]).health, Health::Healthy);
 }
@@ -139,7 +139,7 @@ fn blocks_that_only_a_stand_in_cannot_reach_are_not_lost() {
     grid.hold(Leg::Request, |_, _: Fill| true);
     leaving.iter().for_each(|node| grid.execute(AdminCommand::Drain { node: node.clone() }));
     grid.wait_for_map(|_| !leaving.iter().any(|node| grid.peers().contains(node)));
-    grid.strike(&before[6..8], Blow::Kill);
+    grid.strike(&before[6..8], ProcessFault::Kill);
     grid.wait_for_map(|_| !before[6..8].iter().any(|node| grid.peers().contains(node)));
     grid.cut(&all_but(&grid, &before), leaving);
     grid.let_go();
@@ -149,7 +149,7 @@ fn blocks_that_only_a_stand_in_cannot_reach_are_not_lost() {
         assert_eq!((status.health, status.lost_blocks), (Health::Degraded, 0));
     }
     assert!(grid.map().loss_suspected && grid.status().doubtful_blocks > 0);
-    grid.strike(leaving, Blow::Kill);
+    grid.strike(leaving, ProcessFault::Kill);
     assert!(grid.status().lost_blocks > 0);
 }
 
@@ -188,7 +188,7 @@ fn one_death_is_not_unavailable_by_a_survey_from_when_only_nine_had_joined() {
     assert_eq!((status.writable, status.supernodes[0].moving_slots), (true, 3), "the survey is the early one");
 
     grid.hold(Leg::Request, |_, _: Fence| true);
-    grid.strike(&peers[5..6], Blow::Kill);
+    grid.strike(&peers[5..6], ProcessFault::Kill);
     let after = grid.status();
     assert_eq!((after.health, after.margin.nodes), (Health::Degraded, 2));
     assert_eq!(status.margin.nodes, 3);
@@ -216,7 +216,7 @@ fn no_status_says_unavailable_while_up_to_three_nodes_die_and_return_under_write
         for step in 0..9 {
             let [pick, length, ..] = grid.data(2)[..] else { unreachable!() };
             let victim = &victims[usize::from(pick) % 3..][..1];
-            grid.strike(victim, Blow::Kill);
+            grid.strike(victim, ProcessFault::Kill);
             poll(length % 32);
             if step % 4 != 3 {
                 grid.revive(victim);
@@ -229,7 +229,7 @@ fn no_status_says_unavailable_while_up_to_three_nodes_die_and_return_under_write
 #[test]
 fn the_estimate_of_repair_includes_the_wait_for_a_node_to_return() {
     let grid = grid_with_a_backup(12, 16);
-    grid.strike(&grid.peers()[3..4], Blow::Kill);
+    grid.strike(&grid.peers()[3..4], ProcessFault::Kill);
     for expected in [600, 400, 200] {
         let Status { seconds_left, repair_wait_seconds: wait, obstacle, .. } = grid.status();
         assert!(wait.abs_diff(expected) < 15, "{wait} s, not {expected}");
@@ -244,7 +244,7 @@ fn the_estimate_of_repair_includes_the_wait_for_a_node_to_return() {
 fn repair_that_has_no_fragment_to_spare_is_not_said_to_wait() {
     let grid = grid_with_a_backup(13, 16);
     grid.hold(Leg::Request, |_, _: Fill| true);
-    grid.strike(&grid.peers()[3..6], Blow::Kill);
+    grid.strike(&grid.peers()[3..6], ProcessFault::Kill);
     grid.wait(Duration::from_secs(5));
     let status = grid.status();
     assert_eq!((status.seconds_left, status.repair_wait_seconds), (Some(1), 0));
@@ -255,7 +255,7 @@ fn repair_that_cannot_finish_has_no_estimate_and_a_reason() {
     let cases = [(12, 1, 0, Obstacle::Nodes), (16, 4, 0, Obstacle::Fragments), (16, 1, 1, Obstacle::Coordinator)];
     for (nodes, dead, dead_coordinators, expected) in cases {
         let grid = grid_with_a_backup(14, nodes);
-        grid.strike(&[&grid.peers()[..dead], &grid.coordinators()[..dead_coordinators]].concat(), Blow::Kill);
+        grid.strike(&[&grid.peers()[..dead], &grid.coordinators()[..dead_coordinators]].concat(), ProcessFault::Kill);
         grid.wait(Duration::from_secs(5));
         let status = grid.status();
         assert_eq!((status.obstacle, status.seconds_left), (Some(expected), None));
@@ -268,8 +268,8 @@ fn repair_that_cannot_finish_has_no_estimate_and_a_reason() {
 fn repair_onto_a_full_disk_is_said_to_lack_room() {
     let grid = grid_with_a_backup(15, 13);
     let peers = grid.peers();
-    grid.ail(&all_but(&grid, &peers), Ailment::Crowded(100 << 10));
-    grid.strike(&peers[3..4], Blow::Kill);
+    grid.inject_disk_fault(&all_but(&grid, &peers), DiskFault::Crowded(100 << 10));
+    grid.strike(&peers[3..4], ProcessFault::Kill);
     grid.wait(Duration::from_secs(30));
     let status = grid.status();
     assert_eq!((status.obstacle, status.seconds_left), (Some(Obstacle::Room), None));
@@ -286,7 +286,7 @@ fn a_backup_that_fails_in_an_outage_says_how_many_nodes_are_down() {
         (12, 1, "1 of 12 nodes is down, and writing needs 12 that are up; start"),
     ] {
         let grid = grid_with_a_backup(16, nodes);
-        grid.strike(&grid.peers()[1..=dead], Blow::Kill);
+        grid.strike(&grid.peers()[1..=dead], ProcessFault::Kill);
         let error = grid.try_back_up("tuesday", &grid.data(3000)).unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
     }

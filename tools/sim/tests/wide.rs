@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridvault_api::AdminCommand;
-use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid, WideTree};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid, WideTree};
 use gridvault_wire::round::Pull;
 
 /// 384 KB of children, and 3 KB of data.
@@ -51,7 +51,7 @@ fn r18_a_pull_goes_on_where_it_was_when_its_sender_has_a_new_leader() {
     while !grid.has_reached("a held request") {
         grid.wait(Duration::from_millis(10));
     }
-    grid.strike(&grid.peers()[..1], Blow::Kill);
+    grid.strike(&grid.peers()[..1], ProcessFault::Kill);
     grid.let_go();
     grid.wait(Duration::from_secs(5));
     grid.calm();
@@ -79,7 +79,7 @@ fn r13_a_round_that_has_no_room_to_spill_goes_on_in_memory() {
     let grid = grid_with(|shape| shape.disk_bytes = 16 << 20);
     grid.write_tree(SAME_CHILDREN).unwrap();
     grid.settle();
-    grid.ail(&grid.nodes(), Ailment::Crowded(400_000));
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::Crowded(400_000));
     let epoch = grid.epoch();
     grid.execute(AdminCommand::Collect { audit: true });
     grid.wait_for_map(|map| map.collection.epoch > epoch.next());

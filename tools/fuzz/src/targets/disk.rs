@@ -39,7 +39,7 @@ pub fn run(input: &[u8]) {
         for (name, bytes) in &image {
             files.write(name, 0, bytes).and_then(|()| files.sync(name)).unwrap();
         }
-        let inspector = Inspector::recover(disk.platter()).or_else(|_| Inspector::open(files)).unwrap();
+        let inspector = Inspector::recover(disk.durable_copy()).or_else(|_| Inspector::open(files)).unwrap();
         let of_chains = inspector.chains().into_iter().take(4).flat_map(|chain| questions(&inspector, chain));
         let questions: Vec<_> =
             of_chains.chain([request(&Prepare { generation: 2 }), request(&Probe::default())]).collect();

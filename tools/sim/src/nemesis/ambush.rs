@@ -8,7 +8,7 @@ use gridvault_wire::{
 use tokio::time::sleep;
 
 use super::Nemesis;
-use crate::world::{Ailment, Blow, Leg, Step};
+use crate::world::{DiskFault, Leg, ProcessFault, Step};
 
 /// The steps of a split or a move, and of the rewrites and releases that follow.
 pub fn growth_steps() -> Vec<Step> {
@@ -32,24 +32,24 @@ pub fn growth_steps() -> Vec<Step> {
 
 impl Nemesis {
     pub(super) async fn strike_at_any_step(&self) {
-        let blow = self.any_blow();
-        if let Some(victim) = self.ambush(blow).await {
-            self.strike(&[victim], blow).await;
+        let fault = self.any_process_fault();
+        if let Some(victim) = self.ambush(fault).await {
+            self.strike(&[victim], fault).await;
         }
     }
 
     pub(super) async fn black_out_at_any_step(&self) {
-        if self.ambush(Blow::PowerOff).await.is_some() {
-            self.strike(&self.grid.machines(), Blow::PowerOff).await;
+        if self.ambush(ProcessFault::PowerOff).await.is_some() {
+            self.strike(&self.grid.machines(), ProcessFault::PowerOff).await;
         }
     }
 
     pub(super) async fn strike_while_growing(&self) {
         let (grid, dice) = (&self.grid, self.dice());
-        let blow = self.any_blow();
-        if let Some(victim) = self.ambush_at(dice.several(1, growth_steps()), 4, blow).await {
-            let everyone = blow == Blow::PowerOff && dice.chance(0.3);
-            self.strike(&if everyone { grid.machines() } else { vec![victim] }, blow).await;
+        let fault = self.any_process_fault();
+        if let Some(victim) = self.ambush_at(dice.several(1, growth_steps()), 4, fault).await {
+            let everyone = fault == ProcessFault::PowerOff && dice.chance(0.3);
+            self.strike(&if everyone { grid.machines() } else { vec![victim] }, fault).await;
         }
     }
 
@@ -58,48 +58,48 @@ impl Nemesis {
         grid.world.wires.hold(Leg::Request, |_, request| request.get(1) == Some(&Checkpointing::KIND));
         self.pause().await;
         grid.world.wires.let_go();
-        let blow = if dice.chance(0.5) { Blow::Kill } else { Blow::PowerOff };
+        let fault = if dice.chance(0.5) { ProcessFault::Kill } else { ProcessFault::PowerOff };
         let step =
             if dice.chance(0.7) { Step::Mark("a trim that leaves a long log".into()) } else { Step::Disk("rename") };
-        if let Some(victim) = self.ambush_at(vec![step], 12, blow).await {
-            self.strike(&if dice.chance(0.5) { grid.machines() } else { vec![victim] }, blow).await;
+        if let Some(victim) = self.ambush_at(vec![step], 12, fault).await {
+            self.strike(&if dice.chance(0.5) { grid.machines() } else { vec![victim] }, fault).await;
         }
     }
 
     pub(super) async fn tear_direct_writes(&self) {
         let (grid, dice) = (&self.grid, self.dice());
         let disks: Vec<_> = grid.nodes().iter().flat_map(|node| grid.disks(node)).collect();
-        let turn = |from, to| disks.iter().filter(|it| it.ailment() == from).for_each(|it| it.set_ailment(to));
-        turn(None, Some(Ailment::Quick));
+        let turn = |from, to| disks.iter().filter(|it| it.fault() == from).for_each(|it| it.set_fault(to));
+        turn(None, Some(DiskFault::Quick));
         for _ in 0..3 {
             self.calm.run_until_cancelled(sleep(dice.millis(500..=2_000))).await;
-            if let Some(victim) = self.ambush_at(vec![Step::Disk("direct_write")], 64, Blow::PowerOff).await {
+            if let Some(victim) = self.ambush_at(vec![Step::Disk("direct_write")], 64, ProcessFault::PowerOff).await {
                 let everyone = dice.chance(0.3);
-                self.strike(&if everyone { grid.machines() } else { vec![victim] }, Blow::PowerOff).await;
+                self.strike(&if everyone { grid.machines() } else { vec![victim] }, ProcessFault::PowerOff).await;
             }
         }
-        turn(Some(Ailment::Quick), None);
+        turn(Some(DiskFault::Quick), None);
     }
 
-    async fn ambush(&self, blow: Blow) -> Option<String> {
+    async fn ambush(&self, fault: ProcessFault) -> Option<String> {
         let (world, dice) = (&self.grid.world, self.dice());
         let mut steps = world.steps_seen();
         // A step that is taken only once in a run has to be expected before it is seen.
         steps.extend((0..4).map(|_| Step::Handled(dice.within(1..64))));
-        self.ambush_at(dice.several(3, steps), 16, blow).await
+        self.ambush_at(dice.several(3, steps), 16, fault).await
     }
 
     /// Waits until one of `steps` is taken, skipping fewer than `first` occurrences, and strikes the process that took
     /// it.
-    async fn ambush_at(&self, steps: Vec<Step>, first: u64, blow: Blow) -> Option<String> {
+    async fn ambush_at(&self, steps: Vec<Step>, first: u64, fault: ProcessFault) -> Option<String> {
         let (world, dice) = (&self.grid.world, self.dice());
         let mut traps: Vec<_> =
-            steps.into_iter().map(|step| world.ambush(step, dice.scale(1..=first) - 1, blow)).collect();
+            steps.into_iter().map(|step| world.ambush(step, dice.scale(1..=first) - 1, fault)).collect();
         let sprung = self.spent.run_until_cancelled(futures::future::select_all(traps.iter_mut())).await;
         let victim = sprung.and_then(|(victim, ..)| victim.ok());
         let others = traps.iter_mut().filter_map(|trap| trap.try_recv().ok());
         others.for_each(|other| {
-            self.grid.strike(&other.name, blow);
+            self.grid.strike(&other.name, fault);
             self.grid.revive(&other.name);
         });
         victim.inspect(|_| self.inspect()).map(|victim| victim.name.clone())

@@ -1,17 +1,17 @@
 //! The kinds of fault. Plans draw from them by position, so their order is part of what a seed means.
 
-use crate::world::Blow;
+use crate::world::ProcessFault;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
-    Strike(Blow),
+    Strike(ProcessFault),
     StrikeCoordinator,
     /// Waits for a step of some protocol, and strikes whoever takes it.
     Ambush,
     /// Like `Ambush`, but the whole grid loses power at that step.
     Blackout,
     Partition,
-    BadWeather,
+    FlakyNetwork,
     RegistryOutage,
     LostRegistry,
     WrongClock,
@@ -46,23 +46,23 @@ pub enum Harm {
     Wipe,
     RollBack,
     FailingDisk,
-    Scrap,
+    Destroy,
     /// An operator gives up a node (`node forget`), which then comes back.
-    Forsake,
+    ForgetAndReturn,
 }
 
 impl Fault {
     pub const ALL: [Self; 24] = [
-        Self::Strike(Blow::Freeze),
-        Self::Strike(Blow::Kill),
-        Self::Strike(Blow::PowerOff),
+        Self::Strike(ProcessFault::Freeze),
+        Self::Strike(ProcessFault::Kill),
+        Self::Strike(ProcessFault::PowerOff),
         Self::StrikeCoordinator,
         Self::Ambush,
         Self::Ambush,
         Self::Ambush,
         Self::Blackout,
         Self::Partition,
-        Self::BadWeather,
+        Self::FlakyNetwork,
         Self::RegistryOutage,
         Self::LostRegistry,
         Self::WrongClock,
@@ -75,7 +75,7 @@ impl Fault {
         Self::Harm(Harm::Wipe),
         Self::Harm(Harm::RollBack),
         Self::Harm(Harm::FailingDisk),
-        Self::Harm(Harm::Scrap),
-        Self::Harm(Harm::Forsake),
+        Self::Harm(Harm::Destroy),
+        Self::Harm(Harm::ForgetAndReturn),
     ];
 }

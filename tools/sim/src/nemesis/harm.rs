@@ -11,11 +11,11 @@ use gridvault_protocol::{QUORUM, SLOTS};
 use super::{Nemesis, fault::Harm};
 use crate::{
     Check, inspector,
-    world::{Ailment, Blow, Snapshot},
+    world::{DiskFault, ProcessFault, Snapshot},
 };
 
 #[derive(Default)]
-pub(super) struct Books {
+pub(super) struct HarmBudget {
     harmed: BTreeSet<String>,
     harms_begun: u64,
     harms_ended: u64,
@@ -25,49 +25,49 @@ pub(super) struct Books {
     leaving: BTreeSet<String>,
     /// Nodes that were given up. They count as harmed for good, since the `Forget` command may be delivered again at
     /// any time.
-    forsaken: BTreeSet<String>,
+    forgotten: BTreeSet<String>,
 }
 
 impl Nemesis {
     /// Allows 3 more nodes to be harmed, if the grid says that it has repaired all harm so far.
     pub async fn forgive(&self) -> Check {
-        let (harms, hidden) = match &*self.books.lock() {
-            books if books.harms_forgiven == books.harms_begun || books.harms_ended < books.harms_begun => {
+        let (harms, hidden) = match &*self.budget.lock() {
+            budget if budget.harms_forgiven == budget.harms_begun || budget.harms_ended < budget.harms_begun => {
                 return Ok(());
             }
-            books => (books.harms_begun, books.hidden),
+            budget => (budget.harms_begun, budget.hidden),
         };
         if hidden {
             self.operator.carry_out(AdminCommand::Scrub).await?;
         }
         self.operator.wait_until("healthy", |status| status.health == Health::Healthy).await?;
-        let mut books = self.books.lock();
-        if books.harms_begun == harms {
-            tracing::info!("the grid says that it has made good the harm to {:?}", books.harmed);
+        let mut budget = self.budget.lock();
+        if budget.harms_begun == harms {
+            tracing::info!("the grid says that it has made good the harm to {:?}", budget.harmed);
             self.grid.world.mark("fault: harm was made good");
-            (books.harmed, books.harms_forgiven, books.hidden) = (books.forsaken.clone(), harms, false);
+            (budget.harmed, budget.harms_forgiven, budget.hidden) = (budget.forgotten.clone(), harms, false);
         }
         Ok(())
     }
 
     /// At any moment, each block of a backup that is certainly live has all the fragments that were not destroyed.
     pub fn inspect(&self) {
-        let (transcript, harmed) = (&self.grid.transcript, self.books.lock().harmed.len());
+        let (transcript, harmed) = (&self.grid.transcript, self.budget.lock().harmed.len());
         let blocks = transcript.reachable_from(&transcript.certainly_live());
         inspector::check_fragments(&self.grid, &blocks, harmed).unwrap_or_else(|reason| self.grid.world.fail(reason));
     }
 
     /// Nodes that count as down, though the grid may not know yet.
     pub fn unsound(&self) -> Vec<String> {
-        let books = self.books.lock();
-        books.harmed.iter().filter(|node| books.hidden || books.forsaken.contains(*node)).cloned().collect()
+        let budget = self.budget.lock();
+        budget.harmed.iter().filter(|node| budget.hidden || budget.forgotten.contains(*node)).cloned().collect()
     }
 
     /// Makes sure that 12 nodes are left without this one.
     fn dismiss(&self, node: &str) {
-        let mut books = self.books.lock();
-        books.leaving.insert(node.to_owned());
-        if self.grid.nodes().iter().filter(|node| !books.leaving.contains(*node)).count() < SLOTS {
+        let mut budget = self.budget.lock();
+        budget.leaving.insert(node.to_owned());
+        if self.grid.nodes().iter().filter(|node| !budget.leaving.contains(*node)).count() < SLOTS {
             self.grid.add_node();
         }
     }
@@ -77,16 +77,16 @@ impl Nemesis {
     pub(super) async fn drain(&self) -> Check {
         let Some(node) = self.dice().pick(self.grid.nodes()) else { return Ok(()) };
         let is_member = self.grid.map().is_some_and(|map| map.nodes.values().any(|member| member.info.name == node));
-        let may_leave = |books: &Books| {
-            books.leaving.len() < 4 && !books.leaving.contains(&node) && !books.forsaken.contains(&node)
+        let may_leave = |budget: &HarmBudget| {
+            budget.leaving.len() < 4 && !budget.leaving.contains(&node) && !budget.forgotten.contains(&node)
         };
-        if !is_member || !may_leave(&self.books.lock()) {
+        if !is_member || !may_leave(&self.budget.lock()) {
             return Ok(());
         }
         self.dismiss(&node);
         self.operator.carry_out(AdminCommand::Drain { node: node.clone() }).await?;
         self.grid.world.mark("fault: a drained node was scrapped");
-        self.grid.scrap(&node);
+        self.grid.destroy(&node);
         Ok(())
     }
 
@@ -100,14 +100,14 @@ impl Nemesis {
             self.pause().await;
         }
         {
-            let mut books = self.books.lock();
-            let allowed = books.harmed.contains(&node) || books.harmed.len() < SLOTS - QUORUM;
-            if !allowed || self.spent.is_cancelled() || books.leaving.contains(&node) {
+            let mut budget = self.budget.lock();
+            let allowed = budget.harmed.contains(&node) || budget.harmed.len() < SLOTS - QUORUM;
+            if !allowed || self.spent.is_cancelled() || budget.leaving.contains(&node) {
                 return;
             }
-            books.harmed.insert(node.clone());
-            books.harms_begun += 1;
-            books.hidden |= matches!(harm, Harm::Rot | Harm::BadSectors);
+            budget.harmed.insert(node.clone());
+            budget.harms_begun += 1;
+            budget.hidden |= matches!(harm, Harm::Rot | Harm::BadSectors);
         }
         match harm {
             Harm::Rot => disks.iter().for_each(|disk| disk.rot(dice.scale(1..=8) as usize)),
@@ -118,38 +118,38 @@ impl Nemesis {
                 disks.iter().for_each(|disk| disk.spoil(dice.scale(1..=8) as usize, spared));
                 // Some files are read only when a disk is mounted.
                 if dice.chance(0.5) {
-                    self.strike(&[node], self.any_blow()).await;
+                    self.strike(&[node], self.any_process_fault()).await;
                 }
             }
             Harm::Wipe | Harm::RollBack => {
-                grid.strike(&node, Blow::PowerOff);
+                grid.strike(&node, ProcessFault::PowerOff);
                 disks.iter().zip(snapshots).for_each(|(disk, snapshot)| disk.roll_back(snapshot));
-                self.strike(&[node], Blow::PowerOff).await;
+                self.strike(&[node], ProcessFault::PowerOff).await;
             }
             Harm::FailingDisk => {
                 let chance = dice.scale(1..=100) as f64 / 100.0;
-                let ailment = dice.pick([Ailment::Failing(chance), Ailment::Unreadable(chance), Ailment::Dead]);
-                disks.iter().for_each(|disk| disk.set_ailment(ailment));
+                let fault = dice.pick([DiskFault::Failing(chance), DiskFault::Unreadable(chance), DiskFault::Dead]);
+                disks.iter().for_each(|disk| disk.set_fault(fault));
                 self.pause().await;
-                disks.iter().for_each(|disk| disk.set_ailment(None));
-                self.strike(&[node], Blow::PowerOff).await;
+                disks.iter().for_each(|disk| disk.set_fault(None));
+                self.strike(&[node], ProcessFault::PowerOff).await;
             }
-            Harm::Forsake => {
-                self.books.lock().forsaken.insert(node.clone());
-                grid.strike(&node, self.any_blow());
+            Harm::ForgetAndReturn => {
+                self.budget.lock().forgotten.insert(node.clone());
+                grid.strike(&node, self.any_process_fault());
                 let forget = AdminCommand::Forget { node: node.clone(), accept_data_loss: true };
                 self.calm.run_until_cancelled(self.operator.client.execute(forget)).await;
-                self.strike(&[node], Blow::Freeze).await;
+                self.strike(&[node], ProcessFault::Freeze).await;
             }
-            Harm::Scrap => {
+            Harm::Destroy => {
                 self.dismiss(&node);
-                grid.scrap(&node);
+                grid.destroy(&node);
                 if dice.chance(0.5) {
                     self.pause().await;
                     drop(self.operator.client.execute(AdminCommand::Forget { node, accept_data_loss: true }).await);
                 }
             }
         }
-        self.books.lock().harms_ended += 1;
+        self.budget.lock().harms_ended += 1;
     }
 }

@@ -14,12 +14,12 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 pub use self::{ambush::growth_steps, fault::Fault};
-use self::{harm::Books, registry::Mishaps};
+use self::{harm::HarmBudget, registry::Mishaps};
 use crate::{
     Check,
     grid::Grid,
     user::{HEALING_TIME, User},
-    world::{Ailment, Blow, Dice, Leg, Weather},
+    world::{Dice, DiskFault, Leg, MessageFaults, ProcessFault},
 };
 
 const MAX_NODES: usize = 22;
@@ -33,7 +33,7 @@ pub struct Nemesis {
     pub spent: CancellationToken,
     /// Once this is cancelled, every fault ends.
     pub calm: CancellationToken,
-    books: Mutex<Books>,
+    budget: Mutex<HarmBudget>,
     mishaps: Mutex<Mishaps>,
 }
 
@@ -41,7 +41,7 @@ impl Nemesis {
     pub fn new(grid: &Arc<Grid>, users: Vec<String>) -> Self {
         let (spent, calm) = Default::default();
         let operator = User::new(grid, "operator", HEALING_TIME);
-        Self { grid: grid.clone(), operator, users, spent, calm, books: Mutex::default(), mishaps: Mutex::default() }
+        Self { grid: grid.clone(), operator, users, spent, calm, budget: Mutex::default(), mishaps: Mutex::default() }
     }
 
     /// Returns once the fault has been undone, as far as it can be.
@@ -49,9 +49,9 @@ impl Nemesis {
         let (grid, dice, wires) = (&self.grid, self.dice(), &self.grid.world.wires);
         grid.world.mark(&format!("fault: {fault:?}"));
         match fault {
-            Fault::Strike(blow) => self.strike(&self.victims(), blow).await,
+            Fault::Strike(fault) => self.strike(&self.victims(), fault).await,
             Fault::StrikeCoordinator => {
-                self.strike(&dice.several(dice.within(1..=3), grid.coordinators()), self.any_blow()).await;
+                self.strike(&dice.several(dice.within(1..=3), grid.coordinators()), self.any_process_fault()).await;
             }
             Fault::Ambush => self.strike_at_any_step().await,
             Fault::Blackout => self.black_out_at_any_step().await,
@@ -66,19 +66,19 @@ impl Nemesis {
             Fault::GeneralStall => {
                 wires.congest(if dice.chance(0.5) { dice.scale(20..=600) } else { 0 });
                 let nodes = dice.several(dice.within(4..=8), grid.nodes());
-                self.ail(&nodes, Ailment::Sluggish(dice.within(1_000..=4_000))).await;
+                self.inject_disk_fault(&nodes, DiskFault::Sluggish(dice.within(1_000..=4_000))).await;
                 wires.congest(0);
             }
             Fault::Partition => self.partition().await,
-            Fault::BadWeather => {
+            Fault::FlakyNetwork => {
                 let chance = |most: u64| if dice.chance(0.7) { dice.scale(1..=most) as f64 / 1000.0 } else { 0.0 };
-                wires.set_weather(Weather { slow: chance(300), lost: chance(100), late: chance(100) });
+                wires.set_message_faults(MessageFaults { slow: chance(300), lost: chance(100), late: chance(100) });
                 self.pause().await;
                 self.pause().await;
-                wires.set_weather(Weather::default());
+                wires.set_message_faults(MessageFaults::default());
             }
             Fault::RegistryOutage => {
-                grid.registry.process.strike(Blow::Freeze);
+                grid.registry.process.strike(ProcessFault::Freeze);
                 self.pause().await;
                 grid.registry.process.resume();
             }
@@ -93,11 +93,15 @@ impl Nemesis {
                 }
             }
             Fault::SlowDisk => {
-                self.ail(&self.victims(), if dice.chance(0.5) { Ailment::Slow } else { Ailment::Stalled }).await;
+                self.inject_disk_fault(
+                    &self.victims(),
+                    if dice.chance(0.5) { DiskFault::Slow } else { DiskFault::Stalled },
+                )
+                .await;
             }
             Fault::FullDisk => {
                 let nodes = if dice.chance(0.3) { grid.nodes() } else { self.victims() };
-                self.ail(&nodes, Ailment::Crowded(dice.scale(1..=4 << 20) - 1)).await;
+                self.inject_disk_fault(&nodes, DiskFault::Crowded(dice.scale(1..=4 << 20) - 1)).await;
             }
             Fault::AddNodes => {
                 for _ in 0..dice.within(1..=4).min(MAX_NODES.saturating_sub(grid.nodes().len())) {
@@ -118,8 +122,10 @@ impl Nemesis {
         self.calm.run_until_cancelled(sleep(self.dice().millis(64..=16_000))).await;
     }
 
-    fn any_blow(&self) -> Blow {
-        self.dice().pick([Blow::Freeze, Blow::Kill, Blow::PowerOff]).unwrap_or(Blow::Kill)
+    fn any_process_fault(&self) -> ProcessFault {
+        self.dice()
+            .pick([ProcessFault::Freeze, ProcessFault::Kill, ProcessFault::PowerOff])
+            .unwrap_or(ProcessFault::Kill)
     }
 
     /// Chooses nodes to hit: usually one, and disproportionately often a leader.
@@ -135,8 +141,8 @@ impl Nemesis {
         }
     }
 
-    async fn strike(&self, names: &[String], blow: Blow) {
-        names.iter().for_each(|name| self.grid.strike(name, blow));
+    async fn strike(&self, names: &[String], fault: ProcessFault) {
+        names.iter().for_each(|name| self.grid.strike(name, fault));
         self.pause().await;
         let returns = names.iter().map(async |name| {
             self.calm.run_until_cancelled(sleep(self.dice().millis(1..=1000))).await;
@@ -160,11 +166,11 @@ impl Nemesis {
         cuts.into_iter().for_each(|cut| wires.mend(cut));
     }
 
-    async fn ail(&self, nodes: &[String], ailment: Ailment) {
+    async fn inject_disk_fault(&self, nodes: &[String], fault: DiskFault) {
         let disks = nodes.iter().flat_map(|node| self.dice().several(2, self.grid.disks(node)));
-        let disks: Vec<_> = disks.filter(|disk| disk.ailment().is_none()).collect();
-        disks.iter().for_each(|disk| disk.set_ailment(Some(ailment)));
+        let disks: Vec<_> = disks.filter(|disk| disk.fault().is_none()).collect();
+        disks.iter().for_each(|disk| disk.set_fault(Some(fault)));
         self.pause().await;
-        disks.iter().filter(|disk| disk.ailment() == Some(ailment)).for_each(|disk| disk.set_ailment(None));
+        disks.iter().filter(|disk| disk.fault() == Some(fault)).for_each(|disk| disk.set_fault(None));
     }
 }

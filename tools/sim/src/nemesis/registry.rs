@@ -10,7 +10,7 @@ use super::Nemesis;
 use crate::{
     grid::Grid,
     user::User,
-    world::{Blow, Registers, SimRegistry},
+    world::{ProcessFault, Registers, SimRegistry},
 };
 
 const STATUS_EVERY: Duration = Duration::from_secs(3);
@@ -77,7 +77,7 @@ impl Nemesis {
         self.pause().await;
         cuts.into_iter().for_each(|cut| wires.mend(cut));
         self.pause().await;
-        process.strike(Blow::Kill);
+        process.strike(ProcessFault::Kill);
         grid.note_that_orders_may_be_lost();
         self.keep_snapshot(&registry);
     }

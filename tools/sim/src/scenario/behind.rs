@@ -65,8 +65,8 @@ impl SimGrid {
     }
 
     /// What a power cut would leave for certain on a node's first disk.
-    pub fn platter(&self, node: &str) -> Inspector {
-        self.act(|grid| Inspector::recover_with(grid.disks(node)[0].platter(), &grid.shape.limits))
+    pub fn durable_copy(&self, node: &str) -> Inspector {
+        self.act(|grid| Inspector::recover_with(grid.disks(node)[0].durable_copy(), &grid.shape.limits))
             .expect("a copy can be recovered")
     }
 

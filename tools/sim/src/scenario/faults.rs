@@ -11,7 +11,7 @@ use super::SimGrid;
 use crate::{
     grid::Grid,
     user::User,
-    world::{Ailment, Blow, Process, Registers, SimRegistry, Snapshot},
+    world::{DiskFault, Process, ProcessFault, Registers, SimRegistry, Snapshot},
 };
 
 /// The disks of some nodes, as they once were.
@@ -22,13 +22,13 @@ impl SimGrid {
         self.act(Grid::add_node);
     }
 
-    pub fn strike(&self, machines: &[String], blow: Blow) {
-        self.act(|grid| machines.iter().for_each(|name| grid.strike(name, blow)));
+    pub fn strike(&self, machines: &[String], fault: ProcessFault) {
+        self.act(|grid| machines.iter().for_each(|name| grid.strike(name, fault)));
     }
 
     /// Every machine loses power at once, and starts again.
     pub fn blackout(&self) {
-        self.strike(&self.grid().machines(), Blow::PowerOff);
+        self.strike(&self.grid().machines(), ProcessFault::PowerOff);
         self.calm();
     }
 
@@ -49,7 +49,7 @@ impl SimGrid {
     }
 
     pub fn freeze_registry(&self) {
-        self.act(|grid| grid.registry.process.strike(Blow::Freeze));
+        self.act(|grid| grid.registry.process.strike(ProcessFault::Freeze));
     }
 
     pub fn resume_registry(&self) {
@@ -94,8 +94,8 @@ impl SimGrid {
         self.act(|grid| grid.start_stray_coordinator(name, grid.stray_registry(grid.registry.snapshot())))
     }
 
-    pub fn scrap(&self, nodes: &[String]) {
-        self.act(|grid| nodes.iter().for_each(|node| grid.scrap(node)));
+    pub fn destroy(&self, nodes: &[String]) {
+        self.act(|grid| nodes.iter().for_each(|node| grid.destroy(node)));
     }
 
     /// Destroys the node `from`, and restarts `into` with the disks of both.
@@ -107,7 +107,7 @@ impl SimGrid {
     pub fn copy_into_new_node(&self, from: &str) -> String {
         self.act(|grid| {
             let node = grid.add_node();
-            grid.strike(&node, Blow::PowerOff);
+            grid.strike(&node, ProcessFault::PowerOff);
             grid.disks(&node)[0].roll_back(grid.disks(from)[0].snapshot());
             grid.revive(&node);
             node
@@ -157,8 +157,8 @@ impl SimGrid {
         self.act(|grid| machines.iter().for_each(|name| grid.process(name).set_clock_error(milliseconds)));
     }
 
-    pub fn ail(&self, nodes: &[String], ailment: Ailment) {
-        self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|it| it.set_ailment(Some(ailment))));
+    pub fn inject_disk_fault(&self, nodes: &[String], fault: DiskFault) {
+        self.act(|grid| nodes.iter().flat_map(|node| grid.disks(node)).for_each(|it| it.set_fault(Some(fault))));
     }
 
     /// Flips `bits` bits on each disk of these nodes.
@@ -195,7 +195,7 @@ impl SimGrid {
     pub fn roll_back(&self, past: Past) {
         self.act(|grid| {
             for (node, snapshots) in past.0 {
-                grid.strike(&node, Blow::PowerOff);
+                grid.strike(&node, ProcessFault::PowerOff);
                 grid.disks(&node).iter().zip(snapshots).for_each(|(disk, snapshot)| disk.roll_back(snapshot));
             }
         });

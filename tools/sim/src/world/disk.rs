@@ -16,7 +16,7 @@ pub struct SimDisk {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Ailment {
+pub enum DiskFault {
     /// Not really a fault: each job takes no time, so direct writes bypass the journal however small they are.
     Quick,
     /// Each job takes up to a second.
@@ -48,7 +48,7 @@ pub struct Snapshot(BTreeMap<String, File>);
 #[derive(Default)]
 struct State {
     files: BTreeMap<String, File>,
-    ailment: Option<Ailment>,
+    fault: Option<DiskFault>,
     /// The space that other programs take on the file system.
     foreign_bytes: u64,
 }
@@ -68,18 +68,18 @@ impl SimDisk {
         Arc::new(Mounted { disk: self.clone(), process: process.clone() })
     }
 
-    pub fn ailment(&self) -> Option<Ailment> {
-        self.state.lock().ailment
+    pub fn fault(&self) -> Option<DiskFault> {
+        self.state.lock().fault
     }
 
-    pub fn set_ailment(&self, ailment: Option<Ailment>) {
+    pub fn set_fault(&self, fault: Option<DiskFault>) {
         let mut state = self.state.lock();
-        if state.ailment != ailment {
-            tracing::info!("{} is {ailment:?}", self.label);
+        if state.fault != fault {
+            tracing::info!("{} is {fault:?}", self.label);
         }
-        state.ailment = ailment;
-        state.foreign_bytes = match ailment {
-            Some(Ailment::Crowded(left)) => self.capacity_bytes.saturating_sub(state.used_bytes() + left),
+        state.fault = fault;
+        state.foreign_bytes = match fault {
+            Some(DiskFault::Crowded(left)) => self.capacity_bytes.saturating_sub(state.used_bytes() + left),
             _ => 0,
         };
     }
@@ -147,7 +147,7 @@ impl SimDisk {
     }
 
     /// A copy of what a power cut would leave for certain, which can be used without disturbing the run.
-    pub fn platter(&self) -> Arc<dyn Files> {
+    pub fn durable_copy(&self) -> Arc<dyn Files> {
         let elsewhere = World::new(0);
         let copy = Self::new(&elsewhere, format!("a copy of {}", self.label), u64::MAX);
         let mut files = self.state.lock().files.clone();
@@ -178,15 +178,15 @@ impl Disk for Mounted {
         }
         let disk = self.disk.clone();
         self.process.spawn(async move {
-            let longest = match disk.ailment() {
-                Some(Ailment::Slow) => 1000,
-                Some(Ailment::Sluggish(longest)) => longest,
+            let longest = match disk.fault() {
+                Some(DiskFault::Slow) => 1000,
+                Some(DiskFault::Sluggish(longest)) => longest,
                 _ => 7,
             };
-            if disk.ailment() != Some(Ailment::Quick) {
+            if disk.fault() != Some(DiskFault::Quick) {
                 sleep(disk.world.dice.millis(1..=longest)).await;
             }
-            while disk.ailment() == Some(Ailment::Stalled) {
+            while disk.fault() == Some(DiskFault::Stalled) {
                 sleep(Duration::from_millis(250)).await;
             }
             job();
@@ -198,7 +198,7 @@ impl Mounted {
     fn inspect<T>(&self, look: impl FnOnce(&mut State) -> io::Result<T>) -> io::Result<T> {
         let mut state = self.disk.state.lock();
         // A job cannot be stopped in the middle, but once its process is dead the rest of it does nothing.
-        if self.process.is_dead() || state.ailment == Some(Ailment::Dead) {
+        if self.process.is_dead() || state.fault == Some(DiskFault::Dead) {
             return Err(broken());
         }
         look(&mut state)
@@ -213,7 +213,7 @@ impl Mounted {
     ) -> io::Result<()> {
         let world = &self.disk.world;
         self.inspect(|state| {
-            let fails = matches!(state.ailment, Some(Ailment::Failing(chance)) if world.dice.chance(chance));
+            let fails = matches!(state.fault, Some(DiskFault::Failing(chance)) if world.dice.chance(chance));
             tracing::trace!(fails, "{what} {}/{name}", self.disk.label);
             world.trace((what, name));
             work(state, fails)?;
@@ -242,21 +242,21 @@ impl Files for Mounted {
     }
 
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        self.inspect(|state| match state.ailment {
-            Some(Ailment::Unreadable(chance)) if self.disk.world.dice.chance(chance) => Err(broken()),
-            Some(Ailment::RunsUnreadable(chance)) if name.contains("run") && self.disk.world.dice.chance(chance) => {
+        self.inspect(|state| match state.fault {
+            Some(DiskFault::Unreadable(chance)) if self.disk.world.dice.chance(chance) => Err(broken()),
+            Some(DiskFault::RunsUnreadable(chance)) if name.contains("run") && self.disk.world.dice.chance(chance) => {
                 Err(broken())
             }
-            Some(Ailment::OnlyCached) if name.contains("container") => Err(broken()),
-            Some(Ailment::OutOfMemory(part)) if name.contains(part) => Err(io::ErrorKind::OutOfMemory.into()),
+            Some(DiskFault::OnlyCached) if name.contains("container") => Err(broken()),
+            Some(DiskFault::OutOfMemory(part)) if name.contains(part) => Err(io::ErrorKind::OutOfMemory.into()),
             _ if state.files.get(name).is_some_and(|file| !file.is_readable(offset, length)) => Err(broken()),
             _ => Ok(state.files.get(name).ok_or(io::ErrorKind::NotFound)?.read(offset, length)),
         })
     }
 
     fn read_uncached(&self, name: &str) -> io::Result<()> {
-        match self.disk.ailment() {
-            Some(Ailment::OnlyCached) => Err(broken()),
+        match self.disk.fault() {
+            Some(DiskFault::OnlyCached) => Err(broken()),
             _ => self.read(name, 0, 1).map(drop),
         }
     }
@@ -267,7 +267,7 @@ impl Files for Mounted {
             self.grow(state, name, offset.saturating_add(bytes.len() as u64))?.write(offset, &bytes[..written]);
             Ok(())
         })?;
-        if self.disk.ailment() == Some(Ailment::Quick) && name.contains("container") {
+        if self.disk.fault() == Some(DiskFault::Quick) && name.contains("container") {
             self.disk.world.step(&self.process, Step::Disk("direct_write"));
         }
         Ok(())

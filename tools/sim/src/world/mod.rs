@@ -20,10 +20,10 @@ use std::{
 };
 
 pub use dice::Dice;
-pub use disk::{Ailment, SimDisk, Snapshot};
-pub use network::{Leg, Miss, Traffic, Weather, Wires};
+pub use disk::{DiskFault, SimDisk, Snapshot};
+pub use network::{Leg, MessageFaults, Miss, SimNetwork, Traffic};
 use parking_lot::Mutex;
-pub use process::{Blow, Process};
+pub use process::{Process, ProcessFault};
 pub use recorder::Recorder;
 pub use registry::{Registers, SimRegistry};
 use tokio::{
@@ -33,14 +33,14 @@ use tokio::{
 use xxhash_rust::xxh3::Xxh3;
 
 /// What a right clock reads when a run begins: the start of 2027.
-const DAWN_MS: u64 = 1_798_761_600_000;
+const START_MS: u64 = 1_798_761_600_000;
 
 /// How often each mark was reached.
 pub type Marks = BTreeMap<String, u64>;
 
 pub struct World {
     pub dice: Dice,
-    pub wires: Wires,
+    pub wires: SimNetwork,
     began: Instant,
     trace: Mutex<Xxh3>,
     failure: watch::Sender<Option<String>>,
@@ -80,7 +80,7 @@ struct Steps {
 struct Ambush {
     step: Step,
     skip: u64,
-    blow: Blow,
+    fault: ProcessFault,
     sprung: oneshot::Sender<Arc<Process>>,
 }
 
@@ -89,7 +89,7 @@ impl World {
     pub fn new(seed: u64) -> Arc<Self> {
         Arc::new(Self {
             dice: Dice::new(seed),
-            wires: Wires::default(),
+            wires: SimNetwork::default(),
             began: Instant::now(),
             trace: Mutex::default(),
             failure: watch::Sender::new(None),
@@ -105,7 +105,7 @@ impl World {
 
     /// What a right clock reads, in milliseconds since 1970.
     pub fn wall_clock_ms(&self) -> u64 {
-        DAWN_MS + self.now().as_millis() as u64 + self.clocks.lock().skipped_ms
+        START_MS + self.now().as_millis() as u64 + self.clocks.lock().skipped_ms
     }
 
     /// Moves the true time, and every wall clock with it, forward to `time_ms` at once.
@@ -155,9 +155,9 @@ impl World {
     }
 
     /// Strikes the process that takes `step`, after letting it pass `skip` times. Dropping the result calls it off.
-    pub fn ambush(&self, step: Step, skip: u64, blow: Blow) -> oneshot::Receiver<Arc<Process>> {
+    pub fn ambush(&self, step: Step, skip: u64, fault: ProcessFault) -> oneshot::Receiver<Arc<Process>> {
         let (sprung, victim) = oneshot::channel();
-        self.steps.lock().ambushes.push(Ambush { step, skip, blow, sprung });
+        self.steps.lock().ambushes.push(Ambush { step, skip, fault, sprung });
         victim
     }
 
@@ -173,10 +173,10 @@ impl World {
         let ambush = due.map(|index| steps.ambushes.remove(index));
         steps.seen.insert(step);
         drop(steps);
-        if let Some(Ambush { step, blow, sprung, .. }) = ambush {
+        if let Some(Ambush { step, fault, sprung, .. }) = ambush {
             tracing::info!("ambushed at {step:?}");
             self.mark(&format!("ambush: {step:?}"));
-            process.strike(blow);
+            process.strike(fault);
             drop(sprung.send(process.clone()));
         }
     }

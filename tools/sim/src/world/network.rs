@@ -17,11 +17,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Blow, Process, Step, process::Inside};
+use super::{Process, ProcessFault, Step, process::Inside};
 
 /// The probabilities of faults for each message. The default is a network without faults.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub struct MessageFaults {
     /// It takes up to half a second, or now and then as long as any caller waits.
     pub slow: f64,
     pub lost: f64,
@@ -54,9 +54,9 @@ type Listener = (Arc<Process>, Arc<dyn Service>);
 
 /// The network. A process's name is also its endpoint.
 #[derive(Default)]
-pub struct Wires {
+pub struct SimNetwork {
     listeners: Mutex<BTreeMap<String, Listener>>,
-    weather: Mutex<Weather>,
+    message_faults: Mutex<MessageFaults>,
     /// Every message between two of the grid's processes queues for between half of this many milliseconds and all of them.
     congestion: Mutex<u64>,
     /// Each cut loses what goes from one of its first set to one of its second.
@@ -67,7 +67,7 @@ pub struct Wires {
     flushed: Notify,
 }
 
-impl Wires {
+impl SimNetwork {
     pub fn listen(&self, process: &Arc<Process>, service: Arc<dyn Service>) {
         let before = self.listeners.lock().insert(process.name.clone(), (process.clone(), service));
         drop(before);
@@ -83,9 +83,9 @@ impl Wires {
         drop(listeners);
     }
 
-    pub fn set_weather(&self, weather: Weather) {
-        tracing::info!("{weather:?}");
-        *self.weather.lock() = weather;
+    pub fn set_message_faults(&self, message_faults: MessageFaults) {
+        tracing::info!("{message_faults:?}");
+        *self.message_faults.lock() = message_faults;
     }
 
     pub fn congest(&self, milliseconds: u64) {
@@ -124,7 +124,7 @@ impl Wires {
     /// Ends all partitions, holds and message faults, and delivers at once the duplicates that are still in flight. A
     /// message that is merely slow takes its time.
     pub fn calm(&self) {
-        self.set_weather(Weather::default());
+        self.set_message_faults(MessageFaults::default());
         self.congest(0);
         self.cuts.lock().clear();
         self.let_go();
@@ -157,7 +157,7 @@ impl Process {
         T: Send + 'static,
         F: Future<Output = T> + Send,
     {
-        self.send(to, self.world.dice.chance(self.weather(to).late), answer)
+        self.send(to, self.world.dice.chance(self.message_faults(to).late), answer)
     }
 
     /// With the probability of a late request, delivers a duplicate of a request that has already been sent.
@@ -167,7 +167,7 @@ impl Process {
         T: Send + 'static,
         F: Future<Output = T> + Send,
     {
-        if self.world.dice.chance(self.weather(to).late) {
+        if self.world.dice.chance(self.message_faults(to).late) {
             drop(self.send(to, true, answer));
         }
     }
@@ -190,9 +190,9 @@ impl Process {
                 let (process, work) = answer().ok_or(Miss::Reset)?;
                 let done = process.clone().run(work).await;
                 match process.struck() {
-                    Some(Blow::PowerOff) => Err(Miss::Silence),
-                    Some(Blow::Kill) => Err(Miss::Reset),
-                    Some(Blow::Freeze) | None => done.ok_or(Miss::Reset),
+                    Some(ProcessFault::PowerOff) => Err(Miss::Silence),
+                    Some(ProcessFault::Kill) => Err(Miss::Reset),
+                    Some(ProcessFault::Freeze) | None => done.ok_or(Miss::Reset),
                 }
             };
             drop(reply.send(outcome.await));
@@ -210,23 +210,23 @@ impl Process {
         }
     }
 
-    fn weather(&self, to: &str) -> Weather {
-        if self.name == to { Weather::default() } else { *self.world.wires.weather.lock() }
+    fn message_faults(&self, to: &str) -> MessageFaults {
+        if self.name == to { MessageFaults::default() } else { *self.world.wires.message_faults.lock() }
     }
 
     async fn travel(&self, from: &str, to: &str) -> Result<(), Miss> {
         let (dice, wires) = (&self.world.dice, &self.world.wires);
-        let weather = self.weather(if from == self.name { to } else { from });
+        let message_faults = self.message_faults(if from == self.name { to } else { from });
         let congestion = *wires.congestion.lock();
         if congestion > 0 && from != to && [from, to].iter().all(|end| wires.is_listening(end)) {
             sleep(dice.millis(congestion / 2..=congestion)).await;
         }
-        if dice.chance(weather.slow) {
+        if dice.chance(message_faults.slow) {
             sleep(dice.millis(if dice.chance(0.1) { 500..=8_000 } else { 2..=500 })).await;
         } else if dice.chance(0.5) {
             sleep(dice.millis(1..=2)).await;
         }
-        if dice.chance(weather.lost) {
+        if dice.chance(message_faults.lost) {
             return Err(self.lose().await);
         }
         // A connection that outlives a cut delivers afterwards what it was given meanwhile.

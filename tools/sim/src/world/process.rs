@@ -27,7 +27,7 @@ thread_local! {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Blow {
+pub enum ProcessFault {
     /// Its calls wait, and it carries on later as if nothing had happened.
     Freeze,
     /// Its connections are reset, and what it has written stays in the machine's cache.
@@ -44,7 +44,7 @@ pub struct Process {
 
 #[derive(Default)]
 struct State {
-    struck: Option<Blow>,
+    struck: Option<ProcessFault>,
     clock_error_ms: i64,
     tasks: BTreeMap<u64, Waker>,
     tasks_started: u64,
@@ -65,7 +65,7 @@ impl Process {
         Platform { host: inside.clone(), network: inside }
     }
 
-    pub fn struck(&self) -> Option<Blow> {
+    pub fn struck(&self) -> Option<ProcessFault> {
         self.state.lock().struck
     }
 
@@ -74,19 +74,19 @@ impl Process {
     }
 
     pub fn is_dead(&self) -> bool {
-        matches!(self.struck(), Some(Blow::Kill | Blow::PowerOff))
+        matches!(self.struck(), Some(ProcessFault::Kill | ProcessFault::PowerOff))
     }
 
     /// A task that is running just now runs on until it waits, but a dead process reaches no disk and no wire.
-    pub fn strike(&self, blow: Blow) {
+    pub fn strike(&self, fault: ProcessFault) {
         if !self.is_dead() {
-            tracing::info!("{blow:?} {}", self.name);
-            self.set(Some(blow));
+            tracing::info!("{fault:?} {}", self.name);
+            self.set(Some(fault));
         }
     }
 
     pub fn resume(&self) {
-        if self.struck() == Some(Blow::Freeze) {
+        if self.struck() == Some(ProcessFault::Freeze) {
             tracing::info!("Resume {}", self.name);
             self.set(None);
         }
@@ -107,8 +107,8 @@ impl Process {
         let mut task = pin!(task);
         poll_fn(|context| {
             match self.struck() {
-                Some(Blow::Freeze) => return Poll::Pending,
-                Some(Blow::Kill | Blow::PowerOff) => return Poll::Ready(None),
+                Some(ProcessFault::Freeze) => return Poll::Pending,
+                Some(ProcessFault::Kill | ProcessFault::PowerOff) => return Poll::Ready(None),
                 None => self.count_poll(),
             }
             // tokio runs tasks in the order in which they woke, which real cores do not.
@@ -128,7 +128,7 @@ impl Process {
         .await
     }
 
-    fn set(&self, struck: Option<Blow>) {
+    fn set(&self, struck: Option<ProcessFault>) {
         let mut state = self.state.lock();
         state.struck = struck;
         state.tasks.values().for_each(Waker::wake_by_ref);

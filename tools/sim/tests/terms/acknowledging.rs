@@ -12,7 +12,7 @@ use gridvault_protocol::{
     frame,
     manifest::{Manifest, Record},
 };
-use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
     leader::Write,
     peer::{Append, CheckpointStep, Checkpointing},
@@ -46,8 +46,8 @@ fn r2_a_block_is_no_hit_while_its_batch_is_pending() {
     let grid = grid();
     let (peers, data) = (grid.peers(), grid.data(500));
     let block = leaf(&data, Compressed::raw(data.clone()));
-    grid.strike(&grid.coordinators(), Blow::Kill);
-    grid.ail(&peers[11..], Ailment::Stalled);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.inject_disk_fault(&peers[11..], DiskFault::Stalled);
     assert!(write(&grid, &peers[0], &block).is_err());
     assert!(!is_offered(&grid, &peers[0], block.address));
     assert!(write(&grid, &peers[0], &block).is_err(), "nor is a second write answered from the first");
@@ -58,8 +58,8 @@ fn r2_a_root_is_not_seen_while_its_batch_is_pending() {
     let grid = grid();
     let (peers, ledger) = (grid.peers(), grid.data(2000));
     grid.back_up("monday", &ledger);
-    grid.strike(&grid.coordinators(), Blow::Kill);
-    grid.ail(&peers[11..], Ailment::Stalled);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.inject_disk_fault(&peers[11..], DiskFault::Stalled);
     assert!(grid.try_back_up("tuesday", &ledger).is_err());
     assert!(grid.call(&peers[0], async |gateway| gateway.look_up(key("tuesday"), None).await).is_err());
 }
@@ -102,7 +102,7 @@ fn r3_no_log_is_trimmed_before_all_twelve_have_sealed_the_checkpoint() {
 fn r4_eleven_peers_acknowledge_nothing() {
     let grid = grid();
     let (peers, data) = (grid.peers(), grid.data(500));
-    grid.strike(&[grid.coordinators(), peers[11..].to_vec()].concat(), Blow::Kill);
+    grid.strike(&[grid.coordinators(), peers[11..].to_vec()].concat(), ProcessFault::Kill);
     let block = leaf(&data, Compressed::raw(data.clone()));
     let written = write(&grid, &peers[0], &block);
     assert_eq!(grid.holders_of(block.address).len(), 11);
@@ -113,9 +113,9 @@ fn r4_eleven_peers_acknowledge_nothing() {
 fn r4_a_backup_made_while_a_peer_is_down_survives_three_more() {
     let grid = grid();
     let (peers, ledger) = (grid.peers(), grid.data(3000));
-    grid.scrap(&peers[11..]);
+    grid.destroy(&peers[11..]);
     grid.back_up("monday", &ledger);
-    grid.scrap(&peers[..3]);
+    grid.destroy(&peers[..3]);
     assert_eq!(grid.restore("monday"), Ok(ledger));
 }
 
@@ -126,7 +126,7 @@ fn r4_an_acknowledged_backup_is_on_every_platter() {
         let (peers, ledger) = (grid.peers(), grid.data(3000));
         grid.back_up("monday", &ledger);
         grid.blackout();
-        grid.scrap(&peers[..3]);
+        grid.destroy(&peers[..3]);
         assert_eq!(grid.restore("monday"), Ok(ledger));
     }
 }
@@ -136,12 +136,12 @@ fn r4_an_acknowledged_direct_write_is_on_every_platter() {
     for seed in 0..8 {
         let grid = SimGrid::new(seed, Shape::default());
         let (peers, ledger) = (grid.peers(), grid.data(3000));
-        grid.ail(&peers, Ailment::Quick);
+        grid.inject_disk_fault(&peers, DiskFault::Quick);
         // Until the journals have learnt how quick their disks are.
         (0..8).for_each(|night| drop(grid.back_up(&format!("night {night}"), &grid.data(100))));
         grid.back_up("monday", &ledger);
         grid.blackout();
-        grid.scrap(&peers[..3]);
+        grid.destroy(&peers[..3]);
         assert_eq!(grid.restore("monday"), Ok(ledger));
     }
 }
@@ -151,7 +151,7 @@ fn r4_eleven_nodes_serve_reads_and_refuse_writes() {
     let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
     let (peers, ledger) = (grid.peers(), grid.data(3000));
     grid.back_up("monday", &ledger);
-    grid.strike(&peers[..1], Blow::Kill);
+    grid.strike(&peers[..1], ProcessFault::Kill);
     assert!(matches!(grid.try_back_up("tuesday", &grid.data(100)), Err(gridvault_client::Error::TimedOut(_))));
     assert_eq!(grid.restore("monday"), Ok(ledger));
 }
@@ -163,7 +163,7 @@ fn a_write_that_was_lost_on_its_way_is_not_sent_again_long_after() {
     let block = leaf(&data, Compressed::raw(data.clone()));
     grid.hold(Leg::Request, move |_, _: Write| is_first.swap(false, Relaxed));
     // The term ends, and the leader stays.
-    grid.strike(&peers[11..], Blow::Kill);
+    grid.strike(&peers[11..], ProcessFault::Kill);
     assert!(write(&grid, &peers[1], &block).is_err());
     grid.wait(Duration::from_secs(60));
     assert!(!is_offered(&grid, &peers[1], block.address));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridvault_api::{AdminCommand, NewBlock};
 use gridvault_block::Compressed;
-use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::Fill;
 
 use crate::{leaf, read, write};
@@ -71,13 +71,13 @@ fn a_node_starts_and_heals_with_a_bad_sector_in_any_kind_of_file() {
         grid.back_up("monday", &ledger);
         grid.wait(Duration::from_secs(3));
         grid.back_up("tuesday", &grid.data(100));
-        grid.strike(&peers[1..2], Blow::PowerOff);
+        grid.strike(&peers[1..2], ProcessFault::PowerOff);
         files.split(' ').for_each(|file| grid.spoil(&peers[1..2], file, 0));
         grid.calm();
         grid.wait(A_WHILE);
         assert!(grid.status().writable, "with a bad sector in {files}");
         grid.settle();
-        grid.strike(&peers[2..5], Blow::PowerOff);
+        grid.strike(&peers[2..5], ProcessFault::PowerOff);
         assert_eq!(grid.restore("monday"), Ok(ledger), "with a bad sector in {files}");
     }
 }
@@ -86,7 +86,7 @@ fn a_node_starts_and_heals_with_a_bad_sector_in_any_kind_of_file() {
 fn r11_reads_that_fail_now_and_then_are_not_taken_for_bad_sectors() {
     for chance in [0.5, 0.7, 0.9] {
         let (grid, peers, blocks) = grid_with_blocks(4);
-        grid.ail(&peers[1..9], Ailment::Unreadable(chance));
+        grid.inject_disk_fault(&peers[1..9], DiskFault::Unreadable(chance));
         for block in blocks.iter().cycle().take(12) {
             drop(read(&grid, &peers[0], block.address));
             grid.wait(Duration::from_secs(1));
@@ -99,7 +99,7 @@ fn r11_reads_that_fail_now_and_then_are_not_taken_for_bad_sectors() {
 #[test]
 fn r11_a_disk_that_answers_only_from_the_cache_is_not_taken_for_one_with_bad_sectors() {
     let (grid, peers, blocks) = grid_with_blocks(4);
-    grid.ail(&peers[1..9], Ailment::OnlyCached);
+    grid.inject_disk_fault(&peers[1..9], DiskFault::OnlyCached);
     grid.execute(AdminCommand::Scrub);
     grid.wait(A_WHILE);
     grid.calm();
@@ -109,14 +109,14 @@ fn r11_a_disk_that_answers_only_from_the_cache_is_not_taken_for_one_with_bad_sec
 #[test]
 fn r8_a_disk_keeps_its_name_though_reads_fail_now_and_then_while_it_is_mounted() {
     let (grid, peers, _) = grid_with_blocks(1);
-    let (node, name) = (&peers[1..2], grid.platter(&peers[1]).id());
-    grid.ail(node, Ailment::Unreadable(0.5));
+    let (node, name) = (&peers[1..2], grid.durable_copy(&peers[1]).id());
+    grid.inject_disk_fault(node, DiskFault::Unreadable(0.5));
     for _ in 0..20 {
-        grid.strike(node, Blow::Kill);
+        grid.strike(node, ProcessFault::Kill);
         grid.revive(node);
         grid.wait(Duration::from_millis(100));
     }
-    assert_eq!(grid.platter(&peers[1]).id(), name);
+    assert_eq!(grid.durable_copy(&peers[1]).id(), name);
 }
 
 #[test]
@@ -125,8 +125,8 @@ fn p1_a_read_that_fails_while_all_disks_are_being_mounted_costs_no_backup() {
         let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
         let (nodes, ledger) = (grid.nodes(), grid.data(100));
         grid.back_up("monday", &ledger);
-        grid.strike(&nodes, Blow::PowerOff);
-        grid.ail(&nodes, Ailment::OutOfMemory(file));
+        grid.strike(&nodes, ProcessFault::PowerOff);
+        grid.inject_disk_fault(&nodes, DiskFault::OutOfMemory(file));
         grid.revive(&nodes);
         grid.wait(Duration::from_millis(50));
         // This also starts those again that have exited, as a supervisor would.

@@ -1,7 +1,7 @@
 //! R7: what a leader may answer, and what needs none.
 
 use gridvault_api::Error;
-use gridvault_sim::Blow;
+use gridvault_sim::ProcessFault;
 
 use crate::{depose_leader, grid, key, read};
 
@@ -27,7 +27,7 @@ fn r7_nine_peers_confirm_a_term_and_eight_do_not() {
     let grid = grid();
     let (leader, root) = (&grid.peers()[0], grid.back_up("monday", &grid.data(100)));
     let look_up = || grid.call(leader, async |gateway| gateway.look_up(key("monday"), None).await);
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     (0..3).for_each(|slot| grid.fence(slot));
     assert_eq!(look_up(), Ok(root));
     grid.fence(3);
@@ -39,6 +39,6 @@ fn r7_nine_peers_confirm_a_term_and_eight_do_not() {
 fn r7_blocks_are_read_without_a_leader_or_a_coordinator() {
     let grid = grid();
     let root = grid.back_up("monday", &grid.data(20_000));
-    grid.strike(&[grid.coordinators(), grid.peers()[..3].to_vec()].concat(), Blow::Kill);
+    grid.strike(&[grid.coordinators(), grid.peers()[..3].to_vec()].concat(), ProcessFault::Kill);
     assert_eq!(grid.read(&root), Ok(()));
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridvault_api::{AdminCommand, Health};
 use gridvault_block::Compressed;
-use gridvault_sim::{Ailment, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Shape, SimGrid};
 
 use crate::{grid, interrupt_write, leaf};
 
@@ -32,7 +32,7 @@ fn r11_a_rewrite_that_one_peer_has_missed_replaces_nothing() {
     grid.back_up("tuesday", &ledger);
     grid.delete("monday");
     // This peer takes every batch, but cannot copy its own fragments, nor fetch the others'.
-    grid.ail(&peers[5..6], Ailment::Unreadable(1.0));
+    grid.inject_disk_fault(&peers[5..6], DiskFault::Unreadable(1.0));
     grid.cut(&peers[5..6], &peers[6..]);
     grid.execute(AdminCommand::Collect { audit: false });
     grid.watch_fragments(Duration::from_secs(30));
@@ -73,6 +73,6 @@ fn a_scrub_mends_rot_wherever_it_is() {
         assert_eq!(grid.settle().health, Health::Healthy);
     }
     grid.blackout();
-    grid.scrap(&peers[..3]);
+    grid.destroy(&peers[..3]);
     assert_eq!(grid.restore("monday"), Ok(ledger));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use gridvault_api::{AdminCommand, Health, Pace};
 use gridvault_block::{Address, Compressed, Domain};
-use gridvault_sim::{Blow, Shape, SimGrid};
+use gridvault_sim::{ProcessFault, Shape, SimGrid};
 
 use crate::{grid, interrupt_write, is_offered, leaf, parent_of, read, receipt, write};
 
@@ -21,7 +21,7 @@ fn r6_an_adopted_block_is_no_hit_until_it_is_whole() {
         grid.back_up("something else", &grid.data(10));
         assert!(!is_offered(&grid, &peers[0], block.address));
         assert_eq!(write(&grid, &peers[0], &block), Ok(()));
-        grid.scrap(&peers[..3]);
+        grid.destroy(&peers[..3]);
         grid.calm();
         grid.wait(Duration::from_secs(5));
         assert_eq!(read(&grid, &peers[11], block.address), Ok(data), "with {missing} fragments missing at first");
@@ -50,7 +50,7 @@ fn r9_a_block_that_was_compressed_two_ways_is_repaired_as_it_was_acknowledged() 
     grid.wipe(&peers[..3]);
     grid.calm();
     grid.settle();
-    grid.scrap(&peers[3..6]);
+    grid.destroy(&peers[3..6]);
     grid.wait(Duration::from_secs(5));
     assert_eq!(read(&grid, &peers[11], raw.address), Ok(data));
 }
@@ -114,9 +114,9 @@ fn r6_an_adopted_block_is_not_given_up_while_four_of_its_holders_are_away() {
     let block = leaf(&data, Compressed::raw(data.clone()));
     write(&grid, &peers[11], &block).unwrap();
     // No later batch says that this one was acknowledged, and the next leader has no time to look.
-    grid.strike(&peers[..3], Blow::PowerOff);
+    grid.strike(&peers[..3], ProcessFault::PowerOff);
     grid.wait_for_map(|map| map.supernodes.values().all(|supernode| supernode.term > term));
-    grid.strike(&peers[3..4], Blow::PowerOff);
+    grid.strike(&peers[3..4], ProcessFault::PowerOff);
     grid.wait(Duration::from_secs(60));
     let status = grid.call(&peers[11], async |gateway| gateway.status().await).unwrap();
     grid.calm();
@@ -133,8 +133,8 @@ fn r6_an_adopted_block_is_not_given_up_because_one_of_four_holders_that_are_away
     let (peers, data) = (grid.peers(), grid.data(500));
     let block = leaf(&data, Compressed::raw(data.clone()));
     write(&grid, &peers[11], &block).unwrap();
-    grid.scrap(&peers[..1]);
-    grid.strike(&peers[1..4], Blow::Kill);
+    grid.destroy(&peers[..1]);
+    grid.strike(&peers[1..4], ProcessFault::Kill);
     grid.wait(Duration::from_secs(3));
     grid.forget_accepting_loss(&peers[..1]);
     grid.wait(Duration::from_secs(60));
@@ -151,7 +151,7 @@ fn a_dead_previous_owner_does_not_keep_the_repair_of_an_unconfirmed_block_waitin
     let grid = SimGrid::new(7, shape);
     let data = grid.data(500);
     let peers = interrupt_write(&grid, &leaf(&data, Compressed::raw(data.clone())), 4);
-    grid.strike(&peers[1..2], Blow::PowerOff);
+    grid.strike(&peers[1..2], ProcessFault::PowerOff);
     // Less than one read of a silent holder would wait, which is how long every other repair there would wait too.
     grid.wait(Duration::from_secs(19));
     let status = grid.call(&peers[0], async |gateway| gateway.status().await).unwrap();
@@ -164,7 +164,7 @@ fn r10_a_block_of_a_terms_last_batch_counts_as_lost_once_four_holders_are_given_
     let (peers, data) = (grid.peers(), grid.data(500));
     let child = leaf(&data, Compressed::raw(data.clone()));
     let receipts = grid.call(&peers[11], async |gateway| gateway.write(vec![child], Pace::Prompt).await).unwrap();
-    grid.scrap(&peers[..4]);
+    grid.destroy(&peers[..4]);
     grid.wait(Duration::from_secs(5));
     grid.forget_accepting_loss(&peers[..4]);
     grid.wait(Duration::from_secs(30));

@@ -7,7 +7,7 @@ use gridvault_api::{AdminCommand, Error};
 use gridvault_block::Compressed;
 use gridvault_protocol::map::GENERATION;
 use gridvault_protocol::{frame, manifest::Manifest, placement::closing_position};
-use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::Append;
 
 use crate::{depose_leader, grid, key, leaf, read, write};
@@ -28,7 +28,7 @@ fn r5_disks_that_were_rolled_back_do_not_shorten_the_log() {
 fn r5_a_term_is_not_ended_by_fewer_than_nine_of_its_disks() {
     let grid = grid();
     let (peers, term) = (grid.peers(), grid.supernode().term);
-    grid.strike(&peers[..4], Blow::Kill);
+    grid.strike(&peers[..4], ProcessFault::Kill);
     grid.wait(Duration::from_secs(30));
     assert_eq!(grid.supernode().term, term);
     grid.revive(&peers[..1]);
@@ -39,7 +39,7 @@ fn r5_a_term_is_not_ended_by_fewer_than_nine_of_its_disks() {
 fn r5_one_fence_stops_a_leader() {
     let grid = grid();
     let data = grid.data(500);
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.fence(5);
     assert!(write(&grid, &grid.peers()[0], &leaf(&data, Compressed::raw(data.clone()))).is_err());
 }
@@ -58,9 +58,9 @@ fn r5_a_fence_outlasts_a_power_cut() {
     let grid = grid();
     let (peers, leader) = (grid.peers(), usize::from(grid.supernode().leader));
     grid.back_up("monday", &grid.data(100));
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     (1..5).for_each(|peer| grid.fence((leader + peer) % 12));
-    grid.strike(&peers[1..5], Blow::PowerOff);
+    grid.strike(&peers[1..5], ProcessFault::PowerOff);
     grid.revive(&peers[1..5]);
     grid.wait(Duration::from_secs(1));
     assert!(grid.call(&peers[0], async |gateway| gateway.look_up(key("monday"), None).await).is_err());
@@ -71,7 +71,7 @@ fn r5_a_batch_past_the_end_of_a_term_is_void() {
     let grid = grid();
     let (peers, data, term) = (grid.peers(), grid.data(500), grid.supernode().term);
     let (block, lucky) = (leaf(&data, Compressed::raw(data.clone())), peers[5].clone());
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.hold(Leg::Request, move |to, append: Append| append.shard.term == term && to != lucky);
     assert!(write(&grid, &peers[0], &block).is_err());
     assert_eq!(grid.holders_of(block.address), peers[5..6]);
@@ -122,12 +122,12 @@ fn a_term_ends_though_its_longest_log_is_on_a_leader_that_no_peer_can_reach() {
 fn leave_a_batch_on_one_peer(grid: &SimGrid, data: &Bytes) -> String {
     let (mut others, term) = (grid.peers(), grid.supernode().term);
     let (leader, lucky) = (others[0].clone(), others.remove(5));
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     let spared = lucky.clone();
     grid.hold(Leg::Request, move |to, append: Append| append.shard.term == term && to != spared);
     assert!(write(grid, &leader, &leaf(data, Compressed::raw(data.clone()))).is_err());
     // Under new mounts, none of them can show that the batch was never acknowledged.
-    grid.strike(&others, Blow::Kill);
+    grid.strike(&others, ProcessFault::Kill);
     lucky
 }
 
@@ -147,7 +147,7 @@ fn r5_a_term_ends_though_the_only_copy_of_its_last_batch_cannot_be_read() {
     let data = grid.data(500);
     let lucky = leave_a_batch_on_one_peer(&grid, &data);
     grid.calm();
-    grid.ail(&[lucky], Ailment::Unreadable(1.0));
+    grid.inject_disk_fault(&[lucky], DiskFault::Unreadable(1.0));
     grid.back_up("monday", &data);
 }
 
@@ -157,9 +157,9 @@ fn twelve_nodes_take_backups_after_a_loss_though_one_is_a_previous_owner() {
     let (peers, ledger) = (grid.peers(), grid.data(5_000));
     grid.back_up("monday", &ledger);
     // Its stand-in becomes a previous owner when it returns, and stays one for as long as blocks are lost.
-    grid.strike(&peers[11..], Blow::PowerOff);
+    grid.strike(&peers[11..], ProcessFault::PowerOff);
     grid.wait(Duration::from_secs(5));
-    grid.scrap(&peers[1..5]);
+    grid.destroy(&peers[1..5]);
     grid.calm();
     grid.wait(Duration::from_secs(5));
     grid.forget_accepting_loss(&peers[1..5]);

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use gridvault_sim::{Blow, Leg};
+use gridvault_sim::{Leg, ProcessFault};
 use gridvault_wire::peer::{Fill, TakeInventory};
 
 use crate::grid;
@@ -22,7 +22,7 @@ fn a_repair_that_began_before_all_peers_had_answered_holds_up_no_writer() {
     grid.hold(Leg::Request, move |to, _: TakeInventory| to == late && still_late.load(SeqCst));
     grid.hold(Leg::Request, |_, _: Fill| true);
     let term = grid.supernode().term;
-    grid.strike(&peers[3..5], Blow::Kill);
+    grid.strike(&peers[3..5], ProcessFault::Kill);
     grid.wait_for_map(|_| grid.supernode().term > term);
     grid.wait(Duration::from_secs(3));
     is_late.store(false, SeqCst);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use gridvault_api::{AdminCommand, Health, Pace};
 use gridvault_block::{Address, Compressed, Domain};
-use gridvault_sim::{Ailment, Blow, Shape, SimGrid};
+use gridvault_sim::{DiskFault, ProcessFault, Shape, SimGrid};
 
 use crate::{interrupt_write, is_offered, leaf, parent_of, read, write};
 
@@ -26,7 +26,7 @@ fn r20_a_last_batch_survives_three_holders_that_are_away_and_a_fourth_that_is_ro
     let (child, data) = leaves.find(|(child, _)| fits(child.address)).unwrap();
     let (past, gateway) = (grid.snapshot(&peers[3..4]), &peers[11]);
     let receipt = grid.call(gateway, async |it| it.write(vec![child.clone()], Pace::Prompt).await).unwrap()[0];
-    grid.strike(&peers[..3], Blow::PowerOff);
+    grid.strike(&peers[..3], ProcessFault::PowerOff);
     grid.roll_back(past);
     grid.revive(&peers[3..4]);
     grid.wait(A_MINUTE);
@@ -51,14 +51,14 @@ fn r20_failed_disks_that_were_given_up_make_a_lost_block_whole_when_they_work_ag
     let (block, data) = leaves.find(|(block, _)| prefix.contains(&block.address)).unwrap();
     write(&grid, &peers[0], &block).unwrap();
     grid.rot_containers(&peers[4..5]);
-    grid.ail(&peers[1..4], Ailment::Dead);
+    grid.inject_disk_fault(&peers[1..4], DiskFault::Dead);
     grid.back_up("something else", &grid.data(10));
     grid.wait(Duration::from_secs(5));
     grid.forget_accepting_loss(&peers[1..4]);
     grid.wait(A_MINUTE);
     assert_eq!((grid.status().lost_blocks, grid.holders_of(block.address).len()), (1, 11));
 
-    grid.strike(&peers[1..4], Blow::PowerOff);
+    grid.strike(&peers[1..4], ProcessFault::PowerOff);
     grid.calm();
     grid.wait(A_MINUTE);
     assert_eq!(grid.settle().lost_blocks, 0);
@@ -74,7 +74,7 @@ fn r20_nodes_that_were_given_up_bring_a_lost_backup_back_one_after_another() {
     (0..2).for_each(|_| grid.add_node());
     grid.settle();
     let peers = grid.peers();
-    grid.strike(&peers[..5], Blow::PowerOff);
+    grid.strike(&peers[..5], ProcessFault::PowerOff);
     grid.forget_accepting_loss(&peers[..5]);
     grid.wait(A_MINUTE);
     assert!(grid.restore("monday").is_err());
@@ -84,7 +84,7 @@ fn r20_nodes_that_were_given_up_bring_a_lost_backup_back_one_after_another() {
     grid.wait(A_MINUTE);
     assert_eq!(grid.status().health, Health::Unavailable);
     grid.revive(&peers[1..2]);
-    grid.scrap(&peers[2..5]);
+    grid.destroy(&peers[2..5]);
     assert_eq!(grid.settle().lost_blocks, 0);
     assert_eq!(grid.restore("monday"), Ok(ledger));
     grid.collect();
@@ -97,7 +97,7 @@ fn r20_a_disk_that_was_replaced_long_ago_mends_a_later_loss() {
     grid.back_up("monday", &ledger);
     let first = grid.peers()[..1].to_vec();
     let slot = usize::from(grid.supernode().leader);
-    grid.strike(&first, Blow::PowerOff);
+    grid.strike(&first, ProcessFault::PowerOff);
     grid.forget(&first);
     grid.settle();
 
@@ -105,7 +105,7 @@ fn r20_a_disk_that_was_replaced_long_ago_mends_a_later_loss() {
     let (map, mut slots) = (grid.map(), grid.supernode().slots);
     slots.rotate_left(slot);
     let dead: Vec<_> = slots[..4].iter().map(|slot| map.nodes[&slot.owner.node].info.name.clone()).collect();
-    grid.scrap(&dead);
+    grid.destroy(&dead);
     grid.forget_accepting_loss(&dead);
     grid.add_node();
     grid.wait(A_MINUTE);
@@ -127,19 +127,19 @@ fn r20_a_disk_that_was_replaced_long_ago_keeps_its_files_if_it_returns_before_a_
         let ledger = grid.data(20_000);
         grid.back_up("monday", &ledger);
         let first = grid.peers()[1..2].to_vec();
-        grid.strike(&first, Blow::PowerOff);
+        grid.strike(&first, ProcessFault::PowerOff);
         grid.settle();
 
         // Its successor dies with three others. Eight cannot end the term, so the leader stays, with its last survey.
         let dead = grid.peers()[1..5].to_vec();
         if only_disks_fail {
-            grid.ail(&dead, Ailment::Dead)
+            grid.inject_disk_fault(&dead, DiskFault::Dead)
         } else {
-            grid.scrap(&dead)
+            grid.destroy(&dead)
         }
         grid.revive(&first);
         grid.wait(A_MINUTE);
-        grid.scrap(&dead);
+        grid.destroy(&dead);
         grid.forget_accepting_loss(&dead);
         grid.wait(A_MINUTE);
         assert_eq!(grid.restore("monday").map(|restored| restored == ledger), Ok(true));
@@ -151,8 +151,8 @@ fn r20_a_copy_of_a_failed_disk_takes_its_place_though_its_node_is_up() {
     let grid = SimGrid::new(7, Shape::default());
     let (peers, ledger) = (grid.peers(), grid.data(20_000));
     grid.back_up("monday", &ledger);
-    grid.scrap(&peers[2..5]);
-    grid.ail(&peers[1..2], Ailment::Dead);
+    grid.destroy(&peers[2..5]);
+    grid.inject_disk_fault(&peers[1..2], DiskFault::Dead);
     grid.wait(A_MINUTE);
     assert!(grid.restore("monday").is_err());
     grid.copy_into_new_node(&peers[1]);
@@ -187,10 +187,10 @@ fn giving_a_node_up_is_refused_while_blocks_are_lost_though_the_map_no_longer_na
     let grid = SimGrid::new(7, shape);
     grid.back_up("monday", &grid.data(20_000));
     let first = grid.peers()[1..2].to_vec();
-    grid.strike(&first, Blow::PowerOff);
+    grid.strike(&first, ProcessFault::PowerOff);
     grid.settle();
     let peers = grid.peers();
-    grid.scrap(&peers[1..5]);
+    grid.destroy(&peers[1..5]);
     grid.forget_accepting_loss(&peers[1..5]);
     grid.wait(A_MINUTE);
     assert!(try_to_forget(&grid, &peers[0], &first[0]).is_err_and(|why| why.contains("--accept-data-loss")));
@@ -201,10 +201,10 @@ fn giving_a_node_up_is_refused_while_blocks_are_lost_though_the_next_leader_has_
     let grid = SimGrid::new(7, Shape { nodes: 18, ..Shape::default() });
     grid.back_up("monday", &grid.data(20_000));
     let peers = grid.peers();
-    grid.scrap(&peers[1..5]);
+    grid.destroy(&peers[1..5]);
     grid.forget_accepting_loss(&peers[1..5]);
     grid.wait(A_MINUTE);
-    grid.strike(&peers[..1], Blow::Kill);
+    grid.strike(&peers[..1], ProcessFault::Kill);
     assert!(try_to_forget(&grid, &peers[11], &peers[0]).is_err_and(|why| why.contains("--accept-data-loss")));
 }
 
@@ -214,7 +214,7 @@ fn giving_a_node_up_is_refused_while_that_would_leave_a_block_with_under_nine_fr
     let (peers, ledger) = (grid.peers(), grid.data(20_000));
     grid.back_up("monday", &ledger);
     let forget = |node: &String| try_to_forget(&grid, &peers[11], node);
-    grid.strike(&peers[..5], Blow::PowerOff);
+    grid.strike(&peers[..5], ProcessFault::PowerOff);
     grid.wait(Duration::from_secs(5));
     for node in &peers[..5] {
         assert!(forget(node).is_err_and(|why| why.contains("only 7 of") && why.contains("--accept-data-loss")));
@@ -236,7 +236,7 @@ fn r8_stale_copies_of_all_twelve_disks_do_not_take_over_while_the_originals_are_
     grid.wait(A_MINUTE);
     let (peers, ledger) = (grid.peers(), grid.data(20_000));
     grid.back_up("monday", &ledger);
-    grid.strike(&peers, Blow::PowerOff);
+    grid.strike(&peers, ProcessFault::PowerOff);
     grid.wait(A_MINUTE);
     grid.revive(&peers);
     grid.settle();
@@ -249,7 +249,7 @@ fn r20_dead_nodes_whose_disks_wait_in_other_nodes_are_given_up_at_no_cost() {
     let (peers, ledger) = (grid.peers(), grid.data(20_000));
     grid.back_up("monday", &ledger);
     grid.settle();
-    grid.scrap(&peers[..5]);
+    grid.destroy(&peers[..5]);
     peers[..5].iter().for_each(|peer| drop(grid.copy_into_new_node(peer)));
     grid.wait(A_MINUTE);
     peers[..5].iter().for_each(|peer| assert_eq!(try_to_forget(&grid, &peers[11], peer), Ok(())));

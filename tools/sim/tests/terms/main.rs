@@ -18,7 +18,7 @@ use bytes::Bytes;
 use gridvault_api::{Error, Key, NewBlock, Pace};
 use gridvault_block::{Address, Block, Compressed, Domain, Origin, Receipt};
 use gridvault_protocol::map::Map;
-use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
     control::{Fence, Probe, SavedMap},
     peer::Shard,
@@ -65,8 +65,8 @@ fn read(grid: &SimGrid, gateway: &str, address: Address) -> Result<Bytes, Error>
 /// Leaves `block` on all but the last `missing` peers, in a batch that was never acknowledged, and restarts the grid.
 fn interrupt_write(grid: &SimGrid, block: &NewBlock, missing: usize) -> Vec<String> {
     let peers = grid.peers();
-    grid.strike(&grid.coordinators(), Blow::Kill);
-    grid.ail(&peers[12 - missing..], Ailment::Stalled);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.inject_disk_fault(&peers[12 - missing..], DiskFault::Stalled);
     assert!(write(grid, &peers[0], block).is_err());
     grid.blackout();
     peers
@@ -77,7 +77,7 @@ fn draft_next_term(grid: &SimGrid) -> (String, Shard, Arc<Map>) {
     let (mut map, mut next, node) = (Map::clone(&grid.map()), grid.supernode(), grid.peers().remove(1));
     let slot = (next.leader + 1) % 12;
     let (holder, prefix, term) = (next.slots[usize::from(slot)].owner, next.prefix, next.term);
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     (next.term, next.start) = (term.next(), grid.ask(&node, &Fence { holder, prefix, term }).unwrap());
     map.supernodes.insert(prefix, next);
     map.version += 2;
@@ -88,7 +88,7 @@ fn draft_next_term(grid: &SimGrid) -> (String, Shard, Arc<Map>) {
 fn depose_leader(grid: &SimGrid, meanwhile: impl FnOnce()) -> String {
     let leader = grid.peers().remove(0);
     let alone = std::slice::from_ref(&leader);
-    grid.strike(alone, Blow::Freeze);
+    grid.strike(alone, ProcessFault::Freeze);
     grid.cut(alone, &grid.coordinators());
     meanwhile();
     grid.hold(Leg::Request, |_, _: SavedMap| true);

@@ -15,7 +15,7 @@ use gridvault_protocol::{
     lineage::Acceptor,
     map::{GENERATION, Map},
 };
-use gridvault_sim::{Ailment, Blow, Leg, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, SimGrid};
 use gridvault_wire::control::{Prepare, Probe, SavedMap};
 
 use crate::{grid, key, leaf, read, write};
@@ -37,8 +37,8 @@ fn rebuild_twice(grid: &SimGrid, hidden: fn(&Map) -> bool, change: impl FnOnce()
     change();
     grid.wait(Duration::from_millis(300));
 
-    grid.strike(std::slice::from_ref(&leader), Blow::Freeze);
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(std::slice::from_ref(&leader), ProcessFault::Freeze);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.lose_and_rebuild_registry();
     is_hidden.store(false, SeqCst);
     leader
@@ -51,7 +51,7 @@ fn has_a_new_term(map: &Map) -> bool {
 
 fn begin_a_term(grid: &SimGrid) {
     let (peer, term) = (&grid.peers()[5..6], grid.supernode().term);
-    grid.strike(peer, Blow::Kill);
+    grid.strike(peer, ProcessFault::Kill);
     grid.revive(peer);
     grid.wait_for_map(|_| grid.supernode().term > term);
 }
@@ -109,7 +109,7 @@ fn r8_a_map_that_arrives_after_a_rebuild_brings_back_no_term() {
     let old = grid.back_up("ledger", &grid.data(100));
     grid.hold_maps(|_, _| true);
     begin_a_term(&grid);
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.lose_and_rebuild_registry();
     grid.let_go();
     grid.wait(Duration::from_secs(2));
@@ -121,7 +121,7 @@ fn r8_a_map_that_arrives_after_a_rebuild_brings_back_no_term() {
 /// Only a new map lets a supernode write again after it has lost a peer.
 pub fn assert_failover_works(grid: &SimGrid) {
     grid.revive(&grid.coordinators());
-    grid.strike(&grid.peers()[3..4], Blow::Kill);
+    grid.strike(&grid.peers()[3..4], ProcessFault::Kill);
     grid.back_up("tuesday", &grid.data(100));
 }
 
@@ -132,7 +132,7 @@ fn promises(grid: &SimGrid) -> Vec<u64> {
 #[test]
 fn r8_a_rebuild_goes_on_while_nodes_wait_for_one_that_never_came() {
     let grid = grid();
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.finish(grid.begin_rebuild_elsewhere()).unwrap();
     // The registry has the newest map, but the nodes would take none that follows it.
     grid.finish(grid.begin_rebuild()).unwrap();
@@ -156,7 +156,7 @@ fn r8_a_rebuild_of_a_registry_that_is_in_use_loses_nothing() {
 #[test]
 fn r8_a_rebuild_gets_through_on_a_busy_grid_with_a_silent_node() {
     let grid = grid();
-    grid.strike(&grid.peers()[5..6], Blow::PowerOff);
+    grid.strike(&grid.peers()[5..6], ProcessFault::PowerOff);
     grid.wait(Duration::from_secs(10));
     let rebuild = grid.begin_rebuild();
     grid.wait(Duration::from_secs(1));
@@ -166,11 +166,11 @@ fn r8_a_rebuild_gets_through_on_a_busy_grid_with_a_silent_node() {
 
 /// Each node gets the second request while its disk is still saving the first promise.
 fn rebuild_twice_at_once(grid: &SimGrid, begin: impl Fn() -> Rebuild) -> [Arc<Map>; 2] {
-    grid.strike(&grid.coordinators(), Blow::Kill);
-    grid.ail(&grid.nodes(), Ailment::Stalled);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::Stalled);
     let rebuilds = [begin(), begin()];
     grid.wait(Duration::from_secs(1));
-    grid.ail(&grid.nodes(), Ailment::Quick);
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::Quick);
     rebuilds.map(|rebuild| grid.finish(rebuild).unwrap())
 }
 
@@ -192,15 +192,15 @@ fn r8_two_rebuilds_at_once_into_one_registry_mend_it() {
 #[test]
 fn r8_a_rebuild_that_begins_while_another_is_at_work_does_not_defeat_it() {
     let grid = grid();
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.lose_registry();
-    grid.ail(&grid.nodes(), Ailment::Stalled);
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::Stalled);
     let rebuilds = [(); 2].map(|()| {
         let rebuild = grid.begin_rebuild();
         grid.wait(Duration::from_millis(500));
         rebuild
     });
-    grid.ail(&grid.nodes(), Ailment::Quick);
+    grid.inject_disk_fault(&grid.nodes(), DiskFault::Quick);
     assert!(rebuilds.into_iter().all(|rebuild| grid.finish(rebuild).is_ok()));
     assert_failover_works(&grid);
 }
@@ -235,11 +235,11 @@ fn r8_an_order_is_not_acknowledged_while_a_rebuild_would_forget_it() {
 #[test]
 fn r8_a_promise_only_rises_and_outlasts_a_power_cut() {
     let grid = grid();
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     let (node, map) = (&grid.nodes()[0], grid.map());
     let before = [2, 1, 2].map(|generation| grid.ask(node, &Prepare { generation }).unwrap().promised);
     assert_eq!(before, [0, 2, 2]);
-    grid.strike(&grid.nodes(), Blow::PowerOff);
+    grid.strike(&grid.nodes(), ProcessFault::PowerOff);
     grid.revive(&grid.nodes());
     grid.wait(Duration::from_secs(5));
     assert_eq!(promises(&grid)[..2], [2, 0]);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use gridvault_api::{Pace, RegistryFault};
 use gridvault_block::Compressed;
 use gridvault_protocol::map::{GridId, Holder, Map, Supernode};
-use gridvault_sim::{Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::control::{Adopt, Fence};
 
 use crate::{grid, leaf, read, rebuilding::assert_failover_works, write};
@@ -47,7 +47,7 @@ fn r8_a_coordinator_on_an_empty_old_or_foreign_registry_governs_nothing_and_the_
             let old = grid.map();
             let ledger = back_up_in_a_new_term(&grid);
             if is_restarted {
-                grid.strike(&grid.coordinators(), Blow::Kill);
+                grid.strike(&grid.coordinators(), ProcessFault::Kill);
             }
             match reason {
                 RegistryFault::Empty => grid.lose_registry(),
@@ -80,7 +80,7 @@ fn r8_a_coordinator_that_cannot_finish_an_abandoned_rebuild_says_so() {
     let grid = grid();
     let ledger = back_up_in_a_new_term(&grid);
     grid.finish(grid.begin_rebuild_elsewhere()).unwrap();
-    grid.strike(&grid.nodes()[..4], Blow::Kill);
+    grid.strike(&grid.nodes()[..4], ProcessFault::Kill);
     assert_governs_nothing(&grid, RegistryFault::NotRebuilt);
     grid.calm();
     assert_failover_works(&grid);
@@ -107,11 +107,11 @@ fn r8_a_forced_rebuild_from_one_old_node_does_not_outrank_the_nodes_that_were_aw
     let grid = grid();
     let (old, others) = (&grid.nodes()[..1], &grid.nodes()[1..]);
     let past = grid.snapshot(old);
-    grid.strike(&grid.peers()[5..7], Blow::Kill);
+    grid.strike(&grid.peers()[5..7], ProcessFault::Kill);
     let ledger = grid.data(5000);
     grid.back_up("ledger", &ledger);
-    grid.strike(others, Blow::PowerOff);
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(others, ProcessFault::PowerOff);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.roll_back(past);
     grid.revive(old);
     grid.wait(Duration::from_secs(1));
@@ -127,9 +127,9 @@ fn r8_a_forced_rebuild_from_one_old_node_does_not_outrank_the_nodes_that_were_aw
 #[test]
 fn r8_a_node_that_was_away_for_many_generations_needs_no_rebuild() {
     let grid = grid();
-    grid.strike(&grid.peers()[5..6], Blow::PowerOff);
+    grid.strike(&grid.peers()[5..6], ProcessFault::PowerOff);
     for _ in 0..3 {
-        grid.strike(&grid.coordinators(), Blow::Kill);
+        grid.strike(&grid.coordinators(), ProcessFault::Kill);
         grid.revive(&grid.coordinators());
         grid.wait(Duration::from_secs(5));
     }
@@ -148,7 +148,7 @@ fn split_between_two_coordinators(grid: &SimGrid, theirs: &[String]) -> impl FnO
     let ours: Vec<_> = grid.nodes().into_iter().filter(|node| !theirs.contains(node)).collect();
     grid.cut(&[theirs, &["stray".into()]].concat(), &[ours, grid.coordinators()].concat());
     let stray = grid.start_stray_coordinator("stray");
-    move || stray.strike(Blow::Kill)
+    move || stray.strike(ProcessFault::Kill)
 }
 
 #[test]
@@ -166,7 +166,7 @@ fn r8_a_rebuild_keeps_what_was_written_on_both_sides_under_two_registries() {
     // On each side a supernode loses a peer, begins a new term, and takes a block in it.
     let blocks = [supernodes[0], supernodes[2]].map(|supernode| {
         let peers = owners(&map, supernode);
-        grid.strike(&peers[5..6], Blow::Kill);
+        grid.strike(&peers[5..6], ProcessFault::Kill);
         grid.wait(A_WHILE);
         let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| leaf(&data, Compressed::raw(data.clone())));
         let block = leaves.find(|block| supernode.prefix.contains(&block.address)).unwrap();
@@ -189,16 +189,16 @@ fn r8_two_coordinators_on_two_registries_never_give_out_the_same_term() {
     let (ledger, peers) = (grid.data(5000), grid.peers());
     grid.back_up("ledger", &ledger);
     // Both begin the same generation, hear all the nodes, and end the term before any has had a map from either.
-    grid.strike(&grid.coordinators(), Blow::Kill);
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
     grid.hold_maps(|_, _| true);
-    grid.strike(&peers[5..6], Blow::Kill);
+    grid.strike(&peers[5..6], ProcessFault::Kill);
     grid.cut(&["stray".into()], &peers[..1]);
     let stray = grid.start_stray_coordinator("stray");
     grid.revive(&grid.coordinators());
     grid.wait(Duration::from_secs(10));
     grid.calm();
     grid.wait(A_WHILE);
-    stray.strike(Blow::Kill);
+    stray.strike(ProcessFault::Kill);
     assert_one_rebuild_mends(&grid, ledger);
 }
 
@@ -207,7 +207,7 @@ fn r8_no_disk_is_fenced_for_a_term_that_its_map_has_left_out() {
     let grid = grid();
     let (Supernode { prefix, term, slots, .. }, map) = (grid.supernode(), grid.map());
     let spare = map.nodes.iter().find(|(node, _)| slots.iter().all(|slot| slot.owner.node != **node)).unwrap();
-    grid.strike(&grid.peers()[5..6], Blow::Kill);
+    grid.strike(&grid.peers()[5..6], ProcessFault::Kill);
     grid.revive(&grid.peers()[5..6]);
     grid.settle();
     let holder = Holder { node: *spare.0, disk: *spare.1.disks.keys().next().unwrap() };
@@ -220,9 +220,9 @@ fn r8_a_long_power_cut_that_spares_the_coordinators_needs_no_rebuild() {
     let (ledger, peers) = (grid.data(5000), grid.peers());
     grid.back_up("ledger", &ledger);
     // Neither coordinator sees most nodes, so they pass the lease back and forth. Some batteries last a minute.
-    grid.strike(&peers[..7], Blow::PowerOff);
+    grid.strike(&peers[..7], ProcessFault::PowerOff);
     grid.wait(Duration::from_secs(60));
-    grid.strike(&peers[7..], Blow::PowerOff);
+    grid.strike(&peers[7..], ProcessFault::PowerOff);
     (0..60).for_each(|_| grid.wait(Duration::from_secs(60)));
     grid.calm();
     grid.wait(A_WHILE);
@@ -232,7 +232,7 @@ fn r8_a_long_power_cut_that_spares_the_coordinators_needs_no_rebuild() {
 
 fn restart_the_coordinators(grid: &SimGrid, times: usize) {
     for _ in 0..times {
-        grid.strike(&grid.coordinators(), Blow::Kill);
+        grid.strike(&grid.coordinators(), ProcessFault::Kill);
         grid.revive(&grid.coordinators());
         grid.wait(Duration::from_secs(3));
     }
@@ -242,9 +242,9 @@ fn restart_the_coordinators(grid: &SimGrid, times: usize) {
 fn r8_one_forced_rebuild_takes_in_a_node_whose_generation_is_no_longer_listed() {
     let grid = grid();
     let peers = grid.peers();
-    grid.strike(&peers[..4], Blow::PowerOff);
+    grid.strike(&peers[..4], ProcessFault::PowerOff);
     restart_the_coordinators(&grid, 2);
-    grid.strike(&peers[4..5], Blow::PowerOff);
+    grid.strike(&peers[4..5], ProcessFault::PowerOff);
     restart_the_coordinators(&grid, 300);
     grid.revive(&peers[4..5]);
     assert_governs_nothing(&grid, RegistryFault::Outdated);
@@ -261,7 +261,7 @@ fn r8_a_node_that_went_down_with_the_old_registry_does_not_stop_the_new_one() {
     // The rack with the registry, the coordinator and one node is cut off, and then loses power.
     grid.cut(&[&nodes[..1], &grid.coordinators()].concat(), &nodes[1..]);
     restart_the_coordinators(&grid, 3);
-    grid.strike(&[&nodes[..1], &grid.coordinators()].concat(), Blow::PowerOff);
+    grid.strike(&[&nodes[..1], &grid.coordinators()].concat(), ProcessFault::PowerOff);
     grid.lose_and_rebuild_registry();
     grid.calm();
     grid.wait(A_WHILE);
@@ -278,7 +278,7 @@ fn r8_a_term_that_is_recorded_late_does_not_go_on_under_both_of_two_registries()
     let spares: Vec<_> = grid.nodes().into_iter().filter(|node| !peers.contains(node)).collect();
     // A term ends while the registry is out of reach.
     grid.hold(Leg::Request, |_, _: Adopt| true);
-    grid.strike(&peers[1..2], Blow::Kill);
+    grid.strike(&peers[1..2], ProcessFault::Kill);
     grid.revive(&peers[1..2]);
     grid.wait_for_map(|_| grid.has_reached("a held request"));
     grid.freeze_registry();

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use gridvault_api::{AdminCommand, Health};
 use gridvault_protocol::map::Map;
-use gridvault_sim::{Ailment, Blow, Leg, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::{CheckLog, Fill, Join, Joined};
 
 use crate::{draft_next_term, grid};
@@ -24,7 +24,7 @@ fn r8_a_node_with_an_old_or_empty_disk_counts_only_once_it_has_caught_up() {
         }
         grid.calm();
         grid.wait_until_healthy();
-        grid.scrap(&peers[4..7]);
+        grid.destroy(&peers[4..7]);
         roots.iter().for_each(|root| assert_eq!(grid.read(root), Ok(())));
     }
 }
@@ -53,7 +53,7 @@ fn r8_a_disk_that_returns_is_behind_until_its_log_is_verified() {
     let peers = grid.peers();
     // It has no containers, which would keep it behind by themselves.
     grid.hold(Leg::Request, |_, _: CheckLog| true);
-    grid.strike(&peers[5..6], Blow::Kill);
+    grid.strike(&peers[5..6], ProcessFault::Kill);
     grid.revive(&peers[5..6]);
     grid.wait(Duration::from_secs(10));
     assert_ne!(grid.call(&peers[0], async |gateway| gateway.status().await).unwrap().health, Health::Healthy);
@@ -68,7 +68,7 @@ fn r8_a_disk_that_was_mounted_again_does_not_join_a_term_that_names_its_old_moun
         let grid = grid();
         let (node, shard, map) = draft_next_term(&grid);
         if restarted {
-            grid.strike(std::slice::from_ref(&node), Blow::Kill);
+            grid.strike(std::slice::from_ref(&node), ProcessFault::Kill);
             grid.revive(std::slice::from_ref(&node));
             grid.wait(Duration::from_secs(1));
         }
@@ -79,7 +79,7 @@ fn r8_a_disk_that_was_mounted_again_does_not_join_a_term_that_names_its_old_moun
 
 #[test]
 fn r8_no_disk_joins_a_term_before_it_has_saved_a_map_that_names_it() {
-    // Which of two writes would reach the platter first depends on the delays that are drawn.
+    // Which of two writes would reach the disk first depends on the delays that are drawn.
     (0..12).for_each(join_while_a_map_is_being_saved);
 }
 
@@ -87,14 +87,14 @@ fn join_while_a_map_is_being_saved(seed: u64) {
     let grid = SimGrid::new(seed, Shape::default());
     let (node, shard, map) = draft_next_term(&grid);
     // The disk is still saving one map when the next comes, and the request to join with it.
-    grid.ail(std::slice::from_ref(&node), Ailment::Stalled);
+    grid.inject_disk_fault(std::slice::from_ref(&node), DiskFault::Stalled);
     grid.offer_map(&node, Arc::new(Map { version: map.version - 1, ..Map::clone(&grid.map()) }));
     grid.offer_map(&node, map);
     assert!(matches!(grid.ask(&node, &Join(shard)), Ok(Joined::Copying { .. })));
-    grid.ail(std::slice::from_ref(&node), Ailment::Slow);
+    grid.inject_disk_fault(std::slice::from_ref(&node), DiskFault::Slow);
     for _ in 0..100 {
         grid.wait(Duration::from_millis(30));
-        let disk = grid.platter(&node);
+        let disk = grid.durable_copy(&node);
         assert!(disk.promised(shard.prefix) <= disk.saved_map().unwrap().supernodes[&shard.prefix].term);
     }
     assert!((0..20).any(|_| grid.ask(&node, &Join(shard)) == Ok(Joined::Done)));
@@ -104,7 +104,7 @@ fn join_while_a_map_is_being_saved(seed: u64) {
 fn r8_a_node_refuses_an_older_map() {
     let grid = grid();
     let (old, peers) = (grid.map(), grid.peers());
-    grid.scrap(&peers[..1]);
+    grid.destroy(&peers[..1]);
     grid.back_up("monday", &grid.data(100));
     assert!(grid.offer_map(&peers[1], old.clone()) > Some(old.version));
 }
@@ -118,7 +118,7 @@ fn a_disk_whose_journal_has_rotted_counts_nothing_that_is_only_in_its_cache() {
         grid.back_up("monday", &grid.data(100));
         grid.rot(peer, 12);
         grid.back_up("tuesday", &grid.data(20_000));
-        grid.strike(peer, Blow::Kill);
+        grid.strike(peer, ProcessFault::Kill);
         grid.revive(peer);
         grid.carry_out(AdminCommand::Scrub);
         grid.settle();
