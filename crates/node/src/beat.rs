@@ -1,4 +1,4 @@
-//! When a batch of bulk writes is sent.
+//! Group commit: when a leader sends a batch of bulk writes.
 //!
 //! A batch costs 24 messages and 12 syncs however little is in it, and a supernode's share of a night is only a few
 //! blocks at a time. So chains send on a beat. The beat is taken from the wall clock, and so is the same for all

@@ -1,7 +1,9 @@
-//! R13: one allowance for all the background work that touches a node, whoever ordered it.
+//! R13: rate limiting of background work, such as repair, rebalancing and scrubbing. A node has one budget for all such
+//! work, whichever node asked for it.
 //!
-//! Work is counted in bytes read, written or received, which its CPU time follows. It runs up a debt that drains at
-//! the grid's configured rate, and waits while the debt is more than its urgency allows.
+//! The limiter is a leaky bucket. Work is counted in bytes read, written or received, since its CPU time is roughly
+//! proportional. Work runs up a debt that drains at the grid's configured rate, and waits while the debt is more than
+//! its urgency allows.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,10 +14,11 @@ use tokio::{sync::watch, time::Instant};
 
 /// The part of the budget that is left while the node is taking backups.
 const SHARE_WHILE_BUSY: f64 = 1.0 / 3.0;
-/// Longer than a stall, or background work would speed up just when it has held the backups back.
+/// How long a node counts as busy after a client's write. This must outlast a stall, or background work would speed up
+/// just when it has stalled the backups.
 const BUSY_FOR: Duration = Duration::from_secs(3);
 /// A change of the budget is noticed this soon, even by work that is already waiting.
-const LONGEST_NAP: Duration = Duration::from_millis(250);
+const LONGEST_SLEEP: Duration = Duration::from_millis(250);
 
 pub struct Budget {
     map: watch::Receiver<Option<Arc<Map>>>,
@@ -35,17 +38,19 @@ impl Budget {
         Self { map, account: Mutex::new(Account { debt_bytes: 0.0, as_of: now, busy_until: now, last_client: now }) }
     }
 
-    /// Notes that a client is being served.
+    /// Notes that a backup is being served, which slows background work for a while.
     pub fn yield_to_clients(&self) {
         let (mut account, now) = (self.account.lock(), Instant::now());
         (account.busy_until, account.last_client) = (now + BUSY_FOR, now);
     }
 
-    /// A restore holds back only the work that can wait for a quiet time. A repair is in its own interest.
+    /// Notes that a client is reading. That delays only the work that waits for a quiet time, and does not slow repair,
+    /// which the reader benefits from.
     pub fn note_a_reader(&self) {
         self.account.lock().last_client = Instant::now();
     }
 
+    /// The time since a client last read or wrote.
     pub fn quiet_for(&self) -> Duration {
         self.account.lock().last_client.elapsed()
     }
@@ -54,14 +59,16 @@ impl Budget {
         Instant::now() < self.account.lock().busy_until
     }
 
+    /// Waits until work of this urgency may go ahead, and then charges for its `bytes`.
     pub async fn spend(&self, bytes: usize, urgency: Urgency) {
         while let Some(wait) = self.try_spend(bytes, urgency) {
-            tokio::time::sleep(wait.clamp(Duration::from_millis(1), LONGEST_NAP)).await;
+            tokio::time::sleep(wait.clamp(Duration::from_millis(1), LONGEST_SLEEP)).await;
         }
     }
 
+    /// Charges for `bytes`, or else returns how long to wait.
     fn try_spend(&self, bytes: usize, urgency: Urgency) -> Option<Duration> {
-        // The more urgent pay less for each byte, and may go on at a debt that stops the others.
+        // More urgent work pays less for each byte, and may continue at a debt that stops less urgent work.
         let (price, credit_seconds) = match urgency {
             Urgency::Low => (10.0, 0.0),
             Urgency::Normal => (1.0, 0.05),

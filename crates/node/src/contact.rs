@@ -1,4 +1,5 @@
-//! What a node does while no coordinator probes it: it calls them, and asks other nodes for the map.
+//! What a node does while it gets no heartbeats: it registers with the coordinators, and gossips with other nodes for a
+//! newer map.
 
 use std::{sync::Arc, time::Duration};
 
@@ -24,7 +25,7 @@ impl Node {
             if let Some(ungoverned) = ungoverned.filter(|now| before.as_ref() != Some(now)) {
                 tracing::warn!("{}", ungoverned.advice);
             }
-            // A wrong address, certificate or version would otherwise show nowhere.
+            // Without this warning, a wrong address, certificate or version would be reported nowhere.
             if answers.iter().all(Result::is_err) && warned_at.is_none_or(|at| at.elapsed() > WARN_EVERY) {
                 warned_at = Some(Instant::now());
                 for (coordinator, fault) in
@@ -37,8 +38,8 @@ impl Node {
         }
     }
 
-    /// Without a coordinator, nodes ask each other for the newest map. The last one may have died when it had told only
-    /// some of them of a new term, and the supernode would wait for the rest.
+    /// Without a coordinator, nodes ask each other for the newest map. The last coordinator may have died after
+    /// telling only some nodes of a new term, and that supernode would otherwise keep waiting for the rest.
     pub(crate) async fn gossip(self: Arc<Self>) {
         loop {
             self.map.newer_than(0).await;

@@ -1,4 +1,4 @@
-//! This node's link to the coordinators: what the last heartbeat said, and how to send the active coordinator a request.
+//! This node's link to the coordinators: what the last heartbeat said, and requests to the active coordinator.
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,7 +1,9 @@
-//! The blocks that this node's leaders have lately called missing, to a client that means to write them.
+//! Deduplication of uploads in flight: the blocks that this node's leaders have just reported missing to a client that
+//! intends to write them.
 //!
-//! When thousands of machines get the same update, they all find the same new blocks within moments. This lets all but
-//! the first put off sending them. It is only a hint, and nothing waits for it: it may be lost, full or wrong.
+//! When thousands of machines get the same update, their backups all find the same new blocks within moments. Knowing
+//! which blocks are on their way lets every client but the first put off sending them. This is only a hint, and no
+//! leader waits for an expected block, so entries may be dropped or wrong.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -9,7 +11,7 @@ use gridvault_block::{Address, Domain};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A block is remembered for one to two of these.
+/// A block is remembered for between one and two periods.
 const PERIOD: Duration = Duration::from_secs(1);
 const MAX_IN_PERIOD: usize = 1 << 16;
 
@@ -18,24 +20,25 @@ pub struct Expected(Mutex<Periods>);
 
 #[derive(Default)]
 struct Periods {
-    young: BTreeSet<(Domain, u64)>,
-    old: BTreeSet<(Domain, u64)>,
-    born: Option<Instant>,
+    current: BTreeSet<(Domain, u64)>,
+    previous: BTreeSet<(Domain, u64)>,
+    began: Option<Instant>,
 }
 
 impl Expected {
-    /// Returns whether it was expected already. No domain learns of another's announcements (R1).
+    /// Notes that a block is expected, and returns whether it already was. No deduplication domain learns of another
+    /// domain's announcements (R1).
     pub fn note(&self, domain: Domain, address: &Address) -> bool {
-        let (Periods { young, old, born }, now) = (&mut *self.0.lock(), Instant::now());
-        let age = now - *born.get_or_insert(now);
-        if age >= PERIOD || young.len() >= MAX_IN_PERIOD {
-            (*old, *born) = (std::mem::take(young), Some(now));
+        let (Periods { current, previous, began }, now) = (&mut *self.0.lock(), Instant::now());
+        let age = now - *began.get_or_insert(now);
+        if age >= PERIOD || current.len() >= MAX_IN_PERIOD {
+            (*previous, *began) = (std::mem::take(current), Some(now));
             if age >= 2 * PERIOD {
-                old.clear();
+                previous.clear();
             }
         }
-        let name = (domain, address.0.last_chunk().copied().map_or(0, u64::from_le_bytes));
-        old.contains(&name) || !young.insert(name)
+        let key = (domain, address.0.last_chunk().copied().map_or(0, u64::from_le_bytes));
+        previous.contains(&key) || !current.insert(key)
     }
 }
 

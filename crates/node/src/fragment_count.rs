@@ -1,6 +1,6 @@
-//! Counting the fragments of every block on the disks of a grid that has been stopped.
+//! An offline consistency check, like fsck: counts the fragments of every block on the disks of a stopped grid.
 //!
-//! It asks no process and believes no report: only the saved maps, the logs and the checksums.
+//! It asks no process and trusts no report, only the saved maps, the logs and the checksums.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,17 +27,17 @@ pub struct FragmentCount {
     pub blocks: u64,
     /// How many blocks have no good fragment on their slots' owners, how many have one, and so on up to 12.
     pub blocks_by_fragments: [u64; SLOTS + 1],
-    /// Those of them with fewer than 9 good fragments on all the disks together, owners or not.
+    /// Blocks with fewer than 9 good fragments on all the disks together, whether or not the disks are their owners.
     pub unreadable_blocks: u64,
-    /// Known to the grid as damaged, and not counted above.
+    /// Blocks that the grid knows to be damaged. Tsupernode fragments are not counted.
     pub damaged_blocks: u64,
-    /// Those that live roots reach. The others are waiting to be collected.
+    /// Blocks that live roots reach. The other blocks are waiting for garbage collection.
     pub reachable_blocks: u64,
     /// Blocks that live roots reach, and that no index has.
     pub dangling_pointers: u64,
     /// Containers and logs that no supernode needs on the disk where they are.
     pub leftover_files: usize,
-    /// Whatever else is wrong.
+    /// A description of each other problem that was found.
     pub complaints: Vec<String>,
 }
 
@@ -60,12 +60,13 @@ impl FragmentCount {
         fragment_count
     }
 
-    /// Every block has 12 fragments on 12 nodes, and nothing else is stored.
+    /// Whether every block that is not known to be damaged has 12 fragments on 12 nodes, and nothing else is stored.
     pub fn is_perfect(&self) -> bool {
         let whole = self.blocks_by_fragments[SLOTS] + self.damaged_blocks == self.blocks;
         whole && self.dangling_pointers == 0 && self.leftover_files == 0 && self.complaints.is_empty()
     }
 
+    /// Counts one supernode's blocks and collects their `children`. Returns its state, if any disk has its log.
     fn count(
         &mut self,
         supernode: &Supernode,
@@ -89,12 +90,12 @@ impl FragmentCount {
             self.complaints.push(format!("only {} owners have the log of supernode {prefix:?}", logs.len()));
         }
         if logs.is_empty() {
-            // No term opens while too few nodes are up, so the logs are then those of an earlier one.
+            // No term opens while too few nodes are up, so the logs may all be of an earlier term.
             logs = disks.iter().filter_map(|(_, disk)| load(disk)).collect();
             let newest = logs.iter().map(|state| state.position.term).max();
             logs.retain(|state| Some(state.position.term) == newest);
         }
-        // A batch that was in flight when the grid stopped is not on all of them, and was never acknowledged.
+        // A batch that was in flight when the grid stopped is missing from some logs, and was never acknowledged.
         let state = logs.iter().min_by_key(|state| state.position)?.clone();
         if logs.iter().any(|other| other.position == state.position && *other != state) {
             self.complaints.push(format!("the logs of supernode {prefix:?} disagree"));
@@ -119,7 +120,7 @@ impl FragmentCount {
         Some(state)
     }
 
-    /// Walks every live tree.
+    /// Walks the tree of every live root, counting reachable blocks and dangling pointers.
     fn count_dangling(&mut self, map: &Map, states: &[State], children: &BTreeMap<Address, Children>) {
         let mut waiting: Vec<_> = states.iter().flat_map(|state| state.roots.live()).map(|root| root.address).collect();
         let mut seen = BTreeSet::new();
@@ -146,19 +147,21 @@ fn unreadable(prefix: Prefix, locations: &[Location], disks: &[(DiskId, &Inspect
     slots_found.iter().filter(|slots| slots.len() < QUORUM).count() as u64
 }
 
+/// How many containers and logs on this disk are needed by no supernode.
 fn leftovers(map: &Map, states: &[State], id: DiskId, disk: &Inspector) -> usize {
     let in_chain = |chain: Prefix| {
-        let heirs = || states.iter().filter(move |state| chain.covers(state.prefix));
+        let descendants = || states.iter().filter(move |state| chain.covers(state.prefix));
         let owns = |state: &State, slot: usize| {
             map.supernodes
                 .get(&state.prefix)
-                .and_then(|heir| heir.slots.get(slot))
+                .and_then(|supernode| supernode.slots.get(slot))
                 .is_some_and(|slot| slot.owner.disk == id)
         };
         let spare = disk.containers(chain).into_iter().filter(|(container, slot)| {
-            !heirs().any(|state| owns(state, usize::from(*slot)) && state.index.containers().contains_key(container))
+            !descendants()
+                .any(|state| owns(state, usize::from(*slot)) && state.index.containers().contains_key(container))
         });
-        let needs_log = heirs().any(|state| state.prefix == chain && (0..SLOTS).any(|slot| owns(state, slot)));
+        let needs_log = descendants().any(|state| state.prefix == chain && (0..SLOTS).any(|slot| owns(state, slot)));
         spare.count() + usize::from(disk.has_log(chain) && !needs_log)
     };
     disk.chains().into_iter().map(in_chain).sum()

@@ -1,5 +1,7 @@
-//! When each other node last answered anything, and whether it is being waited for. A busy node is late with every
-//! answer but always gives some, so this tells it from one that is gone better than the time of any one call does.
+//! Input for failure detection: when each other node last answered anything, and whether a call is waiting for it.
+//!
+//! A busy node is late with every answer but keeps answering. So the time since its last answer tells it from a dead
+//! node better than the latency of any one call does.
 
 use std::{collections::BTreeMap, time::Duration};
 

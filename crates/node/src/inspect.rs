@@ -1,4 +1,4 @@
-//! Reading a disk's files without a node, for checks that trust no status.
+//! Offline inspection: reading a disk's files without a running node, for checks that do not trust the grid's status.
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
@@ -22,20 +22,21 @@ use crate::{
     store::{ChainFile, FileName, Volume, read_identity, replay},
 };
 
-/// Changes nothing. It does not replay the journal, so after a power cut a disk may hold more than it shows.
+/// A read-only view of one disk.
 pub struct Inspector(Volume);
 
 impl Inspector {
+    /// Does not replay the journal (the write-ahead log), so after a power cut the disk may hold more than is shown.
     pub fn open(files: Arc<dyn Files>) -> io::Result<Self> {
         Volume::open(files, Arc::default()).map(Self)
     }
 
-    /// Replays the journal first, as a node would. That writes, so it is for a copy of a disk.
+    /// Replays the journal first, as a node would. Replay writes to the disk, so use this on a copy.
     pub fn recover(files: Arc<dyn Files>) -> io::Result<Self> {
         Self::recover_with(files, &Limits::default())
     }
 
-    /// The same, as a node with these limits would.
+    /// Like [`Self::recover`], for a node with these limits.
     pub fn recover_with(files: Arc<dyn Files>, limits: &Limits) -> io::Result<Self> {
         Self::open(files).and_then(|inspector| replay(&inspector.0, limits).map(|()| inspector))
     }
@@ -67,14 +68,14 @@ impl Inspector {
         Log::load(&self.0, chain).unwrap_or_default().last()
     }
 
-    /// The state at the end of the disk's log of `chain`, if it has one.
+    /// The state at the end of the disk's log of `chain`. `None` if the disk has no such log.
     pub fn state(&self, chain: Prefix) -> io::Result<Option<State>> {
         let log = Log::load(&self.0, chain)?;
         let base = log.base.as_ref().map(|base| base.load(&run_reader(&self.0, chain))).transpose()?;
         log.exists().then(|| log.replay(&self.0, chain, base.unwrap_or_default())).transpose()
     }
 
-    /// Of every pointer block in `state`, which must have come from this disk's log of `chain`.
+    /// The children of every pointer block in `state`, which must have come from this disk's log of `chain`.
     pub fn children(&self, chain: Prefix, state: &State) -> io::Result<BTreeMap<Address, Children>> {
         let pointers = state.index.range(..).filter(|(_, entry)| !entry.shape.is_leaf());
         let pointers: Vec<_> = pointers.map(|(address, _)| address).collect();

@@ -1,4 +1,5 @@
-//! A node: a peer on each of its disks, the leader of some supernodes, and a gateway to all of them.
+//! A storage node. It plays three roles: a peer on each of its disks, the leader of some supernodes, and a gateway
+//! through which clients reach every supernode.
 //!
 //! Everything outside the process is reached through `gridvault_platform`, so this same code runs in the simulator.
 //! A node never changes the map, and never talks to the registry.
@@ -15,7 +16,6 @@ mod hearing;
 pub mod inspect;
 mod leader;
 mod local_map;
-mod meter;
 mod mounts;
 mod peer;
 mod relay;
@@ -25,7 +25,6 @@ mod shunned;
 mod store;
 mod tasks;
 mod wait;
-mod write_throttle;
 
 use std::{
     io,
@@ -51,19 +50,17 @@ use crate::{
     budget::Budget,
     coordinator_link::CoordinatorLink,
     expected::Expected,
-    gateway::{Gateway, NodeGate, Postponements},
+    gateway::{Gateway, Meter, NodeGate, Postponements, WriteThrottle},
     gather::BlockReader,
     leader::Roster,
     local_map::LocalMap,
-    meter::Meter,
     peer::Peer,
     relay::Relay,
     rpc::Rpc,
     store::Counters,
-    write_throttle::WriteThrottle,
 };
 
-const RECALL_TIMEOUT: Duration = Duration::from_secs(2);
+const TREND_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -71,7 +68,7 @@ pub struct NodeConfig {
     pub coordinators: Vec<Endpoint>,
     /// How much of each disk may be used, if not all of it.
     pub disk_capacity_bytes: Option<u64>,
-    /// In a grid of so many nodes or more, its gateway reaches leaders through neighbours.
+    /// In a grid of at least this many nodes, the gateway relays its requests to leaders through other nodes.
     pub relay_from_nodes: usize,
     pub limits: Limits,
 }
@@ -86,7 +83,7 @@ pub struct Node {
     block_reader: Arc<BlockReader>,
     budget: Arc<Budget>,
 
-    /// One for each mounted disk.
+    /// A peer for each mounted disk.
     peers: RwLock<Vec<Arc<Peer>>>,
     counters: Arc<Counters>,
     spill_memory: Arc<Memory>,
@@ -103,14 +100,14 @@ pub struct Node {
 }
 
 impl Node {
-    /// Recovers the disks and joins the grid. A disk that cannot be opened is left out, unless it is the only one.
+    /// Recovers the disks and joins the grid. Leaves out disks that cannot be opened, and fails if none can be.
     pub async fn start(config: NodeConfig, platform: Platform, disks: Vec<Arc<dyn Disk>>) -> io::Result<Arc<Self>> {
         let node = Arc::new(Self::new(config, platform));
         let too_full = node.mount_all(&disks).await?;
         node.host.spawn(node.clone().follow_map());
         node.host.spawn(node.clone().stay_registered());
         node.host.spawn(node.clone().gossip());
-        node.host.spawn(node.clone().remount_when_there_is_room(too_full));
+        node.host.spawn(node.clone().keep_remounting(too_full));
         Ok(node)
     }
 
@@ -139,45 +136,29 @@ impl Node {
         }
     }
 
-    /// The way in for clients. With no key, it asks for no tokens.
+    /// The entry point for clients, which authenticates them. With no key, it asks for no tokens.
     pub fn gate(self: &Arc<Self>, key: Option<TokenKey>) -> Arc<dyn Gate> {
         Arc::new(NodeGate { node: self.clone(), key })
     }
 
-    /// With an administrator's rights.
+    /// A gateway with an administrator's rights.
     pub fn gateway(&self) -> Arc<dyn gridvault_api::Gateway> {
-        Arc::new(self.gateway_for(Grant::founder(), None))
+        Arc::new(Gateway::new(self, Grant::founder(), None))
     }
 
-    fn gateway_for(&self, grant: Grant, token_key: Option<TokenKey>) -> Gateway {
-        Gateway {
-            host: self.host.clone(),
-            map: self.map.clone(),
-            coordinators: self.coordinators.clone(),
-            rpc: self.rpc.clone(),
-            block_reader: self.block_reader.clone(),
-            relay: self.relay.clone(),
-            postponements: self.postponements.clone(),
-            meter: self.meter.clone(),
-            write_throttle: self.write_throttle.clone(),
-            grant: grant.into(),
-            token_key,
-        }
-    }
-
-    /// `None` until it has joined a grid.
+    /// `None` until the node has joined a grid.
     pub fn map(&self) -> Option<Arc<Map>> {
         self.map.current().ok()
     }
 
-    /// What its rounds and checkpoints hold in memory.
+    /// Accounts for the memory that this node's garbage collection rounds and checkpoints hold.
     pub fn spill_memory(&self) -> Arc<Memory> {
         self.spill_memory.clone()
     }
 
-    /// The grid's recent past, if a coordinator is active.
+    /// The grid's recent metrics, from the active coordinator. `None` if no coordinator answers.
     pub async fn recall(&self, span: Span) -> Option<Vec<Sample>> {
-        self.coordinators.ask_active(&ReadTrend(span), RECALL_TIMEOUT).await.ok()
+        self.coordinators.ask_active(&ReadTrend(span), TREND_TIMEOUT).await.ok()
     }
 
     fn peers(&self) -> Vec<Arc<Peer>> {
@@ -188,6 +169,7 @@ impl Node {
         self.peers.read().iter().find(|peer| peer.store.id == holder.disk).cloned().ok_or(Fault::Misdirected)
     }
 
+    /// Starts and stops leaders as each new map arrives.
     async fn follow_map(self: Arc<Self>) {
         let mut version = 0;
         loop {
@@ -197,6 +179,7 @@ impl Node {
         }
     }
 
+    /// What this node tells a coordinator or a status poll about itself.
     pub fn report(&self) -> NodeReport {
         let (peers, process) = (self.peers(), self.host.usage());
         let acceptor = self.map.acceptor();

@@ -1,4 +1,4 @@
-//! Mounting a node's disks: at its start, and again when one that was full has room.
+//! Mounting a node's disks: at startup, and again when a disk that was full has free space.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -10,7 +10,7 @@ use crate::{Node, peer::Peer};
 const REMOUNT_EVERY: Duration = Duration::from_secs(2);
 
 impl Node {
-    /// Fails if none can be used. Returns those that were too full to mount.
+    /// Fails if no disk can be used, or if two are copies of the same disk. Returns the disks too full to mount.
     pub(crate) async fn mount_all(&self, disks: &[Arc<dyn Disk>]) -> io::Result<Vec<Arc<dyn Disk>>> {
         let mut failure = io::Error::other("a node needs at least one disk");
         let mut too_full = Vec::new();
@@ -32,8 +32,9 @@ impl Node {
         Ok(too_full)
     }
 
-    /// A disk that ran out of space recovers as it would after a crash, under a new mount.
-    pub(crate) async fn remount_when_there_is_room(self: Arc<Self>, mut left_out: Vec<Arc<dyn Disk>>) {
+    /// Keeps retrying the disks that were too full to mount, and remounts the disks that have run out of space since. A
+    /// remounted disk recovers as it would after a crash.
+    pub(crate) async fn keep_remounting(self: Arc<Self>, mut left_out: Vec<Arc<dyn Disk>>) {
         loop {
             tokio::time::sleep(REMOUNT_EVERY).await;
             for disk in std::mem::take(&mut left_out) {

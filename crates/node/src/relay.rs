@@ -1,4 +1,4 @@
-//! Reaching the leaders of a large grid through a few neighbours.
+//! Relaying and bundling requests, so that a gateway reaches the leaders of a large grid through a few neighbours.
 //!
 //! Among hundreds of nodes, each block of a client's call would be a packet to a node of its own, on a connection of
 //! its own. So the nodes are laid out in a square, by their numbers. A request goes along its gateway's row to the

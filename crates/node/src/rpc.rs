@@ -40,12 +40,14 @@ impl Rpc {
         self.hearing.listen(node, gridvault_wire::ask(&*self.network, endpoint, request, timeout)).await
     }
 
-    /// Returns once the node answers neither pings nor anything else. Meanwhile it is named as [`Self::unreached`].
+    /// Returns once the node answers neither pings nor anything else. While a ping is late, the node is reported to the
+    /// coordinator as [`Self::unreached`].
     pub async fn until_silent(&self, node: NodeId) -> Fault {
         self.ping_until_silent(node, &self.pings, || self.hearing.note_ping(node)).await
     }
 
-    /// The same without naming it. A few gateways that are cut off would otherwise accuse every peer in the grid.
+    /// Like [`Self::until_silent`], but does not report the node. Reads touch every peer, so a few gateways that are
+    /// cut off would otherwise put the whole grid under suspicion.
     pub async fn until_silent_to_readers(&self, node: NodeId) -> Fault {
         self.ping_until_silent(node, &self.readers_pings, || ()).await
     }
@@ -69,20 +71,21 @@ impl Rpc {
         fault
     }
 
-    /// Named well before they are given up, so that a leader can be replaced while its clients are still here.
+    /// The nodes whose pings are late. They are reported well before the pings time out, so that a leader can be
+    /// replaced before its clients give up on this gateway.
     pub fn unreached(&self) -> Vec<NodeId> {
         self.hearing.pinged_in_vain(self.coordinators.stretched(PING_TIMEOUT / 3))
     }
 }
 
-/// When the last ping ended, and how. Whoever sends the next holds the lock until it has ended too.
+/// When the last ping of a node ended, and its result. The sender of the next ping holds the lock until that ends.
 type LastPing = tokio::sync::Mutex<Option<(Instant, Result<(), Fault>)>>;
 
 #[derive(Default)]
 struct Pings(Mutex<BTreeMap<NodeId, Arc<LastPing>>>);
 
 impl Pings {
-    /// Returns once a `ping` fails, this caller's or another's. The first is sent after `pause`.
+    /// Returns once a ping fails, whichever caller sent it. This caller's first `ping` is sent after `pause`.
     async fn until_silent<F: Future<Output = Result<(), Fault>>>(
         &self,
         node: NodeId,

@@ -1,4 +1,4 @@
-//! A node's peer port: each kind of request, and who answers it.
+//! A node's peer port: dispatches each kind of request to the node itself, or to one of its peers or leaders.
 
 use std::{sync::Arc, time::Duration};
 
@@ -22,11 +22,12 @@ use gridvault_wire::{
 };
 use tokio::time::timeout;
 
-use crate::{Node, gateway::bear_witness, peer::Peer, wait::within};
+use crate::{Node, gateway::probe_as_witness, peer::Peer, wait::within};
 
-/// Less than a rebuild waits, so that one stalled disk does not silence its node.
+/// For saving a promise on one disk. Shorter than a registry rebuild's timeout, so that a node with one stalled disk
+/// still answers.
 const PROMISE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Less than the gateway waits, so that it can tell a node that lacks the map from one that is out of reach.
+/// Shorter than the revoking gateway's timeout, so that it can tell a node with a stale map from an unreachable node.
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[async_trait]
@@ -46,8 +47,8 @@ impl Service for Node {
             };
         }
         route! {
-            Probe => |probe| Ok(self.probed(probe)),
-            ProbeNodes => |request| bear_witness(&self, request).await,
+            Probe => |probe| Ok(self.answer_probe(probe)),
+            ProbeNodes => |request| probe_as_witness(&self, request).await,
             Ping => |_ping| Ok(()),
             ReadClock => |_request| Ok(self.host.wall_clock_ms()),
             AwaitRevocation => |request| self.until_revoked(request).await,
@@ -102,7 +103,7 @@ impl Service for Node {
 }
 
 impl Node {
-    fn probed(&self, Probe { coordinator, map, slack, doubted, bulletin }: Probe) -> NodeReport {
+    fn answer_probe(&self, Probe { coordinator, map, slack, doubted, bulletin }: Probe) -> NodeReport {
         if let Some(map) = map {
             self.map.offer(map);
         }
@@ -114,7 +115,7 @@ impl Node {
     }
 
     async fn until_revoked(&self, AwaitRevocation { grid, serial }: AwaitRevocation) -> Result<(), Fault> {
-        // A stranger may answer at a dead node's address.
+        // This node may belong to another grid, and only have taken over a dead node's address.
         if !self.map.current().is_ok_and(|map| map.grid == grid) {
             return Err(Fault::Misdirected);
         }
@@ -122,7 +123,8 @@ impl Node {
         within(REVOCATION_TIMEOUT, "the map", map).await.map(drop)
     }
 
-    /// Saves the promise on every disk that can, and at least on one.
+    /// R8: promises a generation to a rebuild of the registry. Tries to save the promise on every disk, and fails if no
+    /// disk saves it.
     async fn promise(&self, generation: u64) -> Result<Acceptor, Fault> {
         let before = self.map.promise(generation)?;
         if generation <= before.highest_generation() {
@@ -133,7 +135,8 @@ impl Node {
         saved.map(|()| before).ok_or_else(|| Fault::Disk("none could save the promise".into()))
     }
 
-    /// Other kinds might wait on their own lane, or be bundles again.
+    /// Handles the requests in a relayed bundle. Only `kinds` are allowed, since other requests might wait for the lane
+    /// that the bundle occupies, or be bundles themselves.
     async fn open_bundle(self: &Arc<Self>, parcels: Vec<Parcel>, kinds: &[u8]) -> Result<Replies, Fault> {
         let belongs =
             |parcel: &Parcel| Incoming::parse(parcel.request.clone()).is_ok_and(|it| kinds.contains(&it.kind));

@@ -1,3 +1,5 @@
+//! A short memory of failed nodes, so that requests can avoid them.
+
 use std::{collections::BTreeMap, time::Duration};
 
 use gridvault_protocol::map::NodeId;

@@ -1,10 +1,12 @@
+//! Groups of background tasks that are cancelled together.
+
 use std::sync::Arc;
 
 use futures::FutureExt;
 use gridvault_platform::Host;
 use tokio_util::sync::CancellationToken;
 
-/// Background tasks that end together: those of a mount, or of a term.
+/// The background tasks of one mount of a disk, or of one leader's term.
 #[derive(Clone)]
 pub struct Tasks {
     pub host: Arc<dyn Host>,
@@ -20,7 +22,7 @@ impl Tasks {
         self.host.spawn(self.ended.clone().run_until_cancelled_owned(task).map(drop));
     }
 
-    /// `None` if the tasks are ended first.
+    /// Runs `work` in the calling task. `None` if the group is ended before `work` finishes.
     pub async fn unless_ended<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         self.ended.run_until_cancelled(work).await
     }

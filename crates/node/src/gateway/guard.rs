@@ -1,6 +1,6 @@
-//! What each caller may do. Every call of a client passes through here, whichever way it came.
+//! Authentication and authorization. Every call of a client passes through here, whichever protocol it came by.
 //!
-//! Only locks, and the room that a token's roots take, are left to the leader, since they depend on the chain.
+//! Only retention locks and a token's quota are left for the leader to check, since they depend on the chain's state.
 
 use std::{pin::Pin, sync::Arc};
 
@@ -15,6 +15,7 @@ use gridvault_block::{Address, Epoch, Receipt};
 use super::Gateway;
 use crate::Node;
 
+/// Turns a client's token into a gateway that has that token's rights.
 pub struct NodeGate {
     pub node: Arc<Node>,
     /// `None` if the grid asks for no tokens.
@@ -39,22 +40,24 @@ impl Gate for NodeGate {
     }
 
     fn gateway(&self, grant: Grant) -> Arc<dyn gridvault_api::Gateway> {
-        Arc::new(Guard(self.node.gateway_for(grant, self.key.clone())))
+        Arc::new(Guard(Gateway::new(&self.node, grant, self.key.clone())))
     }
 }
 
+/// A gateway that checks the caller's rights before each call.
 struct Guard(Gateway);
 
 impl Guard {
+    /// The caller's grant, unless the current map no longer admits it.
     fn grant(&self) -> Result<&Grant> {
-        self.0.map.current()?.access.admits(&self.0.grant).map(|()| &*self.0.grant)
+        self.0.router.map.current()?.access.admits(&self.0.grant).map(|()| &*self.0.grant)
     }
 
     fn reader(&self) -> Result<&Grant> {
         self.grant().and_then(|grant| grant.require(Role::Read, "read backups").map(|()| grant))
     }
 
-    /// Receipts keep blocks from being collected, and postpone epochs, so a reader gets none.
+    /// Receipts hold back garbage collection, so a caller that may only read gets no receipts.
     fn may_store(&self) -> Result<()> {
         self.grant()?.require(Role::Append, "store backups")
     }
@@ -122,7 +125,7 @@ impl BlockApi for Guard {
 
     async fn list(&self, mut request: ListRequest) -> Result<Listing> {
         let grant = self.reader()?;
-        // Whoever asks for more than is its own is shown its own.
+        // A listing that is wider than the token's prefix is narrowed to that prefix, and not refused.
         if grant.prefix.starts_with(&request.prefix) {
             request.prefix.clone_from(&grant.prefix);
         }

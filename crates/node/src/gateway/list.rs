@@ -1,79 +1,82 @@
-//! One page of a listing. Keys are spread by their hashes, so every supernode has to be asked.
+//! One page of a listing of backups. Keys are spread by their hashes, so every supernode is asked for its part, and
+//! the sorted parts are merged.
+//!
+//! Each supernode is first asked for about twice its even share of a page. The few whose parts stop before the end of
+//! the page are then asked for a whole page.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, stream};
-use gridvault_api::{Error, Key, ListRequest, Listing, MAX_KEY_BYTES, MAX_LISTING_BYTES, Result, Root, Version};
+use gridvault_api::{Error, Grant, Key, ListRequest, Listing, MAX_KEY_BYTES, MAX_LISTING_BYTES, Result, Root, Version};
 use gridvault_protocol::{map::Supernode, prefix::Prefix};
 use gridvault_wire::leader::List;
 
-use super::{Gateway, retries::Retries};
+use super::router::Router;
 
-/// How many supernodes are asked at once for their share of a page, and how many for a whole one.
+/// How many supernodes are asked at once for their share of a page, and how many for a whole page.
 const SHARES_AT_ONCE: usize = 64;
 const PAGES_AT_ONCE: usize = 4;
-/// Asked for beyond twice a supernode's even share of a page, so that few have to be asked again.
+/// Added to each supernode's share of a page, so that few supernodes have to be asked again.
 const SPARE_ROOTS: usize = 8;
 const SPARE_BYTES: usize = 4 << 10;
 
-/// What the supernodes have answered. It holds about two pages at most, however many of them there are.
+/// What the supernodes have answered. It holds about two pages at most, however many supernodes there are.
 struct Parts {
     page_size: usize,
-    /// One that has split since speaks for its children.
+    /// If a supernode splits after it has answered, its part covers its children.
     by_prefix: BTreeMap<Prefix, Listing>,
-    /// Roots after this one may have been dropped, since there was a whole page before them.
+    /// Roots that sort after the horizon may have been dropped, since a whole page came before them.
     horizon: Option<(Key, Version)>,
-    /// No less than the parts hold.
+    /// An upper bound on the size of the parts.
     bytes: usize,
 }
 
-impl Gateway {
-    pub(super) async fn list_page(&self, request: &ListRequest) -> Result<Listing> {
-        if request.prefix.len() > MAX_KEY_BYTES {
-            let bytes = request.prefix.len();
-            return Err(Error::Invalid(format!("a prefix of {bytes} bytes is over the limit of {MAX_KEY_BYTES}")));
-        }
-        let size = request.page_size();
-        let mut parts = Parts::new(size);
-        let share = |supernode: &Supernode| {
-            let of = |whole: usize, spare| whole.min((2.0 * whole as f64 * supernode.prefix.share()) as usize + spare);
-            (of(size, SPARE_ROOTS), of(MAX_LISTING_BYTES, SPARE_BYTES))
-        };
-        self.fill_in(&mut parts, request, SHARES_AT_ONCE, share).await?;
-        parts.drop_short_parts();
-        self.fill_in(&mut parts, request, PAGES_AT_ONCE, |_| (size, MAX_LISTING_BYTES)).await?;
-        parts.page()
+pub async fn list_page(router: &Router, grant: &Arc<Grant>, request: &ListRequest) -> Result<Listing> {
+    if request.prefix.len() > MAX_KEY_BYTES {
+        let bytes = request.prefix.len();
+        return Err(Error::Invalid(format!("a prefix of {bytes} bytes is over the limit of {MAX_KEY_BYTES}")));
     }
+    let size = request.page_size();
+    let mut parts = Parts::new(size);
+    let share = |supernode: &Supernode| {
+        let of = |whole: usize, spare| whole.min((2.0 * whole as f64 * supernode.prefix.share()) as usize + spare);
+        (of(size, SPARE_ROOTS), of(MAX_LISTING_BYTES, SPARE_BYTES))
+    };
+    ask_remaining(router, grant, &mut parts, request, SHARES_AT_ONCE, share).await?;
+    parts.drop_short_parts();
+    ask_remaining(router, grant, &mut parts, request, PAGES_AT_ONCE, |_| (size, MAX_LISTING_BYTES)).await?;
+    parts.page()
+}
 
-    /// Asks the supernodes that have no part, each for as many roots and bytes as `limits` says. In a large grid some
-    /// term is always changing, so what has come is kept.
-    async fn fill_in(
-        &self,
-        parts: &mut Parts,
-        request: &ListRequest,
-        at_once: usize,
-        limits: impl Fn(&Supernode) -> (usize, usize),
-    ) -> Result<()> {
-        let mut retries = None;
-        loop {
-            let map = self.map.current()?;
-            let unheard = map.supernodes.values().filter(|it| !parts.covers(it.prefix));
-            let ask = async |supernode: &Supernode, (limit, max_bytes): (usize, usize)| {
-                let request = ListRequest { limit: limit as u32, ..request.clone() };
-                let list = |leader| List { leader, by: self.grant.clone(), request, max_bytes: max_bytes as u32 };
-                (supernode.prefix, self.ask_leader(supernode, list).await)
-            };
-            let asks: Vec<_> = unheard.map(|supernode| ask(supernode, limits(supernode))).collect();
-            let (mut answers, mut failure) = (stream::iter(asks).buffer_unordered(at_once), None);
-            while let Some((prefix, answer)) = answers.next().await {
-                match answer {
-                    Err(error) if !request.partial => failure = Some(error),
-                    answer => parts.insert(prefix, answer.unwrap_or_default()),
-                }
+/// Asks each supernode that has no part yet, for as many roots and bytes as `limits` gives. A retry keeps the parts
+/// that have arrived, since in a large grid some term is always changing.
+async fn ask_remaining(
+    router: &Router,
+    grant: &Arc<Grant>,
+    parts: &mut Parts,
+    request: &ListRequest,
+    at_once: usize,
+    limits: impl Fn(&Supernode) -> (usize, usize),
+) -> Result<()> {
+    let mut retries = None;
+    loop {
+        let map = router.map.current()?;
+        let unheard = map.supernodes.values().filter(|it| !parts.covers(it.prefix));
+        let ask = async |supernode: &Supernode, (limit, max_bytes): (usize, usize)| {
+            let request = ListRequest { limit: limit as u32, ..request.clone() };
+            let list = |leader| List { leader, by: grant.clone(), request, max_bytes: max_bytes as u32 };
+            (supernode.prefix, router.ask_leader(supernode, list).await)
+        };
+        let asks: Vec<_> = unheard.map(|supernode| ask(supernode, limits(supernode))).collect();
+        let (mut answers, mut failure) = (stream::iter(asks).buffer_unordered(at_once), None);
+        while let Some((prefix, answer)) = answers.next().await {
+            match answer {
+                Err(error) if !request.partial => failure = Some(error),
+                answer => parts.insert(prefix, answer.unwrap_or_default()),
             }
-            let Some(error) = failure else { return Ok(()) };
-            retries.get_or_insert_with(|| Retries::new(self)).pause(error).await?;
         }
+        let Some(error) = failure else { return Ok(()) };
+        retries.get_or_insert_with(|| router.retries()).pause(error).await?;
     }
 }
 
@@ -87,7 +90,7 @@ impl Parts {
     }
 
     fn insert(&mut self, prefix: Prefix, part: Listing) {
-        // Those of its children, if a rebuilt map has undone a split.
+        // Drop the parts of the supernode's children, in case a rebuilt map has undone a split.
         let covered = self.by_prefix.range(prefix..).map(|(it, _)| *it).take_while(|it| prefix.covers(*it));
         covered.collect::<Vec<_>>().iter().for_each(|child| drop(self.by_prefix.remove(child)));
         self.bytes += part.bytes();
@@ -102,7 +105,7 @@ impl Parts {
         self.horizon = self.end_of_page();
         if let Some((key, version)) = &self.horizon {
             for part in self.by_prefix.values_mut() {
-                let kept = part.roots.partition_point(|root| order(root) <= (key, *version));
+                let kept = part.roots.partition_point(|root| sort_key(root) <= (key, *version));
                 if kept < part.roots.len() {
                     *part = Listing { roots: part.roots.drain(..kept).collect(), more: false };
                 }
@@ -111,14 +114,14 @@ impl Parts {
         self.bytes = self.by_prefix.values().map(Listing::bytes).sum();
     }
 
-    /// Drops each part that stops before the page would, so that its supernode is asked for a whole one.
+    /// Drops each part that stops before the page would, so that its supernode is asked for a whole page.
     fn drop_short_parts(&mut self) {
         let end = self.end_of_page();
         let end = end.as_ref().map(|(key, version)| (key, *version));
-        self.by_prefix.retain(|_, part| !part.more || end.is_some() && part.roots.last().map(order) >= end);
+        self.by_prefix.retain(|_, part| !part.more || end.is_some() && part.roots.last().map(sort_key) >= end);
     }
 
-    /// The last root that the page can have, if enough have come to tell.
+    /// The last root that the page can have, if enough roots have arrived to tell.
     fn end_of_page(&self) -> Option<(Key, Version)> {
         let mut page = self.merged();
         let is_whole = page.roots.len() == self.page_size || page.bytes() >= MAX_LISTING_BYTES;
@@ -128,26 +131,26 @@ impl Parts {
 
     fn merged(&self) -> Listing {
         let mut roots: Vec<_> = self.by_prefix.values().flat_map(|part| &part.roots).collect();
-        roots.sort_unstable_by_key(|root| order(root));
+        roots.sort_unstable_by_key(|root| sort_key(root));
         Listing::page_of(roots, self.page_size, MAX_LISTING_BYTES)
     }
 
     fn page(&self) -> Result<Listing> {
         // If roots were deleted meanwhile, the page could now run past the end of what is known of some supernode.
-        let ends = self.by_prefix.values().filter(|part| part.more).filter_map(|part| part.roots.last().map(order));
+        let ends = self.by_prefix.values().filter(|part| part.more).filter_map(|part| part.roots.last().map(sort_key));
         let cut = ends.chain(self.horizon.as_ref().map(|(key, version)| (key, *version))).min();
         let mut page = self.merged();
-        page.roots.retain(|root| cut.is_none_or(|cut| order(root) <= cut));
+        page.roots.retain(|root| cut.is_none_or(|cut| sort_key(root) <= cut));
         page.more |= cut.is_some();
         match page.roots.is_empty() && page.more {
-            // Its reader would have no root to go on from, and would take the listing for complete.
+            // The client would have no root to continue from, and would take the listing for complete.
             true => Err(Error::Unavailable("a page's backups were all deleted while it was being listed".into())),
             false => Ok(page),
         }
     }
 }
 
-fn order(root: &Root) -> (&Key, Version) {
+fn sort_key(root: &Root) -> (&Key, Version) {
     (&root.key, root.version)
 }
 

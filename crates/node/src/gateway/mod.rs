@@ -1,26 +1,30 @@
-//! The public API, as every node serves it. It keeps nothing that a client would miss on moving to another.
+//! The gateway: the public API, as every node serves it. It keeps no state that a client would miss on failing over
+//! to another gateway.
 //!
-//! This is where hostile input ends: limits and receipts are checked here, and nodes trust each other from here on.
+//! This is the trust boundary. `guard` checks the caller's rights, this file checks limits and receipts, and from here
+//! on nodes trust each other. `router` then takes each request to the right leader. The calls that take several steps
+//! have their own files: `scatter`, `read`, `list`, `status_poll` and `admin_commands`.
 
-mod admin;
 mod admin_commands;
 mod guard;
 mod list;
+mod meter;
 mod postponements;
 mod reach;
 mod read;
 mod retries;
-mod roots;
-mod route;
+mod router;
 mod scatter;
 mod status_poll;
+mod write_throttle;
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use gridvault_api::{
-    Answer, BlockApi, Error, Grant, GridInfo, Key, ListRequest, Listing, MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES,
-    MAX_WRITE_BYTES, NewBlock, Pace, Reserve, Result, Root, RootRequest, StoredBlock, TokenKey, Version,
+    AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, Grant, GridInfo, Key, ListRequest, Listing,
+    MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, Reserve, Result, Root,
+    RootRequest, Status, StoredBlock, TokenKey, Version,
 };
 use gridvault_block::{Address, BadBlock, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Host;
@@ -28,37 +32,55 @@ use gridvault_protocol::{
     manifest::Shape,
     map::{Map, Membership},
 };
-use gridvault_wire::leader::{Announce, Query, Renew, Upload, Write};
+use gridvault_wire::leader::{Announce, LookUp, Query, Renew, Upload, Write, WriteRoot};
 
-pub use self::{guard::NodeGate, postponements::Postponements, status_poll::bear_witness};
-use crate::{
-    coordinator_link::CoordinatorLink, gather::BlockReader, local_map::LocalMap, meter::Meter, relay::Relay, rpc::Rpc,
+use self::{admin_commands::AdminCommands, read::Reader, router::Router, scatter::scatter, status_poll::StatusPoll};
+pub use self::{
+    guard::NodeGate, meter::Meter, postponements::Postponements, status_poll::probe_as_witness,
     write_throttle::WriteThrottle,
 };
+use crate::{Node, gather::BlockReader};
 
-/// A client is told of at most this many other gateways.
+/// A client is told of at most this many gateways.
 const GATEWAYS_NAMED: usize = 32;
 
+/// Serves one caller. Everything but the grant and the token key is shared with the node's other callers.
 pub struct Gateway {
-    pub host: Arc<dyn Host>,
-    pub map: Arc<LocalMap>,
-    pub coordinators: Arc<CoordinatorLink>,
-    pub rpc: Arc<Rpc>,
-    pub block_reader: Arc<BlockReader>,
-    pub meter: Arc<Meter>,
-    pub write_throttle: Arc<WriteThrottle>,
-    pub relay: Arc<Relay>,
-    pub postponements: Arc<Postponements>,
-    /// Of the caller that this gateway serves. `guard.rs` has checked each call against it.
-    pub grant: Arc<Grant>,
-    pub token_key: Option<TokenKey>,
+    host: Arc<dyn Host>,
+    router: Router,
+    block_reader: Arc<BlockReader>,
+    postponements: Arc<Postponements>,
+    write_throttle: Arc<WriteThrottle>,
+    meter: Arc<Meter>,
+    /// The caller's rights. `guard.rs` has checked each call against them.
+    grant: Arc<Grant>,
+    /// Signs new tokens. `None` if the grid asks for no tokens.
+    token_key: Option<TokenKey>,
 }
 
 impl Gateway {
-    /// Begins a call that may hand out receipts, which the grid should give the caller time to renew.
+    pub fn new(node: &Node, grant: Grant, token_key: Option<TokenKey>) -> Self {
+        Self {
+            host: node.host.clone(),
+            router: Router {
+                map: node.map.clone(),
+                coordinators: node.coordinators.clone(),
+                rpc: node.rpc.clone(),
+                relay: node.relay.clone(),
+            },
+            block_reader: node.block_reader.clone(),
+            postponements: node.postponements.clone(),
+            write_throttle: node.write_throttle.clone(),
+            meter: node.meter.clone(),
+            grant: grant.into(),
+            token_key,
+        }
+    }
+
+    /// Begins a call that may hand out receipts, and postpones garbage collection so that the caller can renew them.
     fn begin(&self, items: usize) -> Result<Arc<Map>> {
         check_count(items)?;
-        let map = self.map.current()?;
+        let map = self.router.map.current()?;
         self.postponements.note(map.collection.epoch);
         Ok(map)
     }
@@ -71,6 +93,7 @@ impl Gateway {
         }
     }
 
+    /// Checks a new block's size and its children's receipts. The leader checks its hash.
     fn upload(&self, map: &Map, NewBlock { address, children, compressed, origin }: NewBlock) -> Result<Upload> {
         let largest = compressed.bytes.len().max(compressed.data_bytes as usize);
         if largest > MAX_DATA_BYTES {
@@ -89,17 +112,27 @@ impl Gateway {
         })
     }
 
+    async fn send_root(&self, request: &RootRequest) -> Result<Option<Root>> {
+        let write = |leader| WriteRoot { leader, by: self.grant.clone(), request: request.clone() };
+        let (mut retries, mut in_doubt) = (self.router.retries(), false);
+        loop {
+            match self.router.ask_leader_of(request.key.address(), write).await {
+                // An earlier attempt may have succeeded, and the leader may since have forgotten its request id. A
+                // definite error would tell the caller that nothing was written.
+                Err(Error::Expired | Error::Denied(_)) if in_doubt => {
+                    return Err(Error::Unavailable("a leader did not answer".into()));
+                }
+                Err(error) => retries.pause(error).await?,
+                made => return made,
+            }
+            in_doubt = true;
+        }
+    }
+
     fn postpone_for<'a>(&self, receipts: impl IntoIterator<Item = &'a Receipt>) {
         if let Some(oldest) = receipts.into_iter().map(|receipt| receipt.epoch).min() {
             self.postponements.note(oldest);
         }
-    }
-}
-
-fn check_count(items: usize) -> Result<()> {
-    match items {
-        ..=MAX_ADDRESSES => Ok(()),
-        _ => Err(Error::Invalid(format!("a request for {items} blocks is over the limit of {MAX_ADDRESSES}"))),
     }
 }
 
@@ -109,7 +142,7 @@ impl BlockApi for Gateway {
         let map = self.begin(0)?;
         let active: Vec<_> = map.nodes.values().filter(|member| member.membership == Membership::Active).collect();
         let from = self.host.random() as usize % active.len().max(1);
-        // From all over the grid: nodes that joined together are often in one rack.
+        // Pick from all over the grid, since nodes that joined together are often in one rack.
         let count = active.len().min(GATEWAYS_NAMED);
         let named = (0..count).map(|step| active[(from + step * active.len() / count) % active.len()]);
         let gateways = named.map(|member| member.info.gateway_endpoint.clone()).collect();
@@ -120,7 +153,7 @@ impl BlockApi for Gateway {
         self.begin(addresses.len())?;
         let timing = self.meter.begin(|served| &mut served.queries);
         let query = |leader, addresses| Query { leader, domain: self.grant.domain, addresses };
-        let receipts = self.scatter(&addresses, |address| *address, query).await?;
+        let receipts = scatter(&self.router, &addresses, |address| *address, query).await?;
         self.postpone_for(receipts.iter().flatten());
         timing.succeeded(receipts.iter().flatten().map(|receipt| receipt.subtree.bytes));
         Ok(receipts)
@@ -130,7 +163,7 @@ impl BlockApi for Gateway {
         self.begin(addresses.len())?;
         let timing = self.meter.begin(|served| &mut served.queries);
         let announce = |leader, addresses| Announce(Query { leader, domain: self.grant.domain, addresses });
-        let answers = self.scatter(&addresses, |address| *address, announce).await?;
+        let answers = scatter(&self.router, &addresses, |address| *address, announce).await?;
         self.postpone_for(answers.iter().filter_map(Answer::receipt));
         timing.succeeded(answers.iter().filter_map(Answer::receipt).map(|receipt| receipt.subtree.bytes));
         Ok(answers)
@@ -151,9 +184,10 @@ impl BlockApi for Gateway {
             return Err(Error::Invalid(why));
         }
         let timing = self.meter.begin(|served| &mut served.writes);
-        let _turn = self.write_throttle.pass(weight, pace).await;
+        let _permit = self.write_throttle.acquire(weight, pace).await;
         let receipts =
-            self.scatter(&uploads, |upload| upload.address, |leader, uploads| Write { leader, uploads, pace }).await?;
+            scatter(&self.router, &uploads, |upload| upload.address, |leader, uploads| Write { leader, uploads, pace })
+                .await?;
         self.postpone_for(&receipts);
         timing.succeeded(receipts.iter().filter(|it| it.subtree.height == 0).map(|leaf| leaf.subtree.bytes));
         Ok(receipts)
@@ -163,13 +197,14 @@ impl BlockApi for Gateway {
         let map = self.begin(receipts.len())?;
         receipts.iter().try_for_each(|receipt| self.check_receipt(&map, receipt))?;
         let renewed =
-            self.scatter(&receipts, |receipt| receipt.address, |leader, receipts| Renew { leader, receipts }).await?;
+            scatter(&self.router, &receipts, |receipt| receipt.address, |leader, receipts| Renew { leader, receipts })
+                .await?;
         self.postpone_for(&renewed);
         Ok(renewed)
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
-        let epoch = self.map.current()?.collection.epoch;
+        let epoch = self.router.map.current()?.collection.epoch;
         if epoch.honours(oldest) {
             self.postponements.note(oldest.min(epoch));
         }
@@ -183,24 +218,86 @@ impl BlockApi for Gateway {
     async fn read_within(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
         check_count(addresses.len())?;
         let timing = self.meter.begin(|served| &mut served.reads);
-        let blocks = self.read_blocks(&addresses, reserve).await.map_err(|error| self.coordinators.explain(error))?;
+        let reader =
+            Reader { host: &*self.host, router: &self.router, block_reader: &self.block_reader, grant: &self.grant };
+        let blocks = reader.read(&addresses, reserve).await.map_err(|error| self.router.coordinators.explain(error))?;
         timing.succeeded(blocks.iter().map(|block| block.compressed.data_bytes.into()));
         Ok(blocks)
     }
 
     async fn write_root(&self, request: RootRequest) -> Result<Option<Root>> {
-        let map = self.map.current()?;
-        roots::check_form(&request)?;
+        let map = self.router.map.current()?;
+        check_root_request(&request)?;
         request.retain.iter().try_for_each(|retention| self.check_receipt(&map, &retention.receipt))?;
         let timing = self.meter.begin(|served| &mut served.roots);
-        self.deliver_root(&request).await.inspect(|_| timing.succeeded([]))
+        self.send_root(&request).await.inspect(|_| timing.succeeded([]))
     }
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {
-        self.find_root(&key, version).await
+        let look_up = |leader| LookUp { leader, by: self.grant.clone(), key: key.clone(), version };
+        let root = self.router.retries().run(|| self.router.ask_leader_of(key.address(), look_up)).await?;
+        root.ok_or_else(|| match version {
+            Some(version) => Error::NotFound(format!("there is no version {version} of {key}")),
+            None => Error::NotFound(format!("there is no backup named {key}")),
+        })
     }
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {
-        self.list_page(&request).await
+        list::list_page(&self.router, &self.grant, &request).await
     }
+}
+
+#[async_trait]
+impl AdminApi for Gateway {
+    async fn status(&self) -> Result<Status> {
+        let view = self.view().await?;
+        if view.may_be_cut_off() {
+            let (up, all) = (view.nodes_up(), view.nodes.len());
+            return Err(Error::Unavailable(format!(
+                "this node hears only {up} of {all} nodes, and cannot tell whether they are down or it is cut off"
+            )));
+        }
+        Ok(view)
+    }
+
+    async fn view(&self) -> Result<Status> {
+        let poll = StatusPoll { host: &*self.host, router: &self.router };
+        self.router.retries().run(|| poll.run()).await
+    }
+
+    async fn execute(&self, command: AdminCommand) -> Result<AdminReply> {
+        let token_key = self.token_key.as_ref();
+        AdminCommands { host: &*self.host, router: &self.router, grant: &self.grant, token_key }.execute(command).await
+    }
+}
+
+fn check_count(items: usize) -> Result<()> {
+    match items {
+        ..=MAX_ADDRESSES => Ok(()),
+        _ => Err(Error::Invalid(format!("a request for {items} blocks is over the limit of {MAX_ADDRESSES}"))),
+    }
+}
+
+/// Checks that the request's fields make a valid combination, and are within their limits.
+fn check_root_request(request: &RootRequest) -> Result<()> {
+    let invalid = |why: &str| Err(Error::Invalid(why.into()));
+    let RootRequest { retain, delete, lock, amend, .. } = request;
+    let changes_versions = retain.is_some() || delete.is_some();
+    if amend.is_some() && (changes_versions || lock.is_some()) {
+        return invalid("an amendment comes alone");
+    }
+    if amend.is_none() && !changes_versions && lock.is_none() {
+        return invalid("a root request must retain, delete or lock");
+    }
+    if lock.is_some_and(|lock| if lock.version.is_some() { changes_versions } else { retain.is_none() }) {
+        return invalid("a lock goes with a retention, or names a version and comes alone");
+    }
+    if request.held_until_ms > 0 && retain.is_none() {
+        return invalid("a hold goes with a retention, or is set by an amendment");
+    }
+    let amended = amend.iter().flat_map(|amendment| [&amendment.was, &amendment.annotation]);
+    if amended.chain(retain.as_ref().map(|it| &it.metadata)).any(|it| it.len() > MAX_METADATA_BYTES) {
+        return invalid(&format!("a root's metadata or annotation is over the limit of {MAX_METADATA_BYTES} bytes"));
+    }
+    Ok(())
 }

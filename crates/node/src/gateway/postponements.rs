@@ -1,6 +1,8 @@
-//! The epochs of the receipts that this gateway's clients may still hold.
+//! Postponing garbage collection for backups in progress, by tracking the epochs of the receipts that this gateway's
+//! clients may still hold.
 //!
-//! The coordinator waits for them to be renewed, for a bounded time. That is courtesy only: no promise rests on it.
+//! The coordinator waits a bounded time for those receipts to be renewed. That only spares clients from sending blocks
+//! again: no guarantee depends on it.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -8,7 +10,7 @@ use gridvault_block::Epoch;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// Long enough for a client to notice that this gateway is out of its reach, and to speak to another.
+/// How long an epoch is remembered. Long enough for a client that loses this gateway to fail over to another.
 const LINGER: Duration = Duration::from_millis(3500);
 
 #[derive(Default)]

@@ -1,6 +1,7 @@
-//! Noticing that a read cannot succeed from here, long before each of its requests has been given up in turn.
+//! Failing a read fast when a network partition leaves this gateway without a quorum of a supernode's peers, so that
+//! the client can try another gateway long before each request of the read has timed out in turn.
 //!
-//! Only silence counts. A holder that answers pings is waited for, however long its disk takes.
+//! Only unanswered pings count. A holder that answers pings is waited for, however long its disk takes.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -14,49 +15,44 @@ use gridvault_protocol::{
 use gridvault_wire::peer::Shard;
 use tokio::time::sleep;
 
-use super::{
-    Gateway,
-    route::{WATCH_AFTER, by_supernode},
-};
+use super::router::{Router, WATCH_AFTER, by_supernode};
 use crate::rpc::PING_EVERY;
 
-/// A node that was given up long ago has this long to show that it is back.
+/// A node that failed a ping before the read began has this long to show that it is back.
 const MIN_TIMEOUT: Duration = Duration::from_millis(1200);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+const CHECK_EVERY: Duration = Duration::from_millis(100);
 
-impl Gateway {
-    /// Returns once fewer than nine slots of some supernode of these blocks have a holder that answers this node.
-    pub(super) async fn until_out_of_reach(&self, addresses: &[Address]) -> Error {
-        sleep(WATCH_AFTER).await;
-        let map = self.map.newer_than(0).await;
-        let groups = by_supernode(&map, addresses.iter().copied().enumerate()).unwrap_or_default();
-        let supernodes: Vec<_> = groups.into_iter().map(|(supernode, _)| supernode).collect();
-        let nodes: BTreeSet<_> =
-            supernodes.iter().flat_map(|it| Shard::all_of(it)).map(|shard| shard.holder.node).collect();
+/// Returns once some supernode of these blocks has fewer than nine slots with a holder that answers this node.
+pub async fn until_out_of_reach(router: &Router, addresses: &[Address]) -> Error {
+    sleep(WATCH_AFTER).await;
+    let map = router.map.newer_than(0).await;
+    let groups = by_supernode(&map, addresses.iter().copied().enumerate()).unwrap_or_default();
+    let supernodes: Vec<_> = groups.into_iter().map(|(supernode, _)| supernode).collect();
+    let nodes: BTreeSet<_> =
+        supernodes.iter().flat_map(|it| Shard::all_of(it)).map(|shard| shard.holder.node).collect();
 
-        let keep_pinging = async |node: &NodeId| {
-            loop {
-                self.rpc.until_silent_to_readers(*node).await;
-                sleep(PING_EVERY).await;
-            }
-        };
-        let too_few_answer = async {
-            sleep(self.coordinators.stretched(MIN_TIMEOUT)).await;
-            loop {
-                let silent = nodes.iter().copied().filter(|node| self.rpc.hearing.is_given_up(*node)).collect();
-                if supernodes.iter().any(|supernode| slots_in_reach(supernode, &silent) < QUORUM) {
-                    return;
-                }
-                sleep(LOOK_EVERY).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = too_few_answer => {}
-            _ = join_all(nodes.iter().map(keep_pinging)), if !nodes.is_empty() => {}
+    let keep_pinging = async |node: &NodeId| {
+        loop {
+            router.rpc.until_silent_to_readers(*node).await;
+            sleep(PING_EVERY).await;
         }
-        Error::Unavailable(format!("fewer than {QUORUM} of a supernode's peers answer this gateway"))
+    };
+    let too_few_answer = async {
+        sleep(router.coordinators.stretched(MIN_TIMEOUT)).await;
+        loop {
+            let silent = nodes.iter().copied().filter(|node| router.rpc.hearing.is_given_up(*node)).collect();
+            if supernodes.iter().any(|supernode| slots_in_reach(supernode, &silent) < QUORUM) {
+                return;
+            }
+            sleep(CHECK_EVERY).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = too_few_answer => {}
+        _ = join_all(nodes.iter().map(keep_pinging)), if !nodes.is_empty() => {}
     }
+    Error::Unavailable(format!("fewer than {QUORUM} of a supernode's peers answer this gateway"))
 }
 
 fn slots_in_reach(supernode: &Supernode, silent: &BTreeSet<NodeId>) -> usize {

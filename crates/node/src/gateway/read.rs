@@ -1,10 +1,11 @@
-//! Reading blocks: find where they lie, from the leader or else from any peer, and gather nine fragments of each.
+//! A client's read: locate the blocks, at their leaders or else at any peer, and then gather nine fragments of each.
 
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use gridvault_api::{Error, MAX_READ_BYTES, Reserve, Result, StoredBlock};
+use gridvault_api::{Error, Grant, MAX_READ_BYTES, Reserve, Result, StoredBlock};
 use gridvault_block::{Address, Compressed};
+use gridvault_platform::Host;
 use gridvault_protocol::{
     QUORUM, SLOTS,
     locate::Whereabouts,
@@ -17,29 +18,37 @@ use gridvault_wire::{
 };
 
 use super::{
-    Gateway,
-    retries::Retries,
-    route::{by_supernode, supernode_of},
+    reach::until_out_of_reach,
+    router::{Router, by_supernode, supernode_of},
 };
-use crate::gather::{Purpose, Shortfall};
+use crate::gather::{BlockReader, Purpose, Shortfall};
 
-/// Blocks are located this many at a time, which bounds a reply whatever their children.
+/// Blocks are located this many at a time. That bounds the size of a leader's reply, which lists each block's children.
 const WINDOW: usize = 512;
-/// A read of this many blocks is taken for part of a restore.
+/// A read of at least this many blocks is treated as part of a restore, for which the disks read ahead.
 const RESTORE_BLOCKS: usize = 32;
-/// A leader has this long to answer, and then as long again for a ping.
-const FROZEN_AFTER: Duration = Duration::from_millis(200);
+/// A leader has this long to locate blocks, and then as long again to answer a ping, before its peers are asked too.
+const HEDGE_AFTER: Duration = Duration::from_millis(200);
 const FIND_TIMEOUT: Duration = Duration::from_secs(1);
 
-impl Gateway {
-    pub(super) async fn read_blocks(&self, addresses: &[Address], reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
+/// Reads blocks for one caller.
+pub struct Reader<'a> {
+    pub host: &'a dyn Host,
+    pub router: &'a Router,
+    pub block_reader: &'a BlockReader,
+    pub grant: &'a Grant,
+}
+
+impl Reader<'_> {
+    /// Returns the blocks in order. Stops early once the reply is over [`MAX_READ_BYTES`].
+    pub async fn read(&self, addresses: &[Address], reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
         let (mut blocks, mut bytes) = (Vec::new(), 0);
         while blocks.len() < addresses.len() && bytes <= MAX_READ_BYTES {
             let window = &addresses[blocks.len()..addresses.len().min(blocks.len() + WINDOW)];
             let read = tokio::select! {
                 biased;
-                read = Retries::new(self).run(|| self.read_window(window, bytes, reserve)) => read?,
-                error = self.until_out_of_reach(window) => return Err(error),
+                read = self.router.retries().run(|| self.read_window(window, bytes, reserve)) => read?,
+                error = until_out_of_reach(self.router, window) => return Err(error),
             };
             bytes += read.iter().map(|block| weight(block.compressed.bytes.len(), &block.children)).sum::<usize>();
             blocks.extend(read);
@@ -47,14 +56,14 @@ impl Gateway {
         Ok(blocks)
     }
 
-    /// Reads up to and including the block that takes a reply which has `bytes` so far past [`MAX_READ_BYTES`].
+    /// `bytes` is the size of the reply so far. The last block read is the block that takes it past [`MAX_READ_BYTES`].
     async fn read_window(
         &self,
         addresses: &[Address],
         mut bytes: usize,
         reserve: Reserve<'_>,
     ) -> Result<Vec<StoredBlock>> {
-        let map = self.map.current()?;
+        let map = self.router.map.current()?;
         let mut places = self.locate_all(&map, addresses).await?;
         let mut wanted = 0;
         while let Some(place) = places.get(wanted).filter(|_| bytes <= MAX_READ_BYTES) {
@@ -89,18 +98,20 @@ impl Gateway {
     }
 
     async fn locate(&self, supernode: &Supernode, addresses: Vec<Address>) -> Result<Vec<Whereabouts>> {
-        let shunned = supernode.leader().is_none_or(|(node, _)| self.rpc.shunned.contains(node));
-        if shunned && let Some(found) = self.find(supernode, &addresses).await {
+        let shunned = supernode.leader().is_none_or(|(node, _)| self.router.rpc.shunned.contains(node));
+        if shunned && let Some(found) = self.locate_at_peers(supernode, &addresses).await {
             return Ok(found);
         }
         let located = tokio::select! {
             biased;
             located = self.locate_at_leader(supernode, &addresses, false) => located,
-            Some(found) = self.find_if_frozen(supernode, &addresses), if !shunned => return Ok(found),
+            Some(found) = self.hedge_if_leader_is_silent(supernode, &addresses), if !shunned => return Ok(found),
         };
         match located {
             Ok(located) => Ok(located.into_iter().map(|located| located.whereabouts).collect()),
-            Err(error @ Error::Unavailable(_)) if !shunned => self.find(supernode, &addresses).await.ok_or(error),
+            Err(error @ Error::Unavailable(_)) if !shunned => {
+                self.locate_at_peers(supernode, &addresses).await.ok_or(error)
+            }
             Err(error) => Err(error),
         }
     }
@@ -112,49 +123,56 @@ impl Gateway {
         confirm: bool,
     ) -> Result<Vec<Located>> {
         let locate = |leader| Locate { leader, domain: self.grant.readable(), addresses: addresses.to_vec(), confirm };
-        let located = self.ask_leader(supernode, locate).await?;
+        let located = self.router.ask_leader(supernode, locate).await?;
         let found = |(located, address): (Option<_>, _)| {
             located.ok_or_else(|| Error::NotFound(format!("there is no block {address}")))
         };
         located.into_iter().zip(addresses).map(found).collect()
     }
 
-    /// Long before a leader is given up, its peers can be asked as well. That costs them reads, so one that is only
-    /// busy is waited for.
-    async fn find_if_frozen(&self, supernode: &Supernode, addresses: &[Address]) -> Option<Vec<Whereabouts>> {
-        let ((node, _), timeout) = (supernode.leader()?, self.coordinators.stretched(FROZEN_AFTER));
+    /// A hedged request: asks the peers too, long before a silent leader would time out. That costs the peers disk
+    /// reads, so it is not done for a leader that is only busy and still answers pings.
+    async fn hedge_if_leader_is_silent(
+        &self,
+        supernode: &Supernode,
+        addresses: &[Address],
+    ) -> Option<Vec<Whereabouts>> {
+        let ((node, _), timeout) = (supernode.leader()?, self.router.coordinators.stretched(HEDGE_AFTER));
         tokio::time::sleep(timeout).await;
-        self.rpc.ask(node, &Ping, timeout).await.err()?;
+        self.router.rpc.ask(node, &Ping, timeout).await.err()?;
         gridvault_protocol::mark("a hedged search");
-        self.rpc.shunned.add(node);
-        self.find(supernode, addresses).await
+        self.router.rpc.shunned.add(node);
+        self.locate_at_peers(supernode, addresses).await
     }
 
-    /// R7: with no leader, from the disks of its peers. One that is behind may not know a block, so others are tried.
-    async fn find(&self, supernode: &Supernode, addresses: &[Address]) -> Option<Vec<Whereabouts>> {
+    /// R7: reads need no leader, since any peer can locate blocks from its disk. A peer that is behind may not know a
+    /// block, so the next peer is tried.
+    async fn locate_at_peers(&self, supernode: &Supernode, addresses: &[Address]) -> Option<Vec<Whereabouts>> {
         let mut shards: Vec<_> = Shard::all_of(supernode).collect();
         let first = self.host.random() as usize % shards.len();
         shards.rotate_left(first);
-        shards.sort_by_cached_key(|shard| (self.rpc.shunned.contains(shard.holder.node), !shard.is_owners(supernode)));
-        let mut denials = 0;
+        shards.sort_by_cached_key(|shard| {
+            (self.router.rpc.shunned.contains(shard.holder.node), !shard.is_owners(supernode))
+        });
+        let mut misses = 0;
         for shard @ Shard { holder, prefix, .. } in shards {
             let find = Find { holder, prefix, domain: self.grant.readable(), addresses: addresses.to_vec() };
-            match self.rpc.ask(holder.node, &find, FIND_TIMEOUT).await {
+            match self.router.rpc.ask(holder.node, &find, FIND_TIMEOUT).await {
                 Ok(found) if found.iter().all(Option::is_some) => return found.into_iter().collect(),
-                Ok(_) => denials += usize::from(shard.is_owners(supernode)),
-                // Its node is well, and only lacks that disk.
+                Ok(_) => misses += usize::from(shard.is_owners(supernode)),
+                // The node is healthy, and only lacks that disk.
                 Err(Fault::Misdirected) => {}
-                Err(_) => self.rpc.shunned.add(holder.node),
+                Err(_) => self.router.rpc.shunned.add(holder.node),
             }
-            // At most three owners are behind, so the block is most likely not there at all.
-            if denials > SLOTS - QUORUM {
+            // At most three owners can be behind, so after four misses the block most likely does not exist.
+            if misses > SLOTS - QUORUM {
                 break;
             }
         }
         None
     }
 
-    /// One for each place. A block that has several copies is read from the likeliest first.
+    /// Returns one block for each of `places`. A block's copies are tried from the last, which is the likeliest.
     async fn fetch(&self, map: &Map, addresses: &[Address], places: &[Whereabouts]) -> Result<Vec<Compressed>> {
         let reach = if addresses.len() >= RESTORE_BLOCKS { Reach::Around } else { Reach::Exact };
         let mut read: Vec<Option<Compressed>> = vec![None; places.len()];
@@ -175,7 +193,7 @@ impl Gateway {
                     Err(_) if attempt + 1 < places[index].copies.len() => {}
                     Err(shortfall) => {
                         let supernode = supernode_of(map, &addresses[index])?;
-                        return Err(self.explain(map, supernode, addresses[index], &places[index], &shortfall).await);
+                        return Err(self.diagnose(map, supernode, addresses[index], &places[index], &shortfall).await);
                     }
                 }
             }
@@ -183,8 +201,9 @@ impl Gateway {
         read.into_iter().collect::<Option<_>>().ok_or_else(|| Error::Unavailable("a block has no copy".into()))
     }
 
-    /// A block is called lost only if it has not moved meanwhile, and no holder that might have it was silent.
-    async fn explain(
+    /// Chooses the error for a block with too few fragments. The block is reported as lost only if it has not moved
+    /// meanwhile, and the holders that did not answer could not make up nine fragments.
+    async fn diagnose(
         &self,
         map: &Map,
         supernode: &Supernode,
@@ -195,7 +214,7 @@ impl Gateway {
         let why = format!("block {address} has only {} of the {QUORUM} fragments that it needs", shortfall.found);
         let in_doubt = |shortfall: &Shortfall| shortfall.might_be_met(|shard| !map.is_forgotten(shard.holder));
         if !in_doubt(shortfall) {
-            // A second look, since fragments that were being handed over could have slipped between two questions.
+            // Read again, since a fragment that was moving between two holders could have been missed at both.
             let again = self.block_reader.gather(supernode, &place.copies, Purpose::Client(Reach::Exact)).await;
             if again.iter().all(|gathered| gathered.as_ref().is_err_and(|shortfall| !in_doubt(shortfall))) {
                 match self.locate_at_leader(supernode, &[address], true).await {
@@ -211,6 +230,7 @@ impl Gateway {
     }
 }
 
+/// What a block counts towards [`MAX_READ_BYTES`], with the overhead of its own entry and of its children.
 fn weight(compressed_bytes: usize, children: &[Address]) -> usize {
     compressed_bytes + 40 * (1 + children.len())
 }

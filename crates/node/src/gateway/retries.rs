@@ -1,46 +1,49 @@
-//! Trying again at this gateway, for about as long as a change of leader takes.
+//! Retrying a request at this gateway, with exponential backoff, for about as long as a leader failover takes.
 
 use std::time::Duration;
 
 use gridvault_api::{Error, Result};
 use tokio::time::{Instant, timeout};
 
-use super::Gateway;
+use crate::{coordinator_link::CoordinatorLink, local_map::LocalMap};
 
-/// After this the fault may be this gateway's own, and the client had better try another.
+/// After this long the fault may be this gateway's own, so the client should try another gateway.
 const RETRY_FOR: Duration = Duration::from_millis(1700);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct Retries<'a> {
-    gateway: &'a Gateway,
+    map: &'a LocalMap,
+    coordinators: &'a CoordinatorLink,
+    /// When the first attempt began, or the last progress was made.
     began: Instant,
     pause: Duration,
     map_version: u64,
 }
 
 impl<'a> Retries<'a> {
-    pub fn new(gateway: &'a Gateway) -> Self {
-        let map_version = gateway.map.current().map_or(0, |map| map.version);
-        Self { gateway, began: Instant::now(), pause: FIRST_PAUSE, map_version }
+    pub fn new(map: &'a LocalMap, coordinators: &'a CoordinatorLink) -> Self {
+        let map_version = map.current().map_or(0, |map| map.version);
+        Self { map, coordinators, began: Instant::now(), pause: FIRST_PAUSE, map_version }
     }
 
-    pub fn note_headway(&mut self) {
+    pub fn note_progress(&mut self) {
         self.began = Instant::now();
     }
 
-    pub fn time_without_headway(&self) -> Duration {
+    pub fn time_without_progress(&self) -> Duration {
         self.began.elapsed()
     }
 
-    /// Waits a little, or for a new map, unless it is time to hand `error` to the client.
+    /// Backs off until the next attempt is due or a new map arrives. Fails with `error` if that is not worth retrying
+    /// here, or if the time for retries is up.
     pub async fn pause(&mut self, error: Error) -> Result<()> {
         if !matches!(error, Error::Unavailable(_))
-            || self.time_without_headway() >= self.gateway.coordinators.stretched(RETRY_FOR)
+            || self.time_without_progress() >= self.coordinators.stretched(RETRY_FOR)
         {
-            return Err(self.gateway.coordinators.explain(error));
+            return Err(self.coordinators.explain(error));
         }
-        if let Ok(map) = timeout(self.pause, self.gateway.map.newer_than(self.map_version)).await {
+        if let Ok(map) = timeout(self.pause, self.map.newer_than(self.map_version)).await {
             self.map_version = map.version;
         }
         self.pause = (self.pause * 2).min(LONGEST_PAUSE);

@@ -1,4 +1,5 @@
-//! Which of a supernode's holders have been asked for which of its blocks, and what came of that.
+//! The state of a read from one supernode: which holder has been asked for which block's fragment, and what came back.
+//! It does no I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,20 +16,20 @@ use super::Shortfall;
 
 pub struct Gathering<'a> {
     pub supernode: &'a Supernode,
-    /// In the order in which they are asked.
+    /// The supernode's holders, in the order in which they are asked.
     pub sources: Vec<Shard>,
     /// The owners' files in which a bad fragment was found.
-    pub rotten: BTreeSet<(ContainerId, u8)>,
+    pub corrupt: BTreeSet<(ContainerId, u8)>,
     blocks: Vec<Block>,
-    /// Since the last requests, something has failed to come.
-    let_down: bool,
+    /// Set at the start, and whenever a requested fragment turns out to be missing, corrupt or overdue.
+    needs_requests: bool,
 }
 
 struct Block {
     location: Location,
     fragments: [Option<Bytes>; SLOTS],
     found: usize,
-    /// One for each source.
+    /// An entry for each source.
     asked: Vec<Asked>,
 }
 
@@ -44,7 +45,8 @@ enum Asked {
 impl<'a> Gathering<'a> {
     pub fn new(supernode: &'a Supernode, locations: &[Location], is_avoided: impl Fn(NodeId) -> bool) -> Self {
         let mut sources: Vec<_> = Shard::all_of(supernode).collect();
-        // The first nine slots need no decoding, but in a slot that has changed hands it takes a guess whom to ask.
+        // The sort is stable, so the nine data slots, which need no Reed-Solomon decoding, come first. A slot that has
+        // changed owner goes later, since it is not known which of its holders has the fragment.
         sources.sort_by_cached_key(|shard| {
             let slot = &supernode.slots[usize::from(shard.slot)];
             (is_avoided(shard.holder.node) || slot.mount.is_none(), !slot.previous_owners.is_empty())
@@ -52,7 +54,7 @@ impl<'a> Gathering<'a> {
         let asked = vec![Asked::No; sources.len()];
         let block = |&location| Block { location, fragments: Default::default(), found: 0, asked: asked.clone() };
         let blocks = locations.iter().map(block).collect();
-        Self { supernode, sources, blocks, rotten: BTreeSet::new(), let_down: true }
+        Self { supernode, sources, blocks, corrupt: BTreeSet::new(), needs_requests: true }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -62,7 +64,7 @@ impl<'a> Gathering<'a> {
     /// Which blocks to ask of each source, so that each block has nine slots either found or awaited.
     pub fn next_requests(&mut self) -> BTreeMap<usize, Vec<usize>> {
         let mut requests = BTreeMap::<_, Vec<_>>::new();
-        if !std::mem::take(&mut self.let_down) {
+        if !std::mem::take(&mut self.needs_requests) {
             return requests;
         }
         for (index, block) in self.blocks.iter_mut().enumerate() {
@@ -98,26 +100,26 @@ impl<'a> Gathering<'a> {
                 return;
             }
             Some(_) if shard.is_owners(self.supernode) => {
-                self.rotten.insert((block.location.container, shard.slot));
+                self.corrupt.insert((block.location.container, shard.slot));
             }
             _ => {}
         }
-        self.let_down = true;
+        self.needs_requests = true;
     }
 
     pub fn fail(&mut self, source: usize, block: usize) {
         self.blocks[block].asked[source] = Asked::Silent;
-        self.let_down = true;
+        self.needs_requests = true;
     }
 
-    /// Their fragments are still taken if they come.
-    pub fn stop_counting_on_the_slow(&mut self) {
+    /// Stops counting on the requests in flight, so that other sources are asked. Late fragments are still accepted.
+    pub fn mark_overdue(&mut self) {
         let all = self.blocks.iter_mut().flat_map(|block| &mut block.asked);
         all.filter(|asked| **asked == Asked::Waiting).for_each(|asked| *asked = Asked::Silent);
-        self.let_down = true;
+        self.needs_requests = true;
     }
 
-    /// Returns the work of putting the blocks together, which can be done on any thread.
+    /// Returns an iterator that decodes the blocks lazily, so that the caller can run it on any thread.
     pub fn finish(self) -> impl Iterator<Item = Result<Compressed, Shortfall>> + Send + use<> {
         let Self { sources, blocks, .. } = self;
         blocks.into_iter().map(move |block| {

@@ -1,7 +1,7 @@
-//! Reading blocks from whichever nine slots answer, for a client or for repair.
+//! Reading erasure-coded blocks from whichever nine slots answer, for a client or for repair.
 //!
-//! Each disk gets one request for all that is wanted of it, whatever the supernodes. Others are asked in its place if
-//! it fails, or takes far longer than the rest.
+//! Each disk gets one request for all the fragments wanted from it, even across supernodes. If a disk fails, other
+//! disks are asked instead. If it takes far longer than the rest, other disks are asked as well: a hedged read.
 
 mod gathering;
 
@@ -33,7 +33,7 @@ use crate::{
     shunned::Shunned,
 };
 
-/// While most holders are silent, nobody is called slow before this.
+/// How long to wait before hedging while most holders have not answered, so that there is no usual time to go by.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
@@ -47,11 +47,11 @@ impl Purpose {
         matches!(self, Self::Background(_))
     }
 
-    /// How long a holder has before others are asked as well, given how long most have taken. No fixed time would do:
+    /// How long a holder has before others are asked too, given how long most holders took. No fixed time would do:
     /// a millisecond is usual for a cache, and a second for a hard disk with a queue.
-    fn allowance(self, usual: Option<Duration>) -> Duration {
+    fn hedge_after(self, usual: Option<Duration>) -> Duration {
         match (self, usual) {
-            // The disks are all behind with their queues, and asking more of them would not help.
+            // In a restore this means that all the disks have long queues, so asking more disks would not help.
             (Self::Client(Reach::Around), None) => 5 * LONGEST_WAIT,
             (_, None) => LONGEST_WAIT,
             (Self::Client(_), Some(usual)) => Duration::from_millis(100) + 3 * usual,
@@ -89,7 +89,8 @@ impl BlockReader {
         Self { host, rpc, slow_holders: Shunned::default() }
     }
 
-    /// One holder's fragments of `locations`, unchecked, unless it is so slow that decoding them would be better.
+    /// Copies one holder's fragments of `locations`, without verifying them. If the holder fails, or is so slow that
+    /// decoding would be faster, returns `None` and marks its node to be asked last.
     pub async fn copy_or_shun(
         &self,
         shard: Shard,
@@ -118,15 +119,15 @@ impl BlockReader {
         }
     }
 
-    /// Returns if a holder that has been asked is not worth waiting for, since it answers not even pings.
+    /// Returns once a holder is no longer worth waiting for, because it does not even answer pings.
     async fn until_given_up(&self, holder: Holder, purpose: Purpose, is_previous_owner: bool) -> Fault {
         match purpose {
-            // The client may do better at another gateway. The pause spares most reads the pings.
+            // The client may do better at another gateway. Most reads finish during the pause, and send no pings.
             Purpose::Client(_) => {
                 sleep(PING_EVERY).await;
                 self.rpc.until_silent_to_readers(holder.node).await
             }
-            // A previous owner may be dead for good, and a repair that waits for it keeps others from their turns.
+            // A previous owner may be dead for good, and a repair that waits for it holds up other repairs.
             Purpose::Background(_) if is_previous_owner => self.rpc.until_silent(holder.node).await,
             Purpose::Background(_) => std::future::pending().await,
         }
@@ -141,7 +142,7 @@ impl BlockReader {
         self.gather_many(&[(supernode, locations.to_vec())], purpose).await
     }
 
-    /// The blocks of several supernodes, in the order given.
+    /// Reads the blocks of several supernodes, and returns them in the order given.
     pub async fn gather_many(
         &self,
         shares: &[(&Supernode, Vec<Location>)],
@@ -150,7 +151,7 @@ impl BlockReader {
         let is_avoided = |node| self.rpc.shunned.contains(node) || self.slow_holders.contains(node);
         let begin = |&(supernode, ref locations): &(_, Vec<_>)| Gathering::new(supernode, locations, is_avoided);
         let mut gatherings: Vec<_> = shares.iter().map(begin).collect();
-        let (mut calls, mut watch) = (FuturesUnordered::new(), Watch::new());
+        let (mut calls, mut timer) = (FuturesUnordered::new(), HedgeTimer::new());
         while !gatherings.iter().all(Gathering::is_complete) {
             for (holder, asked) in next_requests(&mut gatherings) {
                 let spans = asked.iter().map(|it| gatherings[it.share].span(it.source, it.block)).collect();
@@ -163,16 +164,16 @@ impl BlockReader {
                     };
                     (holder, asked, reply)
                 });
-                watch.asked(holder);
+                timer.asked(holder);
             }
-            match timeout_at(watch.since + purpose.allowance(watch.usual), calls.next()).await {
+            match timeout_at(timer.since + purpose.hedge_after(timer.usual), calls.next()).await {
                 Ok(Some((holder, asked, Ok(spans)))) if spans.places.len() == asked.len() => {
-                    watch.heard(holder);
+                    timer.heard(holder);
                     let fragments = asked.iter().zip(spans.into_fragments());
                     fragments.for_each(|(it, fragment)| gatherings[it.share].take(it.source, it.block, fragment));
                 }
                 Ok(Some((holder, asked, failure))) => {
-                    watch.forget(holder);
+                    timer.forget(holder);
                     let is_only_busy = matches!((purpose, failure), (Purpose::Client(_), Err(Fault::NotNow(_))));
                     if is_only_busy { &self.slow_holders } else { &self.rpc.shunned }.add(holder.node);
                     asked.iter().for_each(|it| gatherings[it.share].fail(it.source, it.block));
@@ -181,34 +182,34 @@ impl BlockReader {
                 Err(_) => {
                     gridvault_protocol::mark("a hedged read");
                     if purpose.is_background() {
-                        watch.awaited.iter().for_each(|holder| self.rpc.shunned.add(holder.node));
+                        timer.awaited.iter().for_each(|holder| self.rpc.shunned.add(holder.node));
                     }
-                    watch.give_up();
-                    gatherings.iter_mut().for_each(Gathering::stop_counting_on_the_slow);
+                    timer.expire();
+                    gatherings.iter_mut().for_each(Gathering::mark_overdue);
                 }
             }
         }
         drop(calls);
-        watch.overdue.iter().for_each(|holder| self.slow_holders.add(holder.node));
-        join_all(gatherings.iter().filter(|it| !it.rotten.is_empty()).map(|it| self.report_rot(it))).await;
+        timer.overdue.iter().for_each(|holder| self.slow_holders.add(holder.node));
+        join_all(gatherings.iter().filter(|it| !it.corrupt.is_empty()).map(|it| self.report_corruption(it))).await;
         let blocks = gatherings.into_iter().map(Gathering::finish).collect::<Vec<_>>().into_iter().flatten();
         match purpose {
-            // Megabytes, and it is the gateway's thread that bounds one restore.
+            // A restore decodes megabytes at a time, and is limited by the gateway's thread, so decode on another.
             Purpose::Client(Reach::Around) => self.host.compute(|| blocks.collect()).await,
             _ => blocks.collect(),
         }
     }
 
-    /// Only a hint: if it is lost, the next read or scrub finds the same rot.
-    async fn report_rot(&self, gathering: &Gathering<'_>) {
+    /// Tells the leader of corrupt fragments. If the message is lost, the next read or scrub finds them again.
+    async fn report_corruption(&self, gathering: &Gathering<'_>) {
         if let Some((node, leader)) = gathering.supernode.leader() {
-            let suspect = Suspect { leader, files: gathering.rotten.iter().copied().collect() };
+            let suspect = Suspect { leader, files: gathering.corrupt.iter().copied().collect() };
             drop(self.rpc.ask(node, &suspect, Duration::from_millis(200)).await);
         }
     }
 }
 
-/// One fragment of a request, by its indexes.
+/// One requested fragment, as indexes: of its supernode's gathering, and of its source and block within that.
 struct Fragment {
     share: usize,
     source: usize,
@@ -226,19 +227,19 @@ fn next_requests(gatherings: &mut [Gathering]) -> BTreeMap<Holder, Vec<Fragment>
     requests
 }
 
-/// Who has yet to answer, and how long the others took.
-struct Watch {
+/// Times the holders, to decide when to hedge: which have yet to answer, and how long the others took.
+struct HedgeTimer {
     began: Instant,
-    /// The last request, or the last time that timeout ran out.
+    /// When the last request was sent, or the timer last expired.
     since: Instant,
     awaited: BTreeSet<Holder>,
     overdue: BTreeSet<Holder>,
     answers: usize,
-    /// What it took two thirds to answer, which is all that nine can do if three are frozen.
+    /// How long two thirds of the holders took to answer. If three of nine are frozen, no more than that will answer.
     usual: Option<Duration>,
 }
 
-impl Watch {
+impl HedgeTimer {
     fn new() -> Self {
         let (now, none) = (Instant::now(), BTreeSet::new());
         Self { began: now, since: now, awaited: none.clone(), overdue: none, answers: 0, usual: None }
@@ -262,7 +263,7 @@ impl Watch {
         }
     }
 
-    fn give_up(&mut self) {
+    fn expire(&mut self) {
         self.overdue.append(&mut self.awaited);
         self.since = Instant::now();
     }

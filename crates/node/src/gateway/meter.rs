@@ -1,4 +1,5 @@
-//! Counts and times the calls that a gateway serves. A call carries many blocks, so its one lock does not show.
+//! Metrics: the count, size and latency of the calls that a gateway serves. A call carries many blocks, so taking one
+//! lock for each call costs little.
 
 use gridvault_protocol::served::{Calls, Served};
 use parking_lot::Mutex;
@@ -7,7 +8,7 @@ use tokio::time::Instant;
 #[derive(Default)]
 pub struct Meter(Mutex<Served>);
 
-/// A call under way. It counts as failed unless it is told otherwise.
+/// A call in progress. It counts as failed if it is dropped without [`Self::succeeded`].
 pub struct Timing<'a> {
     meter: &'a Meter,
     kind: fn(&mut Served) -> &mut Calls,
@@ -26,7 +27,7 @@ impl Meter {
 }
 
 impl Timing<'_> {
-    /// `sizes` are those of the data that it dealt with, before compression.
+    /// `sizes` are the uncompressed sizes of the data that the call handled.
     pub fn succeeded(mut self, sizes: impl IntoIterator<Item = u64>) {
         self.bytes = Some(sizes.into_iter().fold(0, u64::wrapping_add));
     }

@@ -1,0 +1,93 @@
+//! Routing requests to the leaders of supernodes, while leaders fail over and supernodes split.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use gridvault_api::{Error, Result};
+use gridvault_block::Address;
+use gridvault_protocol::map::{Leader, Map, Supernode};
+use gridvault_wire::{Fault, Request};
+use tokio::time::sleep;
+
+use super::retries::Retries;
+use crate::{coordinator_link::CoordinatorLink, local_map::LocalMap, relay::Relay, rpc::Rpc};
+
+/// How long to wait for a leader that is alive. Giving up on a busy leader sooner would only add a retry to its load.
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// A request that has taken this long starts to watch the map and ping its node. Most finish sooner, and cost neither.
+pub const WATCH_AFTER: Duration = Duration::from_millis(100);
+
+pub struct Router {
+    pub map: Arc<LocalMap>,
+    pub coordinators: Arc<CoordinatorLink>,
+    pub rpc: Arc<Rpc>,
+    pub relay: Arc<Relay>,
+}
+
+impl Router {
+    pub fn retries(&self) -> Retries<'_> {
+        Retries::new(&self.map, &self.coordinators)
+    }
+
+    pub async fn ask_leader_of<R: Request>(
+        &self,
+        address: Address,
+        request: impl FnOnce(Leader) -> R,
+    ) -> Result<R::Reply> {
+        self.ask_leader(supernode_of(&*self.map.current()?, &address)?, request).await
+    }
+
+    pub async fn ask_leader<R: Request>(
+        &self,
+        supernode: &Supernode,
+        request: impl FnOnce(Leader) -> R,
+    ) -> Result<R::Reply> {
+        self.send(supernode, false, request).await
+    }
+
+    /// Makes one attempt. Waits for the reply only while the leader is alive and the map still names it.
+    pub async fn send<R: Request>(
+        &self,
+        supernode: &Supernode,
+        may_relay: bool,
+        request: impl FnOnce(Leader) -> R,
+    ) -> Result<R::Reply> {
+        let (node, leader) =
+            supernode.leader().ok_or_else(|| Error::Unavailable("a supernode has no leader".into()))?;
+        let request = request(leader);
+        let reply = async {
+            if may_relay && let Some(reply) = self.relay.ask(node, &request).await {
+                return reply;
+            }
+            tokio::select! {
+                biased;
+                reply = self.rpc.ask(node, &request, TIMEOUT) => reply,
+                fault = sleep(WATCH_AFTER).then(|()| self.rpc.until_silent(node)) => Err(fault),
+            }
+        };
+        let is_deposed =
+            |map: &Map| map.supernodes.get(&leader.prefix).and_then(Supernode::leader) != Some((node, leader));
+        tokio::select! {
+            biased;
+            reply = reply => Ok(reply?),
+            _ = sleep(WATCH_AFTER).then(|()| self.map.wait_until(is_deposed)) => Err(Fault::Fenced.into()),
+        }
+    }
+}
+
+pub fn supernode_of<'a>(map: &'a Map, address: &Address) -> Result<&'a Supernode> {
+    map.supernode_of(address).ok_or_else(|| Error::Unavailable("the grid has not been formed yet".into()))
+}
+
+/// Groups the indexes of `addresses` by the supernode that owns each address.
+pub fn by_supernode(
+    map: &Map,
+    addresses: impl Iterator<Item = (usize, Address)>,
+) -> Result<Vec<(&Supernode, Vec<usize>)>> {
+    let mut groups = BTreeMap::new();
+    for (index, address) in addresses {
+        let supernode = supernode_of(map, &address)?;
+        groups.entry(supernode.prefix).or_insert_with(|| (supernode, Vec::new())).1.push(index);
+    }
+    Ok(groups.into_values().collect())
+}
