@@ -40,7 +40,7 @@ use crate::{
 /// expired or a size has been reached.
 const CALM_TICK: Duration = Duration::from_secs(1);
 /// The pause after committing a map, per node. Each map goes to every node, and this keeps that below one core.
-const REST_PER_NODE: Duration = Duration::from_micros(150);
+const PAUSE_PER_NODE: Duration = Duration::from_micros(150);
 const REREAD_EVERY: Duration = Duration::from_secs(2);
 const MAX_EVENTS: usize = 1024;
 
@@ -50,7 +50,7 @@ pub enum Event {
     /// The garbage collection round of this epoch has finished.
     Concluded(Epoch, Outcome),
     /// An admin command has arrived.
-    Ordered(Submit, Reply),
+    Command(Submit, Reply),
 }
 
 pub struct Active {
@@ -61,7 +61,7 @@ pub struct Active {
     read_at: Option<Instant>,
     /// A map whose compare-and-swap may or may not have succeeded. It is retried unchanged, since two different maps
     /// must never get the same version.
-    unsettled: Option<Map>,
+    in_doubt: Option<Map>,
     probed: BTreeSet<NodeId>,
     /// Every node has been probed once.
     informed: bool,
@@ -85,12 +85,12 @@ impl Active {
         let _end_tasks = shared.over.clone().drop_guard();
         *shared.coordinator.active.lock() = Arc::downgrade(&shared);
         shared.spawn(pulse(shared.clone(), Instant::now()));
-        shared.spawn(rebuild::mend_unasked(shared.clone()));
+        shared.spawn(rebuild::rebuild_if_refused(shared.clone()));
         let mut active = Self {
             shared: shared.clone(),
             events,
             read_at: Some(Instant::now()),
-            unsettled: None,
+            in_doubt: None,
             probed: BTreeSet::new(),
             informed: false,
             commands: PendingCommands::default(),
@@ -107,7 +107,7 @@ impl Active {
             }
             // Pause, so that the events of the meantime are batched into one step and one map.
             let told = if active.stored.map.version == version { 0 } else { active.stored.map.nodes.len() as u32 };
-            sleep((REST_PER_NODE * told).max(began.elapsed().min(TICK))).await;
+            sleep((PAUSE_PER_NODE * told).max(began.elapsed().min(TICK))).await;
             tokio::select! {
                 biased;
                 Some(event) = inbox.recv() => active.note(event),
@@ -138,12 +138,12 @@ impl Active {
         match event {
             Event::Ended(supernode, end) => self.terms.attempted(&supernode, end),
             Event::Concluded(epoch, outcome) => self.schedule.concluded(epoch, outcome),
-            Event::Ordered(Submit { command: AdminCommand::Preview { add, drain }, .. }, reply) => {
+            Event::Command(Submit { command: AdminCommand::Preview { add, drain }, .. }, reply) => {
                 if self.informed {
                     admin_commands::preview(&self.shared, add, drain, reply);
                 }
             }
-            Event::Ordered(command, reply) => self.commands.push(command, reply),
+            Event::Command(command, reply) => self.commands.push(command, reply),
         }
     }
 
@@ -151,7 +151,7 @@ impl Active {
         let shared = self.shared.clone();
         for &node in self.stored.map.nodes.keys() {
             if self.probed.insert(node) {
-                shared.spawn(tend(shared.clone(), node));
+                shared.spawn(probe_and_deliver(shared.clone(), node));
             }
         }
         if !self.may_govern().await? {
@@ -165,13 +165,13 @@ impl Active {
         }
         shared.coordinator.note_fault(None);
 
-        let (draft, answers) = self.unsettled.take().map_or_else(|| self.draft(), |map| (map, Vec::new()));
+        let (draft, answers) = self.in_doubt.take().map_or_else(|| self.draft(), |map| (map, Vec::new()));
         if draft.version != self.stored.map.version {
             match shared.coordinator.store.swap(Some(self.stored.revision), draft.clone()).await {
                 Ok(Some(stored)) => self.adopt(stored),
                 outcome => {
-                    outcome.err().into_iter().for_each(|error| self.complain(error));
-                    (self.unsettled, self.read_at) = (Some(draft), None);
+                    outcome.err().into_iter().for_each(|error| self.warn_of_registry(error));
+                    (self.in_doubt, self.read_at) = (Some(draft), None);
                     shared.withdraw_bulletin();
                     return Ok(());
                 }
@@ -213,9 +213,9 @@ impl Active {
             Ok(Some(stored)) if stored.revision == self.stored.revision || stored.map == self.stored.map => {
                 self.adopt(stored)
             }
-            Ok(Some(stored)) if self.unsettled.take_if(|map| *map == *stored.map).is_some() => self.adopt(stored),
+            Ok(Some(stored)) if self.in_doubt.take_if(|map| *map == *stored.map).is_some() => self.adopt(stored),
             Ok(_) | Err(StoreError::Format(_)) => return Err(RegistryChanged),
-            Err(error) => self.complain(error),
+            Err(error) => self.warn_of_registry(error),
         }
         Ok(self.read_at.is_some())
     }
@@ -231,8 +231,8 @@ impl Active {
         (self.stored, self.read_at) = (stored, Some(Instant::now()));
     }
 
-    fn complain(&self, of_registry: impl ToString) {
-        self.shared.coordinator.warn_of_registry(of_registry.to_string());
+    fn warn_of_registry(&self, error: impl ToString) {
+        self.shared.coordinator.warn_of_registry(error.to_string());
     }
 
     /// Returns the map as it should now be, and the answers to admin commands that are due once it is committed.
@@ -272,7 +272,7 @@ impl Active {
         // lease around throughout an outage, and their generations would push those of the absent nodes out of the
         // lineage.
         let held: Vec<_> = watch.reports.values().map(|report| report.governance.acceptor.map).collect();
-        let needs_generation = !is_blind || self.terms.has_one_to_record() || held.iter().any(|id| *id != map.id());
+        let needs_generation = !is_blind || self.terms.has_unrecorded_change() || held.iter().any(|id| *id != map.id());
         if map != *self.stored.map || (map.lineage.author != shared.author && needs_generation) {
             map.advance(shared.author);
             map.lineage.trim(&held);
@@ -303,9 +303,9 @@ impl Active {
                 shared.wake.notify_one();
                 continue;
             };
-            let candidate = shared.clone();
+            let task_shared = shared.clone();
             self.spawn_for_event(async move {
-                let end = terms::end(&candidate, &supernode, &cause.slow).await;
+                let end = terms::end(&task_shared, &supernode, &cause.slow).await;
                 Event::Ended(Box::new(supernode), end)
             });
         }
@@ -322,7 +322,7 @@ async fn pulse(shared: Arc<Shared>, began: Instant) {
 }
 
 /// Probes one node and keeps its map up to date.
-async fn tend(shared: Arc<Shared>, node: NodeId) {
+async fn probe_and_deliver(shared: Arc<Shared>, node: NodeId) {
     let outdated = Notify::new();
     futures::future::join(probe::probe(&shared, node, &outdated), delivery::keep_current(&shared, node, &outdated))
         .await;

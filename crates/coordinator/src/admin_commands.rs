@@ -27,7 +27,7 @@ const MAX_WAITING: usize = 1024;
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a refused `node forget` is retried. It may arrive just after the node was stopped or others were started,
 /// before the probes have noticed.
-const FORGET_WAITS: Duration = Duration::from_millis(1500);
+const FORGET_RETRY_FOR: Duration = Duration::from_millis(1500);
 
 pub type Answer = Result<AdminReply, Error>;
 /// The channel for a command's answer. Dropping it tells the gateway to retry.
@@ -52,14 +52,14 @@ impl PendingCommands {
     pub fn draft(&mut self, map: &mut Map, watch: &Watch, now_ms: u64) -> Vec<(Reply, Answer)> {
         let mut answers = Vec::new();
         for (at, submitted, reply) in std::mem::take(&mut self.0) {
-            match obey(map, watch, now_ms, &submitted.command) {
+            match apply_command(map, watch, now_ms, &submitted.command) {
                 Ok(admin_reply) => {
                     if let Some(audit_event) = submitted.audit_event {
                         Arc::make_mut(&mut map.access).note(*audit_event);
                     }
                     answers.push((reply, Ok(admin_reply)));
                 }
-                Err(Refusal::StillUp(_) | Refusal::WouldLoseData { .. }) if at.elapsed() < FORGET_WAITS => {
+                Err(Refusal::StillUp(_) | Refusal::WouldLoseData { .. }) if at.elapsed() < FORGET_RETRY_FOR => {
                     self.0.push((at, submitted, reply))
                 }
                 Err(refusal) => answers.push((reply, Err(invalid(refusal)))),
@@ -95,8 +95,8 @@ pub fn preview(shared: &Shared, add: u32, drain: Vec<String>, reply: Reply) {
     }));
 }
 
-fn obey(map: &mut Map, watch: &Watch, now_ms: u64, command: &AdminCommand) -> Result<AdminReply, Refusal> {
-    tracing::debug!(?command, "an order has come");
+fn apply_command(map: &mut Map, watch: &Watch, now_ms: u64, command: &AdminCommand) -> Result<AdminReply, Refusal> {
+    tracing::debug!(?command, "received an admin command");
     Ok(match command {
         AdminCommand::Collect { audit } => Schedule::request_collection(map, *audit),
         AdminCommand::Scrub => Schedule::request_scrub(map, now_ms),

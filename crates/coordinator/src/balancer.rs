@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::shared::Shared;
 
-/// The wait after a node joins. Nodes tend to arrive together, and slots should move only once.
+/// The wait after a node joins. Nodes probe_and_deliver to arrive together, and slots should move only once.
 const AFTER_JOIN: Duration = Duration::from_secs(2);
 const EVERY: Duration = Duration::from_millis(300);
 

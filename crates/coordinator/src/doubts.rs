@@ -23,8 +23,8 @@ use tokio::time::Instant;
 /// After so long without an answer, the others are asked.
 pub const OVERDUE: Duration = Duration::from_millis(300);
 pub const SILENCE: Duration = Duration::from_secs(1);
-/// One that others hear gets at least this long, since an overload begins before its late answers have come. No longer:
-/// it may be cut off from some, and what it has to say of that does not arrive.
+/// The minimum probe timeout for a node that other nodes still hear, since an overload begins before its late answers
+/// arrive. Keep it short: the node may be partly partitioned.
 const SILENCE_IF_HEARD_OF: Duration = Duration::from_secs(2);
 const WITNESSES: usize = 3;
 const ACCUSERS: usize = 2;

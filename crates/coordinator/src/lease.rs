@@ -16,7 +16,7 @@ use bytes::Bytes;
 use gridvault_platform::{Registry, RegistryError, Revision};
 use tokio::time::{Instant, sleep};
 
-use crate::store::patiently;
+use crate::store::with_timeout;
 
 const KEY: &str = "lease";
 const RENEW_EVERY: Duration = Duration::from_millis(300);
@@ -43,7 +43,7 @@ impl Lease {
     pub async fn acquire(&mut self, complain: impl Fn(&RegistryError)) {
         let mut seen: Option<(Revision, Instant)> = None;
         loop {
-            if let Ok(lease) = patiently(self.registry.get(KEY)).await.inspect_err(&complain) {
+            if let Ok(lease) = with_timeout(self.registry.get(KEY)).await.inspect_err(&complain) {
                 let free = lease.as_ref().is_none_or(|(revision, holder)| {
                     let since = seen.filter(|(seen, _)| seen == revision).map_or_else(Instant::now, |(_, at)| at);
                     seen = Some((*revision, since));
@@ -68,7 +68,7 @@ impl Lease {
             if !blind.load(Ordering::Relaxed) {
                 sighted = Instant::now();
             }
-            let Ok(lease) = patiently(self.registry.get(KEY)).await else { continue };
+            let Ok(lease) = with_timeout(self.registry.get(KEY)).await else { continue };
             if lease.as_ref().is_some_and(|(_, holder)| *holder != self.signature) {
                 return;
             }
@@ -80,7 +80,7 @@ impl Lease {
     }
 
     async fn sign(&self, expected: Option<Revision>) -> Result<bool, RegistryError> {
-        Ok(patiently(self.registry.swap(KEY, expected, self.signature.clone())).await?.is_some())
+        Ok(with_timeout(self.registry.swap(KEY, expected, self.signature.clone())).await?.is_some())
     }
 }
 

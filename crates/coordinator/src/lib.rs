@@ -223,11 +223,11 @@ impl Coordinator {
         fault.map(|fault| Ungoverned::new(&self.config.name, fault))
     }
 
-    async fn submit(&self, order: Submit) -> Result<AdminReply, Fault> {
+    async fn submit(&self, command: Submit) -> Result<AdminReply, Fault> {
         let not_now = |why: &str| Fault::NotNow(format!("coordinator {} {why}", self.config.name));
         let events = self.events.lock().upgrade().ok_or_else(|| not_now("stands by"))?;
         let (reply, admin_reply) = oneshot::channel();
-        events.try_send(Event::Ordered(order, reply)).map_err(|_| not_now("is busy"))?;
+        events.try_send(Event::Command(command, reply)).map_err(|_| not_now("is busy"))?;
         drop(events);
         Ok(admin_reply.await.map_err(|_| not_now("cannot change the map just now"))??)
     }
@@ -263,7 +263,7 @@ impl Service for Coordinator {
         let stands_by = || Fault::NotNow(format!("coordinator {} stands by", self.config.name));
         match request.kind {
             Register::KIND => request.serve(async |Register(report)| Ok(self.register(report))).await,
-            Submit::KIND => request.serve(|order| self.submit(order)).await,
+            Submit::KIND => request.serve(|command| self.submit(command)).await,
             ReadTrend::KIND => request.serve(async |ReadTrend(span)| self.recall(span).ok_or_else(stands_by)).await,
             ProbeNodes::KIND => {
                 let active = self.active.lock().upgrade().ok_or_else(stands_by);

@@ -1,4 +1,4 @@
-//! Disks that have lately let the grid down are given no slots for a while, which doubles with each offence.
+//! Flap damping: a disk that has recently failed or been slow is given no slots for a while, which doubles each time.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -51,7 +51,7 @@ pub async fn probe(shared: &Arc<Shared>, node: NodeId, outdated: &Notify) {
                     outdated.notify_one();
                 }
             }
-            Err(_) if shared.watch.lock().pulse().has_stumbled_since(sent) => continue,
+            Err(_) if shared.watch.lock().pulse().was_paused_since(sent) => continue,
             // One broken connection does not make a node dead, so probe again at once. A second failure does.
             Err(_) if was_up && sent.elapsed() < PROBE_EVERY => {}
             Err(fault) => {
@@ -80,7 +80,7 @@ async fn heartbeat(shared: Arc<Shared>, node: NodeId, is_up: bool) -> Result<Nod
     let report = call(&shared, &shared.map(), node, probe, SILENCE * slack::MAX.into()).await?;
     let mut watch = shared.watch.lock();
     watch.doubts.hear(node, sent, &report);
-    if is_up && !watch.has_stumbled_since(sent) {
+    if is_up && !watch.was_paused_since(sent) {
         watch.slack.answered(node, sent.elapsed());
     }
     Ok(report)

@@ -74,7 +74,7 @@ pub async fn rebuild(
 /// to a rebuild that was abandoned, or a node has returned with a map from a dead branch.
 ///
 /// In those cases the registry already has everything that the nodes have acted on, so no operator has to choose.
-pub async fn mend_unasked(shared: Arc<Shared>) {
+pub async fn rebuild_if_refused(shared: Arc<Shared>) {
     loop {
         let was_refused = !shared.governs();
         sleep(ABANDONED_AFTER).await;

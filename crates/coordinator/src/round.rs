@@ -51,10 +51,12 @@ pub async fn run(shared: &Shared, epoch: Epoch, audit: bool) -> Outcome {
         match attempt(shared, epoch, audit).await {
             Ok(outcome) => return outcome,
             Err(fault @ Fault::Aborted(_)) => {
-                tracing::error!(%epoch, "nothing more is collected, since {fault}");
+                tracing::error!(%epoch, "garbage collection has stopped, since {fault}");
                 return Outcome::Aborted;
             }
-            Err(fault) => shared.coordinator.warn(format!("the round of epoch {epoch} starts again: {fault}")),
+            Err(fault) => {
+                shared.coordinator.warn(format!("the garbage collection round of epoch {epoch} starts again: {fault}"))
+            }
         }
     }
     // Another coordinator has finished it.
@@ -129,7 +131,7 @@ async fn ask_all<R: Request>(
         let map = maps.borrow_and_update().clone();
         for supernode in map.supernodes.values().filter(|supernode| asked.insert((supernode.prefix, supernode.term))) {
             let term = (supernode.prefix, supernode.term);
-            calls.push(insist(shared, epoch, levels, request, term).map(move |outcome| (term, outcome)));
+            calls.push(ask_with_retries(shared, epoch, levels, request, term).map(move |outcome| (term, outcome)));
         }
         let has_replied = |prefix: &Prefix| prefix.lineage().any(|own| replies.contains_key(&own));
         let mut awaited: BTreeSet<_> = map.supernodes.keys().copied().filter(|prefix| !has_replied(prefix)).collect();
@@ -141,7 +143,7 @@ async fn ask_all<R: Request>(
                 biased;
                 Some((term @ (prefix, _), outcome)) = calls.next() => match outcome? {
                     Some(reply) => {
-                        map.descendants(prefix).for_each(|heir| _ = awaited.remove(&heir.prefix));
+                        map.descendants(prefix).for_each(|descendant| _ = awaited.remove(&descendant.prefix));
                         replies.insert(prefix, reply);
                     }
                     // The term has ended. Ask again if a rebuilt map brings it back.
@@ -154,7 +156,7 @@ async fn ask_all<R: Request>(
 }
 
 /// Asks the leader of one term until it replies, or has failed too often. `None` if the term ends first.
-async fn insist<R: Request>(
+async fn ask_with_retries<R: Request>(
     shared: &Shared,
     epoch: Epoch,
     levels: &[Routes],

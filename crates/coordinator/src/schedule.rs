@@ -94,14 +94,14 @@ impl Schedule {
             (health_view.contents(supernode)?.epoch == round.epoch).then_some(supernode.prefix)
         }));
         round.started = map.supernodes.keys().all(|prefix| prefix.lineage().any(|own| round.entered.contains(&own)));
-        let ordered = collection.audited < collection.audit_due && collection.audit_due <= round.epoch;
+        let requested = collection.audited < collection.audit_due && collection.audit_due <= round.epoch;
         let scheduled = round.epoch.0 >= collection.audited.0.saturating_add(AUDIT_EVERY);
-        round.started.then_some(ordered || scheduled || collection.audit_failed)
+        round.started.then_some(requested || scheduled || collection.audit_failed)
     }
 
     pub fn concluded(&mut self, epoch: Epoch, outcome: Outcome) {
         if epoch == self.round.epoch {
-            tracing::info!(%epoch, ?outcome, "a round is concluded");
+            tracing::info!(%epoch, ?outcome, "a garbage collection round has finished");
             self.round.outcome = Some(outcome);
             self.round.retry_at = (outcome == Outcome::Aborted).then(|| Instant::now() + RETRY_ABORTED_AFTER);
         }

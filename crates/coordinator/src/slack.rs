@@ -1,7 +1,7 @@
-//! By how much to stretch the waits after which a node is given up.
+//! The timeout multiplier, here called slack: by how much to stretch the timeouts after which a node is taken for dead.
 //!
 //! When the network is saturated, heartbeats queue behind backups. Taking that for failure makes it worse: terms are
-//! ended, and all that was under way is sent again. So timeout follows how late the answers are that do come.
+//! ended, and all that was under way is sent again. So the timeouts follow how late the answers are that do come.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -40,7 +40,7 @@ impl Store {
 
     /// `known` saves decoding a map that has not changed.
     pub async fn read(&self, known: Option<&Stored>) -> Result<Option<Stored>, StoreError> {
-        let value = patiently(self.registry.get(MAP_KEY)).await?;
+        let value = with_timeout(self.registry.get(MAP_KEY)).await?;
         let Some((revision, bytes)) = value else { return Ok(None) };
         if let Some(known) = known.filter(|known| known.revision == revision) {
             return Ok(Some(known.clone()));
@@ -50,13 +50,13 @@ impl Store {
 
     /// The current revision, for a compare-and-swap that replaces whatever the registry holds.
     pub async fn revision(&self) -> Result<Option<Revision>, StoreError> {
-        Ok(patiently(self.registry.get(MAP_KEY)).await?.map(|(revision, _)| revision))
+        Ok(with_timeout(self.registry.get(MAP_KEY)).await?.map(|(revision, _)| revision))
     }
 
     /// Compare-and-swap. `None` if the registry has another revision than `expected`. After an error the swap may still
     /// take effect, but never after a later swap.
     pub async fn swap(&self, expected: Option<Revision>, map: Map) -> Result<Option<Stored>, StoreError> {
-        let revision = patiently(self.registry.swap(MAP_KEY, expected, encode_map(&map)?.into())).await?;
+        let revision = with_timeout(self.registry.swap(MAP_KEY, expected, encode_map(&map)?.into())).await?;
         Ok(revision.map(|revision| Stored { revision, map: Arc::new(map) }))
     }
 }
@@ -82,7 +82,7 @@ pub fn decode_map(bytes: &[u8]) -> Result<Arc<Map>, StoreError> {
     postcard::from_bytes(&decompressed).map_err(format_error)
 }
 
-pub async fn patiently<T>(call: impl Future<Output = Result<T, RegistryError>>) -> Result<T, RegistryError> {
+pub async fn with_timeout<T>(call: impl Future<Output = Result<T, RegistryError>>) -> Result<T, RegistryError> {
     tokio::time::timeout(TIMEOUT, call).await.unwrap_or_else(|_| Err(RegistryError(format!("not within {TIMEOUT:?}"))))
 }
 

@@ -19,7 +19,7 @@ use crate::{doubts::Doubts, probation::Probation, slack::Slack};
 /// A node that has been silent this long is not yet down, but is not counted on to end a term.
 const DOUBTED_AFTER: Duration = Duration::from_millis(700);
 /// A longer gap between two pulses means that this process was paused.
-const STUMBLE: Duration = Duration::from_millis(400);
+const PAUSE_THRESHOLD: Duration = Duration::from_millis(400);
 /// Long enough for a client to move from a dead gateway to another.
 const POSTPONEMENT_OUTLIVES_GATEWAY: Duration = Duration::from_secs(6);
 
@@ -51,7 +51,7 @@ pub struct Watch {
     /// When a gateway last served a client.
     used: Instant,
     pulse: Instant,
-    stumbled: Option<Instant>,
+    paused_at: Option<Instant>,
 }
 
 impl Watch {
@@ -70,7 +70,7 @@ impl Watch {
             news: Instant::now(),
             used: Instant::now(),
             pulse: Instant::now(),
-            stumbled: None,
+            paused_at: None,
         }
     }
 
@@ -187,19 +187,19 @@ impl Watch {
         self.reports.values().filter_map(|report| report.oldest_receipt).chain(orphaned.map(|(epoch, _)| *epoch)).min()
     }
 
-    /// To be called several times within [`STUMBLE`].
+    /// To be called several times within [`PAUSE_THRESHOLD`].
     pub fn pulse(&mut self) -> &Self {
         self.slack.review(self.reports.len());
         self.doubts.review(self.slack.factor());
-        if self.pulse.elapsed() > STUMBLE {
-            self.stumbled = Some(Instant::now());
+        if self.pulse.elapsed() > PAUSE_THRESHOLD {
+            self.paused_at = Some(Instant::now());
         }
         self.pulse = Instant::now();
         self
     }
 
     /// Whether this process has been paused since `then`, in which case a node's silence may be this process's fault.
-    pub fn has_stumbled_since(&self, then: Instant) -> bool {
-        self.pulse.elapsed() > STUMBLE || self.stumbled.is_some_and(|at| at > then)
+    pub fn was_paused_since(&self, then: Instant) -> bool {
+        self.pulse.elapsed() > PAUSE_THRESHOLD || self.paused_at.is_some_and(|at| at > then)
     }
 }

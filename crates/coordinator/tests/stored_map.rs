@@ -1,3 +1,5 @@
+//! The format in which the registry stores the map.
+
 use gridvault_coordinator::decode_map;
 
 #[test]

@@ -30,7 +30,7 @@ fn address(number: u64) -> Address {
     address
 }
 
-/// Leaves of 16 to 112 KiB, which pack to between a quarter and all of that, and a pointer block for every 64.
+/// Leaves of 16 to 112 KiB, which compress to between a quarter and all of that, and a pointer block for every 64.
 fn block(number: u64) -> (Shape, Location) {
     let digest = block_digest(number);
     let data_bytes = (16 << 10) + (digest % (96 << 10)) as u32;
@@ -70,7 +70,7 @@ fn block_digest(number: u64) -> u64 {
 fn apply(state: &mut State, records: Vec<Record>) {
     let link =
         Link { position: Position { term: Term(1), number: state.position.number + 1 }, previous: state.position };
-    // As in a leader, whose readers hold the state before.
+    // Hold a snapshot, as a leader's readers do, so that the cost of copy-on-write is measured.
     let _snapshot = state.clone();
     state.apply(&Manifest { link, records });
 }
@@ -112,7 +112,7 @@ fn main() {
             Record::Advance { epoch: epoch.next(), kill: true },
         ];
         time("an advance, for a block", blocks, || apply(&mut state, records));
-        // Each of the first batches of an epoch may repack a shard.
+        // Each of the first batches of an epoch may rebuild a segment of the index.
         let batches = blocks / 4096;
         time("an empty batch after it", batches, || (0..batches).for_each(|_| apply(&mut state, Vec::new())));
     }

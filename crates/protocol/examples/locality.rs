@@ -21,7 +21,7 @@ const SUPERNODES: u64 = 1000;
 const NIGHTS: u64 = 30;
 const KEPT_NIGHTS: usize = 7;
 const LEAF: Payload = Payload { codec: Codec::Zstd, data_bytes: 64 << 10, compressed_bytes: 32 << 10, digest: 0 };
-/// Of a stream, between two of its blocks in one supernode.
+/// The distance in a stream between two of its blocks that go to the same supernode.
 const SPACING_BYTES: u64 = SUPERNODES * LEAF.data_bytes as u64;
 /// 240 nodes with four each, which seek 100 times and read 150 MB in a second.
 const DISKS: f64 = 960.0;

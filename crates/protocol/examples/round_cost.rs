@@ -1,11 +1,11 @@
-//! What a collection round costs as a grid grows, with the night's change held the same.
+//! Measures what a garbage collection round costs as a grid grows, with the nightly change held constant.
 //!
 //! `cargo run --release -p gridvault-protocol --example round_cost -- BLOCKS...`
 //!
-//! It drives the real state machines of 16 supernodes on one thread, with no network, and times all that collection
-//! does in an epoch: the levels, the round results and the advance. The supernodes share one node's memory, and spill
-//! to a temporary file. Each backup is a tree of 64 pointer blocks with 64 leaves each. Every night the same number of
-//! them are replaced by versions in which 5% of the leaves are new.
+//! It drives the real state machines of 16 supernodes on one thread, with no network, and times all that garbage
+//! collection does in an epoch: the levels, the round results and the advance. The supernodes share one node's memory,
+//! and spill to a temporary file. Each backup is a tree of 64 pointer blocks with 64 leaves each. Every night the same
+//! number of backups are replaced by versions in which 5% of the leaves are new.
 
 use std::{collections::HashMap, error::Error, fs::File, io, os::unix::fs::FileExt, sync::Arc, time::Instant};
 
@@ -56,7 +56,7 @@ impl Grid {
         for (state, records) in self.states.iter_mut().zip(&mut self.waiting) {
             let position = Position { term: Term(1), number: state.position.number + 1 };
             let link = Link { position, previous: state.position };
-            // As in a leader, whose readers hold the state before.
+            // Hold a snapshot, as a leader's readers do, so that the cost of copy-on-write is measured.
             let _snapshot = state.clone();
             state.apply(&Manifest { link, records: std::mem::take(records) });
         }

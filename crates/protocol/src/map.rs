@@ -129,7 +129,10 @@ impl Map {
 
     /// The supernodes under `prefix`: the one with exactly that prefix, or those that it has since split into.
     pub fn descendants(&self, prefix: Prefix) -> impl Iterator<Item = &Supernode> {
-        self.supernodes.range(prefix..).map(|(_, heir)| heir).take_while(move |heir| prefix.covers(heir.prefix))
+        self.supernodes
+            .range(prefix..)
+            .map(|(_, descendant)| descendant)
+            .take_while(move |descendant| prefix.covers(descendant.prefix))
     }
 
     /// The supernodes that share addresses with `prefix`: its [`Self::descendants`], or else the larger one that contains it.
@@ -159,8 +162,9 @@ impl Map {
 
     /// The position of `term`'s closing batch, if the term is being handed over.
     pub fn closing(&self, prefix: Prefix, term: Term) -> Option<Position> {
-        let follows = |heir: &&Supernode| heir.predecessor.as_ref().is_some_and(|before| before.term == term);
-        self.descendants(prefix).find(follows).map(|heir| heir.start)
+        let follows =
+            |descendant: &&Supernode| descendant.predecessor.as_ref().is_some_and(|before| before.term == term);
+        self.descendants(prefix).find(follows).map(|descendant| descendant.start)
     }
 
     /// Where `node` listens for its peers.

@@ -223,8 +223,8 @@ impl Round {
         let mut recount = self.recount.flushed_rows();
         for (address, entry) in state.index.range(..).take_while(|_| self.phase == Some(Phase::Audit)) {
             let (count, counted) = recount.take(address)?.map_or((0, false), |it| (it.count, it.counted));
-            let judged = entry.next_ref_count();
-            if (judged.count, judged.counted) != (count, counted) || (counted && judged.condemned.is_some()) {
+            let next = entry.next_ref_count();
+            if (next.count, next.counted) != (count, counted) || (counted && next.condemned.is_some()) {
                 return Ok(Some(address));
             }
         }

@@ -1,7 +1,7 @@
-//! Collection (R14 to R18), tried on the real `State` and `Round` with no nodes around them.
+//! Model checking of garbage collection (R14 to R18), on the real `State` and `Round` with no nodes around them.
 //!
-//! Supernodes enter an epoch when they please, and clients keep every receipt that they were ever given. Every round
-//! result is held against a plain mark-and-sweep, and after every step no root or honoured receipt may name an
+//! Supernodes enter an epoch at arbitrary times, and clients keep every receipt that they were ever given. Every round
+//! result is compared with a plain mark-and-sweep, and after every step no root or honoured receipt may name an
 //! incomplete tree (P3). `scripts/check/mutate` shows that these tests notice when a rule is broken.
 
 use std::{
@@ -52,13 +52,13 @@ impl World {
 /// What the test knows of a block, without asking the code under test.
 #[derive(Clone, Copy, Default)]
 struct Block {
-    /// The newest is as good as any older one.
+    /// The epoch of the newest receipt, which can do all that an older receipt can.
     receipt: Option<Epoch>,
     touched_now: bool,
     touched_before: bool,
 }
 
-/// The same for a key: the tops of its versions, now and when its supernode's epoch began.
+/// What the test knows of a key: the top blocks of its versions, now and when its supernode's epoch began.
 #[derive(Clone, Default)]
 struct Versions {
     live: Vec<(Version, usize)>,
@@ -68,7 +68,7 @@ struct Versions {
 #[derive(Clone)]
 struct Supernode {
     state: Rc<State>,
-    /// These two are its leader's, and go with the term.
+    /// This field and the next belong to the leader, and are lost when the term ends.
     round: Round,
     sent: Vec<Vec<(Address, u64)>>,
 }
@@ -366,7 +366,7 @@ impl Grid<'_> {
 
 // Every order of steps, for a few blocks and one key that each have a supernode of their own.
 
-/// All that can matter of a supernode's future, with epochs as ages so that there are only so many of these.
+/// A hash of everything that can affect a supernode's future. Epochs are taken as ages, so the states are finite.
 fn fingerprint(grid: &Grid, index: usize) -> u64 {
     let state = &grid.supernodes[index].state;
     let mut hasher = DefaultHasher::new();

@@ -1,8 +1,8 @@
-//! Every way in which a term can end (R5), on a small scale: 4 peers, a quorum of 3, and so one failure to spare.
+//! An exhaustive model check of failover (R5), on a small scale: 4 peers, a quorum of 3, and so one failure to spare.
 //!
-//! The leader goes on appending while two candidates compete to end its term. Any message may be delayed for ever, so a
-//! candidate may die at any step and another carry on. One disk, at any moment, is rolled back to any earlier length
-//! and forgets its fence. The end is chosen by the real [`Ending`].
+//! The leader goes on appending while two coordinators, the *candidates*, compete to end its term. Any message may be
+//! delayed for ever, so a candidate may die at any step and the other carry on. One disk, at any moment, is rolled back
+//! to any earlier length and forgets its fence. The end is chosen by the real [`Ending`].
 
 use gridvault_protocol::{
     map::{Position, Term},
@@ -27,7 +27,7 @@ enum Mistake {
     LastEndStands,
     FenceStopsNothing,
     LeaderTrustsOnePeer,
-    /// Either alone is harmless: the margin of the quorum is as wide as the disks that may be rolled back.
+    /// Two flaws at once. Either alone is harmless, since the quorum's margin covers the disks that may be rolled back.
     RemountedDiskRejoinsAndOneTooFewConfirm,
 }
 

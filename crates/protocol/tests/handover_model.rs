@@ -1,10 +1,9 @@
-//! Every way in which a handover can go, on the scale of `ending_model.rs`: 4 peers, a quorum of 3, one failure to
-//! spare.
+//! An exhaustive model check of handover, on the scale of `ending_model.rs`: 4 peers and a quorum of 3.
 //!
 //! The map already names the new term, which starts at the closing batch. The old leader goes on appending until it
-//! sees that, the new one opens when it can, and two rescuers compete to end the old term at any moment, however late.
-//! Each peer, and the new leader, may act on the map from before a rescue. One disk is rolled back at any time. The end
-//! is chosen by the real [`Ending`].
+//! sees that map, the new leader opens its term when it can, and two coordinators compete to fence and end the old term
+//! at any moment, however late. Each peer, and the new leader, may act on the map from before such a rescue. One disk
+//! is rolled back at any time. The end is chosen by the real [`Ending`].
 
 use gridvault_protocol::{
     map::{Position, Term},
@@ -31,7 +30,7 @@ struct Handover(Option<Mistake>);
 /// The old term's part of a log. The term's first batch is acknowledged, or it would not be handed over.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Log {
-    /// After that first one.
+    /// The number of batches after the first.
     batches: u8,
     closed: bool,
 }

@@ -9,13 +9,13 @@
 //!
 //! A term that still works skips the fencing, and is handed over: see [`placement::hand_over`].
 
-mod candidate;
-mod case;
+mod failover;
+mod fencing;
 mod stall;
 
 use std::{collections::BTreeMap, time::Duration};
 
-pub use candidate::end;
+pub use fencing::end;
 use gridvault_protocol::{
     map::{Holder, Map, Position, Supernode},
     placement::{self, Cause, HealthView, Layout, PlannedChange},
@@ -24,7 +24,7 @@ use gridvault_protocol::{
 use tokio::time::Instant;
 
 use self::{
-    case::{Case, Due, Scene, Stage},
+    failover::{Due, Failover, GridSnapshot, Stage},
     stall::Stalls,
 };
 use crate::{probation::Probation, watch::Watch};
@@ -34,7 +34,7 @@ const TERMS_PER_SPLIT: usize = 8;
 
 #[derive(Default)]
 pub struct Terms {
-    cases: BTreeMap<Prefix, Case>,
+    failovers: BTreeMap<Prefix, Failover>,
     /// Since when each supernode has had a stand-in for a disk.
     away_since: BTreeMap<(Prefix, Holder), Instant>,
     stalls: Stalls,
@@ -47,31 +47,33 @@ impl Terms {
         let mut layout = Layout::new(map, health_view);
         self.drop_previous_owners(map, health_view, &layout, watch);
         placement::reinstate_previous_owners(map, health_view);
-        if self.cases.values().any(|case| matches!(case.stage, Stage::Ended(_) | Stage::HandOver)) {
+        if self.failovers.values().any(|failover| matches!(failover.stage, Stage::Ended(_) | Stage::HandOver)) {
             layout = Layout::new(map, health_view);
         }
-        for (&prefix, case) in &mut self.cases {
+        for (&prefix, failover) in &mut self.failovers {
             let may_change = || map.supernodes.get(&prefix).is_some_and(|now| watch.has_quorum(map, now));
-            match case.stage {
+            match failover.stage {
                 Stage::Running | Stage::Ending | Stage::RetryAt(_) => {}
                 _ if !may_change() => {}
                 Stage::Ended(end) => {
-                    placement::end_term(map, health_view, &mut layout, (prefix, case.term), end, &case.cause)
+                    placement::end_term(map, health_view, &mut layout, (prefix, failover.term), end, &failover.cause)
                 }
                 Stage::Rescued(predecessor, end) => placement::rescue_handover(map, predecessor, end),
-                Stage::HandOver => match map.supernodes.get(&prefix).filter(|now| now.term == case.term).cloned() {
+                Stage::HandOver => match map.supernodes.get(&prefix).filter(|now| now.term == failover.term).cloned() {
                     Some(now) if placement::may_hand_over(health_view, &now) => {
-                        placement::hand_over(map, health_view, &mut layout, &now, &case.cause);
+                        placement::hand_over(map, health_view, &mut layout, &now, &failover.cause);
                     }
-                    _ => case.stage = Stage::Running,
+                    _ => failover.stage = Stage::Running,
                 },
             }
         }
     }
 
     /// Whether some term has ended, or is to be handed over, and the map does not yet say so.
-    pub fn has_one_to_record(&self) -> bool {
-        self.cases.values().any(|case| matches!(case.stage, Stage::Ended(_) | Stage::HandOver | Stage::Rescued(..)))
+    pub fn has_unrecorded_change(&self) -> bool {
+        self.failovers
+            .values()
+            .any(|failover| matches!(failover.stage, Stage::Ended(_) | Stage::HandOver | Stage::Rescued(..)))
     }
 
     fn drop_previous_owners(&mut self, map: &mut Map, health_view: &HealthView, layout: &Layout, watch: &Watch) {
@@ -109,32 +111,32 @@ impl Terms {
         watch: &Watch,
         planned_changes: BTreeMap<Prefix, PlannedChange>,
     ) -> Vec<Due> {
-        self.cases.retain(|prefix, _| map.supernodes.contains_key(prefix));
+        self.failovers.retain(|prefix, _| map.supernodes.contains_key(prefix));
         let (layout, stall) = (Layout::new(map, health_view), self.stalls.review(map, health_view));
-        let scene = Scene { map, health_view, layout, watch, stall };
-        let mut planned_changes = self.ration(map, health_view, planned_changes);
+        let grid = GridSnapshot { map, health_view, layout, watch, stall };
+        let mut planned_changes = self.rate_limit(map, health_view, planned_changes);
         let due = map.supernodes.values().filter_map(|supernode| {
-            let case = self.cases.entry(supernode.prefix).or_insert_with(|| Case::new(supernode.term, 0));
-            case.due(&scene, supernode, planned_changes.remove(&supernode.prefix))
+            let failover = self.failovers.entry(supernode.prefix).or_insert_with(|| Failover::new(supernode.term, 0));
+            failover.due(&grid, supernode, planned_changes.remove(&supernode.prefix))
         });
         due.collect()
     }
 
     /// Limits how many planned changes run at once. A new term costs 12 nodes some syncs, and writes wait behind them.
-    fn ration(
+    fn rate_limit(
         &self,
         map: &Map,
         health_view: &HealthView,
         planned_changes: BTreeMap<Prefix, PlannedChange>,
     ) -> BTreeMap<Prefix, PlannedChange> {
         let changing = map.supernodes.values().filter(|supernode| {
-            self.cases.get(&supernode.prefix).is_none_or(|case| case.is_changing(health_view, supernode))
+            self.failovers.get(&supernode.prefix).is_none_or(|failover| failover.is_changing(health_view, supernode))
         });
         let mut allowance = (map.nodes.len() / 2).saturating_sub(changing.count());
         // The oldest terms first. If the same few always went ahead, the rest of the plan would never follow, and the
         // next plan would take their moves back.
         let mut planned_changes: Vec<_> = planned_changes.into_iter().collect();
-        planned_changes.sort_by_key(|(prefix, _)| self.cases.get(prefix).map(|case| case.began));
+        planned_changes.sort_by_key(|(prefix, _)| self.failovers.get(prefix).map(|failover| failover.began));
         planned_changes.retain(|(_, planned_change)| {
             let allowed = allowance > 0;
             allowance =
@@ -150,9 +152,9 @@ impl Terms {
         tracing::info!(prefix = ?supernode.prefix, term = supernode.term.0, complaint, hand_over, ?cause, "ending a term");
         offenders.into_iter().for_each(|holder| probation.offend(holder));
         stragglers.into_iter().for_each(|holder| probation.straggled(holder));
-        if let Some(case) = self.cases.get_mut(&supernode.prefix) {
+        if let Some(failover) = self.failovers.get_mut(&supernode.prefix) {
             let stage = if hand_over { Stage::HandOver } else { Stage::Ending };
-            (case.stage, case.cause, case.complaint) = (stage, cause.clone(), complaint);
+            (failover.stage, failover.cause, failover.complaint) = (stage, cause.clone(), complaint);
         }
         (!hand_over).then_some((supernode, cause))
     }
@@ -160,8 +162,10 @@ impl Terms {
     /// Takes the result of [`end`]. If the supernode had a predecessor when the attempt began, `end` is the
     /// predecessor's.
     pub fn attempted(&mut self, supernode: &Supernode, end: Option<Position>) {
-        if let Some(case) = self.cases.get_mut(&supernode.prefix).filter(|case| case.term == supernode.term) {
-            case.attempted(supernode, end);
+        if let Some(failover) =
+            self.failovers.get_mut(&supernode.prefix).filter(|failover| failover.term == supernode.term)
+        {
+            failover.attempted(supernode, end);
         }
     }
 }

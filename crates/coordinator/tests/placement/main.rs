@@ -1,4 +1,4 @@
-//! The coordinator's timeout and its limits. All times here are virtual.
+//! Tests of the coordinator's timeouts, backoff and rate limits. All times here are virtual.
 
 mod general_stall;
 mod stage;

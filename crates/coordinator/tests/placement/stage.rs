@@ -1,6 +1,7 @@
-//! Real coordinators on virtual time, among nodes that only play their part in the control messages.
+//! A test harness: real coordinators on virtual time, among fake nodes that only answer the control messages.
 //!
-//! Whole grids run in the simulator. This stage is for what is hard to arrange there, such as an audit that disagrees.
+//! Whole grids run in the simulator. This harness is for what is hard to arrange there, such as an audit that
+//! disagrees.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -47,7 +48,7 @@ pub struct Actor {
     pub dead: bool,
     /// Every leader reports it as a laggard.
     pub slow: bool,
-    /// Or as a straggler.
+    /// Every leader reports it as a straggler.
     pub straggles: bool,
     /// How long calls take to reach it, beyond the usual.
     pub delay: Duration,
@@ -134,12 +135,12 @@ impl Stage {
             .await
     }
 
-    /// The newest that any node has.
+    /// The newest map that any node has.
     pub fn map(&self) -> Option<Arc<Map>> {
         self.0.lock().nodes.values().filter_map(|node| node.map.clone()).max_by_key(|map| map.version)
     }
 
-    /// How long it took, in virtual time.
+    /// Waits until `holds` is true of the map, and returns the virtual time that took.
     pub async fn until(&self, holds: impl Fn(&Map) -> bool) -> Duration {
         let began = Instant::now();
         while !self.map().is_some_and(|map| holds(&map)) {
@@ -281,7 +282,7 @@ impl Host for Process {
         }));
     }
 
-    /// It has stopped.
+    /// The wall clock stands still.
     fn wall_clock_ms(&self) -> u64 {
         0
     }

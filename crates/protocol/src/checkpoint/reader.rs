@@ -1,4 +1,5 @@
-//! Reading a checkpoint: all of it, in parts that can be read side by side, or a page for each block (R7).
+//! Reads a checkpoint: either all of it, in parts that can be loaded in parallel, or one page for each block that is
+//! looked up without a leader (R7).
 
 use std::{io, ops::Range, sync::Arc};
 
@@ -13,10 +14,11 @@ use crate::{
     locate::{Whereabouts, pointers_among},
     prefix::Prefix,
     rows::{Row, leading, overlay},
-    state::{Entry, EpochState, RootRow, Shards, State},
+    state::{Entry, EpochState, RootRow, Segments, State},
 };
 
-/// Enough that a hard disk spends most of its time reading, and little enough that several can be in memory.
+/// The size of a part: large enough that a hard disk mostly reads rather than seeks, and small enough that several fit
+/// in memory.
 const PART_BYTES: u64 = 4 << 20;
 
 pub type Children = Arc<[Address]>;
@@ -64,7 +66,7 @@ impl Part {
     }
 }
 
-/// Has the directories of a checkpoint's runs, which are about a five-hundredth of them. The default has no runs.
+/// An open checkpoint. It keeps the runs' directories in memory, about 0.2% of their size. The default has no runs.
 #[derive(Default)]
 pub struct Reader {
     pub(super) runs: Vec<(Run, Directory)>,
@@ -111,9 +113,10 @@ impl Reader {
         Part::cut(prefix, self.page_sizes(0, ENTRIES)).into_iter()
     }
 
-    /// Entries have the same bytes here as in memory, so this is little more than a copy.
-    pub fn load(&self, read: &impl ReadAt, part: Part, epoch_state: EpochState) -> io::Result<Shards> {
-        Ok(Shards::pack(merge(&self.pages(read, 0, ENTRIES, part)?, part)?, epoch_state))
+    /// Loads the entries of one part. They have the same encoding on disk as in memory, so this is little more than a
+    /// copy.
+    pub fn load(&self, read: &impl ReadAt, part: Part, epoch_state: EpochState) -> io::Result<Segments> {
+        Ok(Segments::pack(merge(&self.pages(read, 0, ENTRIES, part)?, part)?, epoch_state))
     }
 
     /// Where each block lay when its entry was last written. It may have been killed since.
@@ -127,7 +130,7 @@ impl Reader {
         self.find(read, CHILDREN, addresses, |bytes| bytes.as_chunks().0.iter().copied().map(Address).collect())
     }
 
-    /// Reads no page twice, and each run's pages in order.
+    /// Looks up rows, in the newest run first. It reads no page twice, and reads each run's pages in order.
     fn find<T: Clone>(
         &self,
         read: &impl ReadAt,

@@ -1,7 +1,8 @@
-//! One file of a checkpoint: pages of entries, of children and of roots, the rest of the state, and a directory.
+//! The file format of one run of a checkpoint: pages of entries, of children and of roots, then the rest of the state,
+//! and a directory.
 //!
-//! Each is a frame. A page of entries or children is rows in the order of their addresses: the address, a length, and
-//! so many bytes.
+//! Each of these is a checksummed frame. A page of entries or children holds rows sorted by address, and a row is the
+//! address, a length, and that many bytes.
 
 use std::{io, ops::Range};
 
@@ -22,11 +23,11 @@ pub const PAGE_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
-    /// Drawn at random, and so never the name of other bytes.
+    /// Drawn at random, so the same id never names different contents.
     pub id: u64,
     pub bytes: u64,
     pub(super) rows: u64,
-    /// Of all its pointer blocks.
+    /// The number of children of all its pointer blocks.
     pub(super) children: u64,
     pub(super) directory_offset: u64,
     pub(super) digest: u64,
@@ -37,7 +38,7 @@ pub trait ReadAt: Fn(&Run, u64, usize) -> io::Result<Vec<u8>> {}
 
 impl<F: Fn(&Run, u64, usize) -> io::Result<Vec<u8>>> ReadAt for F {}
 
-/// A run that is being read through, a stretch at a time, so that other work can come between.
+/// An incremental verification of a run's digest. It reads a piece at a time, so that other work can come in between.
 pub struct Checking {
     run: Run,
     offset: u64,
@@ -85,7 +86,7 @@ impl Run {
 pub struct Directory {
     /// A row with no bytes says that the block is gone, whatever an older run has.
     pub entries: Section,
-    /// Of the pointer blocks that were stored in the time that the run covers.
+    /// The children of the pointer blocks that were stored in the period that the run covers.
     pub children: Section,
     /// Where each page of roots lies. Every run has all of them.
     pub roots: Vec<Range<u64>>,

@@ -1,4 +1,4 @@
-//! Making the next checkpoint out of the last, the log between them, and the state at its end.
+//! Writes the next checkpoint from the previous checkpoint, the log since then, and the state at the log's end.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -21,14 +21,15 @@ use crate::{
     state::{Entry, RootRow, State, index_bytes},
 };
 
-/// What a stretch of the log has changed. The blocks that it has killed need no mention: their entries tell.
+/// The blocks that a stretch of the log has changed. Killed blocks are not listed: their old entries already read as
+/// dead.
 pub struct Delta {
     workspace: Workspace,
     addresses: Sorter<()>,
     children: BTreeMap<Address, Page>,
 }
 
-/// It keeps all in memory.
+/// A delta that is kept entirely in memory.
 impl Default for Delta {
     fn default() -> Self {
         Self::new(Workspace::default())
@@ -74,16 +75,16 @@ enum Step {
 pub struct Writer {
     state: State,
     last: Reader,
-    /// So many of the last checkpoint's runs stay. The new one takes the place of the others.
+    /// How many of the previous checkpoint's runs stay. The new run replaces the others.
     kept: usize,
-    /// These two are the delta. The addresses are read as the parts come up.
+    /// The addresses from the [`Delta`], which are read as their parts come up.
     changed: Cursor<()>,
     new_children: BTreeMap<Address, Page>,
     steps: VecDeque<Step>,
     directory: Directory,
     run: Run,
     digest: Xxh3Default,
-    /// Encoded, and not yet handed out.
+    /// Bytes that have been encoded, and not yet handed out.
     pending: VecDeque<u8>,
 }
 
@@ -155,7 +156,8 @@ impl Writer {
         }
     }
 
-    /// The old runs only say which blocks have changed. What is known of them comes from the state.
+    /// Writes the entries of one part. The replaced runs only say which blocks to include: the values come from the
+    /// state.
     fn write_entries(&mut self, read: &impl ReadAt, part: Part, to: &mut Vec<u8>, offset: u64) -> io::Result<()> {
         let (mut bytes, mut places) = (Vec::new(), Vec::new());
         let mut add = |address: Address, entry: Option<Entry>| {

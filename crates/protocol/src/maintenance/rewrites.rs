@@ -18,12 +18,12 @@ const MAX_CONTAINERS_AHEAD: usize = 16;
 const MAX_GROUPS_WAITING: usize = 16;
 
 /// The thresholds at which compaction is worth its cost.
-struct Worth {
+struct CompactionThresholds {
     garbage_percent: u64,
     small_containers: usize,
 }
 
-impl Worth {
+impl CompactionThresholds {
     const NOTHING: Self = Self { garbage_percent: u64::MAX, small_containers: usize::MAX };
 }
 
@@ -31,13 +31,13 @@ impl Situation<'_> {
     /// Inherited containers, oldest first; then those with much garbage; then small ones, merged.
     pub(super) fn rewrites(&self) -> Vec<MaintenanceTask> {
         let full = self.any_full();
-        let worth = self.worth();
+        let thresholds = self.thresholds();
         let garbage_percent =
             |container: &Container| u64::from(container.garbage_bytes()) * 100 / u64::from(container.length.max(1));
 
         let own = self.in_reach().rev().filter(|finding| !self.state.inherits(finding.id));
         let (mut wasteful, tidy): (Vec<_>, Vec<_>) =
-            own.partition(|finding| garbage_percent(&finding.container) >= worth.garbage_percent);
+            own.partition(|finding| garbage_percent(&finding.container) >= thresholds.garbage_percent);
         // A full disk needs the most free space for the least copying.
         wasteful.sort_by_key(|finding| std::cmp::Reverse(garbage_percent(&finding.container)));
         if !full {
@@ -54,30 +54,32 @@ impl Situation<'_> {
         let mut small: Vec<_> = tidy.into_iter().filter(is_small).collect();
         small.sort_by_key(|finding| regroup::by_span(&finding.container));
 
-        let open = self.state.index.open_container().filter(|(_, open)| garbage_percent(open) >= worth.garbage_percent);
+        let open =
+            self.state.index.open_container().filter(|(_, open)| garbage_percent(open) >= thresholds.garbage_percent);
         let mut tasks: Vec<_> = open.map(|_| MaintenanceTask::Close).into_iter().collect();
-        tasks.extend(self.pack(self.inherited()));
-        tasks.extend(self.pack(wasteful.into_iter().filter(|finding| !self.is_open(finding.id))));
-        if small.len() >= worth.small_containers {
+        tasks.extend(self.group_into_rewrites(self.inherited()));
+        tasks.extend(self.group_into_rewrites(wasteful.into_iter().filter(|finding| !self.is_open(finding.id))));
+        if small.len() >= thresholds.small_containers {
             tasks.extend(
-                self.pack(small).filter(|task| matches!(task, MaintenanceTask::Rewrite(sources) if sources.len() > 1)),
+                self.group_into_rewrites(small)
+                    .filter(|task| matches!(task, MaintenanceTask::Rewrite(sources) if sources.len() > 1)),
             );
         }
         tasks
     }
 
-    fn worth(&self) -> Worth {
+    fn thresholds(&self) -> CompactionThresholds {
         let is_behind = || self.findings.iter().any(|finding| finding.owners.contains(&Possession::Lacks));
         if self.thorough {
-            Worth { garbage_percent: 1, small_containers: 2 }
+            CompactionThresholds { garbage_percent: 1, small_containers: 2 }
         } else if self.any_full() {
-            Worth { garbage_percent: 5, ..Worth::NOTHING }
+            CompactionThresholds { garbage_percent: 5, ..CompactionThresholds::NOTHING }
         } else if is_behind() {
-            Worth::NOTHING
+            CompactionThresholds::NOTHING
         } else {
             // At 50% garbage, each byte freed costs one byte copied. At 25% it costs three, so that waits for a quiet
             // time.
-            Worth { garbage_percent: if self.busy { 50 } else { 25 }, small_containers: 8 }
+            CompactionThresholds { garbage_percent: if self.busy { 50 } else { 25 }, small_containers: 8 }
         }
     }
 
@@ -114,7 +116,10 @@ impl Situation<'_> {
     }
 
     /// Groups sources, in order, into rewrites of about one container each.
-    fn pack<'f>(&self, sources: impl IntoIterator<Item = &'f Finding>) -> impl Iterator<Item = MaintenanceTask> {
+    fn group_into_rewrites<'f>(
+        &self,
+        sources: impl IntoIterator<Item = &'f Finding>,
+    ) -> impl Iterator<Item = MaintenanceTask> {
         let mut groups: Vec<Vec<ContainerId>> = Vec::new();
         let (mut bytes, mut blocks) = (0, 0);
         for Finding { id, container, .. } in sources {

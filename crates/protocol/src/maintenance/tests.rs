@@ -8,7 +8,8 @@ use crate::{
     survey::{Held, compare},
 };
 
-/// For one full container for each of `fragments`, which so many owners hold. All span the same origins.
+/// Plans tasks for a supernode with one full container for each item of `fragments`, which says how many owners hold
+/// that container. All containers span the same origins.
 fn tasks(fragments: &[usize], change: impl FnOnce(&mut Situation)) -> MaintenanceTasks {
     tasks_with_log(fragments, 0, change)
 }

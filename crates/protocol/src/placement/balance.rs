@@ -11,8 +11,8 @@ use std::{
 
 use super::{
     HealthView, Layout, PlannedChange,
-    layout::{Disk, order, shuffle},
-    succession::pass,
+    layout::{Disk, sort_key, tiebreak},
+    succession::transfer_slot,
 };
 use crate::{
     SLOTS,
@@ -175,7 +175,7 @@ impl Planner<'_> {
         let Some(supernode) = self.supernodes.get_mut(&prefix) else { return };
         let from = supernode.slots[index].owner;
         self.layout.remove(supernode, self.health_view);
-        pass(&mut supernode.slots[index], to);
+        transfer_slot(&mut supernode.slots[index], to);
         self.layout.add(supernode, self.health_view);
         self.movable.entry(from).or_default().retain(|assignment| *assignment != (prefix, index));
         self.plan.moves.push(Move { prefix, slot: index as u8, from, to });
@@ -190,7 +190,7 @@ impl Planner<'_> {
             .filter(|(_, slot)| (crowded || self.layout.is_draining(slot.owner)) && is_movable(slot, self.health_view))
             .map(|(index, slot)| (self.layout.disks[&slot.owner], index, slot.owner.node))
             .collect();
-        suspects.sort_by_key(|(disk, ..)| Reverse((disk.draining, order(disk.load_with(0.0)))));
+        suspects.sort_by_key(|(disk, ..)| Reverse((disk.draining, sort_key(disk.load_with(0.0)))));
 
         let prefix = supernode.prefix;
         for (disk, index, node) in suspects {
@@ -208,14 +208,14 @@ impl Planner<'_> {
 
     /// Moves slots from the heaviest disk to the lightest that can take one, until no move helps.
     fn level(&mut self) {
-        let place = |layout: &Layout, holder: Holder| (order(layout.disks[&holder].load_with(0.0)), holder);
+        let place = |layout: &Layout, holder: Holder| (sort_key(layout.disks[&holder].load_with(0.0)), holder);
         let live = self.layout.counted().filter(|(holder, _)| self.health_view.disk(**holder).is_some());
         let mut by_load: BTreeSet<_> = live.map(|(holder, _)| place(&self.layout, *holder)).collect();
         let mean = self.layout.mean_load();
         // A disk that can give nothing away is dropped for good. It is the heaviest, so it would receive nothing
         // either.
         while let Some((_, from)) = by_load.pop_last() {
-            let Some((prefix, index, to)) = self.relief(from, mean, &by_load) else { continue };
+            let Some((prefix, index, to)) = self.best_move(from, mean, &by_load) else { continue };
             by_load.remove(&place(&self.layout, to));
             self.shift(prefix, index, to);
             by_load.extend([from, to].map(|holder| place(&self.layout, holder)));
@@ -223,7 +223,7 @@ impl Planner<'_> {
     }
 
     /// Picks a slot to move off `from`, and the lightest disk in `lighter` that is a better place for it.
-    fn relief(&self, from: Holder, mean: f64, lighter: &BTreeSet<(u64, Holder)>) -> Option<(Prefix, usize, Holder)> {
+    fn best_move(&self, from: Holder, mean: f64, lighter: &BTreeSet<(u64, Holder)>) -> Option<(Prefix, usize, Holder)> {
         let load = self.layout.disks[&from].load_with(0.0);
         let movable = self.movable.get(&from)?;
         let finest = movable.iter().map(|(prefix, _)| prefix.share()).reduce(f64::min)?;
@@ -244,7 +244,7 @@ impl Planner<'_> {
                 let (prefix, load_after) = (supernode.prefix, disk.load_with(supernode.prefix.share()));
                 let (arriving, leads) =
                     (!supernode.slots[*index].previous_owners.is_empty(), usize::from(supernode.leader) == *index);
-                let rank = (arriving, load_after > HEAVY * mean, behind(supernode), leads, shuffle(prefix, to));
+                let rank = (arriving, load_after > HEAVY * mean, behind(supernode), leads, tiebreak(prefix, to));
                 if load_after >= load || best.is_some_and(|(best, _)| best <= rank) {
                     continue;
                 }
@@ -256,7 +256,7 @@ impl Planner<'_> {
                     best = Some((rank, (prefix, *index, to)));
                 }
             }
-            best.map(|(_, relief)| relief)
+            best.map(|(_, best_move)| best_move)
         })
     }
 
@@ -313,7 +313,7 @@ impl Planner<'_> {
             }
             let fit = supernode.slots.iter().enumerate();
             let fit = fit.filter(|(_, slot)| nodes.contains(&slot.owner.node) && !self.health_view.is_behind(slot));
-            let Some((index, slot)) = fit.min_by_key(|(_, slot)| order(self.layout.leads(slot.owner.node))) else {
+            let Some((index, slot)) = fit.min_by_key(|(_, slot)| sort_key(self.layout.leads(slot.owner.node))) else {
                 continue;
             };
             if self.layout.leads(slot.owner.node) + share < self.layout.leads(from) {

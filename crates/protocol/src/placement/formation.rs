@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use gridvault_block::{Epoch, ReceiptKey};
 
-use super::{HealthView, Layout, admit, layout::order, preview::settle_at_once};
+use super::{HealthView, Layout, admit, layout::sort_key, preview::settle_at_once};
 use crate::{
     QUORUM, SLOTS,
     lineage::Lineage,
@@ -62,7 +62,7 @@ fn place_supernodes(map: &mut Map, health_view: &HealthView) -> Option<()> {
         for (index, owner) in owners.iter().enumerate() {
             *surplus.entry(*owner).or_default() += if index < QUORUM { SLOTS as i32 } else { 0 } - QUORUM as i32;
         }
-        let leader = (0..SLOTS).min_by_key(|index| order(layout.leads(owners[*index].node)))? as u8;
+        let leader = (0..SLOTS).min_by_key(|index| sort_key(layout.leads(owners[*index].node)))? as u8;
         let slot = |owner| Slot { owner, mount: health_view.mount(owner), previous_owners: Vec::new(), home: None };
         let slots = std::array::from_fn(|index| slot(owners[index]));
         let supernode =

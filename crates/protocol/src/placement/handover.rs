@@ -36,8 +36,8 @@ pub fn hand_over(map: &mut Map, health_view: &HealthView, layout: &mut Layout, e
     let Supernode { prefix, term, start, leader, slots, .. } = ending.clone();
     end_term(map, health_view, layout, (prefix, term), closing_position(term, start), cause);
     let predecessor = Predecessor { prefix, term, start, leader, slots };
-    let heirs = map.descendants(prefix).map(|heir| heir.prefix).collect();
-    change(map, heirs, |heir| heir.predecessor = Some(Box::new(predecessor.clone())));
+    let descendants = map.descendants(prefix).map(|descendant| descendant.prefix).collect();
+    change(map, descendants, |descendant| descendant.predecessor = Some(Box::new(predecessor.clone())));
 }
 
 /// Drops the predecessors of terms that have opened. All 12 disks of an open term have the log up to its start.
@@ -53,9 +53,9 @@ pub fn finish_handovers(map: &mut Map, health_view: &HealthView) {
 /// is the same.
 pub fn rescue_handover(map: &mut Map, (prefix, term): (Prefix, Term), end: Position) {
     let follows = |it: &&Supernode| it.predecessor.as_ref().is_some_and(|it| (it.prefix, it.term) == (prefix, term));
-    change(map, map.descendants(prefix).filter(follows).map(|heir| heir.prefix).collect(), |heir| {
+    change(map, map.descendants(prefix).filter(follows).map(|descendant| descendant.prefix).collect(), |descendant| {
         crate::mark("a rescued handover");
-        (heir.predecessor, heir.start) = (None, end);
+        (descendant.predecessor, descendant.start) = (None, end);
     });
 }
 

@@ -193,8 +193,8 @@ impl Layout {
         let candidates = self.disks.iter().filter(|(holder, _)| vacancy.admits(holder.node));
         let ranked = candidates.filter_map(|(&holder, disk)| {
             let rank = rank(holder, disk)?;
-            let load = order(disk.load_with(disk.borrowed + prefix.share()));
-            Some((rank, self.crowding(vacancy, holder.node), load, shuffle(prefix, holder), holder))
+            let load = sort_key(disk.load_with(disk.borrowed + prefix.share()));
+            Some((rank, self.crowding(vacancy, holder.node), load, tiebreak(prefix, holder), holder))
         });
         ranked.min().map(|(.., holder)| holder)
     }
@@ -213,11 +213,11 @@ impl Vacancy {
 }
 
 /// A sort key for a load. Loads are never negative, so their bits sort in the same order.
-pub(super) fn order(load: f64) -> u64 {
+pub(super) fn sort_key(load: f64) -> u64 {
     load.abs().to_bits()
 }
 
 /// Breaks ties differently for each supernode, so that a node has many partners to share its repair.
-pub(super) fn shuffle(prefix: Prefix, holder: Holder) -> u64 {
+pub(super) fn tiebreak(prefix: Prefix, holder: Holder) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(&holder.disk.0.to_le_bytes(), u32::from(prefix).into())
 }

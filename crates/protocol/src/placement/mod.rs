@@ -30,5 +30,5 @@ pub use loss::Losses;
 pub use membership::{Refusal, admit, drain, forget, refresh};
 pub use merge::merge;
 pub use preview::preview;
-pub(crate) use succession::ROOMY;
+pub(crate) use succession::NEARLY_FULL;
 pub use succession::{Cause, PlannedChange, drop_previous_owners, end_term, reinstate_previous_owners, successor};

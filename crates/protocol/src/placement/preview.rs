@@ -24,7 +24,7 @@ pub fn preview(
     }
     let now = HealthView::new(map, reports);
     let (mut after, mut all) = (map.clone(), reports.clone());
-    for report in imagine(reports, add) {
+    for report in hypothetical_nodes(reports, add) {
         all.insert(admit(&mut after, &report, |_| false)?, report);
     }
     for name in drained {
@@ -37,9 +37,9 @@ pub fn preview(
     let mut used = BTreeMap::<Holder, f64>::new();
     for parent in map.supernodes.values() {
         let slot_bytes = now.contents(parent).map_or(0, |contents| contents.slot_bytes());
-        for heir in after.descendants(parent.prefix) {
-            let bytes = slot_bytes as f64 * heir.prefix.share() / parent.prefix.share();
-            for (old, new) in parent.slots.iter().zip(&heir.slots) {
+        for descendant in after.descendants(parent.prefix) {
+            let bytes = slot_bytes as f64 * descendant.prefix.share() / parent.prefix.share();
+            for (old, new) in parent.slots.iter().zip(&descendant.slots) {
                 *used.entry(new.owner).or_default() += bytes;
                 if old.owner != new.owner {
                     planned.moves += 1;
@@ -56,7 +56,7 @@ pub fn preview(
 }
 
 /// Makes up reports for `count` empty nodes, each modelled on a node that is up.
-fn imagine(reports: &BTreeMap<NodeId, NodeReport>, count: u32) -> impl Iterator<Item = NodeReport> {
+fn hypothetical_nodes(reports: &BTreeMap<NodeId, NodeReport>, count: u32) -> impl Iterator<Item = NodeReport> {
     let one_host = reports.values().map(|report| &report.info.host).collect::<BTreeSet<_>>().len() == 1;
     (0..count).zip(reports.values().cycle()).map(move |(number, model)| {
         let name = format!("new node {number}");

@@ -3,7 +3,7 @@
 
 use super::{
     HealthView, Layout,
-    layout::{Disk, order, shuffle},
+    layout::{Disk, sort_key, tiebreak},
 };
 use crate::{
     QUORUM, SLOTS,
@@ -14,7 +14,7 @@ use crate::{
 
 /// A full disk is replaced only by a disk that would stay below this fraction of its capacity. In a grid that fills
 /// evenly there is none.
-pub(crate) const ROOMY: f64 = 0.75;
+pub(crate) const NEARLY_FULL: f64 = 0.75;
 
 /// The most peers that one term may replace. Any quorum of the new term then intersects any quorum of the old, which
 /// prevents split brain between two coordinators (R8).
@@ -160,11 +160,11 @@ fn new_disk_for(lost: Holder, health_view: &HealthView, layout: &Layout) -> Opti
     let light = siblings.filter(|(holder, disk)| {
         disk.counts && disk.load_with(0.0) < mean && health_view.disk(**holder).is_some_and(|disk| !disk.full)
     });
-    light.min_by_key(|(_, disk)| order(disk.load_with(0.0))).map(|(holder, _)| *holder)
+    light.min_by_key(|(_, disk)| sort_key(disk.load_with(0.0))).map(|(holder, _)| *holder)
 }
 
 /// Makes `to` the slot's owner. The old owner becomes the newest previous owner.
-pub(super) fn pass(slot: &mut Slot, to: Holder) {
+pub(super) fn transfer_slot(slot: &mut Slot, to: Holder) {
     slot.previous_owners.retain(|previous_owner| *previous_owner != to);
     slot.previous_owners.push(slot.owner);
     slot.owner = to;
@@ -228,7 +228,7 @@ impl Draft<'_> {
         if to == self.next.slots[index].owner {
             self.next.slots[index].home = None;
         } else if self.layout.vacancy(&self.next, index).admits(to.node) {
-            pass(&mut self.next.slots[index], to);
+            transfer_slot(&mut self.next.slots[index], to);
             self.next.slots[index].home = None;
         }
     }
@@ -239,17 +239,17 @@ impl Draft<'_> {
             return;
         }
         let gone = self.health_view.is_gone(self.map, slot.owner) || self.is_displaced(index);
-        let heir = gone.then(|| new_disk_for(slot.owner, self.health_view, self.layout)).flatten();
+        let replacement = gone.then(|| new_disk_for(slot.owner, self.health_view, self.layout)).flatten();
         let bytes = self.health_view.slot_bytes(self.next.prefix);
         // Any live disk is better than none: even a full one lets the supernode delete and collect.
         let rank = |holder: Holder, disk: &Disk| {
             let full = self.usable(holder)?.full;
-            let doubtful = self.health_view.on_probation.contains(&holder) && Some(holder) != heir;
-            let stranger = Some(holder) != heir && !slot.previous_owners.contains(&holder);
+            let doubtful = self.health_view.on_probation.contains(&holder) && Some(holder) != replacement;
+            let stranger = Some(holder) != replacement && !slot.previous_owners.contains(&holder);
             Some((full, doubtful, disk.draining, stranger, disk.fullness_with(bytes) > 1.0))
         };
         let choose = |others: &Supernode| self.layout.choose(&self.layout.vacancy(others, index), others.prefix, rank);
-        if let Some(to) = choose(&self.next).or_else(|| choose(&self.without_lingering_previous_owners(slot.owner)?)) {
+        if let Some(to) = choose(&self.next).or_else(|| choose(&self.without_kept_previous_owners(slot.owner)?)) {
             self.stand_in(index, to, !gone);
         }
     }
@@ -258,7 +258,7 @@ impl Draft<'_> {
     /// their nodes become candidates for another slot (the exception in R12).
     ///
     /// Checking and healing both need 12 peers. If such a node is the only spare one, excluding it would deadlock.
-    fn without_lingering_previous_owners(&self, down: Holder) -> Option<Supernode> {
+    fn without_kept_previous_owners(&self, down: Holder) -> Option<Supernode> {
         let ended = self.map.supernodes.get(&self.next.prefix)?;
         let survey = self.health_view.survey(ended).filter(|survey| survey.check_pending || survey.lost_blocks > 0)?;
         let (mut next, given_up) = (self.next.clone(), survey.lost_blocks > 0 && self.map.is_forgotten(down));
@@ -278,7 +278,7 @@ impl Draft<'_> {
             return;
         }
         // Stand-ins cannot relieve this many nearly full disks, and would block the balancer, which can.
-        let tight = |disk: &&DiskReport| disk.used_bytes as f64 >= ROOMY * disk.capacity_bytes as f64;
+        let tight = |disk: &&DiskReport| disk.used_bytes as f64 >= NEARLY_FULL * disk.capacity_bytes as f64;
         let owners = self.next.slots.iter().filter_map(|slot| self.health_view.disk(slot.owner));
         if !slow && owners.filter(tight).count() > SLOTS - QUORUM && self.is_rebalancing() {
             return;
@@ -293,7 +293,7 @@ impl Draft<'_> {
         let bytes = self.health_view.slot_bytes(self.next.prefix);
         let rank = |holder: Holder, disk: &Disk| {
             // What makes a disk slow may be its node's network.
-            let helps = if slow { holder.node != slot.owner.node } else { disk.fullness_with(bytes) < ROOMY };
+            let helps = if slow { holder.node != slot.owner.node } else { disk.fullness_with(bytes) < NEARLY_FULL };
             (helps && self.is_sound(holder)).then_some((disk.draining, !slot.previous_owners.contains(&holder)))
         };
         if let Some(to) = self.layout.choose(&self.layout.vacancy(&self.next, index), self.next.prefix, rank) {
@@ -313,7 +313,7 @@ impl Draft<'_> {
     fn stand_in(&mut self, index: usize, to: Holder, expected_back: bool) {
         let slot = &mut self.next.slots[index];
         slot.home = slot.home.or(expected_back.then_some(slot.owner));
-        pass(slot, to);
+        transfer_slot(slot, to);
     }
 
     fn grant_planned_change(&mut self) {
@@ -322,7 +322,7 @@ impl Draft<'_> {
                 for &(index, to) in moves {
                     let index = usize::from(index);
                     if self.is_sound(to) && self.layout.vacancy(&self.next, index).admits(to.node) {
-                        pass(&mut self.next.slots[index], to);
+                        transfer_slot(&mut self.next.slots[index], to);
                     }
                 }
             }
@@ -350,7 +350,7 @@ impl Draft<'_> {
                 doubtful,
                 leaving,
             );
-            (unfit, order(self.layout.leads(slot.owner.node)), shuffle(self.next.prefix, slot.owner))
+            (unfit, sort_key(self.layout.leads(slot.owner.node)), tiebreak(self.next.prefix, slot.owner))
         });
         self.next.leader = best.map_or(self.next.leader, |(index, _)| index as u8);
     }

@@ -1,4 +1,5 @@
-//! Temporary data that may be larger than memory, such as the lists of a collection round.
+//! Spilling to disk, for temporary data that may be larger than memory, such as the lists of a garbage collection
+//! round.
 //!
 //! Such data is cut into immutable [`Page`]s. A node keeps pages in memory up to one limit, which all its jobs share,
 //! and writes the others to a temporary file. Each job also has buffers, whose sizes are fixed fractions of that limit.
@@ -27,7 +28,7 @@ const MIN_WORKING_BYTES: usize = 64 << 10;
 
 /// A temporary file. Its methods block.
 pub trait SpillFile: Send + Sync {
-    /// Returns false, and writes nothing, if the disk has no room for the file to grow so far.
+    /// Returns false, and writes nothing, if the disk has too little free space.
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<bool>;
 
     fn read(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
@@ -42,7 +43,7 @@ pub struct Memory {
 }
 
 impl Memory {
-    /// The most that was ever held in pages, not counting those for which a disk had no room.
+    /// The peak memory in pages, not counting pages that stayed in memory because a disk was full.
     pub fn peak_page_bytes(&self) -> usize {
         self.peak_page_bytes.load(Relaxed)
     }
@@ -109,7 +110,7 @@ impl Workspace {
         (Self::buffer_limit(self.0.limit_bytes) / fraction / item_bytes).max(1)
     }
 
-    /// Counts a buffer of so many bytes as the job's, until the result is dropped.
+    /// Charges a buffer of `bytes` to the job, until the result is dropped.
     pub fn meter(&self, bytes: usize) -> Metered {
         let mut metered = Metered { workspace: self.clone(), bytes: 0 };
         metered.resize(bytes);
@@ -121,6 +122,7 @@ impl Workspace {
         self.0.unreadable.load(Relaxed)
     }
 
+    /// Stores a page: in memory if the node's limit allows, and otherwise in the temporary file.
     pub fn keep(&self, bytes: Vec<u8>) -> io::Result<Page> {
         let (memory, length) = (&self.0.memory, bytes.len());
         let page = |place| Ok(Page { workspace: self.clone(), length, place });
@@ -133,13 +135,13 @@ impl Workspace {
         let freed = extents.free.get_mut(&length).and_then(Vec::pop);
         let offset = freed.unwrap_or(extents.end);
         extents.end += if freed.is_some() { 0 } else { length as u64 };
-        // Not held while the disk is written: a page may be dropped on a thread that must not wait.
+        // Unlock before writing, since a page may be dropped on a thread that must not block.
         drop(extents);
         if self.0.file.write(offset, &bytes)? {
             crate::mark("a spilled page");
             return page(Place::File { offset, checksum: xxh3_64(&bytes) });
         }
-        // R13: a full disk must still be collected, or it would stay full.
+        // The disk is full, so exceed the memory limit: garbage collection must still run, or it would stay full (R13).
         self.extents().free.entry(length).or_default().push(offset);
         page(Place::Memory { bytes: bytes.into(), counted: false })
     }
@@ -169,7 +171,7 @@ impl Drop for Metered {
     }
 }
 
-/// Bytes that never change. Dropping it frees their memory, or their place in the file.
+/// Immutable bytes, in memory or spilled. Dropping the page frees its memory or its place in the file.
 pub struct Page {
     workspace: Workspace,
     length: usize,
@@ -177,7 +179,7 @@ pub struct Page {
 }
 
 enum Place {
-    /// It is `counted` against the node's limit unless the disk had no room for it.
+    /// `counted` says whether the page counts against the node's limit. It does unless a full disk kept it in memory.
     Memory {
         bytes: Arc<[u8]>,
         counted: bool,

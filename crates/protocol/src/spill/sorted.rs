@@ -25,7 +25,7 @@ pub trait Value: Copy {
     fn combine(self, newer: Self) -> Self;
 }
 
-macro_rules! values_that_add_up {
+macro_rules! summed_values {
     ($($number:ty),*) => {$(
         impl Value for $number {
             const BYTES: usize = size_of::<Self>();
@@ -47,7 +47,7 @@ macro_rules! values_that_add_up {
     )*};
 }
 
-values_that_add_up!(u16, u64, i64);
+summed_values!(u16, u64, i64);
 
 /// For a set of addresses.
 impl Value for () {
@@ -63,7 +63,7 @@ impl Value for () {
 /// Rows in the order of their addresses, with no address twice. Clones share its pages.
 #[derive(Clone)]
 pub struct SortedList<V> {
-    /// Each with its last address.
+    /// Each page, with its last address.
     pages: Vec<Arc<(Address, Page)>>,
     rows: usize,
     value: PhantomData<V>,
@@ -234,11 +234,11 @@ impl<V: Value> Cursor<V> {
     }
 }
 
-/// Gathers rows in any order.
+/// Sorts rows that are added in any order.
 ///
-/// They are kept as a stack of sorted lists. The newest few are merged once they have [`MERGE_AT`] times the rows of
-/// the longest of them. So the lists are few, and have fewer than that many rows for each distinct address, however
-/// often each was added.
+/// The rows are kept as a stack of sorted lists. The newest few lists are merged once together they have [`MERGE_AT`]
+/// times the rows of the longest. So there are few lists, and fewer than `MERGE_AT` rows for each distinct address,
+/// however often it was added.
 pub struct Sorter<V> {
     workspace: Workspace,
     /// The oldest first.
@@ -263,7 +263,7 @@ impl<V: Value> Sorter<V> {
         Self { workspace: workspace.clone(), lists: Vec::new(), unsorted: Vec::new(), max_unsorted, metered }
     }
 
-    /// Never blocks, and so leaves it to the caller to [`Self::flush`] a sorter that [`Self::is_full`].
+    /// Adds rows without blocking. The caller must [`Self::flush`] once the sorter [`Self::is_full`].
     #[inline]
     pub fn extend(&mut self, rows: impl IntoIterator<Item = (Address, V)>) {
         let capacity = self.unsorted.capacity();
@@ -296,7 +296,7 @@ impl<V: Value> Sorter<V> {
         self.add_list(writer.finish()?)
     }
 
-    /// Its rows are newer than all that have been flushed.
+    /// Adds a sorted list, whose rows count as newer than all that have been flushed.
     pub fn add_list(&mut self, list: SortedList<V>) -> io::Result<()> {
         self.lists.extend((!list.is_empty()).then_some(list));
         let (mut rows, mut longest, mut merge_from) = (0, 0, None);

@@ -35,7 +35,7 @@ fn address(number: u64) -> Address {
     Address::of(Domain::SHARED, &[], &number.to_le_bytes())
 }
 
-/// Adds so many rows for so many addresses, and checks their sums.
+/// Adds `rows` rows for `distinct` addresses, and checks their sums.
 fn sort(workspace: &Workspace, rows: u64, distinct: u64) -> SortedList<u64> {
     let (mut sorter, mut expected) = (Sorter::new(workspace), BTreeMap::<Address, u64>::new());
     for number in 0..rows {

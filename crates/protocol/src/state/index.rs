@@ -6,7 +6,7 @@ use gridvault_block::Address;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Container, Entry, EpochState, Outcome, Recount, Shards, Touches, filtered, sums::Sums, table::Table};
+use super::{Container, Entry, EpochState, Outcome, Recount, Segments, Touches, filtered, sums::Sums, table::Table};
 use crate::{
     manifest::{ContainerId, Location, RefCount, Shape, rewritten},
     prefix::Prefix,
@@ -87,8 +87,8 @@ impl Index {
     }
 
     /// Adds entries read from a checkpoint, which stores them apart from the rest of the state.
-    pub fn restore(&mut self, shards: Shards) {
-        self.entries.add(shards);
+    pub fn restore(&mut self, segments: Segments) {
+        self.entries.add(segments);
     }
 
     pub fn containers(&self) -> &OrdMap<ContainerId, Container> {
@@ -127,7 +127,7 @@ impl Index {
     }
 
     pub(super) fn begin_batch(&mut self, previous_in_doubt: bool) {
-        self.entries.tidy_one();
+        self.entries.compact_one();
         if let Some(tail) = self.tail.take().filter(|_| previous_in_doubt) {
             crate::mark("an unconfirmed batch");
             if let Some(container) = self.containers.get_mut(&tail.container) {
@@ -146,7 +146,7 @@ impl Index {
             self.open = Some(container);
         }
         self.tail.get_or_insert_with(|| Tail { container, offset, blocks: imbl::Vector::new() });
-        self.reach(location);
+        self.extend_length(location);
     }
 
     /// Adds a new block, touched in the current epoch.
@@ -177,15 +177,15 @@ impl Index {
 
     /// Stores a round's reference counts, which take effect in the next epoch.
     pub(super) fn set_round_result(&mut self, ref_counts: &[(Address, RefCount)]) {
-        let mut judged = Vec::with_capacity(ref_counts.len());
+        let mut updated = Vec::with_capacity(ref_counts.len());
         for (address, ref_count) in ref_counts.iter().copied().collect::<BTreeMap<_, _>>() {
             let Some(old) = self.get(&address) else { continue };
             let new = Entry { round_result: Some(ref_count), ..old };
             self.sums.subtract(&old);
             self.sums.add(&new);
-            judged.push((address, new));
+            updated.push((address, new));
         }
-        self.entries.put(&judged);
+        self.entries.put(&updated);
     }
 
     pub(super) fn advance(&mut self, epoch_state: EpochState) {
@@ -207,7 +207,7 @@ impl Index {
                 Some(damage) => drop(self.damaged.insert(address, damage)),
                 None => {
                     self.damaged.remove(&address);
-                    self.reach(location);
+                    self.extend_length(location);
                 }
             }
         }
@@ -227,7 +227,7 @@ impl Index {
     /// healing that came in between (R11).
     pub(super) fn rewrite(&mut self, into: ContainerId, copies: &[(Address, Location)]) {
         for (address, from, to) in rewritten(into, copies) {
-            self.reach(to);
+            self.extend_length(to);
             if self.lies_at(&address, from) {
                 self.relocate(address, to);
             } else {
@@ -247,11 +247,11 @@ impl Index {
 
     /// After a split, drops the blocks that are not under `prefix`. The containers keep their lengths, but count only
     /// the remaining blocks.
-    pub(super) fn narrow(&mut self, prefix: Prefix, Recount { containers, sums, judged }: Recount) {
+    pub(super) fn narrow(&mut self, prefix: Prefix, Recount { containers, sums, has_round_result }: Recount) {
         let whole = std::mem::replace(self, Self { sums, ..Self::default() });
         self.damaged = filtered(&whole.damaged, |address, _| prefix.contains(address));
         self.entries = whole.entries.narrowed(prefix);
-        if judged {
+        if has_round_result {
             crate::mark("a split that meets a round result");
         }
         let length = |id| whole.containers.get(&id).map_or(0, |container| container.length);
@@ -274,18 +274,18 @@ impl Index {
     }
 
     /// Extends the container's recorded length to cover `location`.
-    fn reach(&mut self, location: Location) {
+    fn extend_length(&mut self, location: Location) {
         let container = self.containers.entry(location.container).or_default();
         container.length = container.length.max(location.end());
     }
 
     fn add(&mut self, entry: &Entry) {
-        self.containers.entry(entry.location.container).or_default().admit(entry.location);
+        self.containers.entry(entry.location.container).or_default().add_block(entry.location);
         self.sums.add(entry);
     }
 
     fn subtract(&mut self, entry: &Entry) {
-        self.containers.entry(entry.location.container).or_default().dismiss(entry.location);
+        self.containers.entry(entry.location.container).or_default().remove_block(entry.location);
         self.sums.subtract(entry);
         self.drop_if_empty(entry.location.container);
     }

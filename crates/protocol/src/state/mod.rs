@@ -36,7 +36,7 @@ pub use self::{
     requests::Requests,
     roots::{RootRow, Roots},
     sums::{Container, Recount},
-    table::Shards,
+    table::Segments,
     tokens::{ADMIN_ADDRESS, Tokens},
 };
 use crate::{

@@ -70,7 +70,7 @@ impl Requests {
     }
 
     /// Refuses a change by a token whose requests, with the `root_bytes` of its live versions, are over its limit.
-    pub(super) fn check_room_for_change(&self, by: &Grant, root_bytes: u64) -> Result<()> {
+    pub(super) fn check_change_quota(&self, by: &Grant, root_bytes: u64) -> Result<()> {
         let (name, change_bytes) = (&by.name, self.bytes_of(by.serial, true));
         match by.room_bytes {
             Some(room) if root_bytes.saturating_add(change_bytes) > room => Err(Error::Denied(format!(
@@ -84,7 +84,7 @@ impl Requests {
     }
 
     /// Fails with a retryable error if the token's quota for this kind of request (`changed` or not) is used up.
-    pub(super) fn check_room_to_remember(&self, by: &Grant, changed: bool, is_full: bool) -> Result<()> {
+    pub(super) fn check_request_quota(&self, by: &Grant, changed: bool, is_full: bool) -> Result<()> {
         let bytes = self.bytes_of(by.serial, changed);
         if is_full && bytes > MAX_BYTES_WHEN_FULL {
             return Err(Error::Full);

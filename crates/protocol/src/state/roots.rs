@@ -176,14 +176,14 @@ impl Roots {
         epoch: Epoch,
         is_full: bool,
     ) -> Result<Self, Box<Outcome>> {
-        if let Some(outcome) = self.foregone(request, &stamp.by, epoch) {
+        if let Some(outcome) = self.retry_or_expired(request, &stamp.by, epoch) {
             return Err(outcome.into());
         }
         let mut next = self.clone();
         next.apply(request, stamp, epoch);
         let changed = next.requests.changed(request, &stamp.by);
         if !(changed && self.frees_space(&stamp.by, request)) {
-            self.requests.check_room_to_remember(&stamp.by, changed, is_full).map_err(Outcome::Refused)?;
+            self.requests.check_request_quota(&stamp.by, changed, is_full).map_err(Outcome::Refused)?;
         }
         Ok(next)
     }
@@ -203,7 +203,7 @@ impl Roots {
     }
 
     /// The outcome of a request that must not be applied, because it is a retry or has expired.
-    fn foregone(&self, request: &RootRequest, by: &Grant, epoch: Epoch) -> Option<Outcome> {
+    fn retry_or_expired(&self, request: &RootRequest, by: &Grant, epoch: Epoch) -> Option<Outcome> {
         if let Some(answer) = self.requests.answer(request, by) {
             crate::mark("a retried root");
             return Some(answer.clone().map_or_else(Outcome::Refused, Outcome::Rooted));
@@ -224,7 +224,7 @@ impl Roots {
     }
 
     pub(super) fn apply(&mut self, request: &RootRequest, stamp: &Stamp, epoch: Epoch) -> Outcome {
-        if let Some(outcome) = self.foregone(request, &stamp.by, epoch) {
+        if let Some(outcome) = self.retry_or_expired(request, &stamp.by, epoch) {
             return outcome;
         }
         let deletes = self.doomed(&stamp.by, request).next().is_some();
@@ -242,7 +242,7 @@ impl Roots {
             return Err(Error::Conflict);
         }
         if !self.frees_space(by, request) {
-            self.requests.check_room_for_change(by, self.root_bytes.get(&by.serial).copied().unwrap_or(0))?;
+            self.requests.check_change_quota(by, self.root_bytes.get(&by.serial).copied().unwrap_or(0))?;
         }
         if let Some(amendment) = &request.amend {
             return self.amend(request, stamp, amendment).map(Some);

@@ -23,7 +23,7 @@ pub struct Container {
 }
 
 impl Container {
-    pub(super) fn admit(&mut self, Location { payload, origin, .. }: Location) {
+    pub(super) fn add_block(&mut self, Location { payload, origin, .. }: Location) {
         (self.first_origin, self.last_origin) = match self.blocks {
             0 => (origin, origin),
             _ => (self.first_origin.min(origin), self.last_origin.max(origin)),
@@ -32,7 +32,7 @@ impl Container {
         self.live_bytes = self.live_bytes.saturating_add(payload.fragment_bytes());
     }
 
-    pub(super) fn dismiss(&mut self, location: Location) {
+    pub(super) fn remove_block(&mut self, location: Location) {
         self.blocks = self.blocks.saturating_sub(1);
         self.live_bytes = self.live_bytes.saturating_sub(location.payload.fragment_bytes());
     }
@@ -99,22 +99,22 @@ pub struct Recount {
     pub(super) containers: BTreeMap<ContainerId, Container>,
     pub(super) sums: Sums,
     /// Some of the blocks have a round result waiting.
-    pub(super) judged: bool,
+    pub(super) has_round_result: bool,
 }
 
 impl Recount {
     pub(super) fn add(&mut self, entry: &Entry) {
-        self.containers.entry(entry.location.container).or_default().admit(entry.location);
+        self.containers.entry(entry.location.container).or_default().add_block(entry.location);
         self.sums.add(entry);
-        self.judged |= entry.round_result.is_some();
+        self.has_round_result |= entry.round_result.is_some();
     }
 
-    pub fn and(mut self, Self { containers, sums, judged }: Self) -> Self {
+    pub fn and(mut self, Self { containers, sums, has_round_result }: Self) -> Self {
         for (id, more) in containers {
             self.containers.entry(id).and_modify(|container| container.absorb(more)).or_insert(more);
         }
         self.sums.combine(sums, u64::saturating_add);
-        self.judged |= judged;
+        self.has_round_result |= has_round_result;
         self
     }
 }

@@ -18,24 +18,24 @@ use crate::{
     rows::{Row, leading, overlay},
 };
 
-const MAX_SHARD_ROWS: usize = 2048;
+const MAX_SEGMENT_ROWS: usize = 2048;
 const MAX_RECENT_ROWS: usize = 48;
 /// After a new epoch begins, a segment is rebuilt if one row in this many is dead or needlessly marked.
-const WASTE_WORTH_REPACKING: usize = 16;
+const WASTE_WORTH_COMPACTING: usize = 16;
 /// Each segment is rebuilt at most once in this many epochs, since older snapshots keep its old pages in memory.
-const REPACKING_TURNS: usize = 4;
+const COMPACTION_TURNS: usize = 4;
 
 #[derive(Clone, Default)]
 pub struct Table {
     /// Keyed by the lowest leading address bits that each covers. The first segment also covers everything below it.
-    shards: OrdMap<u64, Shard>,
+    segments: OrdMap<u64, Segment>,
     epoch_state: EpochState,
     /// Segments that may be worth rebuilding. Each batch handles one, since all at once would stall writes for seconds.
-    untidy: imbl::Vector<u64>,
+    to_compact: imbl::Vector<u64>,
 }
 
 #[derive(Clone, Default)]
-struct Shard {
+struct Segment {
     base: Page,
     recent: Page,
     /// A Bloom filter with one bit for each recent row. It spares most lookups the recent page and two cache misses.
@@ -44,9 +44,9 @@ struct Shard {
 
 /// The entries of some range of addresses, ready to be part of a table.
 #[derive(Default)]
-pub struct Shards(Vec<(u64, Shard)>);
+pub struct Segments(Vec<(u64, Segment)>);
 
-impl Shards {
+impl Segments {
     /// Builds segments from sorted rows, leaving out killed entries and clearing expired marks.
     pub(crate) fn pack(mut rows: Vec<Row>, epoch_state: EpochState) -> Self {
         let (mut rewritten, mut places) = (Vec::new(), Vec::new());
@@ -65,19 +65,19 @@ impl Shards {
         places.into_iter().for_each(|(index, place)| rows[index].1 = &rewritten[place]);
         rows.retain(|(_, bytes)| (1..=u8::MAX.into()).contains(&bytes.len()));
 
-        let (mut shards, mut rest) = (Vec::new(), &rows[..]);
-        let each = rows.len().div_ceil(rows.len().div_ceil(MAX_SHARD_ROWS).max(1));
+        let (mut segments, mut rest) = (Vec::new(), &rows[..]);
+        let each = rows.len().div_ceil(rows.len().div_ceil(MAX_SEGMENT_ROWS).max(1));
         while let Some((first, _)) = rest.first() {
             let last = leading(&rest[each.min(rest.len()) - 1].0);
             let own;
             (own, rest) = rest.split_at(rest.partition_point(|(address, _)| leading(address) <= last));
-            shards.push((leading(first), Shard { base: Page::new(own), ..Shard::default() }));
+            segments.push((leading(first), Segment { base: Page::new(own), ..Segment::default() }));
         }
-        Self(shards)
+        Self(segments)
     }
 }
 
-impl Shard {
+impl Segment {
     #[inline]
     fn get(&self, address: &Address) -> Option<&[u8]> {
         let (word, bit) = filter_bit(address);
@@ -104,25 +104,25 @@ impl Table {
     }
 
     /// Adds segments to a table that is being loaded.
-    pub fn add(&mut self, Shards(shards): Shards) {
-        self.shards.extend(shards);
+    pub fn add(&mut self, Segments(segments): Segments) {
+        self.segments.extend(segments);
     }
 
     #[inline]
     pub fn get(&self, address: &Address) -> Option<Entry> {
-        let (_, shard) = self.shard_of(leading(address))?;
-        Entry::read(shard.get(address)?, self.epoch_state)
+        let (_, segment) = self.segment_of(leading(address))?;
+        Entry::read(segment.get(address)?, self.epoch_state)
     }
 
     pub fn range(&self, addresses: impl RangeBounds<Address>) -> impl Iterator<Item = (Address, Entry)> {
         let bounds = (addresses.start_bound().cloned(), addresses.end_bound().cloned());
-        let rows = self.shards_of(bounds).flat_map(|(_, shard)| shard.rows());
+        let rows = self.segments_of(bounds).flat_map(|(_, segment)| segment.rows());
         self.read(rows.filter(move |(address, _)| bounds.contains(address)))
     }
 
     /// The entries that were touched recently, have a pending round result or are condemned, and some that used to.
     pub fn marked(&self) -> impl Iterator<Item = (Address, Entry)> {
-        self.read(self.shards.values().flat_map(Shard::marked))
+        self.read(self.segments.values().flat_map(Segment::marked))
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -130,14 +130,17 @@ impl Table {
     }
 
     pub fn pages(&self) -> impl Iterator<Item = (u64, u64)> {
-        self.shards.iter().map(|(key, shard)| (*key, (shard.base.memory_bytes() + shard.recent.memory_bytes()) as u64))
+        self.segments
+            .iter()
+            .map(|(key, segment)| (*key, (segment.base.memory_bytes() + segment.recent.memory_bytes()) as u64))
     }
 
     /// The entries must be in the order of their addresses, with none twice.
     pub fn put(&mut self, mut entries: &[(Address, Entry)]) {
         while let [(first, _), others @ ..] = entries {
-            let key = self.shard_of(leading(first)).map_or(0, |(key, _)| *key);
-            let next = others.first().and_then(|_| self.shards.range((Bound::Excluded(key), Bound::Unbounded)).next());
+            let key = self.segment_of(leading(first)).map_or(0, |(key, _)| *key);
+            let next =
+                others.first().and_then(|_| self.segments.range((Bound::Excluded(key), Bound::Unbounded)).next());
             let own;
             (own, entries) = entries.split_at(match next {
                 Some((next, _)) => entries.partition_point(|(address, _)| leading(address) < *next),
@@ -154,17 +157,17 @@ impl Table {
             entry.write(self.epoch_state.epoch, &mut bytes);
             ends.push(start..bytes.len());
         }
-        let shard = self.shards.entry(key).or_default();
-        let mut recent = Vec::with_capacity(shard.recent.len() + entries.len());
+        let segment = self.segments.entry(key).or_default();
+        let mut recent = Vec::with_capacity(segment.recent.len() + entries.len());
         let new = entries.iter().zip(ends).map(|((address, _), place)| (*address, &bytes[place]));
-        recent.extend(overlay(shard.recent.rows(), new));
+        recent.extend(overlay(segment.recent.rows(), new));
         if recent.len() <= MAX_RECENT_ROWS {
-            shard.recent = Page::new(&recent);
-            entries.iter().map(|(address, _)| filter_bit(address)).for_each(|(word, bit)| shard.filter[word] |= bit);
+            segment.recent = Page::new(&recent);
+            entries.iter().map(|(address, _)| filter_bit(address)).for_each(|(word, bit)| segment.filter[word] |= bit);
         } else {
-            let mut rows = Vec::with_capacity(shard.base.len() + recent.len());
-            rows.extend(overlay(shard.base.rows(), recent));
-            let packed = Shards::pack(rows, self.epoch_state);
+            let mut rows = Vec::with_capacity(segment.base.len() + recent.len());
+            rows.extend(overlay(segment.base.rows(), recent));
+            let packed = Segments::pack(rows, self.epoch_state);
             self.replace(key, packed);
         }
     }
@@ -173,8 +176,8 @@ impl Table {
     pub fn advance(&mut self, epoch_state: EpochState, mut killed: impl FnMut(Address, Entry)) {
         let sparing = EpochState { epoch: epoch_state.epoch, ..self.epoch_state };
         self.epoch_state = epoch_state;
-        let mortal = |shard: &&Shard| shard.base.may_have_condemned() || shard.recent.may_have_condemned();
-        let rows = self.shards.values().filter(mortal).flat_map(Shard::marked);
+        let mortal = |segment: &&Segment| segment.base.may_have_condemned() || segment.recent.may_have_condemned();
+        let rows = self.segments.values().filter(mortal).flat_map(Segment::marked);
         for (address, bytes) in rows.filter(|(_, bytes)| Entry::may_be_condemned(bytes)) {
             // Report only the entries that this advance kills. Those killed earlier are absent under `sparing` too.
             if Entry::read(bytes, epoch_state).is_none()
@@ -184,19 +187,19 @@ impl Table {
             }
         }
         // Segments are left over only if the chain has had few batches, so finishing them here delays nobody.
-        while self.tidy_one() {}
-        let turn = (epoch_state.epoch.0 % REPACKING_TURNS as u64) as usize;
-        self.untidy = self.shards.keys().copied().skip(turn).step_by(REPACKING_TURNS).collect();
+        while self.compact_one() {}
+        let turn = (epoch_state.epoch.0 % COMPACTION_TURNS as u64) as usize;
+        self.to_compact = self.segments.keys().copied().skip(turn).step_by(COMPACTION_TURNS).collect();
     }
 
     /// Rebuilds one more of this epoch's segments, if that is worthwhile. Returns false if none is left.
-    pub fn tidy_one(&mut self) -> bool {
-        let Some(key) = self.untidy.pop_back() else { return false };
-        if let Some(shard) = self.shards.get(&key).cloned() {
+    pub fn compact_one(&mut self) -> bool {
+        let Some(key) = self.to_compact.pop_back() else { return false };
+        if let Some(segment) = self.segments.get(&key).cloned() {
             let is_waste =
                 |(_, bytes): &Row| Entry::read(bytes, self.epoch_state).is_none_or(|entry| !entry.needs_mark());
-            if shard.marked().filter(is_waste).count() * WASTE_WORTH_REPACKING > shard.base.len() {
-                self.replace(key, Shards::pack(shard.rows().collect(), self.epoch_state));
+            if segment.marked().filter(is_waste).count() * WASTE_WORTH_COMPACTING > segment.base.len() {
+                self.replace(key, Segments::pack(segment.rows().collect(), self.epoch_state));
             }
         }
         true
@@ -205,37 +208,38 @@ impl Table {
     /// A table with only the entries under `prefix`.
     pub fn narrowed(&self, prefix: Prefix) -> Self {
         let (first, last) = prefix.addresses().into_inner();
-        let shards = self.shards_of((Bound::Included(first), Bound::Included(last)));
-        let mut narrowed = Self { shards: shards.map(|(key, shard)| (*key, shard.clone())).collect(), ..self.clone() };
-        let edges = [narrowed.shards.get_min(), narrowed.shards.get_max().filter(|_| narrowed.shards.len() > 1)];
-        for (key, shard) in edges.map(Option::<&_>::cloned).into_iter().flatten() {
-            let rows = shard.rows().filter(|(address, _)| prefix.contains(address));
-            narrowed.replace(key, Shards::pack(rows.collect(), self.epoch_state));
+        let segments = self.segments_of((Bound::Included(first), Bound::Included(last)));
+        let mut narrowed =
+            Self { segments: segments.map(|(key, segment)| (*key, segment.clone())).collect(), ..self.clone() };
+        let edges = [narrowed.segments.get_min(), narrowed.segments.get_max().filter(|_| narrowed.segments.len() > 1)];
+        for (key, segment) in edges.map(Option::<&_>::cloned).into_iter().flatten() {
+            let rows = segment.rows().filter(|(address, _)| prefix.contains(address));
+            narrowed.replace(key, Segments::pack(rows.collect(), self.epoch_state));
         }
         narrowed
     }
 
     /// Replaces one segment. Its key may rise to its first row, or it may vanish. Either way the previous segment
     /// covers the gap, which has no rows.
-    fn replace(&mut self, key: u64, shards: Shards) {
-        self.shards.remove(&key);
-        self.add(shards);
+    fn replace(&mut self, key: u64, segments: Segments) {
+        self.segments.remove(&key);
+        self.add(segments);
     }
 
     #[inline]
-    fn shard_of(&self, leading: u64) -> Option<(&u64, &Shard)> {
-        self.shards.get_prev(&leading).or_else(|| self.shards.get_min().map(|(key, shard)| (key, shard)))
+    fn segment_of(&self, leading: u64) -> Option<(&u64, &Segment)> {
+        self.segments.get_prev(&leading).or_else(|| self.segments.get_min().map(|(key, segment)| (key, segment)))
     }
 
-    fn shards_of(&self, (first, last): (Bound<Address>, Bound<Address>)) -> impl Iterator<Item = (&u64, &Shard)> {
+    fn segments_of(&self, (first, last): (Bound<Address>, Bound<Address>)) -> impl Iterator<Item = (&u64, &Segment)> {
         let key = |bound| match bound {
             Bound::Included(address) | Bound::Excluded(address) => {
-                Some(self.shard_of(leading(&address)).map_or(0, |(key, _)| *key))
+                Some(self.segment_of(leading(&address)).map_or(0, |(key, _)| *key))
             }
             Bound::Unbounded => None,
         };
         let last = key(last).unwrap_or(u64::MAX);
-        self.shards.range(key(first).unwrap_or(0)..).take_while(move |(key, _)| **key <= last)
+        self.segments.range(key(first).unwrap_or(0)..).take_while(move |(key, _)| **key <= last)
     }
 
     fn read<'a>(&self, rows: impl Iterator<Item = Row<'a>>) -> impl Iterator<Item = (Address, Entry)> {
@@ -363,7 +367,7 @@ mod tests {
         let before = table.memory_bytes();
         advance(&mut table, 4);
         assert_eq!((table.range(..).count(), table.memory_bytes()), (0, before));
-        assert!(table.tidy_one() && table.memory_bytes() < before);
+        assert!(table.compact_one() && table.memory_bytes() < before);
         (5..40).for_each(|epoch| advance(&mut table, epoch));
         assert_eq!(table.memory_bytes(), 0);
     }
@@ -379,7 +383,7 @@ mod tests {
                 table.put(&Vec::from_iter(entries.clone()));
                 model.extend(entries);
                 if epoch % 2 == 0 {
-                    table.tidy_one();
+                    table.compact_one();
                 }
             }
             copies.push((table.clone(), model.clone()));
@@ -394,7 +398,7 @@ mod tests {
                 model.retain(|address, _| prefix.contains(address));
             }
         }
-        assert!(copies.iter().any(|(table, _)| table.shards.len() > 3));
+        assert!(copies.iter().any(|(table, _)| table.segments.len() > 3));
         for (table, model) in copies {
             assert!(table.range(..).eq(model.clone()));
             let needs_mark = |(_, entry): &(Address, Entry)| entry.needs_mark();

@@ -15,7 +15,7 @@ use crate::{
     map::{DiskId, Holder, NodeId},
 };
 
-/// Of each fragment of each block in these tests.
+/// The size of every fragment in these tests.
 pub const FRAGMENT: u32 = 14;
 const SUBTREE: Subtree = Subtree { height: 0, bytes: 90 };
 
@@ -494,7 +494,7 @@ fn a_state_is_not_believed_about_the_length_of_any_of_its_parts() {
     for place in 0..sound.len() {
         let lying = [&sound[..place], &postcard::to_stdvec(&u64::MAX).unwrap(), &sound[place + 1..]].concat();
         if let Ok(state) = postcard::from_bytes::<State>(&lying) {
-            // Nor need its sums agree with its entries, of which it now has none.
+            // Such a state's sums need not agree with its entries either, and it now has no entries.
             let mut chain = Chain { state, log: Vec::new() };
             chain.state.position = Position::default();
             chain.append([leaf(2, at(container(1, 0), 1)), root(chain.retention("ledger", 2))]);

@@ -103,7 +103,7 @@ mod tests {
         };
         let mut tokens = Tokens::default();
         assert!((0..10_000).any(|number| tokens.issue(&token(number, "p".repeat(2048)), None, 1).is_err()));
-        let heir = NewToken { name: "0".into(), role: Role::Admin, ..token(10_000, String::new()) };
-        assert!(tokens.issue(&heir, Some(Serial(1)), 1).is_ok());
+        let descendant = NewToken { name: "0".into(), role: Role::Admin, ..token(10_000, String::new()) };
+        assert!(tokens.issue(&descendant, Some(Serial(1)), 1).is_ok());
     }
 }

@@ -10,7 +10,7 @@ use crate::{
     placement::HealthView,
 };
 
-/// Only messages and the status use it. Its size does not grow with the grid.
+/// Used only for error messages and the status. Its size does not grow with the grid.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bulletin {
     /// The longest that any stand-in may still wait for the disk that it replaced.

@@ -1,4 +1,4 @@
-//! When repair, moves and splits can be finished, or what keeps them from finishing.
+//! Estimates when repair, moves and splits will finish, or says what blocks them.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -8,10 +8,10 @@ use super::contents;
 use crate::{
     QUORUM, SLOTS,
     map::{Holder, Map, Membership, NodeId, Supernode},
-    placement::{HealthView, Plan, ROOMY},
+    placement::{HealthView, NEARLY_FULL, Plan},
 };
 
-/// Fills in the status's `obstacle`, `repair_wait_seconds` and `seconds_left`, from its other fields among the rest.
+/// Fills in the status's `obstacle`, `repair_wait_seconds` and `seconds_left`. Its other fields must already be set.
 pub fn forecast(status: &mut Status, map: &Map, health_view: &HealthView, plan: &Plan, rebuild_in: Option<Duration>) {
     if status.settled {
         status.seconds_left = Some(0);
@@ -38,7 +38,7 @@ fn obstacle(status: &Status, map: &Map, health_view: &HealthView, plan: &Plan) -
         Some(Obstacle::Nodes)
     } else if status.doubtful_blocks > 0 {
         Some(Obstacle::Network)
-    } else if lacks_room(map, health_view) {
+    } else if lacks_space(map, health_view) {
         Some(Obstacle::Room)
     } else if status.coordinator.is_none() && needs_new_map {
         Some(Obstacle::Coordinator)
@@ -85,7 +85,7 @@ fn sum_by_key<K: Ord>(amounts: impl Iterator<Item = (K, u64)>) -> BTreeMap<K, u6
 }
 
 /// Whether some owner cannot store the fragments that it lacks, and no other disk could take its slot.
-fn lacks_room(map: &Map, health_view: &HealthView) -> bool {
+fn lacks_space(map: &Map, health_view: &HealthView) -> bool {
     let incoming = sum_by_key(map.supernodes.values().flat_map(|supernode| shortfalls(health_view, supernode)));
     let used_after = |holder: Holder, used: u64| used.saturating_add(incoming.get(&holder).copied().unwrap_or(0));
     let overflows = |owner: Holder| {
@@ -97,7 +97,7 @@ fn lacks_room(map: &Map, health_view: &HealthView) -> bool {
         health_view.working_disks().any(|(to, disk)| {
             let used = used_after(to, disk.used_bytes).saturating_add(health_view.slot_bytes(supernode.prefix));
             let is_free = to.node == from.node || supernode.slots.iter().all(|slot| slot.owner.node != to.node);
-            is_free && !disk.full && (used as f64) < ROOMY * disk.capacity_bytes as f64
+            is_free && !disk.full && (used as f64) < NEARLY_FULL * disk.capacity_bytes as f64
         })
     };
     map.supernodes.values().any(|supernode| {
@@ -105,7 +105,7 @@ fn lacks_room(map: &Map, health_view: &HealthView) -> bool {
     })
 }
 
-/// Counts only what each node has to write, so it is a lower bound.
+/// A lower bound on the time that the outstanding copying takes. It counts only what each node has to write.
 fn copying_seconds(map: &Map, health_view: &HealthView, plan: &Plan) -> u64 {
     let moves = plan.moves.iter().map(|step| (step.to, health_view.slot_bytes(step.prefix)));
     let repairs = map.supernodes.values().flat_map(|supernode| shortfalls(health_view, supernode));

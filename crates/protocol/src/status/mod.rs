@@ -1,6 +1,7 @@
-//! The state of a grid, from its map and from what its nodes say just now.
+//! Computes `gridvault status`: the grid's health, from its map and the nodes' current reports.
 //!
-//! It errs on the side of worry: nothing counts unless its holder has just answered, under the mount that was checked.
+//! The status is pessimistic. A fragment counts only if its holder has just answered, under the mount that was
+//! surveyed.
 
 mod bulletin;
 mod forecast;
@@ -87,7 +88,7 @@ pub fn status(map: &Map, reports: &BTreeMap<NodeId, NodeReport>, rebuild_in: Opt
     status
 }
 
-/// A client can describe 2^64 bytes in a few dozen blocks, so no sum here may be trusted to fit.
+/// A saturating sum. A client can describe 2^64 bytes in a few dozen blocks, so any sum here may overflow.
 fn total(numbers: impl Iterator<Item = u64>) -> u64 {
     numbers.fold(0, u64::saturating_add)
 }
@@ -96,18 +97,18 @@ fn contents(supernode: &Supernode, health_view: &HealthView) -> Contents {
     health_view.chain(supernode).and_then(|chain| chain.contents).unwrap_or_default()
 }
 
-/// Whether the node has this very map, and has deleted what that lets it.
+/// Whether the node has exactly this map, and has deleted the files that it could under it.
 fn is_swept(map: &Map, report: &NodeReport) -> bool {
     report.map == Some((map.grid, map.version)) && !report.sweep_due
 }
 
-/// The one that most nodes have heard from.
+/// The coordinator that most nodes have heard from.
 fn coordinator(reports: &BTreeMap<&NodeId, &NodeReport>) -> Option<String> {
     let names = count_by_key(reports.values().filter_map(|report| report.coordinator.as_ref()));
     names.into_iter().max_by_key(|(_, count)| *count).map(|(name, _)| name.clone())
 }
 
-/// R8: what a coordinator that governs nothing tells the nodes, unless most of them have one that does govern.
+/// Why a coordinator cannot govern the grid (R8), unless most nodes have another coordinator that does.
 fn ungoverned(reports: &BTreeMap<&NodeId, &NodeReport>) -> Option<Ungoverned> {
     let told = || reports.values().filter_map(|report| report.governance.ungoverned.as_ref());
     let governed = reports.values().filter(|report| report.coordinator.is_some()).count();

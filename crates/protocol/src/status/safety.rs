@@ -1,4 +1,4 @@
-//! How safe the data is: each supernode's health, what is lost, and how much more could be.
+//! Redundancy in the status: each supernode's health, its lost blocks, and how many more failures the grid survives.
 
 use std::collections::BTreeSet;
 
@@ -26,12 +26,13 @@ pub fn health(supernode: &Supernode, health_view: &HealthView) -> Health {
     }
 }
 
-/// The fewest that any of its blocks is known to have.
+/// The fewest fragments that any of the supernode's blocks is known to have.
 pub fn fragments(supernode: &Supernode, health_view: &HealthView) -> usize {
     holdings(supernode, health_view).iter().map(Vec::len).min().unwrap_or(0)
 }
 
-/// A leader calls lost whatever it cannot reach. A status knows better, when it has heard from those who may hold it.
+/// The blocks that a leader counts as lost, but whose holders are up. They are probably only partitioned from the
+/// leader.
 pub fn doubtful_blocks(survey: &Survey, health_view: &HealthView) -> u64 {
     let stands = |doubt: &&PossibleLoss| slots_alive(&doubt.unheard, health_view).len() >= doubt.slots_needed;
     total(survey.possible_losses.iter().filter(stands).map(|doubt| doubt.blocks))
@@ -52,7 +53,7 @@ fn slots_alive(holders: &[(u8, Holder)], health_view: &HealthView) -> BTreeSet<u
 /// Whether holders have failed since the survey, so many that some container cannot be read.
 fn has_shrunk(survey: &Survey, health_view: &HealthView) -> bool {
     let unheard = slots_alive(&survey.unheard, health_view);
-    // One that was short when surveyed is counted as lost blocks already.
+    // A container that was already short of fragments in the survey is counted in its lost blocks.
     survey.spreads.iter().filter(|spread| spread.iter().flatten().count() >= QUORUM).any(|spread| {
         let is_held =
             |slot: &usize| spread[*slot].is_some_and(|(holder, mount)| health_view.mount(holder) == Some(mount));
@@ -74,6 +75,7 @@ fn holdings(supernode: &Supernode, health_view: &HealthView) -> Vec<Vec<NodeId>>
     containers.chain([log]).collect()
 }
 
+/// How many nodes, hosts or racks could fail, in the worst case, with every block still readable.
 pub fn margin(map: &Map, health_view: &HealthView) -> Margin {
     if map
         .supernodes
@@ -84,7 +86,7 @@ pub fn margin(map: &Map, health_view: &HealthView) -> Margin {
         return Margin::default();
     }
     let holdings: Vec<_> = map.supernodes.values().flat_map(|supernode| holdings(supernode, health_view)).collect();
-    // The worst case is to lose first those that hold the most.
+    // The worst case is to lose first the failure domains that hold the most fragments.
     let losable = |domain: fn(&NodeInfo) -> &String| {
         let each = holdings.iter().map(|nodes| {
             let members = nodes.iter().filter_map(|node| map.nodes.get(node));

@@ -1,3 +1,5 @@
+//! Placement after failures: stand-ins, hand-backs, previous owners and suspected loss.
+
 use gridvault_api::Health;
 
 use super::*;
@@ -40,8 +42,8 @@ fn a_dead_node_is_rebuilt_on_many_and_then_no_longer_missed() {
     let before = owners(&grid.map);
     grid.kill(NodeId(0));
     grid.settle();
-    let heirs = owners(&grid.map).into_iter().zip(before).filter(|(now, before)| now != before);
-    assert_eq!(heirs.map(|(now, _)| now.node).collect::<BTreeSet<_>>().len(), 12);
+    let descendants = owners(&grid.map).into_iter().zip(before).filter(|(now, before)| now != before);
+    assert_eq!(descendants.map(|(now, _)| now.node).collect::<BTreeSet<_>>().len(), 12);
     assert_eq!(grid.status().health, Health::Healthy);
 }
 

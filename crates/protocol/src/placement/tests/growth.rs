@@ -1,6 +1,8 @@
+//! Placement as a grid forms, grows and shrinks: balance, spread and how much data moves.
+
 use super::*;
 
-/// Adds `added` to a grid, and holds the result against the least that any even balance would have to move.
+/// Adds `added` to a grid, and compares what moved with the least that any even balance would have to move.
 fn check_growth(start: impl IntoIterator<Item = NodeReport>, added: impl IntoIterator<Item = NodeReport>) -> Grid {
     let capacity = |grid: &Grid| grid.status().nodes.iter().map(|node| node.capacity_bytes as f64).sum::<f64>();
     let mut grid = Grid::new(start);

@@ -1,4 +1,4 @@
-//! R8: maps that two registries have made of one.
+//! Merging the maps of two registries that have diverged (R8).
 
 use std::sync::Arc;
 

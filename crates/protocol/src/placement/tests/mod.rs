@@ -1,4 +1,4 @@
-//! The decisions are tried on a grid whose nodes do at once whatever the map asks.
+//! Tests of placement, on a grid whose nodes do at once whatever the map asks.
 
 mod extremes;
 mod failures;

@@ -18,7 +18,7 @@ use super::stall::Stall;
 use crate::watch::Watch;
 
 /// After an outage, the first 9 peers to return wait this long for the others before taking stand-ins.
-const GATHERING: Duration = Duration::from_secs(3);
+const REJOIN_GRACE: Duration = Duration::from_secs(3);
 /// After a term that ended in a complaint, complaints about the next are ignored this long. Doubles with each repeat.
 const COMPLAINT_BACKOFF: Duration = Duration::from_millis(250);
 const RETRY_BACKOFF: Duration = Duration::from_millis(25);
@@ -30,7 +30,7 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Once writes have been blocked this long, one node's failed ping is enough to treat a lagging peer as unreachable.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(4);
 
-pub struct Case {
+pub struct Failover {
     pub term: Term,
     pub began: Instant,
     pub stage: Stage,
@@ -41,7 +41,7 @@ pub struct Case {
     streak: u32,
     failed_attempts: u32,
     /// After an outage, the deadline for the remaining peers to return.
-    gathering_until: Option<Instant>,
+    rejoin_deadline: Option<Instant>,
     troubled_since: Option<Instant>,
     /// Since when the supernode has taken no writes, in this term or those before.
     blocked_since: Option<Instant>,
@@ -63,7 +63,7 @@ pub enum Stage {
 }
 
 /// A snapshot of the grid, shared by the decisions of one step.
-pub struct Scene<'a> {
+pub struct GridSnapshot<'a> {
     pub map: &'a Map,
     pub health_view: &'a HealthView,
     pub layout: Layout,
@@ -83,7 +83,7 @@ pub struct Due {
     pub hand_over: bool,
 }
 
-impl Case {
+impl Failover {
     pub fn new(term: Term, streak: u32) -> Self {
         Self {
             term,
@@ -93,7 +93,7 @@ impl Case {
             cause: Cause::default(),
             complaint: false,
             failed_attempts: 0,
-            gathering_until: None,
+            rejoin_deadline: None,
             troubled_since: None,
             blocked_since: None,
         }
@@ -106,14 +106,19 @@ impl Case {
     }
 
     /// Whether the term should end now, and why. `planned_change` is used only if there is no other reason.
-    pub fn due(&mut self, scene: &Scene, supernode: &Supernode, planned_change: Option<PlannedChange>) -> Option<Due> {
+    pub fn due(
+        &mut self,
+        grid: &GridSnapshot,
+        supernode: &Supernode,
+        planned_change: Option<PlannedChange>,
+    ) -> Option<Due> {
         self.follow(supernode);
-        if !self.may_end(scene, supernode) {
+        if !self.may_end(grid, supernode) {
             return None;
         }
-        let Scene { map, health_view, layout, stall, .. } = scene;
-        let (mut cause, broken) = self.complaints(scene, supernode);
-        self.add_the_unreached(scene, supernode, &mut cause);
+        let GridSnapshot { map, health_view, layout, stall, .. } = grid;
+        let (mut cause, broken) = self.complaints(grid, supernode);
+        self.add_unreachable_owners(grid, supernode, &mut cause);
         let cannot_close = supernode.predecessor.as_ref().is_some_and(|before| !health_view.all_serve(&before.slots));
         let broken = broken || cannot_close;
         let next = placement::successor(map, health_view, layout, supernode, &cause);
@@ -157,20 +162,20 @@ impl Case {
         }
     }
 
-    fn is_gathering(&self) -> bool {
-        self.gathering_until.is_some_and(|until| Instant::now() < until)
+    fn awaits_rejoin(&self) -> bool {
+        self.rejoin_deadline.is_some_and(|until| Instant::now() < until)
     }
 
     /// Whether a quorum of the term's disks is up, no returning peer is worth waiting for, and no attempt is under way.
-    fn may_end(&mut self, Scene { map, health_view, watch, .. }: &Scene, supernode: &Supernode) -> bool {
+    fn may_end(&mut self, GridSnapshot { map, health_view, watch, .. }: &GridSnapshot, supernode: &Supernode) -> bool {
         let ending = Ending::of(map, supernode);
         let up = || supernode.slots.iter().filter(|slot| health_view.disk(slot.owner).is_some());
         let restarted = up().filter(|slot| !health_view.serves(slot)).count() > SLOTS - QUORUM;
-        if !ending.is_possible_with(up().count()) || (restarted && self.gathering_until.is_none()) {
-            self.gathering_until = Some(Instant::now() + GATHERING);
+        if !ending.is_possible_with(up().count()) || (restarted && self.rejoin_deadline.is_none()) {
+            self.rejoin_deadline = Some(Instant::now() + REJOIN_GRACE);
         }
         let mut members = supernode.slots.iter().filter(|slot| slot.mount.is_some() && !map.is_forgotten(slot.owner));
-        let awaited = self.is_gathering() && members.any(|slot| !health_view.is_up(slot.owner.node));
+        let awaited = self.awaits_rejoin() && members.any(|slot| !health_view.is_up(slot.owner.node));
         let idle = match self.stage {
             Stage::Running => true,
             Stage::RetryAt(at) => Instant::now() >= at,
@@ -181,16 +186,16 @@ impl Case {
 
     /// Adds to `cause` the owners that answer no ping. Replacing them always helps, so neither the backoff nor a
     /// general stall delays it.
-    fn add_the_unreached(
+    fn add_unreachable_owners(
         &mut self,
-        Scene { health_view, watch, .. }: &Scene,
+        GridSnapshot { health_view, watch, .. }: &GridSnapshot,
         supernode: &Supernode,
         cause: &mut Cause,
     ) {
         let laggards = health_view.chain(supernode).map_or(&[][..], |chain| &chain.laggards);
         let is_blocked = !health_view.is_open(supernode) || !laggards.is_empty();
         self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or_else(Instant::now));
-        if self.stage != Stage::Running || self.is_gathering() {
+        if self.stage != Stage::Running || self.awaits_rejoin() {
             return;
         }
         let timeout = BLOCKED_TIMEOUT * watch.slack.factor().into();
@@ -206,7 +211,11 @@ impl Case {
     }
 
     /// Returns the complaints that have lasted long enough to act on, and whether the term is broken.
-    fn complaints(&mut self, Scene { health_view, stall, .. }: &Scene, supernode: &Supernode) -> (Cause, bool) {
+    fn complaints(
+        &mut self,
+        GridSnapshot { health_view, stall, .. }: &GridSnapshot,
+        supernode: &Supernode,
+    ) -> (Cause, bool) {
         if self.stage != Stage::Running {
             return (self.cause.clone(), self.complaint);
         }
@@ -222,7 +231,7 @@ impl Case {
         let condition = chain.map(|chain| chain.condition);
 
         // Ignore complaints just after an outage, since they are about the outage.
-        let troubled = (chain.is_none() || isolated || !slow.is_empty()) && !self.is_gathering();
+        let troubled = (chain.is_none() || isolated || !slow.is_empty()) && !self.awaits_rejoin();
         self.troubled_since = troubled.then(|| self.troubled_since.unwrap_or_else(Instant::now));
         if !troubled && condition == Some(Condition::Open) && self.began.elapsed() > PROVEN_AFTER {
             self.streak = 0;
@@ -231,7 +240,7 @@ impl Case {
             return (Cause::default(), false);
         }
         let broken = condition == Some(Condition::Broken);
-        if troubled && should_make_way(health_view, supernode, &slow, isolated) {
+        if troubled && should_step_down(health_view, supernode, &slow, isolated) {
             return (Cause { depose: true, ..Cause::default() }, broken);
         }
         let Some(since) = self.troubled_since.filter(|since| since.elapsed() >= stall.timeout) else {
@@ -249,7 +258,7 @@ impl Case {
 
 /// Whether the leader should step down because it is in a partial partition and some peer is not. That peer can reach
 /// both sides, so no owner needs to be replaced.
-fn should_make_way(health_view: &HealthView, supernode: &Supernode, slow: &[u8], isolated: bool) -> bool {
+fn should_step_down(health_view: &HealthView, supernode: &Supernode, slow: &[u8], isolated: bool) -> bool {
     let is_beside_partial_partition = |slot: &Slot| health_view.beside_partial_partitions.contains(&slot.owner.node);
     // Any node that has failed to reach a cut-off node looks partly partitioned, so more evidence is needed.
     let is_parted =
