@@ -52,7 +52,7 @@ use crate::{
     expected::Expected,
     gateway::{Gateway, Meter, NodeGate, Postponements, WriteThrottle},
     gather::BlockReader,
-    leader::Roster,
+    leader::Leaders,
     local_map::LocalMap,
     peer::Peer,
     relay::Relay,
@@ -89,7 +89,7 @@ pub struct Node {
     spill_memory: Arc<Memory>,
 
     /// The leaders that run on this node.
-    roster: Roster,
+    leaders: Leaders,
     beat: Arc<Beat>,
     expected: Arc<Expected>,
 
@@ -122,7 +122,7 @@ impl Node {
             peers: RwLock::default(),
             counters: Arc::default(),
             spill_memory: Arc::default(),
-            roster: Roster::default(),
+            leaders: Leaders::default(),
             expected: Arc::default(),
             postponements: Arc::default(),
             meter: Arc::default(),
@@ -174,7 +174,7 @@ impl Node {
         let mut version = 0;
         loop {
             let map = self.map.newer_than(version).await;
-            self.roster.follow(&self, &map, &self.peers());
+            self.leaders.follow(&self, &map, &self.peers());
             version = map.version;
         }
     }
@@ -189,7 +189,7 @@ impl Node {
             map: self.map.current().ok().map(|map| (map.grid, map.version)),
             governance: Governance { acceptor, is_bound, ungoverned: self.coordinators.ungoverned.lock().clone() },
             disks: peers.iter().map(|peer| peer.store.report()).collect(),
-            leading: self.roster.reports(),
+            leading: self.leaders.reports(),
             oldest_receipt: self.postponements.oldest(),
             coordinator: self.coordinators.active().map(|(name, _)| name),
             sweep_due: peers.iter().any(|peer| peer.sweeper.is_due()),

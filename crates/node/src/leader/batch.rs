@@ -1,4 +1,4 @@
-//! Putting one batch together: what goes into it, whether the disks have room, and where its blocks come to lie.
+//! Building one batch: its records, the disk space that it needs, and where in a container its new blocks go.
 
 use std::collections::BTreeSet;
 
@@ -14,19 +14,21 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{Fault, peer::Fragments};
 
-use super::Leader;
+use super::{chain::Chain, reach::Reach};
+use crate::local_map::LocalMap;
 
-/// A batch this large gains little by waiting for the beat.
+/// A batch this large is sent at once: it would gain little by waiting for more writes.
 const WORTHWHILE_BYTES: usize = 4 << 20;
-/// A record costs a leader about as much time as this many bytes of a block. Without it, a batch of tiny blocks would
-/// take a second.
+/// A record costs a leader about as much time as this many bytes of a block. If records weighed nothing, a batch of
+/// tiny blocks would take a second.
 const RECORD_WEIGHT: usize = 1024;
 /// A block's record is no longer than this, besides its children.
 const BLOCK_RECORD_BYTES: u64 = 128;
 
+/// An item of a proposal. Each becomes one record of a batch.
 pub enum Item {
     Record(Record),
-    /// Becomes a touch if the block is stored by the time that its turn comes.
+    /// A verified, erasure-coded block. It becomes a mere touch if the block is already stored when its turn comes.
     Block {
         address: Address,
         shape: Shape,
@@ -37,7 +39,8 @@ pub enum Item {
 }
 
 impl Item {
-    /// What it adds to a batch before erasure coding, and never less than it adds to the manifest (R19).
+    /// The bytes that this item adds to a batch before erasure coding. Never less than it adds to the manifest, so that
+    /// limiting the weight keeps the manifest readable (R19).
     pub fn weight(&self) -> usize {
         RECORD_WEIGHT
             + match self {
@@ -48,28 +51,53 @@ impl Item {
             }
     }
 
-    /// The room that it needs on each disk. All may pass through the journal, and so counts twice. A record counts once
-    /// more, for the room that a disk keeps free for its next checkpoint.
+    /// The space that this item needs on each disk. Everything may pass through the journal (the write-ahead log), and
+    /// so counts twice. A record counts once more, for the space that a disk keeps free for its next checkpoint.
     fn disk_bytes(&self) -> u64 {
         let Self::Block { shape, encoded, .. } = self else { return 0 };
         2 * u64::from(encoded.payload.fragment_bytes()) + 3 * (BLOCK_RECORD_BYTES + 32 * shape.children().len() as u64)
     }
 }
 
-#[derive(Default)]
 pub struct Batch {
+    pub records: Vec<Record>,
+    /// Each slot's fragments, if the batch has new blocks.
+    pub fragments: Option<[Fragments; SLOTS]>,
+}
+
+pub struct BatchBuilder<'a> {
+    map: &'a LocalMap,
+    chain: &'a Chain,
+    reach: &'a Reach,
+    /// The acknowledged state that the batch will follow.
+    state: &'a State,
     pub weight: usize,
     records: Vec<Record>,
     blocks: Vec<(Location, Encoded)>,
     addresses: BTreeSet<Address>,
     disk_bytes: u64,
-    /// The roots as its records will leave them, if it has any root requests.
+    /// The roots as they will be after this batch, if it has any root requests.
     roots: Option<Roots>,
 }
 
-impl Batch {
+impl<'a> BatchBuilder<'a> {
+    pub fn new(map: &'a LocalMap, chain: &'a Chain, reach: &'a Reach, state: &'a State) -> Self {
+        Self {
+            map,
+            chain,
+            reach,
+            state,
+            weight: 0,
+            records: Vec::new(),
+            blocks: Vec::new(),
+            addresses: BTreeSet::new(),
+            disk_bytes: 0,
+            roots: None,
+        }
+    }
+
     pub fn is_complete(&self, limits: &Limits) -> bool {
-        // A block that followed this in its batch would open the same container again.
+        // `CloseContainer` ends a batch: a block that followed it in the same batch would open the container again.
         self.weight >= limits.batch_bytes || matches!(self.records.last(), Some(Record::CloseContainer))
     }
 
@@ -77,78 +105,81 @@ impl Batch {
         self.weight >= WORTHWHILE_BYTES
     }
 
-    /// Its records, and each slot's fragments if it has blocks.
-    pub fn into_parts(self) -> (Vec<Record>, Option<[Fragments; SLOTS]>) {
+    /// Reserves disk space in this batch for the items, and returns whether they may be added.
+    ///
+    /// A full disk refuses new blocks only (R13). Writes are checked on arrival too, but thousands may have passed that
+    /// check before a disk reported that it was nearly full.
+    pub fn reserve_space(&mut self, items: &[Item]) -> bool {
+        let disk_bytes = self.disk_bytes + items.iter().map(Item::disk_bytes).sum::<u64>();
+        let is_new =
+            |item: &Item| matches!(item, Item::Block { address, .. } if !self.reach.is_sound(self.state, address));
+        // All the leaders that use a disk see the same free space and send at the same moment, so each takes only its
+        // share. The first blocks of a batch may use all the space, or a large write might never fit.
+        let sharers =
+            self.map.current().map_or(1, |map| (map.supernodes.len() * SLOTS).div_ceil(map.nodes.len().max(1)));
+        let share = self.chain.peers.spare_bytes() / if self.disk_bytes == 0 { 1 } else { sharers.max(1) as u64 };
+        if disk_bytes > share {
+            return !items.iter().any(is_new);
+        }
+        self.disk_bytes = disk_bytes;
+        true
+    }
+
+    /// Checks a root request again, against the roots as this batch will leave them. Thousands of requests may have
+    /// passed the check on arrival against the same acknowledged state.
+    pub fn screen_root(&mut self, items: &[Item]) -> Result<(), Fault> {
+        let [Item::Record(Record::Root { request, stamp })] = items else { return Ok(()) };
+        let roots = self.roots.as_ref().unwrap_or(&self.state.roots);
+        let screened = roots.screen(request, stamp, self.state.epoch(), self.chain.peers.any_full());
+        self.roots = Some(screened.map_err(|outcome| match *outcome {
+            Outcome::Refused(error) if error.is_retryable() => error.into(),
+            Outcome::Expired => Error::Expired.into(),
+            // The answer may depend on this very batch, which is not durable yet (R2).
+            _ => Fault::NotNow("another copy of the request is being written".into()),
+        })?);
+        Ok(())
+    }
+
+    /// Adds the item's record. Returns the location of its fragments, unless it has none or the block is a duplicate.
+    pub fn add(&mut self, item: Item) -> Option<Location> {
+        let (record, location) = match item {
+            Item::Record(record) => (record, None),
+            Item::Block { address, oldest_receipt, .. }
+                if self.reach.is_sound(self.state, &address) || !self.addresses.insert(address) =>
+            {
+                (Record::Touch { address, oldest_receipt }, None)
+            }
+            Item::Block { address, shape, oldest_receipt, encoded, origin } => {
+                let (container, offset) = match self.blocks.last() {
+                    Some((last, _)) => (last.container, last.end()),
+                    None => self.place(),
+                };
+                let location = Location { container, offset, payload: encoded.payload, origin };
+                self.blocks.push((location, encoded));
+                (Record::Block { address, shape, location, oldest_receipt }, Some(location))
+            }
+        };
+        self.records.push(record);
+        location
+    }
+
+    /// Chooses the container and the offset for a batch's first block. The batch's other blocks follow it there.
+    fn place(&self) -> (ContainerId, u32) {
+        let limit = self.map.current().map_or(0, |map| map.settings.container_length());
+        match self.state.index.open_container() {
+            Some((id, open)) if open.length < limit && open.blocks < MAX_CONTAINER_BLOCKS => (id, open.length),
+            _ => (self.chain.pins.new_container(self.chain.supernode.term), 0),
+        }
+    }
+
+    pub fn finish(self) -> Batch {
         let fragments = self.blocks.first().map(|&(Location { container, offset, .. }, _)| {
             std::array::from_fn(|slot| {
                 let fragments: Vec<_> = self.blocks.iter().map(|(_, encoded)| encoded.fragment(slot)).collect();
                 Fragments { container, offset, bytes: fragments.concat().into() }
             })
         });
-        (self.records, fragments)
-    }
-}
-
-impl Leader {
-    /// R13: thousands of blocks may have been let in before a disk said that it was nearly full.
-    pub(super) fn find_room(&self, batch: &mut Batch, state: &State, items: &[Item]) -> bool {
-        let disk_bytes = batch.disk_bytes + items.iter().map(Item::disk_bytes).sum::<u64>();
-        let is_new = |item: &Item| matches!(item, Item::Block { address, .. } if !self.is_sound(state, address));
-        // Every leader on a disk is told the same figure, and all send on the same beat.
-        let sharers =
-            self.map.current().map_or(1, |map| (map.supernodes.len() * SLOTS).div_ceil(map.nodes.len().max(1)));
-        let share = self.peers.spare_bytes() / if batch.disk_bytes == 0 { 1 } else { sharers.max(1) as u64 };
-        if disk_bytes > share {
-            return !items.iter().any(is_new);
-        }
-        batch.disk_bytes = disk_bytes;
-        true
-    }
-
-    /// Screens a root request again, as its turn comes: thousands may have passed against the same acknowledged state.
-    pub(super) fn screen_root(&self, batch: &mut Batch, state: &State, items: &[Item]) -> Result<(), Fault> {
-        let [Item::Record(Record::Root { request, stamp })] = items else { return Ok(()) };
-        let roots = batch.roots.as_ref().unwrap_or(&state.roots);
-        let screened = roots.screen(request, stamp, state.epoch(), self.peers.any_full());
-        batch.roots = Some(screened.map_err(|outcome| match *outcome {
-            Outcome::Refused(error) if error.is_retryable() => error.into(),
-            Outcome::Expired => Error::Expired.into(),
-            // Its answer may rest on this very batch, and so cannot be given yet (R2).
-            _ => Fault::NotNow("another copy of the request is being written".into()),
-        })?);
-        Ok(())
-    }
-
-    /// Adds one record, and returns where the item's fragments go if they are needed.
-    pub(super) fn add(&self, batch: &mut Batch, state: &State, item: Item) -> Option<Location> {
-        let (record, location) = match item {
-            Item::Record(record) => (record, None),
-            Item::Block { address, oldest_receipt, .. }
-                if self.is_sound(state, &address) || !batch.addresses.insert(address) =>
-            {
-                (Record::Touch { address, oldest_receipt }, None)
-            }
-            Item::Block { address, shape, oldest_receipt, encoded, origin } => {
-                let (container, offset) = match batch.blocks.last() {
-                    Some((last, _)) => (last.container, last.end()),
-                    None => self.place(state),
-                };
-                let location = Location { container, offset, payload: encoded.payload, origin };
-                batch.blocks.push((location, encoded));
-                (Record::Block { address, shape, location, oldest_receipt }, Some(location))
-            }
-        };
-        batch.records.push(record);
-        location
-    }
-
-    /// Where a batch's first block goes. All its blocks go into one container.
-    fn place(&self, state: &State) -> (ContainerId, u32) {
-        let limit = self.map.current().map_or(0, |map| map.settings.container_length());
-        match state.index.open_container() {
-            Some((id, open)) if open.length < limit && open.blocks < MAX_CONTAINER_BLOCKS => (id, open.length),
-            _ => (self.pins.new_container(self.supernode.term), 0),
-        }
+        Batch { records: self.records, fragments }
     }
 }
 

@@ -1,4 +1,7 @@
-//! A term's twelve peers, as its leader sees them: waiting for all of them (R4), or for nine (R7).
+//! Replication: how a leader talks to the 12 peers of its term.
+//!
+//! A batch is acknowledged only when all 12 have it on disk (R4). A lookup needs a quorum of nine to confirm that the
+//! term has not been fenced (R7). This module also notes which peers are slow or full, for the leader's report.
 
 use std::{
     sync::{
@@ -27,12 +30,13 @@ use gridvault_wire::{
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::Instant};
 
-use super::{lateness::Lateness, wait::Wait};
+use super::{peer_wait::PeerWait, stragglers::StragglerDetector};
 use crate::{Node, coordinator_link::CoordinatorLink, rpc::Rpc};
 
 /// A request that has had no answer for this long is sent again.
 const TIMEOUT: Duration = Duration::from_secs(8);
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
+/// A peer lags if it answers this much later than the ninth.
 const LAG: Duration = Duration::from_millis(1200);
 const ISOLATED_AFTER: Duration = Duration::from_secs(2);
 
@@ -40,15 +44,16 @@ pub struct Peers {
     coordinators: Arc<CoordinatorLink>,
     rpc: Arc<Rpc>,
     pub shards: [Shard; SLOTS],
-    /// An owner that was down when the term was made can never join it.
+    /// Which slots have a mounted disk. An owner that was down when the term was created can never join it.
     pub mounted: [bool; SLOTS],
     joined: watch::Sender<[bool; SLOTS]>,
     spare_bytes: [AtomicU64; SLOTS],
     broken: AtomicBool,
-    wait: Mutex<Option<Wait>>,
-    lateness: Mutex<Lateness>,
+    wait: Mutex<Option<PeerWait>>,
+    stragglers: Mutex<StragglerDetector>,
     confirmations_begun: AtomicU64,
-    /// The number of the last round of confirmations that succeeded. One runs at a time, for all who wait.
+    /// The number of the last confirmation that succeeded. One confirmation runs at a time, and serves all the callers
+    /// that were waiting when it began.
     confirmed: tokio::sync::Mutex<u64>,
 }
 
@@ -64,13 +69,14 @@ impl Peers {
             spare_bytes: [u64::MAX; SLOTS].map(AtomicU64::new),
             broken: AtomicBool::new(false),
             wait: Mutex::new(None),
-            lateness: Mutex::new(Lateness::new()),
+            stragglers: Mutex::new(StragglerDetector::new()),
             confirmations_begun: AtomicU64::new(0),
             confirmed: tokio::sync::Mutex::new(0),
         }
     }
 
-    /// One peer's failure does not stop the others, since nine are enough to answer lookups.
+    /// Asks all the peers to join the term, and waits while they copy the log. One peer's failure does not stop the
+    /// others, since nine are enough to answer lookups.
     pub async fn join_all(&self) -> Result<(), Fault> {
         self.begin_waiting();
         join_all(self.shards.map(|shard| self.join(shard))).await.into_iter().collect()
@@ -82,7 +88,7 @@ impl Peers {
             return std::future::pending().await;
         }
         let mut copied = 0;
-        while let Joined::Copying { copied_bytes } = self.insist(shard, &Join(shard)).await? {
+        while let Joined::Copying { copied_bytes } = self.ask_until_answered(shard, &Join(shard)).await? {
             if copied_bytes != std::mem::replace(&mut copied, copied_bytes) {
                 self.note(|wait| wait.note_progress(slot));
             }
@@ -103,7 +109,8 @@ impl Peers {
         Ok(self.shards[slot])
     }
 
-    /// R4: returns once the batch is durable on all 12, and waits for as long as that could still happen.
+    /// Returns once the batch is durable on all 12 peers (R4). There is no timeout: this fails only when some peer can
+    /// never take the batch in this term.
     pub async fn append_to_all(
         &self,
         manifest: &Manifest,
@@ -114,7 +121,7 @@ impl Peers {
         let began = Instant::now();
         let append = async |request: Append| {
             let slot = usize::from(request.shard.slot);
-            self.note_room(slot, self.insist(request.shard, &request).await?.spare_bytes);
+            self.note_spare_bytes(slot, self.ask_until_answered(request.shard, &request).await?.spare_bytes);
             self.note(|wait| wait.note_answer(slot));
             Ok::<_, Fault>(began.elapsed())
         };
@@ -122,33 +129,37 @@ impl Peers {
         let requests =
             self.shards.map(|shard| Append { shard, manifest: manifest.clone(), fragments: fragments.next(), pace });
         let times = try_join_all(requests.map(append)).await?;
-        self.lateness.lock().note_batch(&times);
+        self.stragglers.lock().note_batch(&times);
         Ok(())
     }
 
-    /// Sends a closing batch. A peer that has it may have joined the next term and refuse a repeat, which must not keep
-    /// it from the others.
+    /// Sends the empty batch that closes a term that is handed over (R5). Errors are ignored: a peer that has the batch
+    /// may have joined the next term and refuse a repeat, and the other peers must still get it.
     pub async fn close(&self, link: Link) {
         let manifest = Bytes::from(frame::encode(&Manifest { link, records: Vec::new() }));
         let append = async |shard| {
-            self.insist(shard, &Append { shard, manifest: manifest.clone(), fragments: None, pace: Pace::Prompt }).await
+            self.ask_until_answered(
+                shard,
+                &Append { shard, manifest: manifest.clone(), fragments: None, pace: Pace::Prompt },
+            )
+            .await
         };
         join_all(self.shards.map(append)).await;
     }
 
-    /// Asks until the peer answers, or says that it never will in this term.
-    async fn insist<R: Request>(&self, shard: Shard, request: &R) -> Result<R::Reply, Fault> {
+    /// Retries, with exponential backoff, until the peer answers or says that it never will in this term.
+    async fn ask_until_answered<R: Request>(&self, shard: Shard, request: &R) -> Result<R::Reply, Fault> {
         let mut pause = Duration::from_millis(20);
         loop {
             match self.rpc.ask(shard.holder.node, request, TIMEOUT).await {
                 Err(Fault::Unreachable(_) | Fault::NotNow(_)) => tokio::time::sleep(pause).await,
-                reply => return reply.inspect_err(|fault| self.give_up(fault)),
+                reply => return reply.inspect_err(|fault| self.mark_broken(fault)),
             }
             pause = (pause * 2).min(Duration::from_millis(500));
         }
     }
 
-    /// R7: succeeds only if, at some time after the call, the term had not yet ended.
+    /// Has nine peers confirm the term (R7). Succeeds only if the term had not yet ended at some time after the call.
     pub async fn confirm(&self) -> Result<(), Fault> {
         let timeout = self.coordinators.stretched(CONFIRM_TIMEOUT);
         let begun_before = self.confirmations_begun.load(Relaxed);
@@ -164,8 +175,9 @@ impl Peers {
             while confirmations < QUORUM {
                 match answers.next().await? {
                     Ok(()) => confirmations += 1,
-                    // A read-only term writes nothing, and so has no other way to learn that it was left half ended.
-                    Err(fault @ Fault::Fenced) => self.give_up(&fault),
+                    // A read-only term appends nothing, so only here can it learn that a coordinator began to fence it
+                    // and did not finish.
+                    Err(fault @ Fault::Fenced) => self.mark_broken(&fault),
                     Err(_) => {}
                 }
             }
@@ -176,8 +188,9 @@ impl Peers {
         confirmed.ok_or_else(|| Fault::NotNow(format!("fewer than {QUORUM} of a supernode's {SLOTS} peers answer")))
     }
 
-    /// Notes that no batch can be acknowledged in this term any more.
-    pub fn give_up(&self, fault: &Fault) {
+    /// Notes that no batch can be acknowledged in this term any more. The leader's next report tells the coordinator,
+    /// which ends the term.
+    pub fn mark_broken(&self, fault: &Fault) {
         if !self.broken.swap(true, Relaxed) {
             let Shard { prefix, term, .. } = self.shards[0];
             tracing::debug!(?prefix, %term, %fault, "the term is broken");
@@ -188,11 +201,11 @@ impl Peers {
         self.broken.load(Relaxed)
     }
 
-    pub fn note_room(&self, slot: usize, spare_bytes: u64) {
+    pub fn note_spare_bytes(&self, slot: usize, spare_bytes: u64) {
         self.spare_bytes[slot].store(spare_bytes, Relaxed);
     }
 
-    /// What a batch's new blocks may take of each disk, going by what the fullest last said.
+    /// The space that new blocks may take on each disk, which is what the fullest disk last reported.
     pub fn spare_bytes(&self) -> u64 {
         self.spare_bytes.iter().map(|spare| spare.load(Relaxed)).min().unwrap_or(0)
     }
@@ -201,14 +214,14 @@ impl Peers {
         self.spare_bytes() == 0
     }
 
-    /// The slots that keep the chain waiting.
+    /// The slots that are holding up the batch in flight, or the opening of the term.
     pub fn laggards(&self) -> Vec<u8> {
         self.wait.lock().as_ref().map(|wait| wait.laggards(self.coordinators.stretched(LAG))).unwrap_or_default()
     }
 
-    /// Whether so many do that the fault may be the leader's own.
+    /// Whether so many peers are silent that the fault may be the leader's own, as in a network partition.
     pub fn is_isolated(&self) -> bool {
-        self.wait.lock().as_ref().is_some_and(|wait| wait.lacks_nine(self.coordinators.stretched(ISOLATED_AFTER)))
+        self.wait.lock().as_ref().is_some_and(|wait| wait.lacks_quorum(self.coordinators.stretched(ISOLATED_AFTER)))
     }
 
     /// Returns once this leader reaches neither nine peers nor a coordinator, and so would never learn of its
@@ -224,14 +237,14 @@ impl Peers {
 
     /// The slots that answer, but late time after time.
     pub fn stragglers(&self) -> Vec<u8> {
-        self.lateness.lock().stragglers()
+        self.stragglers.lock().stragglers()
     }
 
     fn begin_waiting(&self) {
-        *self.wait.lock() = Some(Wait::new());
+        *self.wait.lock() = Some(PeerWait::new());
     }
 
-    fn note(&self, change: impl FnOnce(&mut Wait)) {
+    fn note(&self, change: impl FnOnce(&mut PeerWait)) {
         self.wait.lock().as_mut().map(change);
     }
 }

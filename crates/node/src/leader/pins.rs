@@ -1,4 +1,7 @@
-//! New containers that peers may have files of, and that the state does not name yet. They must not be released (R11).
+//! Pins: protection for new containers that are still being written.
+//!
+//! A disk may delete a container that the state does not name (R11). A new container has files on the peers before the
+//! record that names it is applied, so it is pinned until then, and the leader never releases a pinned container.
 
 use std::collections::BTreeSet;
 
@@ -12,12 +15,12 @@ pub struct Pins(Mutex<NewContainers>);
 struct NewContainers {
     next: u32,
     pinned: BTreeSet<ContainerId>,
-    /// Those of them whose record is in the batch in flight, or else will never be written.
+    /// Pinned containers whose proposal failed. The record is either in the batch in flight, or will never be written.
     abandoned: BTreeSet<ContainerId>,
 }
 
 impl Pins {
-    /// It starts pinned.
+    /// Allocates the id of a new container, and pins it.
     pub fn new_container(&self, term: Term) -> ContainerId {
         let mut containers = self.0.lock();
         let id = ContainerId { term, number: containers.next };
@@ -26,17 +29,18 @@ impl Pins {
         id
     }
 
-    /// Only once the record that names it has been applied, or is certain never to be written.
+    /// Call this only once the record that names the container has been applied, or is certain never to be written.
     pub fn unpin(&self, id: ContainerId) {
         self.0.lock().pinned.remove(&id);
     }
 
-    /// For a container whose record was proposed in vain. It stays pinned until the next batch shows what came of that.
+    /// Call this if proposing the container's record failed. The record may still be in the batch in flight, so the
+    /// container stays pinned until the next batch has been applied.
     pub fn abandon(&self, id: ContainerId) {
         self.0.lock().abandoned.insert(id);
     }
 
-    /// Once a batch, with new blocks in `container` if it has any, is in the published state.
+    /// Call this once a batch is in the published state. `container` holds the batch's new blocks, if it has any.
     pub fn unpin_after_batch(&self, container: Option<ContainerId>) {
         let NewContainers { pinned, abandoned, .. } = &mut *self.0.lock();
         for id in std::mem::take(abandoned).into_iter().chain(container) {

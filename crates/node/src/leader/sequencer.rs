@@ -1,13 +1,18 @@
-//! Turning proposals into batches, one batch at a time.
+//! The sequencer: puts a supernode's writes in order, and commits them in batches (group commit).
 //!
-//! All that arrives while a batch is in flight goes into the next. So every batch is built on acknowledged state, logs
-//! differ by one batch at most, and a term's end leaves at most one batch in doubt.
+//! Every change to the state is handed to [`Sequencer::propose`]. One task, [`Sequencer::run`], takes the waiting
+//! proposals, makes a batch of them, appends it to the chain, and then answers them.
+//!
+//! Only one batch is in flight, and whatever arrives meanwhile goes into the next. So every batch is built on
+//! acknowledged state, the peers' logs differ by one batch at most, and a failover leaves at most one batch in doubt.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use gridvault_api::{Error, Pace};
+use gridvault_platform::Host;
 use gridvault_protocol::{
-    limits::MAX_PROPOSAL_BYTES,
+    SLOTS,
+    limits::{Limits, MAX_PROPOSAL_BYTES},
     manifest::{Link, Location, Manifest, Record},
     map::Position,
     state::{Outcome, State},
@@ -16,47 +21,58 @@ use gridvault_wire::Fault;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use super::{
-    Chain, Leader,
-    batch::{Batch, Item},
-    not_writable,
+    batch::{Batch, BatchBuilder, Item},
+    chain::Chain,
+    reach::Reach,
 };
-use crate::wait::within;
+use crate::{Node, beat::Beat, local_map::LocalMap, tasks::Tasks, wait::within};
 
-/// Applying more than this takes milliseconds, for which the node's other work should not wait.
+/// Applying more records than this takes milliseconds, so it is done on a compute thread.
 const MAX_QUICK_RECORDS: usize = 512;
+/// Backpressure: beyond this many bytes in the queue, proposers wait.
 const MAX_WAITING_BYTES: usize = 2 * MAX_PROPOSAL_BYTES;
 const MAX_WAITING_PROPOSALS: usize = 4096;
 const TIMEOUT: Duration = Duration::from_secs(20);
-/// A chain that falls idle for this long writes an empty batch, to put on record that the last was acknowledged.
+/// After this long without a proposal, the sequencer writes an empty batch. That puts on record that the last batch was
+/// acknowledged, so that its blocks are not in doubt after a failover (R6).
 const IDLE: Duration = Duration::from_millis(300);
 
-/// What came of an item, and where its fragments went if they were stored.
+/// The outcome of applying an item, and the location of its fragments if any were stored.
 pub type Applied = (Outcome, Option<Location>);
 
+/// Items that must go into one batch together.
 struct Proposal {
     items: Vec<Item>,
     pace: Pace,
     reply: oneshot::Sender<Result<Vec<Applied>, Fault>>,
-    room: OwnedSemaphorePermit,
+    permit: OwnedSemaphorePermit,
 }
 
-/// A proposal whose items are in the batch.
+/// A proposal whose items are in the current batch, and which is waiting for its answer.
 struct Taken {
     locations: Vec<Option<Location>>,
     reply: oneshot::Sender<Result<Vec<Applied>, Fault>>,
-    _room: OwnedSemaphorePermit,
+    _permit: OwnedSemaphorePermit,
 }
 
 /// The proposals that have yet to go into a batch.
 pub struct Queue {
     proposals: mpsc::Receiver<Proposal>,
-    /// It did not fit into the last batch, and begins the next.
+    /// A proposal that did not fit into the last batch, and so begins the next.
     left_over: Option<Proposal>,
 }
 
 pub struct Sequencer {
+    host: Arc<dyn Host>,
+    map: Arc<LocalMap>,
+    beat: Arc<Beat>,
+    limits: Limits,
+    tasks: Tasks,
+    chain: Arc<Chain>,
+    reach: Arc<Reach>,
     proposals: mpsc::Sender<Proposal>,
-    room: Arc<Semaphore>,
+    queue_bytes: Arc<Semaphore>,
+    /// The position of the closing batch, once the term is being handed over.
     closing: watch::Sender<Option<Position>>,
 }
 
@@ -70,26 +86,32 @@ impl Queue {
 }
 
 impl Sequencer {
-    pub fn new() -> (Self, Queue) {
+    /// Also returns the queue, which must be passed to [`Self::run`]. Proposals fail once `tasks` end.
+    pub fn new(node: &Node, tasks: Tasks, chain: Arc<Chain>, reach: Arc<Reach>) -> (Self, Queue) {
         let (proposals, receiver) = mpsc::channel(MAX_WAITING_PROPOSALS);
-        let room = Arc::new(Semaphore::new(MAX_WAITING_BYTES));
-        (Self { proposals, room, closing: watch::Sender::new(None) }, Queue { proposals: receiver, left_over: None })
+        let sequencer = Self {
+            host: node.host.clone(),
+            map: node.map.clone(),
+            beat: node.beat.clone(),
+            limits: node.config.limits,
+            tasks,
+            chain,
+            reach,
+            proposals,
+            queue_bytes: Arc::new(Semaphore::new(MAX_WAITING_BYTES)),
+            closing: watch::Sender::new(None),
+        };
+        (sequencer, Queue { proposals: receiver, left_over: None })
     }
 
-    /// Has the chain end with an empty batch at `position`, as soon as the one in flight is acknowledged.
-    pub fn close_at(&self, position: Position) {
-        self.closing.send_replace(Some(position));
-    }
-}
-
-impl Leader {
-    /// Returns once the items are acknowledged. After a fault, they may or may not come to be in the chain.
-    pub(super) async fn propose(&self, items: Vec<Item>, pace: Pace) -> Result<Vec<Applied>, Fault> {
+    /// Puts the items into one batch, and returns once all 12 peers have acknowledged it. After an error, the items may
+    /// or may not end up in the chain.
+    pub async fn propose(&self, items: Vec<Item>, pace: Pace) -> Result<Vec<Applied>, Fault> {
         if items.is_empty() {
             return Ok(Vec::new());
         }
-        // Refusing at once keeps a stalled chain from filling the lanes that lookups need.
-        if self.peers.is_broken() || !self.peers.laggards().is_empty() {
+        // Refuse at once while the chain is stalled, or waiting writes would fill the lanes that lookups need.
+        if self.chain.peers.is_broken() || !self.chain.peers.laggards().is_empty() {
             return Err(not_writable());
         }
         self.check_backlog(&items)?;
@@ -98,40 +120,53 @@ impl Leader {
             return Err(Fault::Malformed(format!("{weight} bytes are too much for one batch")));
         }
         let propose = async {
-            let room = self.sequencer.room.clone().acquire_many_owned(weight as u32).await.ok()?;
+            let permit = self.queue_bytes.clone().acquire_many_owned(weight as u32).await.ok()?;
             let (reply, applied) = oneshot::channel();
-            self.sequencer.proposals.send(Proposal { items, pace, reply, room }).await.ok()?;
+            self.proposals.send(Proposal { items, pace, reply, permit }).await.ok()?;
             applied.await.ok()
         };
         let applied = tokio::select! {
             biased;
             applied = within(TIMEOUT, "a supernode's peers", self.tasks.unless_ended(propose)) => applied?,
-            () = self.peers.until_cut_off() => return Err(not_writable()),
+            () = self.chain.peers.until_cut_off() => return Err(not_writable()),
         };
         applied.flatten().unwrap_or(Err(Fault::Fenced))
     }
 
-    pub(super) async fn record(&self, record: Record) -> Result<Outcome, Fault> {
+    /// Proposes one record, and returns its outcome.
+    pub async fn record(&self, record: Record) -> Result<Outcome, Fault> {
         self.record_at(Pace::Prompt, record).await
     }
 
-    pub(super) async fn record_at(&self, pace: Pace, record: Record) -> Result<Outcome, Fault> {
+    pub async fn record_at(&self, pace: Pace, record: Record) -> Result<Outcome, Fault> {
         let applied = self.propose(vec![Item::Record(record)], pace).await?;
         applied.into_iter().next().map(|(outcome, _)| outcome).ok_or(Fault::Fenced)
     }
 
-    pub(super) async fn sequence(&self, mut state: Arc<State>, mut queue: Queue) -> Result<Infallible, Fault> {
-        let (mut closing, mut was_overdue) = (self.sequencer.closing.subscribe(), false);
+    /// Hands the term over (R5): once the batch in flight is acknowledged, the chain ends with an empty batch at
+    /// `position`.
+    pub fn close_at(&self, position: Position) {
+        self.closing.send_replace(Some(position));
+    }
+
+    /// Commits one batch after another, starting from `state`, until the term ends or breaks.
+    pub async fn run(
+        &self,
+        mut state: Arc<State>,
+        mut queue: Queue,
+        on_checkpoint_overdue: impl Fn(),
+    ) -> Result<Infallible, Fault> {
+        let (mut closing, mut was_overdue) = (self.closing.subscribe(), false);
         loop {
             let is_overdue = self.is_checkpoint_overdue();
             if !std::mem::replace(&mut was_overdue, is_overdue) && is_overdue {
-                self.reconciler.wake();
+                on_checkpoint_overdue();
             }
             let closing_at = *closing.borrow_and_update();
             if let Some(position) = closing_at {
-                // Those who are waiting go on to the next leader at once.
+                // Dropping the queue fails the waiting proposals, so that their senders go to the next leader at once.
                 drop(queue);
-                self.peers.close(Link { position, previous: state.position }).await;
+                self.chain.peers.close(Link { position, previous: state.position }).await;
                 gridvault_protocol::mark("a term that is handed over");
                 return Err(Fault::Fenced);
             }
@@ -143,41 +178,43 @@ impl Leader {
             };
             let (batch, pace, taken) = self.form_batch(&state, first, &mut queue).await;
             let mut outcomes = self.commit(&mut state, batch, pace).await?.into_iter();
-            for Taken { locations, reply, _room } in taken {
+            for Taken { locations, reply, _permit } in taken {
                 let applied = locations.into_iter().zip(&mut outcomes).map(|(location, outcome)| (outcome, location));
                 drop(reply.send(Ok(applied.collect())));
             }
         }
     }
 
-    /// Takes all that is waiting and fits. While it has only bulk writes, it waits for more until the beat.
+    /// Makes a batch of the waiting proposals, as many as fit. While the batch is small and has only bulk writes, this
+    /// waits for more until the next beat (the node's group commit tick).
     async fn form_batch(
         &self,
         state: &State,
         mut next: Option<Proposal>,
         queue: &mut Queue,
     ) -> (Batch, Pace, Vec<Taken>) {
-        let (mut batch, mut taken, mut is_bulk) = (Batch::default(), Vec::new(), true);
+        let mut batch = BatchBuilder::new(&self.map, &self.chain, &self.reach, state);
+        let (mut taken, mut is_bulk) = (Vec::new(), true);
         let mut due = self.beat.next(self.host.wall_clock_ms());
         while let Some(proposal) = next {
-            // One that nobody waits for is skipped, and takes no room from the others.
-            let fits = proposal.reply.is_closed() || self.find_room(&mut batch, state, &proposal.items);
+            // A proposal whose sender has given up is skipped, and reserves no disk space.
+            let fits = proposal.reply.is_closed() || batch.reserve_space(&proposal.items);
             if !fits && !taken.is_empty() {
                 queue.left_over = Some(proposal);
                 break;
             }
-            let Proposal { items, pace, reply, room } = proposal;
+            let Proposal { items, pace, reply, permit } = proposal;
             if !fits {
                 gridvault_protocol::mark("blocks that were waiting when a disk filled");
                 drop(reply.send(Err(Error::Full.into())));
             } else if reply.is_closed() {
-                // Nobody is left to be told.
-            } else if let Err(fault) = self.screen_root(&mut batch, state, &items) {
+                // The sender has given up.
+            } else if let Err(fault) = batch.screen_root(&items) {
                 drop(reply.send(Err(fault)));
             } else {
-                let locations = items.into_iter().map(|item| self.add(&mut batch, state, item)).collect();
-                batch.weight += room.num_permits();
-                taken.push(Taken { locations, reply, _room: room });
+                let locations = items.into_iter().map(|item| batch.add(item)).collect();
+                batch.weight += permit.num_permits();
+                taken.push(Taken { locations, reply, _permit: permit });
             }
             is_bulk &= pace == Pace::Bulk;
             due = due.filter(|_| is_bulk && !batch.is_worthwhile());
@@ -187,16 +224,18 @@ impl Leader {
                 None => queue.proposals.try_recv().ok(),
             };
         }
-        (batch, if is_bulk { Pace::Bulk } else { Pace::Prompt }, taken)
+        (batch.finish(), if is_bulk { Pace::Bulk } else { Pace::Prompt }, taken)
     }
 
+    /// Appends a batch to all 12 peers. Only then applies it to `state` and publishes the result, so that nothing is
+    /// answered from a batch that is not durable (R2).
     async fn commit(&self, state: &mut Arc<State>, batch: Batch, pace: Pace) -> Result<Vec<Outcome>, Fault> {
         let previous = state.position;
         let link = Link { position: Position { number: previous.number.saturating_add(1), ..previous }, previous };
-        let (records, fragments) = batch.into_parts();
+        let Batch { records, fragments } = batch;
         let container = fragments.as_ref().map(|[first, ..]| first.container);
         let manifest = Manifest { link, records };
-        self.peers.append_to_all(&manifest, fragments, pace).await?;
+        self.chain.peers.append_to_all(&manifest, fragments, pace).await?;
 
         let slow = |record: &Record| {
             matches!(record, Record::Advance { .. } | Record::RoundResult { .. } | Record::Rewrite { .. })
@@ -206,8 +245,49 @@ impl Leader {
         let apply = move || (next.apply(&manifest), Arc::new(next));
         let outcomes;
         (outcomes, *state) = if is_slow { self.host.compute(apply).await } else { apply() };
-        self.chain.send_replace(Some(Chain { state: state.clone(), open: true }));
-        self.pins.unpin_after_batch(container);
+        self.chain.publish(state.clone());
+        self.chain.pins.unpin_after_batch(container);
         Ok(outcomes)
     }
+
+    /// Backpressure: refuses clients' items, with a retryable error, while the log is over its limit (R19).
+    ///
+    /// Checkpoints run under the background budget and writes do not, so without this a log could grow until the disks
+    /// were full. The grid's own records are never held back: they grow with the state, not with what clients send.
+    fn check_backlog(&self, items: &[Item]) -> Result<(), Fault> {
+        let (log_bytes, max_bytes) = self.backlog();
+        let is_held = |item: &Item| match item {
+            // A deletion may free the space that the checkpoint needs, so deletions go on up to twice the limit.
+            Item::Record(Record::Root { request, .. }) if request.retain.is_none() && request.delete.is_some() => {
+                log_bytes / 2 > max_bytes
+            }
+            Item::Block { .. } | Item::Record(Record::Root { .. } | Record::Touch { .. }) => true,
+            Item::Record(_) => false,
+        };
+        if log_bytes > max_bytes && items.iter().any(is_held) {
+            gridvault_protocol::mark("a write that is held back for a checkpoint");
+            let why = "a supernode's checkpoint has fallen behind its writes; a larger `gridvault budget` speeds it up";
+            return Err(Fault::NotNow(why.into()));
+        }
+        Ok(())
+    }
+
+    /// Whether the log is half way to its limit, which makes the next checkpoint urgent.
+    pub fn is_checkpoint_overdue(&self) -> bool {
+        let (log_bytes, max_bytes) = self.backlog();
+        log_bytes > max_bytes / 2
+    }
+
+    /// The length of the log on the leader's own disk, and its limit.
+    fn backlog(&self) -> (u64, u64) {
+        let (log_bytes, checkpoint) = self.chain.disk.state_reader.log_size(self.chain.supernode.prefix);
+        let least_bytes = self.map.current().map_or(0, |map| map.settings.checkpoint_after_bytes);
+        (log_bytes, checkpoint.max_log_bytes(least_bytes, &self.limits))
+    }
+}
+
+pub fn not_writable() -> Fault {
+    Fault::NotNow(format!(
+        "a supernode is waiting for peers that are down or late, since writing needs all {SLOTS}; see `gridvault status`"
+    ))
 }

@@ -1,12 +1,16 @@
-//! The one loop that makes a supernode's disks what its chain and the map say: ask, compare, do the maintenance tasks,
-//! and again.
+//! The reconciler: a control loop that makes a supernode's disks hold what its chain and the map say they should.
 //!
-//! Repair, moves, scrubbing, compaction and the rewriting after a split are all maintenance tasks of this loop.
+//! Each pass is a *survey*: ask every disk what it has (`inventory`), compare that with the state, and list the
+//! maintenance tasks that are due. The loop then runs the most urgent tasks (`schedule`, `maintenance`), and surveys
+//! again. Repair, moves, scrubbing, compaction, checkpoints and the rewriting after a split are all such tasks.
+//!
+//! The reconciler also tells disks which files they may delete (`release`, `strays`). It remembers nothing from one
+//! term to the next. Which tasks are due is decided in `protocol/maintenance`.
 
-mod look;
+mod inventory;
 mod maintenance;
 mod release;
-mod shift;
+mod schedule;
 mod strays;
 
 use std::{
@@ -18,6 +22,7 @@ use std::{
     time::Duration,
 };
 
+use gridvault_platform::Host;
 use gridvault_protocol::{
     SLOTS,
     maintenance::{MaintenanceTask, Situation},
@@ -29,47 +34,202 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{Fault, leader::Suspect, peer::Shard};
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Notify, watch},
-    time::Instant,
-};
+use tokio::{sync::Notify, time::Instant};
 
 use self::strays::Strays;
-use super::{Chain, Leader};
+use super::{
+    chain::{Chain, Snapshot},
+    reach::Reach,
+    sequencer::Sequencer,
+};
+use crate::{Node, budget::Budget, coordinator_link::CoordinatorLink, local_map::LocalMap, rpc::Rpc};
 
-/// After a look in which too few holders answered.
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-/// Between surveys, while something is amiss that this leader cannot mend by itself.
-const SHORT_REST: Duration = Duration::from_millis(300);
-/// While nothing is amiss, but it waits for others to finish something.
-const WAITING_REST: Duration = Duration::from_millis(900);
-const LONG_REST: Duration = Duration::from_secs(5);
-/// Added to that, for as long as nothing is written.
-const IDLE_REST: Duration = Duration::from_secs(25);
+/// The pause after an inventory in which too few disks answered.
+const INVENTORY_PAUSE: Duration = Duration::from_millis(100);
+/// The pause between surveys while something is wrong that this leader cannot repair by itself.
+const RETRY_PAUSE: Duration = Duration::from_millis(300);
+/// The pause between surveys while nothing is wrong, but the leader is waiting for others to finish something.
+const WAITING_PAUSE: Duration = Duration::from_millis(900);
+const HEALTHY_PAUSE: Duration = Duration::from_secs(5);
+/// The most that is added to [`HEALTHY_PAUSE`] while nothing is written.
+const IDLE_PAUSE: Duration = Duration::from_secs(25);
 const REEXAMINE_EVERY: Duration = Duration::from_secs(20);
 const MAX_SUSPECTS: usize = 1024;
 
-#[derive(Default)]
 pub struct Reconciler {
+    host: Arc<dyn Host>,
+    map: Arc<LocalMap>,
+    coordinators: Arc<CoordinatorLink>,
+    rpc: Arc<Rpc>,
+    budget: Arc<Budget>,
+    chain: Arc<Chain>,
+    sequencer: Arc<Sequencer>,
+    reach: Arc<Reach>,
+    /// The result of the last survey.
     survey: Mutex<Option<Survey>>,
-    /// Containers with fewer than 9 holders in reach. `None` until every owner has been heard.
-    out_of_reach: watch::Sender<Option<BTreeSet<ContainerId>>>,
     /// Files in which a reader has found a bad fragment.
     suspects: Mutex<BTreeSet<(ContainerId, u8)>>,
-    /// For each container that has been reexamined since its last loss, the holders that some owner did not reach.
+    /// For each container that has been reexamined since its last loss, the disks that some owner could not reach then.
     missed: Mutex<BTreeMap<ContainerId, BTreeSet<Holder>>>,
     strays: Mutex<Strays>,
-    /// All 12 owners have been seen with this term's log, and all of the checkpoint that it follows.
+    /// Whether the last survey saw all 12 owners with this term's log, and with all of the checkpoint before the log.
     logs_whole: AtomicBool,
     woken: Notify,
 }
 
 impl Reconciler {
+    pub fn new(node: &Node, chain: Arc<Chain>, sequencer: Arc<Sequencer>, reach: Arc<Reach>) -> Self {
+        Self {
+            host: node.host.clone(),
+            map: node.map.clone(),
+            coordinators: node.coordinators.clone(),
+            rpc: node.rpc.clone(),
+            budget: node.budget.clone(),
+            chain,
+            sequencer,
+            reach,
+            survey: Mutex::default(),
+            suspects: Mutex::default(),
+            missed: Mutex::default(),
+            strays: Mutex::default(),
+            logs_whole: AtomicBool::new(false),
+            woken: Notify::new(),
+        }
+    }
+
+    /// Surveys and repairs until the term ends.
+    pub async fn run(&self) {
+        let mut history = History::default();
+        loop {
+            let snapshot = self.chain.snapshot_where(|_| true).await;
+            let (Ok(map), Ok(supernode)) = (self.map.current(), self.chain.in_map()) else { return };
+            let position = snapshot.state.position;
+            let pause = match self.survey(&mut history, snapshot, &map, &supernode).await {
+                Next::Pause(pause) => pause,
+                Next::Work(state, tasks) => match self.work(&mut history, state, tasks).await {
+                    Ok(()) => continue,
+                    Err(_) => RETRY_PAUSE,
+                },
+            };
+            let concerns_us = |newer: &Map| {
+                newer.supernodes.get(&supernode.prefix) != Some(&supernode)
+                    || (&newer.scrub, newer.collection.requested) != (&map.scrub, map.collection.requested)
+            };
+            tokio::select! {
+                biased;
+                () = self.woken.notified() => {}
+                _ = self.map.wait_until(concerns_us) => {}
+                () = self.pause(pause, position) => {}
+            }
+        }
+    }
+
+    /// Runs the most urgent of the tasks, and fails if any of those failed.
+    async fn work(&self, history: &mut History, state: Arc<State>, tasks: Vec<MaintenanceTask>) -> Result<(), Fault> {
+        let reexaminations = tasks.iter().filter(|task| matches!(task, MaintenanceTask::Reexamine(_))).count();
+        let done = tokio::select! {
+            biased;
+            done = self.run_time_slice(state, tasks) => done,
+            never = self.finish_first_inventory() => match never {},
+        };
+        done.rotten_slots.iter().for_each(|slot| history.holdings[usize::from(*slot)].distrusted = true);
+        if reexaminations > 0 && done.reexamined == reexaminations {
+            history.reexamined = Some(Instant::now());
+        }
+        done.failure.map_or(Ok(()), Err)
+    }
+
+    /// Sleeps between surveys. A healthy supernode sleeps on, for up to [`IDLE_PAUSE`], while its chain stays at
+    /// `surveyed`.
+    async fn pause(&self, pause: Duration, surveyed: Position) {
+        tokio::time::sleep(pause).await;
+        if pause >= HEALTHY_PAUSE {
+            let written = self.chain.snapshot_where(|now| now.state.position != surveyed);
+            drop(tokio::time::timeout(IDLE_PAUSE, written).await);
+        }
+    }
+
+    /// Takes an inventory, publishes what it shows, and decides what to do next.
+    async fn survey(
+        &self,
+        history: &mut History,
+        Snapshot { state, open }: Snapshot,
+        map: &Map,
+        supernode: &Supernode,
+    ) -> Next {
+        let Some(findings) = self.take_inventory(&mut history.holdings, &state, open, supernode).await else {
+            return Next::Pause(INVENTORY_PAUSE);
+        };
+        history.note_previous_owners();
+        let holdings = &history.holdings;
+        let has_log = |slot: &Holdings| slot.owner.as_ref().is_some_and(|it| it.joined && it.log_checked.is_some());
+        self.logs_whole.store(holdings.iter().all(has_log), Relaxed);
+        let suspects = self.suspects_among(&findings);
+        let before = self.survey.lock().clone().unwrap_or_default();
+        // Garbage collection that an admin has asked for is followed by one thorough compaction.
+        let requested = map.collection.requested;
+        let thorough = state.epoch() >= requested && before.compacted.max(map.collection.compacted) < requested;
+        let reexamine = history.reexamined.is_none_or(|when| when.elapsed() >= REEXAMINE_EVERY);
+        let (settings, scrub, open) = (&map.settings, &map.scrub, open && !self.chain.peers.is_broken());
+        let situation = Situation {
+            state: &state,
+            supernode,
+            holdings,
+            findings: &findings,
+            settings,
+            scrub,
+            suspects: &suspects,
+            open,
+            reexamine,
+            thorough,
+            checkpoint_overdue: self.sequencer.is_checkpoint_overdue(),
+            busy: self.budget.is_busy(),
+            quiet_for: self.budget.quiet_for(),
+        };
+        let tasks = situation.tasks();
+
+        let unswept = self.prompt_sweeps(&state, supernode, holdings).await;
+        let mut survey = summarize(&state, supernode, holdings, &findings);
+        survey.possible_losses.extend(self.possible_losses(&state, supernode));
+        survey.unconfirmed_blocks = self.unconfirmed_blocks(&state);
+        let out_of_reach = |id| self.reach.is_out_of_reach(id);
+        let damage_in_reach = state.index.damaged().any(|(_, _, entry)| !out_of_reach(entry.location.container));
+        survey.check_pending = history.reexamined.is_none() && damage_in_reach;
+        survey.undecided |= survey.check_pending && state.index.damaged().any(|(_, it, _)| it == Damage::Unconfirmed);
+        survey.rewriting = tasks.rewriting || unswept;
+        survey.scrubbed = if tasks.scrubbed { scrub.pass } else { before.scrubbed };
+        let compacted = thorough && tasks.compacted && !unswept;
+        survey.compacted = if compacted { requested } else { before.compacted.max(map.collection.compacted) };
+        let needs_retry =
+            unswept || survey.check_pending || self.chain.peers.any_full() || holdings.iter().any(|slot| slot.silent);
+        let waiting = !survey.unreached_homes.is_empty() || !open || (thorough && !compacted) || survey.inherits;
+        *self.survey.lock() = Some(survey);
+        self.strays.lock().note_surveyed(supernode, &state);
+
+        match tasks.list[..] {
+            [_, ..] => Next::Work(state, tasks.list),
+            [] if needs_retry => Next::Pause(RETRY_PAUSE),
+            [] if waiting => Next::Pause(WAITING_PAUSE),
+            // A survey costs in proportion to the number of containers, and when all is well it is only a precaution.
+            [] => Next::Pause(HEALTHY_PAUSE + Duration::from_millis(findings.len() as u64)),
+        }
+    }
+
+    /// Notes files in which a reader has found a bad fragment, so that they are checked and repaired soon.
+    pub fn suspect(&self, Suspect { files, .. }: Suspect) {
+        let mut suspects = self.suspects.lock();
+        let free = MAX_SUSPECTS.saturating_sub(suspects.len());
+        suspects.extend(files.into_iter().take(free));
+        self.wake();
+    }
+
+    /// Cuts short the pause before the next survey.
     pub fn wake(&self) {
         self.woken.notify_one();
     }
 
-    pub fn survey(&self) -> Option<Survey> {
+    /// The last survey, for the leader's report, brought up to date with the strays and suspects found since.
+    pub fn last_survey(&self) -> Option<Survey> {
         let strays = self.strays.lock().wanted();
         let has_leads = !strays.is_empty() || !self.suspects.lock().is_empty();
         self.survey.lock().clone().map(|survey| Survey {
@@ -77,14 +237,6 @@ impl Reconciler {
             strays,
             ..survey
         })
-    }
-
-    pub async fn first_look(&self) {
-        drop(self.out_of_reach.subscribe().wait_for(Option::is_some).await);
-    }
-
-    pub fn is_out_of_reach(&self, container: ContainerId) -> bool {
-        self.out_of_reach.borrow().as_ref().is_some_and(|containers| containers.contains(&container))
     }
 
     pub fn suspects_a_loss(&self) -> bool {
@@ -98,24 +250,24 @@ impl Reconciler {
         unconfirmed.filter(|(_, _, entry)| examined.contains_key(&entry.location.container)).count() as u64
     }
 
-    /// A loss is recorded even if previous owners were silent (R6), so it is in doubt unless a repair has heard all of
-    /// them.
-    fn doubts_of_records(&self, state: &State, supernode: &Supernode) -> Vec<PossibleLoss> {
+    /// A loss is recorded even if previous owners were silent (R6). So the loss is reported as in doubt, together with
+    /// those previous owners, until a repair has heard from all of them.
+    fn possible_losses(&self, state: &State, supernode: &Supernode) -> Vec<PossibleLoss> {
         let mut missed = self.missed.lock();
         missed.retain(|id, _| state.index.containers().contains_key(id));
         let mut blocks = BTreeMap::<_, u64>::new();
         for (_, _, entry) in state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost) {
             *blocks.entry(missed.get(&entry.location.container)).or_default() += 1;
         }
-        let doubt = |(missed, blocks): (Option<&BTreeSet<Holder>>, u64)| {
+        let possible_loss = |(missed, blocks): (Option<&BTreeSet<Holder>>, u64)| {
             let previous_owners = Shard::all_of(supernode).filter(|shard| !shard.is_owners(supernode));
             let unheard = previous_owners.filter(|shard| missed.is_none_or(|missed| missed.contains(&shard.holder)));
             PossibleLoss { blocks, slots_needed: 1, unheard: unheard.map(|shard| (shard.slot, shard.holder)).collect() }
         };
-        blocks.into_iter().map(doubt).collect()
+        blocks.into_iter().map(possible_loss).collect()
     }
 
-    /// Forgets the suspects that no fill could mend, and returns the rest.
+    /// Forgets the suspect files that no fill could repair, and returns the rest.
     fn suspects_among(&self, findings: &[Finding]) -> BTreeSet<(ContainerId, u8)> {
         let is_held = |&(id, slot): &(ContainerId, u8)| {
             let finding = findings.iter().find(|finding| finding.id == id && !finding.is_out_of_reach());
@@ -130,17 +282,17 @@ impl Reconciler {
 
 /// What the loop carries from one survey to the next.
 #[derive(Default)]
-struct Memory {
+struct History {
     holdings: [Holdings; SLOTS],
-    /// When every damaged block had last been looked at.
+    /// When all the damaged blocks were last reexamined.
     reexamined: Option<Instant>,
-    /// Those that answered the survey before.
+    /// The previous owners that answered the last survey.
     previous_owners: BTreeSet<Holder>,
 }
 
-impl Memory {
-    /// A previous owner that has come back may hold what a damaged block lacks, and must not be dropped before that is
-    /// known.
+impl History {
+    /// Makes a reexamination due if a previous owner has come back. That disk may hold what a damaged block lacks, and
+    /// must not be dropped from the map before this is known.
     fn note_previous_owners(&mut self) {
         let previous_owners =
             self.holdings.iter().flat_map(|slot| &slot.previous_owners).map(|(holder, _)| *holder).collect();
@@ -154,127 +306,5 @@ impl Memory {
 /// What to do after a survey.
 enum Next {
     Work(Arc<State>, Vec<MaintenanceTask>),
-    Rest(Duration),
-}
-
-impl Leader {
-    pub(super) async fn reconcile(self: Arc<Self>) {
-        let mut memory = Memory::default();
-        loop {
-            let chain = self.chain_where(|_| true).await;
-            let (Ok(map), Ok(supernode)) = (self.map.current(), self.in_map()) else { return };
-            let position = chain.state.position;
-            let rest = match self.survey(&mut memory, chain, &map, &supernode).await {
-                Next::Rest(rest) => rest,
-                Next::Work(state, tasks) => match self.work(&mut memory, state, tasks).await {
-                    Ok(()) => continue,
-                    Err(_) => SHORT_REST,
-                },
-            };
-            let concerns_us = |newer: &Map| {
-                newer.supernodes.get(&supernode.prefix) != Some(&supernode)
-                    || (&newer.scrub, newer.collection.requested) != (&map.scrub, map.collection.requested)
-            };
-            tokio::select! {
-                biased;
-                () = self.reconciler.woken.notified() => {}
-                _ = self.map.wait_until(concerns_us) => {}
-                () = self.rest(rest, position) => {}
-            }
-        }
-    }
-
-    /// Fails if any of the maintenance tasks did.
-    async fn work(&self, memory: &mut Memory, state: Arc<State>, tasks: Vec<MaintenanceTask>) -> Result<(), Fault> {
-        let reexaminations = tasks.iter().filter(|task| matches!(task, MaintenanceTask::Reexamine(_))).count();
-        let done = tokio::select! {
-            biased;
-            done = self.work_a_shift(state, tasks) => done,
-            never = self.finish_first_look() => match never {},
-        };
-        done.rotten_slots.iter().for_each(|slot| memory.holdings[usize::from(*slot)].distrusted = true);
-        if reexaminations > 0 && done.reexamined == reexaminations {
-            memory.reexamined = Some(Instant::now());
-        }
-        done.failure.map_or(Ok(()), Err)
-    }
-
-    /// A long rest goes on for as long as the chain stays where it was `surveyed`.
-    async fn rest(&self, rest: Duration, surveyed: Position) {
-        tokio::time::sleep(rest).await;
-        if rest >= LONG_REST {
-            drop(tokio::time::timeout(IDLE_REST, self.chain_where(|now| now.state.position != surveyed)).await);
-        }
-    }
-
-    async fn survey(
-        &self,
-        memory: &mut Memory,
-        Chain { state, open }: Chain,
-        map: &Map,
-        supernode: &Supernode,
-    ) -> Next {
-        let Some(findings) = self.look(&mut memory.holdings, &state, open, supernode).await else {
-            return Next::Rest(LOOK_AGAIN_AFTER);
-        };
-        memory.note_previous_owners();
-        let holdings = &memory.holdings;
-        let has_log = |slot: &Holdings| slot.owner.as_ref().is_some_and(|it| it.joined && it.log_checked.is_some());
-        self.reconciler.logs_whole.store(holdings.iter().all(has_log), Relaxed);
-        let suspects = self.reconciler.suspects_among(&findings);
-        let before = self.reconciler.survey.lock().clone().unwrap_or_default();
-        let ordered = map.collection.requested;
-        let thorough = state.epoch() >= ordered && before.compacted.max(map.collection.compacted) < ordered;
-        let reexamine = memory.reexamined.is_none_or(|when| when.elapsed() >= REEXAMINE_EVERY);
-        let (settings, scrub, open) = (&map.settings, &map.scrub, open && !self.peers.is_broken());
-        let situation = Situation {
-            state: &state,
-            supernode,
-            holdings,
-            findings: &findings,
-            settings,
-            scrub,
-            suspects: &suspects,
-            open,
-            reexamine,
-            thorough,
-            checkpoint_overdue: self.is_checkpoint_overdue(),
-            busy: self.budget.is_busy(),
-            quiet_for: self.budget.quiet_for(),
-        };
-        let tasks = situation.tasks();
-
-        let unswept = self.nudge_holders(&state, supernode, holdings).await;
-        let mut survey = summarize(&state, supernode, holdings, &findings);
-        survey.possible_losses.extend(self.reconciler.doubts_of_records(&state, supernode));
-        survey.unconfirmed_blocks = self.reconciler.unconfirmed_blocks(&state);
-        let out_of_reach = |id| self.reconciler.is_out_of_reach(id);
-        let damage_in_reach = state.index.damaged().any(|(_, _, entry)| !out_of_reach(entry.location.container));
-        survey.check_pending = memory.reexamined.is_none() && damage_in_reach;
-        survey.undecided |= survey.check_pending && state.index.damaged().any(|(_, it, _)| it == Damage::Unconfirmed);
-        survey.rewriting = tasks.rewriting || unswept;
-        survey.scrubbed = if tasks.scrubbed { scrub.pass } else { before.scrubbed };
-        let compacted = thorough && tasks.compacted && !unswept;
-        survey.compacted = if compacted { ordered } else { before.compacted.max(map.collection.compacted) };
-        let amiss = unswept || survey.check_pending || self.peers.any_full() || holdings.iter().any(|slot| slot.silent);
-        let waiting = !survey.unreached_homes.is_empty() || !open || (thorough && !compacted) || survey.inherits;
-        *self.reconciler.survey.lock() = Some(survey);
-        self.reconciler.strays.lock().note_surveyed(supernode, &state);
-
-        match tasks.list[..] {
-            [_, ..] => Next::Work(state, tasks.list),
-            [] if amiss => Next::Rest(SHORT_REST),
-            [] if waiting => Next::Rest(WAITING_REST),
-            // A survey costs in proportion to the containers, and when all is well it is only a precaution.
-            [] => Next::Rest(LONG_REST + Duration::from_millis(findings.len() as u64)),
-        }
-    }
-
-    pub async fn suspect(self: Arc<Self>, Suspect { files, .. }: Suspect) -> Result<(), Fault> {
-        let mut suspects = self.reconciler.suspects.lock();
-        let room = MAX_SUSPECTS.saturating_sub(suspects.len());
-        suspects.extend(files.into_iter().take(room));
-        self.reconciler.wake();
-        Ok(())
-    }
+    Pause(Duration),
 }

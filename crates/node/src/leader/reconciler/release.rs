@@ -1,9 +1,10 @@
-//! Telling holders what they may delete (R11). They ask, in `peer/sweep.rs`, and are nudged when there is cause to.
+//! Releases: telling disks which of their files they may delete.
+//!
+//! A disk deletes nothing without a release from the leader (R11). Disks ask for releases when they sweep
+//! (`peer/sweep.rs`), and the reconciler prompts a sweep when it sees files that are no longer needed. The rules
+//! themselves are in `protocol/release.rs`.
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::future::join_all;
 use gridvault_protocol::{
@@ -20,36 +21,40 @@ use gridvault_wire::{
     peer::{CheckDisk, Shard, Sweep},
 };
 
-use super::SHORT_REST;
+use super::{RETRY_PAUSE, Reconciler};
 use crate::{
-    leader::{Chain, Leader, OPENING_TIMEOUT},
+    leader::chain::{OPENING_TIMEOUT, Snapshot},
     wait::within,
 };
 
-/// Well within what the holder that asks for a release waits.
+/// Well below the timeout of the disk that is asking for a release.
 const CHECK_DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
-impl Leader {
-    pub async fn release(self: Arc<Self>, request: AskRelease) -> Result<Release, Fault> {
+impl Reconciler {
+    /// Answers a disk that asks which of its files it may delete, and whether it may delete its log.
+    pub async fn release(&self, request: AskRelease) -> Result<Release, Fault> {
         let AskRelease { term, map_version, holder, mount, chain, files, .. } = request;
         within(OPENING_TIMEOUT, "the map", self.map.wait_until(|map| map.version >= map_version)).await?;
-        let supernode = self.in_map().ok().filter(|supernode| supernode.term == term).ok_or(Fault::Fenced)?;
-        // A rebuilt map may have taken a rescue back, and the next may keep a batch that this leader's state lacks.
-        if self.supernode.predecessor.is_none() && supernode.start != self.supernode.start {
+        let supernode = self.chain.in_map().ok().filter(|supernode| supernode.term == term).ok_or(Fault::Fenced)?;
+        // A registry rebuild may have changed where this term starts. The next term may then keep a batch that this
+        // leader's state lacks, so this leader cannot tell which files are needed.
+        if self.chain.supernode.predecessor.is_none() && supernode.start != self.chain.supernode.start {
             return Err(Fault::Fenced);
         }
-        // The last survey may be from before an owner failed, and then this disk may have its slot's last copies (R20).
-        let owner_works = join_all(self.peers.shards.map(async |shard| {
+        // Check now that the owners' disks still work. The last survey may be from before an owner failed, and then the
+        // asking disk may have the last copies of that slot (R20).
+        let owner_works = join_all(self.chain.peers.shards.map(async |shard| {
             let is_stray = !supernode.slots[usize::from(shard.slot)].names(holder.disk);
             is_stray
                 && files.iter().any(|(_, slot)| *slot == shard.slot)
                 && self.rpc.ask(shard.holder.node, &CheckDisk(shard), CHECK_DISK_TIMEOUT).await.is_ok()
         }))
         .await;
-        // In this order: a container is unpinned only after the state that names it has been published.
-        let pinned = self.pins.pinned();
-        let Chain { state, open } = within(OPENING_TIMEOUT, "the leader", self.chain_where(|_| true)).await?;
-        let survey = self.reconciler.survey().unwrap_or_default();
+        // Read the pins before the state: a container is unpinned only after the state that names it is published.
+        let pinned = self.chain.pins.pinned();
+        let Snapshot { state, open } =
+            within(OPENING_TIMEOUT, "the leader", self.chain.snapshot_where(|_| true)).await?;
+        let survey = self.last_survey().unwrap_or_default();
         let releaser = Releaser {
             supernode: &supernode,
             pinned: &pinned,
@@ -61,11 +66,11 @@ impl Leader {
         let rulings: Vec<_> = files.iter().map(|&(id, slot)| releaser.rule(holder, id, slot)).collect();
         let mut is_wanted = false;
         for (file, _) in files.iter().zip(&rulings).filter(|(_, ruling)| **ruling == Ruling::LastCopy) {
-            is_wanted |= self.reconciler.strays.lock().offer(holder, mount, *file, releaser.has_lost_blocks);
+            is_wanted |= self.strays.lock().offer(holder, mount, *file, releaser.has_lost_blocks);
         }
 
-        // Once the term is open all 12 owners have the log, under this very prefix, but perhaps not its checkpoint.
-        let safe = open && self.reconciler.logs_whole.load(Relaxed);
+        // Once the term is open all 12 owners have its log, but perhaps not yet the checkpoint before the log (R3).
+        let safe = open && self.logs_whole.load(Relaxed);
         let spare_log = chain != supernode.prefix || supernode.slots.iter().all(|slot| slot.owner.disk != holder.disk);
         Ok(Release {
             files: rulings.iter().map(|ruling| *ruling == Ruling::Delete).collect(),
@@ -75,16 +80,17 @@ impl Leader {
         })
     }
 
-    /// Tells those that have files which the chain no longer names. Returns whether any of those is ours alone.
-    pub(super) async fn nudge_holders(
+    /// Prompts a sweep on each disk that has containers which the state no longer names. Returns whether some owner has
+    /// such a container that it does not share with another supernode.
+    pub(super) async fn prompt_sweeps(
         &self,
         state: &State,
         supernode: &Supernode,
         holdings: &[Holdings; SLOTS],
     ) -> bool {
-        let (pinned, now) = (self.pins.pinned(), self.chain());
-        let state = now.as_ref().map_or(state, |chain| &chain.state);
-        let (mut nudges, mut unswept) = (Vec::new(), false);
+        let (pinned, now) = (self.chain.pins.pinned(), self.chain.snapshot());
+        let state = now.as_ref().map_or(state, |now| &now.state);
+        let (mut sweeps, mut unswept) = (Vec::new(), false);
         for shard in Shard::all_of(supernode) {
             let slot = &holdings[usize::from(shard.slot)];
             let previous_owner =
@@ -95,10 +101,10 @@ impl Leader {
             let spare: Vec<_> = inventory.containers.iter().filter(|(id, _)| !needed(id)).collect();
             unswept |= shard.is_owners(supernode) && spare.iter().any(|(_, held)| !held.shared);
             if !spare.is_empty() {
-                nudges.push(async move { self.rpc.ask(shard.holder.node, &Sweep(shard), SHORT_REST).await });
+                sweeps.push(async move { self.rpc.ask(shard.holder.node, &Sweep(shard), RETRY_PAUSE).await });
             }
         }
-        join_all(nudges).await;
+        join_all(sweeps).await;
         unswept
     }
 }

@@ -1,6 +1,7 @@
-//! R20: disks that the map does not name in a slot, and that have turned up with fragments of damaged blocks.
+//! Strays: disks that the map no longer names in a slot, and that turn up with fragments of damaged blocks. These may
+//! be the last copies, which are never deleted (R20).
 //!
-//! A leader learns of such a disk when it asks whether it may delete those files. The leader then has the coordinator
+//! A leader learns of a stray when the disk asks whether it may delete those files. The leader then has the coordinator
 //! make the disk a previous owner, so that reads and repairs use it. Nothing here decides what is deleted, so a mistake
 //! can only delay a repair.
 
@@ -16,7 +17,7 @@ use gridvault_protocol::{
 pub struct Strays {
     /// The disks that are to become previous owners, each with its slot.
     wanted: BTreeSet<(u8, Holder)>,
-    /// For each disk that has turned up, its mount then, and the files of it that a repair has read since.
+    /// For each stray, its mount when it turned up, and those of its files that a repair has read since.
     consulted: BTreeMap<Holder, (Mount, BTreeSet<(ContainerId, u8)>)>,
 }
 
@@ -27,8 +28,9 @@ impl Strays {
 
     /// Notes that a disk has a file with damaged blocks, and returns whether the disk is wanted as a previous owner.
     ///
-    /// While blocks are lost it always is. A block that is only unconfirmed was probably never acknowledged, and must
-    /// not keep the grid from settling, so for that each mount of the disk is consulted once.
+    /// While blocks are lost, the disk is always wanted. A block that is only unconfirmed was probably never
+    /// acknowledged, and must not keep the grid from settling, so for such a block each mount of the disk is consulted
+    /// only once.
     pub fn offer(&mut self, holder: Holder, mount: Mount, file: (ContainerId, u8), has_lost_blocks: bool) -> bool {
         let consulted = self.consulted.entry(holder).or_insert((mount, BTreeSet::new()));
         if consulted.0 != mount {
@@ -39,12 +41,12 @@ impl Strays {
         is_wanted
     }
 
-    /// A slot's owner has asked `previous_owner` for all that it lacks of a file.
+    /// Notes that a slot's owner has asked `previous_owner` for all the fragments that it lacks of `file`.
     pub fn note_consulted(&mut self, previous_owner: Holder, file: (ContainerId, u8)) {
         self.consulted.entry(previous_owner).and_modify(|(_, files)| _ = files.insert(file));
     }
 
-    /// Called after a survey of `supernode`, which has dealt with the previous owners that it names.
+    /// Call this after a survey. Forgets the strays that `supernode` now names, and the containers that are gone.
     pub fn note_surveyed(&mut self, supernode: &Supernode, state: &State) {
         self.wanted.retain(|(slot, holder)| !supernode.slots[usize::from(*slot)].names(holder.disk));
         for (_, files) in self.consulted.values_mut() {

@@ -1,6 +1,10 @@
-//! How the changes of one level get from the leaders that sent them to those that they are for: by being pulled (R18).
+//! The shuffle between two levels of a garbage collection round.
+//!
+//! In each level a leader works out changes to the reference counts of blocks, most of which belong to other
+//! supernodes. The leader keeps those changes, and the other leaders pull their shares. Since a pull can be repeated, a
+//! new leader can replay its part after a failover (R18).
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use gridvault_block::{Address, Epoch};
@@ -18,8 +22,7 @@ use gridvault_wire::{
 };
 use tokio::time::Instant;
 
-use super::{Sent, TIMEOUT};
-use crate::leader::{Leader, Roster};
+use super::{Collector, Sent, TIMEOUT};
 
 const PULLS_AT_ONCE: usize = 16;
 const PULL_AGAIN_AFTER: Duration = Duration::from_millis(50);
@@ -33,12 +36,38 @@ fn changes_per_pull(workspace: &Workspace) -> usize {
     workspace.buffer_items(4 * PULLS_AT_ONCE, CHANGE_BYTES)
 }
 
-impl Leader {
-    /// All that `senders` sent to this supernode in `level`.
+impl Collector {
+    /// Answers another leader's pull. `collector_of` finds the collectors of this node's leaders.
+    pub async fn answer_pull(
+        Pull { leaders, epoch, level, prefix }: Pull,
+        collector_of: impl Fn(map::Leader) -> Result<Arc<Self>, Fault>,
+    ) -> Result<Pulled, Fault> {
+        let sent_by = |(leader, from)| {
+            let collector = collector_of(leader)?;
+            let sent = collector.rounds.sent(epoch, level as usize);
+            let sent = sent.ok_or_else(|| Fault::NotNow("a new leader has yet to replay its part of the round".into()));
+            Ok((collector, sent?, from))
+        };
+        let senders = leaders.into_iter().map(sent_by).collect::<Result<Vec<_>, Fault>>()?;
+        let mut changes = Vec::new();
+        for (index, (collector, sent, from)) in (0..).zip(senders) {
+            let is_spilled = sent.is_spilled;
+            let read = move || read_share(&sent, prefix, from, &mut changes).map(|more| (changes, more));
+            let read = if is_spilled { collector.chain.disk.store.run(|_| read()).await.ok() } else { read().ok() };
+            let more;
+            (changes, more) = read.ok_or_else(|| Fault::NotNow("a leader cannot read what it has sent".into()))?;
+            if let Some(from) = more {
+                return Ok(Pulled { changes, more: Some((index, from)) });
+            }
+        }
+        Ok(Pulled { changes, more: None })
+    }
+
+    /// Pulls all the changes that `senders` sent to this supernode in `level`.
     ///
-    /// In a growing grid some sender always has a new leader, so what has come is kept while that one replays its part.
-    /// A pull then goes on from the address that it had reached. That is exact even if the sender has split since: for
-    /// each address, its heirs together send what it sent.
+    /// In a growing grid some sender always has a new leader, so the changes received so far are kept while that leader
+    /// replays its part. The pull then resumes at the address that it had reached. This is exact even if the sender has
+    /// split since: for each address, the sender's children together send what it sent.
     pub(super) async fn receive(
         &self,
         workspace: &Workspace,
@@ -46,7 +75,8 @@ impl Leader {
         level: u32,
         senders: &Region,
     ) -> Result<Changes, Fault> {
-        let (mut last_reply, prefix, mut received) = (Instant::now(), self.supernode.prefix, Changes::new(workspace));
+        let (mut last_reply, prefix, mut received) =
+            (Instant::now(), self.chain.supernode.prefix, Changes::new(workspace));
         let from_the_start = |sender: &&map::Supernode| (sender.prefix, *prefix.addresses().start());
         let mut unheard: Vec<_> = senders.supernodes(&*self.map.current()?).iter().map(from_the_start).collect();
         let pull = async |(node, leaders): Senders| {
@@ -84,21 +114,21 @@ impl Leader {
         }
     }
 
-    /// The leaders of these supernodes, or of what they have split into.
+    /// The leaders of these supernodes, or of the supernodes that they have split into, grouped by node.
     fn leaders_by_node(&self, supernodes: &[(Prefix, Address)]) -> Result<Vec<Senders>, Fault> {
         let (map, mut by_node) = (self.map.current()?, BTreeMap::<_, Vec<_>>::new());
-        // A rebuilt map has undone a split, and the parent's changes would be counted in part twice.
+        // If a registry rebuild has undone a split, pulling from the parent would count some changes twice.
         if supernodes.iter().any(|(prefix, _)| map.descendants(*prefix).next().is_none()) {
             return Err(Fault::Misdirected);
         }
-        for (heir, from) in
-            supernodes.iter().flat_map(|(prefix, from)| map.descendants(*prefix).map(|heir| (heir, *from)))
+        for (descendant, from) in
+            supernodes.iter().flat_map(|(prefix, from)| map.descendants(*prefix).map(|descendant| (descendant, *from)))
         {
-            let (node, leader) = heir.leader().ok_or(Fault::Misdirected)?;
+            let (node, leader) = descendant.leader().ok_or(Fault::Misdirected)?;
             by_node.entry(node).or_default().push((leader, from));
         }
         let mut by_node: Vec<_> = by_node.into_iter().collect();
-        // Or every leader in the grid would begin with the same few nodes.
+        // Start at a random node, or every leader in the grid would begin with the same few nodes.
         let first = self.host.random() as usize % by_node.len().max(1);
         by_node.rotate_left(first);
         Ok(by_node)
@@ -116,31 +146,8 @@ fn still_to_pull((node, mut leaders): Senders, pulled: &Pulled) -> Result<Option
     Ok(Some((node, leaders)))
 }
 
-impl Roster {
-    pub async fn pull(&self, Pull { leaders, epoch, level, prefix }: Pull) -> Result<Pulled, Fault> {
-        let sent_by = |(leader, from)| {
-            let leader = self.get(leader)?;
-            let sent = leader.rounds.sent(epoch, level as usize);
-            let sent = sent.ok_or_else(|| Fault::NotNow("a new leader has yet to replay its part of the round".into()));
-            Ok((leader, sent?, from))
-        };
-        let senders = leaders.into_iter().map(sent_by).collect::<Result<Vec<_>, Fault>>()?;
-        let mut changes = Vec::new();
-        for (index, (leader, sent, from)) in (0..).zip(senders) {
-            let is_spilled = sent.is_spilled;
-            let read = move || read_share(&sent, prefix, from, &mut changes).map(|more| (changes, more));
-            let read = if is_spilled { leader.disk.store.run(|_| read()).await.ok() } else { read().ok() };
-            let more;
-            (changes, more) = read.ok_or_else(|| Fault::NotNow("a leader cannot read what it has sent".into()))?;
-            if let Some(from) = more {
-                return Ok(Pulled { changes, more: Some((index, from)) });
-            }
-        }
-        Ok(Pulled { changes, more: None })
-    }
-}
-
-/// Adds the changes under `prefix`, from an address on. Returns the address of the first that did not fit.
+/// Adds to `reply` the changes under `prefix`, starting at `from`. Returns the address of the first change that did not
+/// fit.
 fn read_share(
     sent: &Sent,
     prefix: Prefix,

@@ -1,4 +1,16 @@
-//! A leader's part in collection: entering epochs, and working through the levels of a round.
+//! A leader's part in garbage collection, which is by reference counts that are updated once an epoch.
+//!
+//! 1. When the map shows a new epoch, [`Collector::follow_epochs`] writes an `Advance` record. Applying the record
+//!    freezes the input of this epoch's round (R16), and kills the blocks that have been condemned for long enough
+//!    (R17).
+//! 2. The coordinator calls [`Collector::step`] on every leader, once for each level of the block trees. The leader
+//!    pulls the count changes that others sent it in the level before (`exchange`), applies them, and works out the
+//!    changes for those blocks' children.
+//! 3. The coordinator calls [`Collector::conclude`], and the leader writes the new counts to its chain: the round
+//!    result.
+//!
+//! Nothing is durable before step 3. A round is a pure function of frozen state, so after a failover the new leader
+//! replays its part (R18). The counting itself is in `protocol/round.rs`, and the reconciler frees the disk space.
 
 mod exchange;
 
@@ -12,6 +24,7 @@ use std::{
 };
 
 use gridvault_block::{Address, Epoch};
+use gridvault_platform::Host;
 use gridvault_protocol::{
     manifest::{Record, RefCount},
     prefix::Prefix,
@@ -27,24 +40,24 @@ use gridvault_wire::{
 };
 use parking_lot::Mutex;
 
-use super::Leader;
-use crate::wait::within;
+use super::{chain::Chain, sequencer::Sequencer};
+use crate::{Node, budget::Budget, local_map::LocalMap, rpc::Rpc, wait::within};
 
 const ADVANCE_AGAIN_AFTER: Duration = Duration::from_millis(200);
-/// The fraction of a round's buffer limit that is taken by one record of its round result.
+/// One record of a round result may take this fraction of the round's buffer limit.
 const ROUND_RESULT_FRACTION: usize = 32;
 const ROWS_PER_REGION_STEP: usize = 4096;
 const TIMEOUT: Duration = Duration::from_secs(5);
-/// A round can take as much room as a checkpoint, and its epoch lasts for hours. So it is forgotten this long after its
-/// round result. Should a straggler need it after all, the coordinator has everyone run it again.
+/// A round's working data can be as large as a checkpoint, and an epoch lasts for hours. So the data is dropped this
+/// long after the round result. If a slow leader needs it after all, the coordinator has everyone run the round again.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 
-/// What a supernode has sent in one level.
+/// The reference count changes that a supernode has sent in one level, kept for other leaders to pull.
 struct Sent {
     workspace: Workspace,
     changes: SortedList<u64>,
     is_spilled: bool,
-    /// It has all their addresses.
+    /// Covers the addresses of all the changes, so that the coordinator knows who must pull them.
     region: Region,
 }
 
@@ -61,14 +74,16 @@ impl Sent {
     }
 }
 
+/// The working data of the current round.
 #[derive(Default)]
-pub struct Rounds {
-    /// Held while a level is worked out. The round is taken out meanwhile, so one that fails or is dropped half way
-    /// through a level begins anew.
+struct Rounds {
+    /// Locked while a level is computed. The round is taken out meanwhile, so if the computation fails or is cancelled
+    /// half way, the round starts again.
     round: tokio::sync::Mutex<Option<Round>>,
-    /// For each level so far. It is kept for a while after the round result, so that another's new leader can replay
-    /// its part (R18).
+    /// What was sent in each level so far. It is kept for a while after the round result, so that another supernode's
+    /// new leader can replay its part (R18).
     sent: Mutex<(Epoch, Vec<Arc<Sent>>)>,
+    /// Counts the coordinator's requests, to tell whether the round is still in use.
     requests: AtomicU64,
 }
 
@@ -87,23 +102,56 @@ impl Rounds {
     }
 }
 
-impl Leader {
-    pub(super) async fn follow_epochs(self: Arc<Self>) {
+/// Runs one leader's part of the garbage collection rounds.
+pub struct Collector {
+    host: Arc<dyn Host>,
+    map: Arc<LocalMap>,
+    rpc: Arc<Rpc>,
+    budget: Arc<Budget>,
+    chain: Arc<Chain>,
+    sequencer: Arc<Sequencer>,
+    rounds: Arc<Rounds>,
+}
+
+impl Collector {
+    /// `before` is the collector of the previous term, if this node led that term too.
+    pub fn new(node: &Node, chain: Arc<Chain>, sequencer: Arc<Sequencer>, before: Option<&Self>) -> Self {
+        // The same addresses, frozen by an advance that was acknowledged, give the same round (R18). So a round that is
+        // under way need not be replayed, as long as its temporary file is on the disk that this term is led from.
+        let can_continue = |before: &&Self| {
+            before.chain.supernode.prefix == chain.supernode.prefix
+                && before.chain.snapshot().is_some_and(|snapshot| snapshot.open)
+                && Arc::ptr_eq(&before.chain.disk, &chain.disk)
+        };
+        let rounds = before.filter(can_continue).map(|before| before.rounds.clone()).unwrap_or_default();
+        Self {
+            host: node.host.clone(),
+            map: node.map.clone(),
+            rpc: node.rpc.clone(),
+            budget: node.budget.clone(),
+            chain,
+            sequencer,
+            rounds,
+        }
+    }
+
+    /// Enters each new epoch that the map shows, and then calls `on_new_epoch`. Never returns.
+    pub async fn follow_epochs(&self, on_new_epoch: impl Fn()) {
         loop {
-            let epoch = self.chain_where(|chain| chain.open).await.state.epoch().next();
+            let epoch = self.chain.snapshot_where(|snapshot| snapshot.open).await.state.epoch().next();
             let map = self.map.wait_until(|map| map.collection.epoch >= epoch).await;
-            drop(self.record(Record::Advance { epoch, kill: !map.collection.audit_failed }).await);
+            drop(self.sequencer.record(Record::Advance { epoch, kill: !map.collection.audit_failed }).await);
             if self.frozen(epoch).await.is_ok() {
-                self.reconciler.wake();
+                on_new_epoch();
             } else {
                 tokio::time::sleep(ADVANCE_AGAIN_AFTER).await;
             }
         }
     }
 
-    /// Any state within an epoch has what was frozen at its start.
+    /// The current state, provided that it is in `epoch`. Every state within an epoch has what was frozen at its start.
     async fn frozen(&self, epoch: Epoch) -> Result<Arc<State>, Fault> {
-        let state = self.state().await?;
+        let state = self.chain.state().await?;
         if state.epoch() == epoch {
             Ok(state)
         } else {
@@ -111,19 +159,20 @@ impl Leader {
         }
     }
 
-    pub async fn step(self: Arc<Self>, Step { epoch, levels, .. }: Step) -> Result<Region, Fault> {
+    /// Works through the levels so far, and returns the region to which the last level sent changes.
+    pub async fn step(&self, Step { epoch, levels, .. }: Step) -> Result<Region, Fault> {
         drop(self.work_through(epoch, &levels).await?);
         let last = levels.len().checked_sub(1).and_then(|last| self.rounds.sent(epoch, last));
         Ok(last.ok_or_else(moved_on)?.region.clone())
     }
 
-    pub async fn conclude(
-        self: Arc<Self>,
-        Conclude(Step { epoch, levels, .. }): Conclude,
-    ) -> Result<Conclusion, Fault> {
+    /// Works through all the levels, and makes the round result durable. If the round was audited, says whether the
+    /// audit's recount agrees.
+    pub async fn conclude(&self, Conclude(Step { epoch, levels, .. }): Conclude) -> Result<Conclusion, Fault> {
         let held = self.work_through(epoch, &levels).await?;
         let round = held.clone().ok_or_else(moved_on)?;
-        // The state is not held meanwhile: a round result may replace every page of the index, and both would be kept.
+        // Hold no state while writing: a round result may replace every page of the index, and the old pages would stay
+        // in memory beside the new.
         if self.frozen(epoch).await?.collection.has_round_result() {
             gridvault_protocol::mark("a rerun round");
         } else {
@@ -134,22 +183,23 @@ impl Leader {
                 ((ref_counts, last), round_result) =
                     self.run_job(move || Ok((round_result.next_part(most)?, round_result))).await?;
                 let _metered = round.workspace().meter(size_of_val(&*ref_counts));
-                self.record(Record::RoundResult { epoch, ref_counts, last }).await?;
+                self.sequencer.record(Record::RoundResult { epoch, ref_counts, last }).await?;
             }
         }
 
         let state = self.frozen(epoch).await?;
-        // An earlier coordinator may have begun an audit that this one does not finish, and half a recount is no count.
+        // Only a finished audit counts. An earlier coordinator may have begun an audit that this one has left out.
         let audited = levels.last().is_some_and(|level| level.phase == Phase::Audit);
         let disputed = if audited { self.run_job(move || round.disputed(&state)).await? } else { None };
         if let Some(block) = disputed {
             tracing::error!(%block, %epoch, "the audit disagrees with a block's count, so killing stops");
         }
-        // It may outlive this term.
+        // Not a task of this term, since the next term may inherit the round.
         self.host.spawn(self.rounds.clone().forget_unless_asked(self.rounds.requests.load(Relaxed)));
         Ok(Conclusion { audit_agrees: disputed.is_none() })
     }
 
+    /// Computes the levels that are not done yet: normally only the last, but all of them in a new leader (R18).
     async fn work_through(
         &self,
         epoch: Epoch,
@@ -163,7 +213,7 @@ impl Leader {
         let workspace = match usable {
             Some(round) => round.workspace().clone(),
             None => {
-                let workspace = self.disk.state_reader.workspace();
+                let workspace = self.chain.disk.state_reader.workspace();
                 (*held, *self.rounds.sent.lock()) = (Some(Round::new(workspace.clone())), (epoch, Vec::new()));
                 workspace
             }
@@ -196,9 +246,11 @@ impl Leader {
         Ok(held)
     }
 
+    /// Finishes a level: reads from disk the children of the blocks that were counted or condemned, since the changes
+    /// go to those children.
     async fn add_children(&self, workspace: Workspace, mut sending: Sending) -> Result<Sent, Fault> {
         while !sending.parents().is_empty() {
-            let children: Option<Vec<_>> = self.children(sending.parents()).await?.into_iter().collect();
+            let children: Option<Vec<_>> = self.chain.children(sending.parents()).await?.into_iter().collect();
             let children = children.ok_or_else(moved_on)?;
             self.budget.spend(children.iter().map(|it| size_of_val(&**it)).sum(), Urgency::High).await;
             sending = self.run_job(move || sending.add_children(&children).map(|()| sending)).await?;
@@ -206,12 +258,12 @@ impl Leader {
         self.run_job(|| Sent::new(workspace, sending)).await
     }
 
-    /// Runs a part of the round that may be long, and may read or write its temporary file.
+    /// Runs, on a thread for long jobs, a part of the round that may read or write the round's temporary file.
     async fn run_job<T: Send + 'static>(
         &self,
         job: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> Result<T, Fault> {
-        let done = self.disk.store.run_long(job).await;
+        let done = self.chain.disk.store.run_long(job).await;
         done.map_err(|fault| Fault::NotNow(format!("the round cannot use its temporary file: {fault}")))
     }
 }

@@ -1,4 +1,5 @@
-//! Asking a supernode's holders what they have, and learning from that which containers are out of reach (R6).
+//! The first step of a survey: asking a supernode's disks what they have, and learning from the answers which
+//! containers are out of reach (R6).
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
@@ -14,32 +15,33 @@ use gridvault_wire::{
     peer::{Shard, TakeInventory},
 };
 
-use super::LOOK_AGAIN_AFTER;
-use crate::leader::Leader;
+use super::{INVENTORY_PAUSE, Reconciler};
 
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Before any block is called lost, previous owners that are late but alive are asked again, and given this long.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(20);
 
-impl Leader {
-    /// Asks the holders what they have. `None` if their answers say too little, or are already out of date.
-    pub(super) async fn look(
+impl Reconciler {
+    /// Updates `holdings` from the inventories of the owners and previous owners, and compares them with the state.
+    /// Returns `None` if too few disks answered, or if the state has changed in a way that makes the answers
+    /// misleading.
+    pub(super) async fn take_inventory(
         &self,
         holdings: &mut [Holdings; SLOTS],
         state: &State,
         open: bool,
         supernode: &Supernode,
     ) -> Option<Vec<Finding>> {
-        let mounted = |shard: &&Shard| self.peers.mounted[usize::from(shard.slot)];
-        let owners = self.peers.shards.iter().filter(mounted).copied();
+        let mounted = |shard: &&Shard| self.chain.peers.mounted[usize::from(shard.slot)];
+        let owners = self.chain.peers.shards.iter().filter(mounted).copied();
         holdings.iter_mut().for_each(|slot| (slot.silent, slot.previous_owners) = (true, Vec::new()));
-        let had_joined = self.peers.who_has_joined();
+        let had_joined = self.chain.peers.who_has_joined();
         for (shard, inventory) in self.inventories(owners, self.coordinators.stretched(INVENTORY_TIMEOUT)).await {
             let slot = usize::from(shard.slot);
             if had_joined[slot] && !inventory.joined {
-                self.peers.give_up(&Fault::Misdirected);
+                self.chain.peers.mark_broken(&Fault::Misdirected);
             }
-            self.peers.note_room(slot, inventory.spare_bytes);
+            self.chain.peers.note_spare_bytes(slot, inventory.spare_bytes);
             (holdings[slot].owner, holdings[slot].silent) = (Some(inventory), false);
         }
         let heard = holdings.iter().filter(|slot| slot.owner.is_some()).count();
@@ -48,9 +50,9 @@ impl Leader {
         }
 
         let mut findings = compare(state, supernode, holdings);
-        // Writers need not wait for previous owners, which may well be dead, if the owners alone have enough.
+        // If the owners alone have enough fragments, writers need not wait for previous owners, which may well be dead.
         if heard == SLOTS && !findings.iter().any(Finding::is_out_of_reach) {
-            self.reconciler.out_of_reach.send_replace(Some(BTreeSet::new()));
+            self.reach.set_out_of_reach(BTreeSet::new());
         }
         let mut previous_owners: Vec<_> =
             Shard::all_of(supernode).filter(|shard| !shard.is_owners(supernode)).collect();
@@ -72,13 +74,13 @@ impl Leader {
         }
 
         // A container that was emptied meanwhile may have been deleted, and would seem lost.
-        let now = self.chain()?.state;
+        let now = self.chain.snapshot()?.state;
         if !findings.iter().all(|finding| now.index.containers().contains_key(&finding.id)) {
             return None;
         }
         if heard == SLOTS {
             let out_of_reach = findings.iter().filter(|finding| finding.is_out_of_reach()).map(|finding| finding.id);
-            self.reconciler.out_of_reach.send_replace(Some(out_of_reach.collect()));
+            self.reach.set_out_of_reach(out_of_reach.collect());
         }
         Some(findings)
     }
@@ -99,15 +101,15 @@ impl Leader {
         join_all(shards.map(ask)).await.into_iter().flatten().collect()
     }
 
-    /// Maintenance tasks may begin when nine peers have answered, and take minutes. Writers wait for all twelve, but
-    /// not for that.
-    pub(super) async fn finish_first_look(&self) -> Infallible {
+    /// Runs beside the maintenance tasks, and repeats the inventory until all 12 owners have answered. Writers wait for
+    /// that inventory, and must not also wait for the tasks, which can begin with nine answers and take minutes.
+    pub(super) async fn finish_first_inventory(&self) -> Infallible {
         let mut holdings = Default::default();
-        while self.reconciler.out_of_reach.borrow().is_none() {
-            let chain = self.chain_where(|chain| chain.open).await;
-            let Ok(supernode) = self.in_map() else { break };
-            self.look(&mut holdings, &chain.state, true, &supernode).await;
-            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+        while !self.reach.is_known() {
+            let snapshot = self.chain.snapshot_where(|snapshot| snapshot.open).await;
+            let Ok(supernode) = self.chain.in_map() else { break };
+            self.take_inventory(&mut holdings, &snapshot.state, true, &supernode).await;
+            tokio::time::sleep(INVENTORY_PAUSE).await;
         }
         std::future::pending().await
     }

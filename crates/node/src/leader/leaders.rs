@@ -1,4 +1,4 @@
-//! The terms that a node leads, kept in step with the map.
+//! The leaders that run on one node, started and stopped as the map changes. This is a node's side of a failover.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -7,31 +7,36 @@ use gridvault_protocol::{
     prefix::Prefix,
     report::ChainReport,
 };
-use gridvault_wire::Fault;
+use gridvault_wire::{
+    Fault,
+    round::{Pull, Pulled},
+};
 use parking_lot::Mutex;
 
-use super::Leader;
+use super::{Leader, round::Collector};
 use crate::{Node, peer::Peer};
 
-/// A term is started at most once: it names a mount, and its leader stays here for as long as the map has it.
+/// A term's leader is started at most once: the term names a mount, which does not survive a restart, and the leader
+/// stays here for as long as the map has the term.
 #[derive(Default)]
-pub struct Roster {
-    leaders: Mutex<BTreeMap<Prefix, Arc<Leader>>>,
-    /// Those whose terms are being handed over. They answer nobody, and have only their closing batch left to write.
+pub struct Leaders {
+    active: Mutex<BTreeMap<Prefix, Arc<Leader>>>,
+    /// Leaders whose terms are being handed over. They answer no requests, and have only their closing batch to write.
     closing: Mutex<Vec<Arc<Leader>>>,
 }
 
-impl Roster {
+impl Leaders {
+    /// Stops the leaders whose terms have ended, and starts a leader for each term that `map` gives to one of `disks`.
     pub fn follow(&self, node: &Node, map: &Map, disks: &[Arc<Peer>]) {
-        let mut leaders = self.leaders.lock();
+        let mut leaders = self.active.lock();
         let has_ended = |prefix: &Prefix, leader: &mut Arc<Leader>| {
-            map.supernodes.get(prefix).is_none_or(|supernode| supernode.term != leader.supernode.term)
+            map.supernodes.get(prefix).is_none_or(|supernode| supernode.term != leader.chain.supernode.term)
         };
         let ended: Vec<_> = leaders.extract_if(.., has_ended).map(|(_, leader)| leader).collect();
         let mut closing = self.closing.lock();
         closing.extend(ended.iter().cloned());
         closing.retain(|leader| {
-            let position = map.closing(leader.supernode.prefix, leader.supernode.term);
+            let position = map.closing(leader.chain.supernode.prefix, leader.chain.supernode.term);
             match position {
                 Some(position) => leader.sequencer.close_at(position),
                 None => leader.tasks.end(),
@@ -43,19 +48,26 @@ impl Roster {
             let mount = supernode.leading_slot().mount;
             let Some(disk) = disks.iter().find(|disk| Some(disk.store.mount) == mount) else { continue };
             leaders.entry(supernode.prefix).or_insert_with(|| {
-                let before = ended.iter().find(|leader| follows(supernode, &leader.supernode));
+                let before = ended.iter().find(|leader| follows(supernode, &leader.chain.supernode));
                 Leader::start(node, disk.clone(), supernode.clone(), before.map(Arc::as_ref))
             });
         }
     }
 
     pub fn get(&self, wanted: map::Leader) -> Result<Arc<Leader>, Fault> {
-        let leader = self.leaders.lock().get(&wanted.prefix).cloned();
-        leader.filter(|leader| leader.supernode.leading_slot().mount == Some(wanted.mount)).ok_or(Fault::Misdirected)
+        let leader = self.active.lock().get(&wanted.prefix).cloned();
+        leader
+            .filter(|leader| leader.chain.supernode.leading_slot().mount == Some(wanted.mount))
+            .ok_or(Fault::Misdirected)
+    }
+
+    /// Answers a pull of garbage collection changes, which may name several of this node's leaders.
+    pub async fn pull(&self, request: Pull) -> Result<Pulled, Fault> {
+        Collector::answer_pull(request, |leader| Ok(self.get(leader)?.collector.clone())).await
     }
 
     pub fn reports(&self) -> Vec<ChainReport> {
-        let leaders: Vec<_> = self.leaders.lock().values().cloned().collect();
+        let leaders: Vec<_> = self.active.lock().values().cloned().collect();
         leaders.iter().map(|leader| leader.report()).collect()
     }
 }

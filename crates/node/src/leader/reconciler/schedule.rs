@@ -1,4 +1,4 @@
-//! Which of a survey's maintenance tasks are done before the next survey, and how many at once.
+//! Scheduling of maintenance tasks: how many of a survey's tasks run before the next survey, and how many at once.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,24 +16,25 @@ use gridvault_protocol::{
 use gridvault_wire::Fault;
 use tokio::time::Instant;
 
-use crate::leader::Leader;
+use super::Reconciler;
 
-/// Listing a container's blocks takes a pass over the index, so one pass lists them for many maintenance tasks: for
-/// this part of all blocks, which costs 3 bytes for each that is stored, or else for a number that costs little.
+/// Listing a container's blocks takes a pass over the whole index, so one pass lists the blocks for many tasks. It
+/// lists one in this many of all blocks, which costs 3 bytes of memory per stored block, or [`MIN_LISTED`] if that is
+/// more.
 const BLOCKS_PER_LISTED: usize = 32;
 const MIN_LISTED: usize = 1 << 17;
-/// And for at most this many maintenance tasks, or more in a supernode that has so many containers for each.
-const TASKS_PER_SHIFT: usize = 64;
+/// One time slice runs at most this many tasks, or one for every [`CONTAINERS_PER_TASK`] containers if that is more.
+const TASKS_PER_SLICE: usize = 64;
 const CONTAINERS_PER_TASK: usize = 32;
 const TASKS_AT_ONCE: usize = 3;
-/// No new maintenance task is begun after this long, since something more pressing may have come up. It is longer
-/// in a large supernode, or most of the time would go into listing.
-const SHIFT: Duration = Duration::from_secs(2);
-const SHIFT_PER_LISTING: u32 = 8;
+/// No new task is begun after this long, since something more urgent may have come up. In a large supernode the slice
+/// is [`SLICE_PER_LISTING`] times as long as the listing took, or most of the time would go into listing.
+const TIME_SLICE: Duration = Duration::from_secs(2);
+const SLICE_PER_LISTING: u32 = 8;
 
 #[derive(Default)]
-pub struct Done {
-    /// Of the last maintenance task that failed.
+pub struct SliceResult {
+    /// The error of the last task that failed.
     pub failure: Option<Fault>,
     pub reexamined: usize,
     pub rotten_slots: BTreeSet<u8>,
@@ -42,9 +43,11 @@ pub struct Done {
 /// The blocks of some containers, in the order in which they lie.
 type BlocksByContainer = BTreeMap<ContainerId, Vec<(Address, Location)>>;
 
-impl Leader {
-    pub(super) async fn work_a_shift(&self, state: Arc<State>, mut tasks: Vec<MaintenanceTask>) -> Done {
-        // A scheduled scrub comes last, is in no hurry, and is nearly always under way. So it holds less memory.
+impl Reconciler {
+    /// Runs the first of `tasks`, which are sorted by urgency, for one time slice.
+    pub(super) async fn run_time_slice(&self, state: Arc<State>, mut tasks: Vec<MaintenanceTask>) -> SliceResult {
+        // A scheduled scrub comes last, is in no hurry, and is nearly always under way. It runs one task at a time, to
+        // hold less memory.
         let unhurried = matches!(tasks.first(), Some(MaintenanceTask::Fill { urgency: Urgency::Low, .. }));
         let at_once = if unhurried { 1 } else { TASKS_AT_ONCE };
         let compulsory = count_compulsory(&tasks);
@@ -53,18 +56,18 @@ impl Leader {
         let listing_began = Instant::now();
         let (snapshot, containers) = (state.clone(), tasks.iter().flat_map(containers_of).copied().collect());
         let listed = self.host.compute(move || list_blocks(&snapshot, containers)).await;
-        let shift = SHIFT.max(SHIFT_PER_LISTING * listing_began.elapsed());
+        let time_slice = TIME_SLICE.max(SLICE_PER_LISTING * listing_began.elapsed());
 
         let work = async |task: &MaintenanceTask| {
             let blocks = containers_of(task).iter().filter_map(|id| listed.get(id)).flatten().copied().collect();
-            self.do_task(&state, task, blocks).await
+            self.run_task(&state, task, blocks).await
         };
-        let (began, mut done) = (Instant::now(), Done::default());
+        let (began, mut done) = (Instant::now(), SliceResult::default());
         let (mut waiting, mut running) = (tasks.iter().enumerate(), FuturesUnordered::new());
         loop {
             while running.len() < at_once
                 && let Some((_, task)) =
-                    waiting.next().filter(|(index, _)| *index < compulsory || began.elapsed() < shift)
+                    waiting.next().filter(|(index, _)| *index < compulsory || began.elapsed() < time_slice)
             {
                 running.push(async move { (task, work(task).await) });
             }
@@ -75,7 +78,8 @@ impl Leader {
                     done.rotten_slots.extend(rotten_slots);
                 }
                 Some((task, Err(fault))) => {
-                    tracing::debug!(prefix = ?self.supernode.prefix, ?task, %fault, "a maintenance task is put off");
+                    let prefix = self.chain.supernode.prefix;
+                    tracing::debug!(?prefix, ?task, %fault, "a maintenance task is put off");
                     done.failure = Some(fault);
                 }
             }
@@ -83,8 +87,8 @@ impl Leader {
     }
 }
 
-/// Reexaminations are few, and count only if all of them are done in one go. If they come first, they are all begun,
-/// however long that takes and however much they list.
+/// How many of the first tasks must run, however long they take and however many blocks they list. Reexaminations of
+/// damaged blocks count only if all are done in one time slice, so if they come first, all of them must run.
 fn count_compulsory(tasks: &[MaintenanceTask]) -> usize {
     let is_reexamination = |task: &MaintenanceTask| matches!(task, MaintenanceTask::Reexamine(_));
     match tasks.first() {
@@ -95,13 +99,13 @@ fn count_compulsory(tasks: &[MaintenanceTask]) -> usize {
 
 /// How many of the first maintenance tasks one pass over the index should serve.
 fn count_worth_listing(state: &State, tasks: &[MaintenanceTask], at_once: usize) -> usize {
-    let mut room = (state.index.len() / BLOCKS_PER_LISTED * at_once / TASKS_AT_ONCE).max(MIN_LISTED);
+    let mut allowance = (state.index.len() / BLOCKS_PER_LISTED * at_once / TASKS_AT_ONCE).max(MIN_LISTED);
     let fits = |task: &&MaintenanceTask| {
         let containers = containers_of(task).iter().filter_map(|id| state.index.containers().get(id));
-        let left = room.saturating_sub(containers.map(|container| container.blocks as usize).sum());
-        std::mem::replace(&mut room, left) > 0
+        let left = allowance.saturating_sub(containers.map(|container| container.blocks as usize).sum());
+        std::mem::replace(&mut allowance, left) > 0
     };
-    let most = TASKS_PER_SHIFT.max(state.index.containers().len() / CONTAINERS_PER_TASK);
+    let most = TASKS_PER_SLICE.max(state.index.containers().len() / CONTAINERS_PER_TASK);
     tasks.iter().take(most).take_while(fits).count()
 }
 

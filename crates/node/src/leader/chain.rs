@@ -1,0 +1,169 @@
+//! A supernode's chain (its replicated log) during one term, as the leader has it: the peers that store the chain, and
+//! the state that results from applying it.
+//!
+//! The sequencer is the only writer. Everyone else reads immutable snapshots, and so never waits for a write.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use gridvault_api::Pace;
+use gridvault_block::Address;
+use gridvault_platform::Host;
+use gridvault_protocol::{
+    SLOTS,
+    checkpoint::Children,
+    manifest::{Link, Manifest, Record},
+    map::{Position, Supernode},
+    state::{Recount, State},
+};
+use gridvault_wire::{Fault, peer::Shard};
+use tokio::sync::watch;
+
+use super::{peers::Peers, pins::Pins};
+use crate::{
+    Node,
+    local_map::LocalMap,
+    peer::Peer,
+    wait::{first_where, within},
+};
+
+/// How long a request waits for a term that is still opening, before its gateway is told to try again.
+pub const OPENING_TIMEOUT: Duration = Duration::from_millis(500);
+/// Writers wait while the child of a split counts its blocks, so the count is divided into 16 parts that run in
+/// parallel.
+const RECOUNT_BITS: u32 = 4;
+
+pub struct Chain {
+    host: Arc<dyn Host>,
+    map: Arc<LocalMap>,
+    /// The supernode as it was when the term began. Since then, the map can have changed only its slots'
+    /// `previous_owners` and `home`.
+    pub supernode: Supernode,
+    /// The leader's own disk, which is one of the 12 peers. The state is loaded from it, and the children of pointer
+    /// blocks are read from it.
+    pub disk: Arc<Peer>,
+    pub peers: Peers,
+    pub pins: Pins,
+    snapshot: watch::Sender<Option<Snapshot>>,
+}
+
+/// The state at one position of the chain. A node that also leads the next term starts it from its last snapshot.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub state: Arc<State>,
+    /// Whether the term is open: its first batch is acknowledged, and so is every batch in `state`.
+    ///
+    /// Until then, `state` is the end of the previous term, which the map has made final, plus that first batch. Any
+    /// leader would write a first batch with the same effect, so the state is safe for lookups, repairs and releases.
+    pub open: bool,
+}
+
+impl Chain {
+    pub fn new(node: &Node, disk: Arc<Peer>, supernode: Supernode) -> Self {
+        Self {
+            host: node.host.clone(),
+            map: node.map.clone(),
+            peers: Peers::new(node, &supernode),
+            supernode,
+            disk,
+            pins: Pins::default(),
+            snapshot: watch::Sender::new(None),
+        }
+    }
+
+    /// Opens the term: has all 12 peers join it, loads the state, and commits the term's first batch. `before` is the
+    /// last snapshot of the previous term, if this node led that term too.
+    pub async fn open(&self, before: Option<Snapshot>) -> Result<Arc<State>, Fault> {
+        let (joined, loaded) = tokio::join!(biased; self.peers.join_all(), self.load(before));
+        let (state, first) = loaded?;
+        joined?;
+        self.peers.append_to_all(&first, None, Pace::Prompt).await?;
+        self.publish(state.clone());
+        Ok(state)
+    }
+
+    /// Makes `state` visible to readers. Every batch in it must be acknowledged (R2).
+    pub fn publish(&self, state: Arc<State>) {
+        self.snapshot.send_replace(Some(Snapshot { state, open: true }));
+    }
+
+    /// Loads and publishes the state with which the term begins, and returns it with the term's first batch.
+    async fn load(&self, before: Option<Snapshot>) -> Result<(Arc<State>, Manifest), Fault> {
+        let Supernode { prefix, term, start, leader, ref slots, .. } = self.supernode;
+        let shard = self.peers.joined(leader).await?;
+        // Unless this node saw the last batch of the previous term acknowledged, its blocks count as damaged (R6).
+        let previous_acknowledged = before.as_ref().is_some_and(|before| before.open && before.state.position == start);
+        let known = before.map(|before| Arc::unwrap_or_clone(before.state));
+        let loaded = self.disk.state_reader.load_state(shard, start, known).await;
+        let mut state = loaded.inspect_err(|fault| self.peers.mark_broken(fault))?;
+
+        let peers = Box::new(slots.each_ref().map(|slot| slot.owner));
+        let link = Link { position: Position { term, number: start.number + 1 }, previous: start };
+        let first = Manifest { link, records: vec![Record::BeginTerm { prefix, peers, previous_acknowledged }] };
+        let recount = |part| {
+            let index = state.index.clone();
+            self.host.compute(move || index.recount(part))
+        };
+        let parts = if prefix == state.prefix { Vec::new() } else { prefix.parts(RECOUNT_BITS) };
+        let parts = join_all(parts.into_iter().map(recount)).await;
+        let apply = move || {
+            state.apply_recounted(&first, parts.into_iter().reduce(Recount::and));
+            (Arc::new(state), first)
+        };
+        let (state, first) = self.host.compute(apply).await;
+        self.snapshot.send_replace(Some(Snapshot { state: state.clone(), open: false }));
+        Ok((state, first))
+    }
+
+    /// The published state. `None` until it has been loaded.
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        self.snapshot.borrow().clone()
+    }
+
+    /// The current snapshot if it passes `test`, or else the first that does.
+    pub async fn snapshot_where(&self, test: impl Fn(&Snapshot) -> bool) -> Snapshot {
+        first_where(&self.snapshot, test).await
+    }
+
+    /// The state for reads, which a term serves even before all 12 peers have joined it.
+    pub async fn state(&self) -> Result<Arc<State>, Fault> {
+        Ok(within(OPENING_TIMEOUT, "the leader to load its state", self.snapshot_where(|_| true)).await?.state)
+    }
+
+    /// A state that has every root acknowledged before the call, by this leader or by any other. Nine peers confirm the
+    /// term, since this leader may have been deposed without knowing it (R7).
+    pub async fn confirmed_state(&self) -> Result<Arc<State>, Fault> {
+        let state = self.state().await?;
+        self.peers.confirm().await?;
+        Ok(state)
+    }
+
+    /// The supernode as the map has it now. Fails if the term has ended.
+    pub fn in_map(&self) -> Result<Supernode, Fault> {
+        let (map, ours) = (self.map.current()?, &self.supernode);
+        map.supernodes.get(&ours.prefix).filter(|mapped| mapped.term == ours.term).cloned().ok_or(Fault::Fenced)
+    }
+
+    /// The shard on the disk that this leader leads from.
+    pub fn own_shard(&self) -> Shard {
+        self.peers.shards[usize::from(self.supernode.leader) % SLOTS]
+    }
+
+    /// Reads the children of pointer blocks from this leader's own disk.
+    pub async fn children(&self, addresses: &[Address]) -> Result<Vec<Option<Children>>, Fault> {
+        if addresses.is_empty() {
+            return Ok(Vec::new());
+        }
+        let children = self.disk.state_reader.children(self.own_shard(), addresses.into()).await;
+        children.map_err(|fault| self.failed_to_read(fault))
+    }
+
+    /// Turns an error of the leader's own disk into a retryable error, since other peers can still answer. A disk that
+    /// cannot read its log has dropped the log and left the term, so the term is broken.
+    pub fn failed_to_read(&self, fault: Fault) -> Fault {
+        if let Fault::Disk(_) = fault {
+            self.peers.mark_broken(&fault);
+        }
+        Fault::NotNow(format!("the leader cannot read its own disk: {fault}"))
+    }
+}

@@ -1,0 +1,73 @@
+//! The time by which roots are dated and retention locks expire. It is checked against a quorum of the peers' clocks,
+//! so that clock skew on one node can neither lift a lock early nor misdate a backup.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
+use gridvault_platform::Host;
+use gridvault_protocol::{
+    QUORUM, SLOTS,
+    map::{NodeId, Supernode},
+};
+use gridvault_wire::{Fault, access::ReadClock};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{Node, coordinator_link::CoordinatorLink, rpc::Rpc};
+
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A leader dates roots by its own clock while that clock is within this much of its peers' median.
+const MAX_SKEW: Duration = Duration::from_secs(10);
+/// The peers' clocks are read again after this long.
+const QUORUM_TIME_LASTS: Duration = Duration::from_secs(60);
+
+pub struct Clock {
+    host: Arc<dyn Host>,
+    coordinators: Arc<CoordinatorLink>,
+    rpc: Arc<Rpc>,
+    peers: [NodeId; SLOTS],
+    /// The peers' median time when it was last read for a date, and when that was.
+    last_reading: Mutex<Option<(u64, Instant)>>,
+}
+
+impl Clock {
+    pub fn new(node: &Node, supernode: &Supernode) -> Self {
+        Self {
+            host: node.host.clone(),
+            coordinators: node.coordinators.clone(),
+            rpc: node.rpc.clone(),
+            peers: supernode.slots.each_ref().map(|slot| slot.owner.node),
+            last_reading: Mutex::default(),
+        }
+    }
+
+    /// The time to put on a new root: this node's if it is near the peers' median, or else that median. Expiry goes by
+    /// this date, so one wrong clock must not make tonight's backup look like the oldest.
+    pub async fn date_ms(&self) -> Result<u64, Fault> {
+        let own_if_near = |time_ms: u64| {
+            Some(self.host.wall_clock_ms()).filter(|own| own.abs_diff(time_ms) <= MAX_SKEW.as_millis() as u64)
+        };
+        let lately = self.last_reading.lock().filter(|(_, at)| at.elapsed() < QUORUM_TIME_LASTS);
+        let expected_ms = lately.map(|(time_ms, at)| time_ms.saturating_add(at.elapsed().as_millis() as u64));
+        if let Some(own_ms) = expected_ms.and_then(own_if_near) {
+            return Ok(own_ms);
+        }
+        let time_ms = self.quorum_time_ms().await?;
+        *self.last_reading.lock() = Some((time_ms, Instant::now()));
+        Ok(own_if_near(time_ms).unwrap_or(time_ms))
+    }
+
+    /// The median of nine peers' clocks. Even if four are wrong, in either direction, the median lies between two
+    /// clocks that are right.
+    pub async fn quorum_time_ms(&self) -> Result<u64, Fault> {
+        let timeout = self.coordinators.stretched(CLOCK_TIMEOUT);
+        let ask = async |node: &NodeId| self.rpc.ask(*node, &ReadClock, timeout).await;
+        let answers: FuturesUnordered<_> = self.peers.iter().map(ask).collect();
+        let mut clocks: Vec<u64> = answers.filter_map(|answer| ready(answer.ok())).take(QUORUM).collect().await;
+        if clocks.len() < QUORUM {
+            return Err(Fault::NotNow(format!("a root needs the clocks of {QUORUM} peers, and fewer answer")));
+        }
+        clocks.sort_unstable();
+        Ok(clocks[QUORUM / 2])
+    }
+}

@@ -1,0 +1,55 @@
+//! Which stored blocks can be read right now, and so may be used for deduplication.
+//!
+//! A container is *out of reach* if fewer than nine of its slots are on disks that answer. Writers are told that its
+//! blocks are missing, so that a new backup never depends on a block that cannot be restored (R6). The reconciler finds
+//! these containers, and the write path looks them up here.
+
+use std::collections::BTreeSet;
+
+use gridvault_block::{Address, Domain};
+use gridvault_protocol::{
+    manifest::ContainerId,
+    state::{Entry, Offer, State},
+};
+use tokio::sync::watch;
+
+#[derive(Default)]
+pub struct Reach {
+    /// `None` until all 12 owners have answered an inventory.
+    out_of_reach: watch::Sender<Option<BTreeSet<ContainerId>>>,
+}
+
+impl Reach {
+    pub fn set_out_of_reach(&self, containers: BTreeSet<ContainerId>) {
+        self.out_of_reach.send_replace(Some(containers));
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.out_of_reach.borrow().is_some()
+    }
+
+    pub async fn until_known(&self) {
+        drop(self.out_of_reach.subscribe().wait_for(Option::is_some).await);
+    }
+
+    pub fn is_out_of_reach(&self, container: ContainerId) -> bool {
+        self.out_of_reach.borrow().as_ref().is_some_and(|containers| containers.contains(&container))
+    }
+
+    /// Whether a writer may be told that the block is stored.
+    pub fn offer(&self, state: &State, domain: Domain, address: &Address) -> Offer {
+        match state.offer(domain, address) {
+            Offer::Hit(entry) | Offer::AfterTouch(entry) if !self.is_in_reach(&entry) => Offer::Missing,
+            offer => offer,
+        }
+    }
+
+    /// Whether the block is stored, undamaged and within reach, so that no new copy of it is needed.
+    pub fn is_sound(&self, state: &State, address: &Address) -> bool {
+        state.index.get(address).is_some_and(|entry| self.is_in_reach(&entry)) && state.index.damage(address).is_none()
+    }
+
+    fn is_in_reach(&self, entry: &Entry) -> bool {
+        !self.is_out_of_reach(entry.location.container)
+    }
+}

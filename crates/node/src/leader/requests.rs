@@ -1,0 +1,344 @@
+//! The requests that a leader answers for clients, which reach it through a gateway: blocks (deduplication lookups,
+//! writes, renewals, locating), roots, and access (tokens, domains and the audit log).
+//!
+//! A request that only reads is answered from a snapshot of the chain's state. A request that changes the state is
+//! proposed to the sequencer, and is answered once it is durable on all 12 peers (R2).
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use gridvault_api::{Answer, AuditEvent, Error, Grant, Issued, Listing, Pace, Root};
+use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
+use gridvault_protocol::{
+    erasure::Encoded,
+    locate::{Whereabouts, pointers_among},
+    manifest::{Location, Record, Stamp},
+    map::Map,
+    state::{ADMIN_ADDRESS, Offer, Outcome, ShapeSummary, State},
+};
+use gridvault_wire::{
+    Fault,
+    access::{Issue, ReadAuditEvents, ReadDomains, ReadTokens, StoreAuditEvents},
+    leader::{Announce, List, Locate, Located, LookUp, Query, Renew, Upload, Write, WriteRoot},
+};
+
+use super::{Leader, batch::Item, chain::OPENING_TIMEOUT, sequencer::not_writable};
+use crate::wait::within;
+
+/// A write of up to this size is verified in place. That takes under a millisecond, and waking a compute thread would
+/// add a tenth or more.
+const WORTH_A_THREAD_BYTES: usize = 1 << 20;
+/// If the leader's disk takes longer than this to locate blocks, the reader does better to ask the other peers.
+const DISK_TIMEOUT: Duration = Duration::from_millis(700);
+/// Writing or deleting the root of a backup this large counts as a bulk write, and may wait for group commit.
+const LARGE_BYTES: u64 = 8 << 20;
+
+impl Leader {
+    // Blocks.
+
+    /// The deduplication lookup: returns a receipt for each block that is already stored. A hit on a live block reads
+    /// one snapshot and writes nothing. A condemned block is touched first, to save it from garbage collection (R15).
+    pub async fn query(&self, Query { domain, addresses, .. }: Query) -> Result<Vec<Option<Receipt>>, Fault> {
+        let (map, state) = self.ready_for_writers().await?;
+        let loss_suspected = map.loss_suspected || self.reconciler.suspects_a_loss();
+        let mut receipts = vec![None; addresses.len()];
+        let mut condemned = Vec::new();
+        for (index, address) in addresses.iter().enumerate() {
+            match self.reach.offer(&state, domain, address) {
+                // A hit on a pointer block vouches for its whole subtree, in which a block may be lost (R10). Report it
+                // as missing, and the client will ask for its children.
+                Offer::Hit(entry) if loss_suspected && !entry.shape.is_leaf() => {}
+                Offer::Hit(entry) => receipts[index] = Some(sign(&map, *address, entry.shape, state.epoch())),
+                Offer::AfterTouch(entry) => condemned.push((index, *address, entry.shape)),
+                Offer::Missing => {}
+            }
+        }
+        let touches = condemned.iter().map(|(_, address, _)| touch(*address, None)).collect();
+        for ((index, address, shape), (outcome, _)) in
+            condemned.iter().zip(self.sequencer.propose(touches, Pace::Prompt).await?)
+        {
+            if let Outcome::Touched(epoch) = outcome {
+                receipts[*index] = Some(sign(&map, *address, *shape, epoch));
+            }
+        }
+        Ok(receipts)
+    }
+
+    /// A query from a client that will write whatever is missing. Other clients that soon ask for the same block are
+    /// told to expect it, so that it is uploaded only once.
+    pub async fn announce(&self, Announce(query): Announce) -> Result<Vec<Answer>, Fault> {
+        let (domain, addresses) = (query.domain, query.addresses.clone());
+        let receipts = self.query(query).await?;
+        let answer = |(address, receipt)| match receipt {
+            Some(receipt) => Answer::Stored(receipt),
+            None if self.expected.note(domain, address) => Answer::Expected,
+            None => Answer::Missing,
+        };
+        Ok(addresses.iter().zip(receipts).map(answer).collect())
+    }
+
+    /// Verifies and erasure-codes blocks, and returns their receipts once all 12 peers have the fragments on disk.
+    pub async fn write(&self, Write { uploads, pace, .. }: Write) -> Result<Vec<Receipt>, Fault> {
+        let (map, state) = self.ready_for_writers().await?;
+        if !uploads.iter().all(|upload| state.honours(upload.oldest_receipt)) {
+            return Err(Error::Expired.into());
+        }
+        if !uploads.iter().all(|upload| state.prefix.contains(&upload.address)) {
+            return Err(Fault::Misdirected);
+        }
+        if let (Pace::Bulk, Some(upload)) = (pace, uploads.first()) {
+            self.beat.note_write(upload.origin);
+        }
+        // A full grid still accepts duplicates, but only within a domain: the addresses have not been verified yet, and
+        // the answer must not reveal that another domain has a block.
+        let is_stored = |Upload { address, shape, .. }: &Upload| {
+            state.entry(shape.domain, address).is_some() && self.reach.is_sound(&state, address)
+        };
+        if self.chain.peers.any_full() && !uploads.iter().all(is_stored) {
+            return Err(Error::Full.into());
+        }
+
+        let is_hit = |Upload { address, shape, .. }: &Upload| {
+            matches!(self.reach.offer(&state, shape.domain, address), Offer::Hit(_))
+        };
+        let hits = uploads.iter().map(is_hit).collect();
+        let data_bytes: usize = uploads.iter().map(|upload| upload.compressed.data_bytes as usize).sum();
+        let verified = match data_bytes <= WORTH_A_THREAD_BYTES {
+            true => verify_and_encode(uploads, hits),
+            false => self.host.compute(|| verify_and_encode(uploads, hits)).await,
+        };
+        let (blocks, items) = verified.map_err(Error::from)?;
+
+        let mut applied = self.sequencer.propose(items, pace).await?.into_iter();
+        let (mut receipts, mut copies) = (Vec::with_capacity(blocks.len()), Vec::new());
+        for Verified { address, shape, is_hit } in blocks {
+            let epoch = if is_hit {
+                state.epoch()
+            } else {
+                let (outcome, copy) = applied.next().ok_or(Fault::Fenced)?;
+                copies.push((address, copy));
+                touched_in(outcome)?
+            };
+            receipts.push(sign(&map, address, shape, epoch));
+        }
+        self.heal_with(copies, pace).await?;
+        Ok(receipts)
+    }
+
+    /// Makes the new copies of damaged blocks replace the old copies. This takes a second record, written once the
+    /// copies are acknowledged, so that a copy that may not be whole never replaces one that may be (R6).
+    async fn heal_with(&self, copies: Vec<(Address, Option<Location>)>, pace: Pace) -> Result<(), Fault> {
+        let state = self.chain.state().await?;
+        let mut unsound = BTreeMap::<Address, Option<Location>>::new();
+        for (address, copy) in copies.into_iter().filter(|(address, _)| !self.reach.is_sound(&state, address)) {
+            // A batch stores one copy of a block, however many uploads name it.
+            unsound.entry(address).and_modify(|stored| *stored = stored.or(copy)).or_insert(copy);
+        }
+        let heal = |(address, copy): (&Address, &Option<Location>)| {
+            Some(Item::Record(Record::Healed { address: *address, location: (*copy)? }))
+        };
+        let outcomes = self.sequencer.propose(unsound.iter().filter_map(heal).collect(), pace).await?;
+        let healed = outcomes.iter().filter(|(outcome, _)| *outcome == Outcome::Done).count() == unsound.len();
+        if healed { Ok(()) } else { Err(raced()) }
+    }
+
+    /// Exchanges receipts for receipts of the current epoch, for a backup that runs long (R14).
+    ///
+    /// A renewal only keeps garbage collection off blocks that were whole when they got their receipts. It does not
+    /// check that the blocks are reachable now, and nor does using a receipt that is still valid.
+    pub async fn renew(&self, Renew { mut receipts, .. }: Renew) -> Result<Vec<Receipt>, Fault> {
+        let (map, state) = self.ready_for_writers().await?;
+        let renewed = |old: Receipt, epoch| map.receipt_key.sign(old.address, old.domain, old.subtree, epoch);
+        let (mut touched, mut touches) = (Vec::new(), Vec::new());
+        for receipt in &mut receipts {
+            if !state.epoch().honours(receipt.epoch) {
+                return Err(Error::Expired.into());
+            }
+            if let Offer::Hit(_) = state.offer(receipt.domain, &receipt.address) {
+                *receipt = renewed(*receipt, state.epoch());
+            } else {
+                touches.push(touch(receipt.address, Some(receipt.epoch)));
+                touched.push(receipt);
+            }
+        }
+        for (receipt, (outcome, _)) in touched.into_iter().zip(self.sequencer.propose(touches, Pace::Prompt).await?) {
+            *receipt = renewed(*receipt, touched_in(outcome)?);
+        }
+        Ok(receipts)
+    }
+
+    /// Tells a reader where the fragments of each block lie. "No such block" needs a quorum to confirm the term (R7).
+    pub async fn locate(&self, request: Locate) -> Result<Vec<Option<Located>>, Fault> {
+        let (state, term) = (self.chain.state().await?, self.chain.supernode.term);
+        let entries: Vec<_> = request.addresses.iter().map(|address| state.entry(request.domain, address)).collect();
+        let pointers = pointers_among(&request.addresses, &entries);
+        let children = within(DISK_TIMEOUT, "the leader's disk", self.chain.children(&pointers)).await??;
+        if children.contains(&None) {
+            return Err(Fault::NotNow("a block was collected while it was being located".into()));
+        }
+        let found = Whereabouts::of_all(&entries, children).into_iter();
+        let located: Vec<_> = found.map(|whereabouts| Some(Located { term, whereabouts: whereabouts? })).collect();
+        if request.confirm || located.contains(&None) {
+            self.chain.peers.confirm().await?;
+        }
+        Ok(located)
+    }
+
+    // Roots.
+
+    /// Writes, amends or deletes a root. A retry gets the same answer as the first attempt (R2).
+    pub async fn write_root(&self, WriteRoot { request, by, .. }: WriteRoot) -> Result<Option<Root>, Fault> {
+        let (map, state) = self.ready_for_writers().await?;
+        // Check the token again: a gateway that is cut off from the coordinator may not know of a revocation.
+        map.access.admits(&by)?;
+        if !state.prefix.contains(&request.key.address()) {
+            return Err(Fault::Misdirected);
+        }
+        let deleted_bytes = state.roots.doomed(&by, &request).next().map_or(0, |root| root.bytes);
+        let meets_a_lock =
+            request.lock.is_some() || request.held_until_ms > 0 || state.roots.first_locked(&by, &request, 0).is_some();
+        let witnessed_ms = if meets_a_lock { Some(self.clock.quorum_time_ms().await?) } else { None };
+        let stamp = Stamp { by, time_ms: self.clock.date_ms().await?, witnessed_ms };
+        let bytes = request.retain.as_ref().map_or(deleted_bytes, |retain| retain.receipt.subtree.bytes);
+        let pace = if bytes >= LARGE_BYTES { Pace::Bulk } else { Pace::Prompt };
+        let outcome = match state.roots.screen_on_arrival(&request, &stamp, state.epoch(), self.chain.peers.any_full())
+        {
+            Ok(()) => self.sequencer.record_at(pace, Record::Root { request: Box::new(request), stamp }).await?,
+            // This answer needs no batch, so as for a lookup a quorum must confirm that the term has not ended (R7).
+            Err(outcome) => self.chain.peers.confirm().await.map(|()| *outcome)?,
+        };
+        match outcome {
+            Outcome::Rooted(made) => Ok(made),
+            Outcome::Refused(error) => Err(error.into()),
+            _ => Err(Error::Expired.into()),
+        }
+    }
+
+    /// Returns the given version of a key, or else its newest.
+    pub async fn look_up(&self, LookUp { by, key, version, .. }: LookUp) -> Result<Option<Root>, Fault> {
+        self.map.current()?.access.admits(&by)?;
+        let state = self.chain.confirmed_state().await?;
+        if version.is_none() {
+            state.roots.check_unambiguous(&by, &key)?;
+        }
+        Ok(state.roots.look_up(&by, &key, version).cloned())
+    }
+
+    pub async fn list(&self, List { by, request, max_bytes, .. }: List) -> Result<Listing, Fault> {
+        self.map.current()?.access.admits(&by)?;
+        Ok(self.chain.confirmed_state().await?.roots.list(&by, &request, max_bytes as usize))
+    }
+
+    // Tokens, domains and the audit log.
+
+    /// Issues an access token.
+    pub async fn issue(&self, Issue { token, audit_event, .. }: Issue) -> Result<Grant, Fault> {
+        self.check_keeps_tokens()?;
+        let ((_, state), map) = (self.ready_for_writers().await?, self.map.current()?);
+        let bearer = state.tokens.named(&token.name).map(|issued| issued.grant.serial);
+        let revoked = bearer.filter(|serial| map.access.revoked.contains(serial));
+        match self
+            .sequencer
+            .record(Record::Issue { token: token.into(), revoked, audit_event: audit_event.into() })
+            .await?
+        {
+            Outcome::Issued(grant) => Ok(*grant),
+            Outcome::Refused(error) => Err(error.into()),
+            _ => Err(Fault::Fenced),
+        }
+    }
+
+    pub async fn read_tokens(&self, ReadTokens { name, .. }: ReadTokens) -> Result<Vec<Issued>, Fault> {
+        self.check_keeps_tokens()?;
+        let (state, map) = (self.chain.confirmed_state().await?, self.map.current()?);
+        let told = |issued: &Issued| Issued { revoked: map.access.admits(&issued.grant).is_err(), ..issued.clone() };
+        Ok(match name {
+            Some(name) => state.tokens.named(&name).map(told).into_iter().collect(),
+            None => state.tokens.all().map(told).collect(),
+        })
+    }
+
+    pub async fn read_domains(&self, request: ReadDomains) -> Result<BTreeMap<String, Domain>, Fault> {
+        self.check_keeps_tokens()?;
+        let state = self.chain.confirmed_state().await?;
+        let seen = state.tokens.domains().filter(|(_, domain)| request.readable.sees(*domain));
+        Ok(seen.map(|(name, domain)| (name.to_owned(), domain)).collect())
+    }
+
+    pub async fn file_audit_events(
+        &self,
+        StoreAuditEvents { audit_events, .. }: StoreAuditEvents,
+    ) -> Result<(), Fault> {
+        self.check_keeps_tokens()?;
+        self.ready_for_writers().await?;
+        self.sequencer.record(Record::AuditEvents(audit_events)).await.map(drop)
+    }
+
+    pub async fn read_audit_events(
+        &self,
+        ReadAuditEvents { after, .. }: ReadAuditEvents,
+    ) -> Result<Vec<AuditEvent>, Fault> {
+        let state = self.chain.confirmed_state().await?;
+        Ok(self.host.compute(move || state.roots.audit_events.page(after)).await)
+    }
+
+    /// One supernode keeps the tokens and domains of the whole grid. Fails in any other.
+    fn check_keeps_tokens(&self) -> Result<(), Fault> {
+        if self.chain.supernode.prefix.contains(&ADMIN_ADDRESS) { Ok(()) } else { Err(Fault::Misdirected) }
+    }
+
+    /// Waits until all 12 peers have joined the term, and the reconciler has found out which containers are out of
+    /// reach. Until then the leader can neither commit a write nor tell whether a block is safely stored.
+    async fn ready_for_writers(&self) -> Result<(Arc<Map>, Arc<State>), Fault> {
+        self.budget.yield_to_clients();
+        let ready = async {
+            self.reach.until_known().await;
+            self.chain.snapshot_where(|snapshot| snapshot.open).await
+        };
+        let snapshot = tokio::time::timeout(OPENING_TIMEOUT, ready).await;
+        Ok((self.map.current()?, snapshot.map_err(|_| not_writable())?.state))
+    }
+}
+
+/// An upload that has been checked against its address.
+struct Verified {
+    address: Address,
+    shape: ShapeSummary,
+    is_hit: bool,
+}
+
+/// Checks every upload against its address, even a duplicate (R2), and erasure-codes the uploads that are not hits.
+/// Returns all the blocks, and an item for each that is not a hit.
+fn verify_and_encode(uploads: Vec<Upload>, hits: Vec<bool>) -> Result<(Vec<Verified>, Vec<Item>), BadBlock> {
+    let (mut blocks, mut items) = (Vec::with_capacity(uploads.len()), Vec::new());
+    for (Upload { address, shape, oldest_receipt, compressed, origin }, is_hit) in uploads.into_iter().zip(hits) {
+        let actual = Address::of(shape.domain, shape.children(), &compressed.decompress()?);
+        if actual != address {
+            return Err(BadBlock::WrongAddress { expected: address, actual });
+        }
+        blocks.push(Verified { address, shape: (&shape).into(), is_hit });
+        if !is_hit {
+            items.push(Item::Block { address, shape, oldest_receipt, encoded: Encoded::new(&compressed), origin });
+        }
+    }
+    Ok((blocks, items))
+}
+
+fn sign(map: &Map, address: Address, shape: ShapeSummary, epoch: Epoch) -> Receipt {
+    map.receipt_key.sign(address, shape.domain, shape.subtree, epoch)
+}
+
+fn touch(address: Address, oldest_receipt: Option<Epoch>) -> Item {
+    Item::Record(Record::Touch { address, oldest_receipt })
+}
+
+fn touched_in(outcome: Outcome) -> Result<Epoch, Fault> {
+    match outcome {
+        Outcome::Touched(epoch) => Ok(epoch),
+        Outcome::Expired => Err(Error::Expired.into()),
+        _ => Err(raced()),
+    }
+}
+
+fn raced() -> Fault {
+    Fault::NotNow("the block was collected or moved while it was being written".into())
+}
