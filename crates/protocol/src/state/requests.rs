@@ -74,7 +74,7 @@ impl Requests {
         let (name, change_bytes) = (&by.name, self.bytes_of(by.serial, true));
         match by.room_bytes {
             Some(room) if root_bytes.saturating_add(change_bytes) > room => Err(Error::Denied(format!(
-                "the token {name} has used up its room for roots; delete some, or give it more"
+                "the token {name} has used up its quota for roots; delete some, or use a token with a larger --room"
             ))),
             None if change_bytes > MAX_CHANGE_BYTES => Err(Error::Denied(format!(
                 "the token {name} has made too many changes in two epochs; `gridvault gc` begins new ones"

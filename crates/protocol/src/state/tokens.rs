@@ -65,7 +65,7 @@ impl Tokens {
         // Even at the size limit, an administrator's token can take a revoked token's name, since that adds nothing.
         let adds_nothing = revoked.is_some() && new.prefix.is_empty() && new.domain.is_none();
         if !adds_nothing && self.bytes() > MAX_BYTES {
-            return Err(Error::Invalid("the grid has no room for more tokens".into()));
+            return Err(Error::Invalid("the grid has as many tokens as it can store".into()));
         }
         let serial = self.last.0.checked_add(1).filter(|serial| *serial < Grant::authority().serial.0);
         let serial = serial.ok_or_else(|| Error::Invalid("no more tokens can be made".into()))?;
