@@ -236,7 +236,7 @@ impl<V: Value> Cursor<V> {
 
 /// Sorts rows that are added in any order.
 ///
-/// The rows are kept as a stack of sorted lists. The newest few lists are merged once together they have [`MERGE_AT`]
+/// The rows are kept as a stack of sorted lists. The newest few lists are merged once together they have `MERGE_AT`
 /// times the rows of the longest. So there are few lists, and fewer than `MERGE_AT` rows for each distinct address,
 /// however often it was added.
 pub struct Sorter<V> {
