@@ -12,7 +12,7 @@ thread_local! {
     static MESSAGE: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
 }
 
-/// Runs `decode`, during which fields that are marked with [`bytes`] share the memory of `message`.
+/// Runs `decode`, during which fields that are marked with [`bytes()`] share the memory of `message`.
 pub fn from<T>(message: &Bytes, decode: impl FnOnce(&[u8]) -> T) -> T {
     let outer = MESSAGE.replace(message.clone());
     let decoded = decode(message);

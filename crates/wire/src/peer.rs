@@ -24,7 +24,7 @@ use crate::rpc::requests;
 
 requests! {
     20: Join => Joined, on Append;
-    21: Append => Room, on Append;
+    21: Append => FreeSpace, on Append;
     22: Confirm => (), on Control;
     23: Checkpointing => (), on Append;
 
@@ -104,7 +104,7 @@ pub struct Fragments {
 
 /// A disk's free space, which it reports in reply to each [`Append`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Room {
+pub struct FreeSpace {
     /// The space that the next batch's new blocks may use, or 0 if the disk is full. A full disk still stores other
     /// records, in its reserve.
     pub spare_bytes: u64,

@@ -16,7 +16,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     control::{Adopt, Fence},
-    peer::{Append, Confirm, Fragments, Join, Joined, Room, Shard},
+    peer::{Append, Confirm, Fragments, FreeSpace, Join, Joined, Shard},
 };
 
 use super::{
@@ -139,7 +139,7 @@ impl Terms {
     }
 
     /// Durably appends one batch: its manifest to the log, and this slot's fragments to their container.
-    pub async fn append(&self, Append { shard, manifest, fragments, pace }: Append) -> Result<Room, Fault> {
+    pub async fn append(&self, Append { shard, manifest, fragments, pace }: Append) -> Result<FreeSpace, Fault> {
         check_place(&shard, fragments.as_ref().map_or(0, |fragments| fragments.offset))?;
         if manifest.len() > MAX_MANIFEST_BYTES {
             return Err(Fault::Malformed(format!("a manifest of {} bytes could not be read back", manifest.len())));
@@ -247,7 +247,7 @@ impl Terms {
         self.catch_up.copy_through(&replica, holder, end, &sources).await
     }
 
-    fn free_space(&self) -> Room {
-        Room { spare_bytes: self.store.spare_bytes() }
+    fn free_space(&self) -> FreeSpace {
+        FreeSpace { spare_bytes: self.store.spare_bytes() }
     }
 }
