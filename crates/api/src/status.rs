@@ -75,8 +75,8 @@ pub struct Ungoverned {
 impl Ungoverned {
     pub fn new(coordinator: &str, reason: RegistryFault) -> Self {
         let advice = format!(
-            "Coordinator {coordinator} governs nothing: {reason}. Failover, repair and collection wait until you run \
-             `gridvault coordinator rebuild` with that coordinator's configuration."
+            "Coordinator {coordinator} governs nothing: {reason}. Failover, repair and garbage collection wait until \
+             you run `gridvault coordinator rebuild` with that coordinator's configuration."
         );
         Self { coordinator: coordinator.into(), reason, advice }
     }
@@ -136,7 +136,7 @@ impl std::fmt::Display for Obstacle {
             Self::Fragments => "too few fragments are on nodes that are up",
             Self::Nodes => "fewer than 12 nodes are up and can take data; start or add some",
             Self::Network => "nodes that are up do not reach each other",
-            Self::Room => "the disks lack the room; add nodes, or remove old backups and run `gridvault gc`",
+            Self::Room => "the disks lack free space; add nodes, or remove old backups and run `gridvault gc`",
             Self::Coordinator => "no coordinator is active",
         })
     }
