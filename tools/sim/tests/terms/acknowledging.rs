@@ -120,7 +120,7 @@ fn r4_a_backup_made_while_a_peer_is_down_survives_three_more() {
 }
 
 #[test]
-fn r4_an_acknowledged_backup_is_on_every_platter() {
+fn r4_an_acknowledged_backup_is_durable_on_every_peer() {
     for seed in 0..8 {
         let grid = SimGrid::new(seed, Shape::default());
         let (peers, ledger) = (grid.peers(), grid.data(3000));
@@ -132,7 +132,7 @@ fn r4_an_acknowledged_backup_is_on_every_platter() {
 }
 
 #[test]
-fn r4_an_acknowledged_direct_write_is_on_every_platter() {
+fn r4_an_acknowledged_direct_write_is_durable_on_every_peer() {
     for seed in 0..8 {
         let grid = SimGrid::new(seed, Shape::default());
         let (peers, ledger) = (grid.peers(), grid.data(3000));
