@@ -87,3 +87,30 @@ fn a_node_with_another_grids_disk_does_not_advise_a_rebuild_of_a_sound_registry(
     assert!(log().contains("Check which disks") && !log().contains("governs nothing"), "{}", log());
     assert!(grid.local("rebuild").exits(1).stderr.contains(&node[0]));
 }
+
+#[test]
+fn a_folder_of_somebody_elses_files_is_refused_as_a_disk_and_left_as_it_is() {
+    let grid = Grid::up("");
+    let long = "A text that is somebody's work, and longer than the identity of any disk.";
+    for names in [&["map", "journal/1"][..], &["identity"], &["drafts/1"], &["notes/monday"]] {
+        let folder = tempfile::tempdir().unwrap();
+        let paths: Vec<_> = names.iter().map(|name| folder.path().join(name)).collect();
+        for path in &paths {
+            fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, long)).unwrap();
+        }
+        let ports = "--peer-listen 127.0.0.1:0 --gateway-listen 127.0.0.1:0";
+        let line = format!("timeout 20 gridvault node run --insecure {ports} --disk {}", folder.path().display());
+        assert!(grid.shell(&line).exits(1).stderr.contains("not a Gridvault disk"), "{names:?}");
+        assert!(paths.iter().all(|path| fs::read_to_string(path).unwrap() == long));
+        assert_eq!(folder.path().read_dir().unwrap().count(), names.len());
+    }
+
+    // A disk that has only lost its identity is still a disk, whatever else lies on it.
+    let (backup, node) = (grid.back_up("monday", recipe(1, MIB)), &grid.peers(0)[..1]);
+    grid.kill(node);
+    let disk = grid.folder_of(&node[0]).join("disk-1");
+    fs::rename(disk.join("identity"), disk.join("notes")).unwrap();
+    grid.start(node);
+    wait_until("the disk has a new identity", || disk.join("identity").exists());
+    grid.assert_restores(&[backup]);
+}

@@ -7,10 +7,12 @@ use gridvault_protocol::{frame, map::DiskId};
 use gridvault_wire::Fault;
 use serde::{Deserialize, Serialize};
 
-use super::{ChainFile, Edit, FileName, Store, Volume};
+use super::{ChainFile, Edit, FileName, MAX_WHOLE_BYTES, Store, Volume};
 
 /// Raised with every change to the files that an older node would misread.
 const FORMAT: u32 = 4;
+/// The files `identity` and `generation` are never longer than this.
+const MAX_IDENTITY_BYTES: u64 = 64;
 
 #[derive(Serialize, Deserialize)]
 struct Identity {
@@ -61,4 +63,30 @@ fn write_identity(volume: &Volume, disk: DiskId) -> io::Result<DiskId> {
     volume.install(draft, FileName::Identity)?;
     corrupt_promises(volume)?.into_iter().try_for_each(|name| volume.remove(name))?;
     Ok(disk)
+}
+
+/// Fails unless a folder without a readable identity is empty or has been a disk, since mounting it would overwrite or
+/// delete any file that happens to have one of our names. `files` lists all of its files with their lengths.
+pub(super) fn refuse_foreign_folder(volume: &Volume, files: &[(String, u64)]) -> io::Result<()> {
+    let names = volume.names();
+    let is_short = |name: &FileName| volume.length(*name) <= Some(MAX_IDENTITY_BYTES);
+    // All that a first mount leaves if it is interrupted, or a disk that holds no data if its few files have rotted.
+    let is_blank = names.len() == files.len()
+        && (names.iter().all(|name| matches!(name, FileName::Draft(_)) && is_short(name))
+            || [FileName::Identity, FileName::Generation].iter().any(|name| names.contains(name) && is_short(name)));
+    // Nobody else gives a file a name such as `chains/p01/promise`.
+    if is_blank || !volume.chains().is_empty() {
+        return Ok(());
+    }
+    for name in names {
+        let read = |offset, length| Ok(volume.salvage(name, offset, length)?.bytes);
+        let mut frames = frame::Reader::new(read, 0..volume.length(name).unwrap_or(0), 0, MAX_WHOLE_BYTES as usize);
+        if frames.take::<()>()?.is_some() {
+            return Ok(());
+        }
+    }
+    let example = files.first().map_or("", |(path, _)| path);
+    Err(io::Error::other(format!(
+        "it is not a Gridvault disk, and has files such as {example:?}; give an empty folder"
+    )))
 }

@@ -73,8 +73,11 @@ impl Store {
         let host = tasks.host.clone();
         let (files, fresh) = (disk.files(), DiskId(host.random()));
         let recover = move |_: &dyn Files| {
-            let volume = Volume::open(files, counters)?;
+            let volume = Volume::open(files.clone(), counters)?;
             let known = read_identity(&volume)?;
+            if known.is_none() {
+                identity::refuse_foreign_folder(&volume, &files.list()?)?;
+            }
             let recovered =
                 volume.drafts().try_for_each(|draft| volume.remove(draft)).and_then(|()| replay(&volume, &limits));
             if volume.failure().is_none() {
