@@ -187,6 +187,8 @@ pub struct NodeStatus {
     pub rack: String,
     pub disks: u32,
     pub failed_disks: u32,
+    /// Disks that take no more backups, because of what the grid or anything else has put on their file systems.
+    pub full_disks: u32,
     pub slots: u32,
     pub draining: bool,
     /// The node is draining, and no data depends on it any more.

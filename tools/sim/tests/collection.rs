@@ -174,3 +174,33 @@ fn r13_a_grid_that_is_full_of_tiny_blocks_collects_them_and_takes_backups_again(
 fn r13_a_grid_that_is_full_refuses_the_blocks_that_it_had_let_in() {
     fill_with_tiny_blocks_and_collect_them(7, true);
 }
+
+#[test]
+fn r13_disks_that_other_files_have_filled_are_reported_and_recover_once_those_are_gone() {
+    // With no space at all the disks fail. With a little, the log has no space for the result of a round.
+    for (free_bytes, disks_fail) in [(0, true), (40_000, false)] {
+        let mut shape = Shape { nodes: 12, disk_bytes: 2 << 20, ..Shape::default() };
+        shape.settings.checkpoint_after_bytes = 1 << 10;
+        let grid = SimGrid::new(0, shape);
+        let ledger = grid.data(5_000);
+        grid.back_up("ledger", &ledger);
+        grid.back_up("old", &grid.data(360_000));
+        grid.delete("old");
+        grid.wait(Duration::from_secs(3));
+        let blocks = grid.status().blocks;
+        grid.ail(&grid.nodes(), Ailment::Crowded(free_bytes));
+        grid.wait(Duration::from_secs(3));
+        grid.execute(AdminCommand::Collect { audit: true });
+        grid.wait(Duration::from_secs(60));
+        let status = grid.call(&grid.nodes()[0], async |gateway| gateway.status().await).unwrap();
+        assert!(status.nodes.iter().all(|node| node.full_disks == 1 && (node.failed_disks == 1) == disks_fail));
+        assert!(disks_fail || grid.has_reached("a log that has no room"));
+
+        grid.calm();
+        grid.wait(Duration::from_secs(60));
+        let status = grid.settle();
+        assert!(status.writable && status.blocks < blocks / 10, "the garbage collection has gone on by itself");
+        assert!(status.nodes.iter().all(|node| node.full_disks + node.failed_disks == 0));
+        assert_eq!(grid.restore("ledger"), Ok(ledger));
+    }
+}

@@ -15,6 +15,9 @@ use crate::{
 
 /// The most rows in a table. A grid with more nodes shows only those that need attention.
 const MAX_ROWS: usize = 32;
+const FULL_DISKS_ADVICE: &str = "Some disks are full. If other files take the space on their file systems, remove those \
+    first: garbage collection needs free space too, and a disk that failed for lack of space comes back by itself. \
+    Otherwise add nodes, or remove old backups and run `gridvault gc`.";
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// The grid gets at least this long to answer, however short `--wait` is.
@@ -108,7 +111,7 @@ fn why_unsettled(status: &Status) -> String {
 fn render(status: &Status, all: bool) -> String {
     let mut parts = vec![table(&summary(status), &[])];
 
-    let is_notable = |node: &&NodeStatus| !node.up || node.draining || node.failed_disks > 0;
+    let is_notable = |node: &&NodeStatus| !node.up || node.draining || node.failed_disks > 0 || node.full_disks > 0;
     let nodes = status.nodes.iter().filter(|node| all || status.nodes.len() <= MAX_ROWS || is_notable(node));
     let header = ["NODE", "STATE", "USED", "CAPACITY", "SLOTS", "DISKS", "HOST", "RACK"];
     parts.extend(listing(&header, nodes.map(node_row).collect(), &[2, 3, 4, 5], all));
@@ -120,6 +123,7 @@ fn render(status: &Status, all: bool) -> String {
     parts.extend(listing(&header, supernodes.into_iter().map(supernode_row).collect(), &[2, 3, 4, 5, 6], all));
 
     parts.extend(status.ungoverned.as_ref().map(|ungoverned| ungoverned.advice.clone()));
+    parts.extend(status.nodes.iter().any(|node| node.full_disks > 0).then(|| FULL_DISKS_ADVICE.to_owned()));
     parts.extend(advice(status).map(str::to_owned));
     parts.join("\n\n")
 }
@@ -208,9 +212,11 @@ fn node_row(node: &NodeStatus) -> Vec<String> {
         NodeStatus { draining: true, .. } => "draining",
         _ => "up",
     };
-    let disks = match node.failed_disks {
-        0 => node.disks.to_string(),
-        failed => format!("{} ({failed} FAILED)", node.disks),
+    let disks = match (node.failed_disks, node.full_disks) {
+        (0, 0) => node.disks.to_string(),
+        (failed, 0) => format!("{} ({failed} FAILED)", node.disks),
+        (0, full) => format!("{} ({full} FULL)", node.disks),
+        (failed, full) => format!("{} ({failed} FAILED, {full} FULL)", node.disks),
     };
     let [used, capacity] = [node.used_bytes, node.capacity_bytes].map(size);
     vec![
@@ -280,6 +286,14 @@ mod tests {
     #[test]
     fn a_small_grid_is_shown_whole() {
         assert_eq!(render(&grid(16), false).matches("node-").count(), 16);
+    }
+
+    #[test]
+    fn a_full_disk_is_named_though_the_grid_has_stored_little_on_it() {
+        let mut status = grid(1000);
+        status.nodes[777].full_disks = 1;
+        let shown = render(&status, false);
+        assert!(["node-777", "(1 FULL)", "other files"].iter().all(|part| shown.contains(part)), "{shown}");
     }
 
     #[test]

@@ -170,6 +170,7 @@ fn node_statuses(map: &Map, health_view: &HealthView, reports: &BTreeMap<&NodeId
             rack: member.info.rack.clone(),
             disks: member.disks.len().max(disks.len()) as u32,
             failed_disks: (missing + disks.iter().filter(|disk| disk.failed).count()) as u32,
+            full_disks: disks.iter().filter(|disk| disk.full).count() as u32,
             slots: owned.get(&node).copied().unwrap_or(0) as u32,
             draining,
             drained: draining && !held.contains_key(&node) && report.is_none_or(|report| is_swept(map, report)),
