@@ -81,6 +81,9 @@ pub struct Holdings {
     pub previous_owners: Vec<(Holder, Inventory)>,
     /// Corruption has been found on the owner's disk, so all its files must be verified.
     pub distrusted: bool,
+    /// Previous owners that the map had already dropped, and that this leader has had put back only to consult them
+    /// about an unconfirmed block (R20). Their silence casts no more doubt on a block than their absence did.
+    pub optional: Vec<Holder>,
 }
 
 impl Holdings {
@@ -189,7 +192,10 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         unheard: unheard.iter().copied().filter(|(slot, _)| spread[usize::from(*slot)].is_none()).collect(),
     };
     let recorded = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost).count() as u64;
-    let unconfirmed = unconfirmed(state, supernode, &unheard);
+    let unconfirmed = {
+        let is_required = |(slot, holder): &(u8, Holder)| !holdings[usize::from(*slot)].optional.contains(holder);
+        unconfirmed(state, supernode, &unheard.iter().copied().filter(is_required).collect::<Vec<_>>())
+    };
     let undecided = unconfirmed.is_some();
     let possible_losses: Vec<_> = short.into_iter().map(doubt).chain(unconfirmed).collect();
     let home_unreached = |slot: &u8| {

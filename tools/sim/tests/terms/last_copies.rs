@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use gridvault_api::{AdminCommand, Health, Pace};
 use gridvault_block::{Address, Compressed, Domain};
-use gridvault_sim::{DiskFault, ProcessFault, Shape, SimGrid};
+use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
+use gridvault_wire::peer::Fill;
 
 use crate::{interrupt_write, is_offered, leaf, parent_of, read, write};
 
@@ -253,6 +254,33 @@ fn r20_dead_nodes_whose_disks_wait_in_other_nodes_are_given_up_at_no_cost() {
     peers[..5].iter().for_each(|peer| drop(grid.copy_into_new_node(peer)));
     grid.wait(A_MINUTE);
     peers[..5].iter().for_each(|peer| assert_eq!(try_to_forget(&grid, &peers[11], peer), Ok(())));
+    grid.settle();
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn r20_drained_nodes_that_die_while_they_are_consulted_about_an_unconfirmed_block_raise_no_alarm() {
+    let mut shape = Shape { nodes: 20, ..Shape::default() };
+    shape.settings.rebuild_after = Duration::from_secs(2);
+    let grid = SimGrid::new(7, shape);
+    let (ledger, data) = (grid.data(4_000), grid.data(500));
+    grid.back_up("monday", &ledger);
+    let drained = &interrupt_write(&grid, &leaf(&data, Compressed::raw(data.clone())), 6)[..5];
+    for node in drained {
+        grid.carry_out(AdminCommand::Drain { node: node.clone() });
+    }
+    // A new leader consults the drained disks again.
+    grid.hold(Leg::Request, |_, _: Fill| true);
+    grid.strike(&grid.peers()[..1], ProcessFault::Kill);
+    grid.wait_for_map(|map| map.slots().filter(|slot| !slot.previous_owners.is_empty()).count() >= 5);
+    grid.scrap(drained);
+    grid.let_go();
+    grid.calm();
+    grid.wait(A_MINUTE);
+    let status = grid.status();
+    assert_eq!((status.health, status.lost_blocks, status.unconfirmed_blocks), (Health::Healthy, 0, 1));
+
+    grid.forget(drained);
     grid.settle();
     assert_eq!(grid.restore("monday"), Ok(ledger));
 }
