@@ -5,7 +5,7 @@ use std::{
     collections::HashMap,
     ffi::OsStr,
     fs, io,
-    os::unix::fs::DirBuilderExt,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::Path,
     sync::{Arc, atomic::AtomicU64},
 };
@@ -15,12 +15,15 @@ use gridvault_client::Client;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::{
-    fs::{AtFlags, FileType, Mode, OFlags, fchmod, fstat, linkat, makedev, mkdirat, mknodat, symlinkat, unlinkat},
+    fs::{
+        AtFlags, FileType, Mode, OFlags, Timespec, Timestamps, fchmod, fstat, futimens, linkat, makedev, mkdirat,
+        mknodat, symlinkat, unlinkat,
+    },
     io::Errno,
 };
 
 use crate::{
-    Encoded, Entry, Kind, Problem, Result, blocking,
+    Encoded, Entry, Kind, Problem, Result, Time, blocking,
     cursor::{Cursor, open, open_top},
     metadata::Handle,
     target::{Target, replace},
@@ -38,7 +41,8 @@ pub struct Restored {
 
 /// Restores what lies at `path` in the backup to the same path under `target`, and counts the bytes in `written`.
 ///
-/// Whatever has the name of a restored file is replaced. All else that is in `target` stays.
+/// Whatever has the name of a restored file is replaced. All else that is in `target` stays. If `target` exists, it
+/// keeps its own owner, mode and attributes: it may be a shared directory such as `/tmp`.
 pub async fn restore(
     client: &Client,
     root: &Root,
@@ -53,10 +57,17 @@ pub async fn restore(
         drop(encoded);
         let (chosen, missing) = (catalog.find(&path)?, catalog.missing(&path));
         target.parent().map(fs::create_dir_all).transpose()?;
+        let kept_mode = fs::metadata(&target).ok().map(|existing| Mode::from_raw_mode(existing.mode()));
         // If the target will get the backup's mode at the end, keep it private until then.
         fs::DirBuilder::new().recursive(true).mode(if chosen.start == 0 { 0o700 } else { 0o777 }).create(&target)?;
-        let target =
-            Target { catalog, top: open_top(&target)?, written, problems: Mutex::default(), failed: Mutex::default() };
+        let target = Target {
+            catalog,
+            top: open_top(&target)?,
+            kept_mode,
+            written,
+            problems: Mutex::default(),
+            failed: Mutex::default(),
+        };
         target.restore(&client, &root, chosen.clone())?;
         let mut problems = target.problems.into_inner();
         problems.sort_by(|a, b| a.path.cmp(&b.path));
@@ -133,7 +144,17 @@ impl Target {
     }
 
     fn finish_directory(&self, cursor: &mut Cursor, index: usize) -> io::Result<()> {
-        self.apply(index, Handle::Open(&cursor.open_directory(&self.catalog.path(index))?));
+        let directory = cursor.open_directory(&self.catalog.path(index))?;
+        match self.kept_mode.filter(|_| index == 0) {
+            // Neither call is allowed on somebody else's directory, which `make_directory` could not change either.
+            Some(mode) => {
+                let Time { seconds, nanoseconds } = self.catalog.entries()[index].modified;
+                let time = Timespec { tv_sec: seconds, tv_nsec: nanoseconds.into() };
+                let _ = fchmod(&directory, mode);
+                let _ = futimens(&directory, &Timestamps { last_access: time, last_modification: time });
+            }
+            None => self.apply(index, Handle::Open(&directory)),
+        }
         Ok(())
     }
 

@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::{
-    fs::{AtFlags, renameat, unlinkat},
+    fs::{AtFlags, Mode, renameat, unlinkat},
     io::Errno,
 };
 
@@ -19,6 +19,8 @@ use crate::{Catalog, Entry, Problem, cursor::Cursor, metadata::Handle};
 pub(crate) struct Target {
     pub catalog: Catalog,
     pub top: OwnedFd,
+    /// The mode of the top directory, if that existed before the restore.
+    pub kept_mode: Option<Mode>,
     pub written: Arc<AtomicU64>,
     pub problems: Mutex<Vec<Problem>>,
     pub failed: Mutex<HashSet<usize>>,

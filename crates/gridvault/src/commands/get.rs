@@ -1,10 +1,13 @@
 //! `gridvault get`: restores a backup, or a byte range of it, to a file or to stdout.
 
 use std::{
-    fs::{self, File, Permissions},
+    fs::{self, File, Metadata, Permissions},
     io::{self, IoSlice, Write},
     ops::Range,
-    os::unix::{ffi::OsStrExt, fs::PermissionsExt},
+    os::unix::{
+        ffi::OsStrExt,
+        fs::{MetadataExt, PermissionsExt, fchown},
+    },
     path::{Path, PathBuf},
     str::FromStr,
     time::Instant,
@@ -87,23 +90,41 @@ async fn to_file(download: Download, bytes: u64, path: &Path) -> anyhow::Result<
     let target = target.with_context(cannot_write)?;
     let folder = target.parent().with_context(cannot_write)?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let (file, partial) = partial_file(folder, old.map(|old| old.permissions())).with_context(cannot_write)?;
+    // Catching the hangup would undo `nohup`, which has it ignored.
+    let mut hangup = (!ignores_hangup()).then(|| signal(SignalKind::hangup())).transpose()?;
+    let (file, partial) = partial_file(folder, old.as_ref()).with_context(cannot_write)?;
     let file = tokio::select! {
         file = copy(download, bytes, file, true) => file?,
         // Returning removes the partial file.
         _ = interrupt.recv() => bail!("interrupted"),
         _ = terminate.recv() => bail!("terminated"),
+        Some(()) = async { hangup.as_mut()?.recv().await } => bail!("hung up"),
     };
     // Sync before the rename, or a power cut could leave the new name without its data.
     file.sync_all().with_context(cannot_write)?;
     partial.persist(&target).map_err(io::Error::from).with_context(cannot_write)
 }
 
-fn partial_file(folder: &Path, permissions: Option<Permissions>) -> io::Result<(File, TempPath)> {
+fn partial_file(folder: &Path, old: Option<&Metadata>) -> io::Result<(File, TempPath)> {
     // Drop the setuid and setgid bits, or the backup's content could run as the user who restored it.
-    let permissions = Permissions::from_mode(permissions.map_or(0o666, |old| old.mode() & 0o777));
+    let permissions = Permissions::from_mode(old.map_or(0o666, |old| old.mode() & 0o777));
     let mut builder = tempfile::Builder::new();
-    Ok(builder.prefix(".gridvault-").suffix(".partial").permissions(permissions).tempfile_in(folder)?.into_parts())
+    builder.prefix(".gridvault-").suffix(".partial").permissions(permissions.clone());
+    let (file, path) = builder.tempfile_in(folder)?.into_parts();
+    // The new file takes the old one's group, mode and owner as far as it may: only root can give a file away. If the
+    // group differs, the mode stays as the umask has narrowed it.
+    if let Some(old) = old {
+        let _ = fchown(&file, None, Some(old.gid())).and_then(|()| file.set_permissions(permissions));
+        let _ = fchown(&file, Some(old.uid()), None);
+    }
+    Ok((file, path))
+}
+
+/// Whether this process was started with SIGHUP ignored. The kernel's mask has that signal in its lowest bit.
+fn ignores_hangup() -> bool {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    mask.is_none_or(|mask| mask & 1 == 1)
 }
 
 async fn copy(mut download: Download, bytes: u64, mut file: File, will_sync: bool) -> anyhow::Result<File> {

@@ -23,7 +23,8 @@ use crate::connect::GridArgs;
 pub struct Args {
     /// The backup's name
     key: Key,
-    /// Where to restore it. Files of the same names are replaced, and all others stay
+    /// Where to restore it. Files of the same names are replaced, and all others stay. If it exists, it keeps its owner
+    /// and its mode
     dir: PathBuf,
     /// Only this file or directory of the backup, which goes to DIR/PATH
     path: Option<PathBuf>,

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::Grid;
+use crate::harness::{Grid, MIB, recipe};
 
 #[test]
 fn a_backup_does_not_store_the_grid_that_it_goes_to() {
@@ -85,4 +85,32 @@ fn json_comes_as_one_value_a_line() {
         assert!(!grid.run(&format!("{line} --json")).json_lines().is_empty(), "{line}");
     }
     assert!(grid.run("status --json").json()["supernodes"][0]["term"].is_u64());
+}
+
+#[test]
+fn what_get_and_restore_write_into_keeps_its_owner_and_its_mode() {
+    let grid = Grid::up("");
+    grid.shell("mkdir -m 700 in && echo new > in/file && gridvault put file in/file && gridvault backup dir in")
+        .succeeds();
+    // Only root can give a file away.
+    grid.shell("mkdir out && echo old > old && { chown 1234:5678 out old; chmod 1777 out; chmod 666 old; }").succeeds();
+    let describe = || grid.shell("stat -c '%n %u %g %a' old out").succeeds().text();
+    let before = describe();
+    grid.shell("umask 022; gridvault get file old && gridvault restore dir out && cmp old out/file").succeeds();
+    assert_eq!(describe(), before);
+}
+
+#[test]
+fn a_get_that_is_hung_up_on_leaves_no_partial_file_unless_it_runs_under_nohup_and_finishes() {
+    let grid = Grid::up("");
+    grid.back_up("monday", recipe(1, 64 * MIB));
+    let hang_up = |prefix: &str| {
+        let begun = "until ls -A out | grep -q .; do :; done";
+        let line =
+            format!("mkdir -p out; {prefix} gridvault get monday out/file & {begun}; kill -HUP $!; wait; ls -A out");
+        String::from_utf8(grid.shell(&line).succeeds().stdout).unwrap()
+    };
+    assert!(!hang_up("").contains("partial"));
+    fs::remove_dir_all(grid.path("out")).unwrap();
+    assert_eq!(hang_up("nohup"), "file\n");
 }
