@@ -188,7 +188,7 @@ fn r13_disks_that_other_files_have_filled_are_reported_and_recover_once_those_ar
         grid.delete("old");
         grid.wait(Duration::from_secs(3));
         let blocks = grid.status().blocks;
-        grid.ail(&grid.nodes(), Ailment::Crowded(free_bytes));
+        grid.inject_disk_fault(&grid.nodes(), DiskFault::Crowded(free_bytes));
         grid.wait(Duration::from_secs(3));
         grid.execute(AdminCommand::Collect { audit: true });
         grid.wait(Duration::from_secs(60));

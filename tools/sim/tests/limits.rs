@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridvault_api::AdminCommand;
+use gridvault_api::{AdminCommand, Amendment, RequestId, Root, RootRequest};
 use gridvault_coordinator::{decode_map, encode_map};
 use gridvault_protocol::{
     limits::{Limits, MAX_MAP_BYTES},
@@ -13,6 +13,7 @@ use gridvault_sim::{Leg, Shape, SimGrid};
 use gridvault_wire::peer::{CheckpointStep, Checkpointing};
 
 const HELD_BACK: &str = "a write that is held back for a checkpoint";
+const PAGE_LOST: &str = "a spilled page that cannot be read";
 
 fn grid_with(limits: Limits) -> SimGrid {
     let mut shape = Shape { nodes: 12, limits, ..Shape::default() };
@@ -80,4 +81,45 @@ fn r19_no_map_is_stored_that_could_not_be_read_back() {
     };
     assert!(decode_map(&stored_with_rack_of(MAX_MAP_BYTES - (64 << 10)).unwrap()).is_ok());
     assert!(stored_with_rack_of(MAX_MAP_BYTES).is_err());
+}
+
+#[test]
+fn r19_a_hold_can_be_lifted_for_as_long_as_a_version_can_be_deleted() {
+    let grid = grid_with(Limits { log_backlog_bytes: 8 << 10, ..Limits::default() });
+    grid.hold(Leg::Request, |_, _: Checkpointing| true);
+    let root = grid.back_up("held", &grid.data(100));
+    let hold = |id, root: &Root, until_ms| {
+        let blank = RootRequest::blank(RequestId([id; 16]), grid.epoch(), root.key.clone());
+        let request = RootRequest { amend: Some(Amendment::hold(root, until_ms)), ..blank };
+        grid.call(&grid.peers()[0], async |gateway| gateway.write_root(request).await)
+    };
+    let held = hold(1, &root, u64::MAX).unwrap().unwrap();
+    assert!((0..40).any(|day| grid.try_back_up(&day.to_string(), &grid.data(4_000)).is_err()));
+    grid.assert_reached(HELD_BACK);
+
+    assert!(hold(2, &held, u64::MAX - 1).is_err(), "any other change waits");
+    hold(3, &held, 0).unwrap();
+    grid.delete("held");
+}
+
+#[test]
+fn a_checkpoint_that_cannot_read_its_temporary_file_starts_again_and_the_log_is_kept() {
+    let grid = grid_with(Limits { piece_bytes: 512, spill_after_bytes: 1 << 10, ..Limits::default() });
+    // A trim writes the new log as a temporary file too, and that one must not rot.
+    grid.hold(Leg::Request, |_, Checkpointing(_, step)| matches!(step, CheckpointStep::Trim(_)));
+    let (ledger, leader) = (grid.data(200_000), &grid.peers()[..1]);
+    let backup = grid.begin_back_up("monday", &ledger, Duration::ZERO);
+    for _ in 0..20_000 {
+        if !grid.has_reached(PAGE_LOST) {
+            grid.rot_drafts(leader);
+            grid.wait(Duration::from_millis(1));
+        }
+    }
+    grid.assert_reached(PAGE_LOST);
+    grid.let_go();
+    grid.finish(backup).unwrap();
+    wait_for(&grid, "a checkpoint");
+    grid.settle();
+    assert!(!grid.has_reached("a rotten log"));
+    assert_eq!(grid.restore("monday"), Ok(ledger));
 }

@@ -256,9 +256,12 @@ impl Sequencer {
     /// were full. The grid's own records are never held back: they grow with the state, not with what clients send.
     fn check_backlog(&self, items: &[Item]) -> Result<(), Fault> {
         let (log_bytes, max_bytes) = self.backlog();
+        // This counts the lifting of a hold as a deletion, since a held version cannot be deleted without it.
+        let frees_space =
+            |by: &_, request: &_| self.chain.snapshot().is_some_and(|now| now.state.roots.frees_space(by, request));
         let is_held = |item: &Item| match item {
             // A deletion may free the space that the checkpoint needs, so deletions go on up to twice the limit.
-            Item::Record(Record::Root { request, .. }) if request.retain.is_none() && request.delete.is_some() => {
+            Item::Record(Record::Root { request, stamp }) if frees_space(&stamp.by, request) => {
                 log_bytes / 2 > max_bytes
             }
             Item::Block { .. } | Item::Record(Record::Root { .. } | Record::Touch { .. }) => true,

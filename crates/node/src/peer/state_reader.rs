@@ -1,7 +1,7 @@
 //! What a leader reads from its own disk: the chain's state when a term starts (the checkpoint, then a replay of the
 //! log), the children of pointer blocks, and the contents of the next checkpoint.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use gridvault_block::Address;
@@ -37,6 +37,7 @@ pub struct NewRun {
     pub run: u64,
     log: Log,
     writer: Option<Writer>,
+    workspace: Workspace,
 }
 
 pub struct StateReader {
@@ -142,7 +143,8 @@ impl StateReader {
     pub async fn begin_checkpoint(&self, shard: Shard, state: State, thorough: bool) -> Result<NewRun, Fault> {
         let (replica, run) = (self.replicas.get(shard.prefix)?, self.host.random());
         let log = replica.log().through(state.position).ok_or(Fault::Misdirected)?;
-        let mut delta = Delta::new(self.workspace());
+        let workspace = self.workspace();
+        let mut delta = Delta::new(workspace.clone());
         let begin = move |log: &Log, volume: &Volume| {
             let mut scanned = Ok(());
             log.scan(volume, shard.prefix, log.start(), log.last(), |manifest| {
@@ -159,8 +161,8 @@ impl StateReader {
             };
             Writer::new(run, state, last, kept, delta)
         };
-        let writer = Some(self.scrubber.read_or_drop(&replica, shard, &log, begin).await?);
-        Ok(NewRun { run, log, writer })
+        let writer = Some(self.scrubber.read_or_drop(&replica, shard, &log, spilling(&workspace, begin)).await??);
+        Ok(NewRun { run, log, writer, workspace })
     }
 
     /// Returns the next piece of the new run and, with the last piece, the finished checkpoint.
@@ -172,7 +174,21 @@ impl StateReader {
             Ok((writer.piece(&run_reader(volume, shard.prefix), piece_bytes)?, Some(writer)))
         };
         let piece;
-        (piece, new_run.writer) = self.scrubber.read_or_drop(&replica, shard, &new_run.log, write).await?;
+        (piece, new_run.writer) =
+            self.scrubber.read_or_drop(&replica, shard, &new_run.log, spilling(&new_run.workspace, write)).await??;
         Ok(piece)
+    }
+}
+
+/// Wraps a read of the log that also uses a workspace, so that a bad page of the temporary file is not taken for rot in
+/// the log. The checkpoint then starts again.
+fn spilling<T, F: FnOnce(&Log, &Volume) -> io::Result<T>>(
+    workspace: &Workspace,
+    read: F,
+) -> impl FnOnce(&Log, &Volume) -> io::Result<Result<T, Fault>> + use<T, F> {
+    let workspace = workspace.clone();
+    move |log, volume| match read(log, volume) {
+        Err(error) if workspace.has_lost_a_page() => Ok(Err(Fault::NotNow(format!("a temporary file: {error}")))),
+        outcome => outcome.map(Ok),
     }
 }

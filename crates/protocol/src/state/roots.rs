@@ -214,7 +214,7 @@ impl Roots {
     }
 
     /// Whether the request, if it succeeds, only deletes versions, or lifts a hold so that one can be deleted.
-    fn frees_space(&self, by: &Grant, request: &RootRequest) -> bool {
+    pub fn frees_space(&self, by: &Grant, request: &RootRequest) -> bool {
         match &request.amend {
             Some(Amendment { version, held_until_ms: 0, .. }) => {
                 self.look_up(by, &request.key, Some(*version)).is_some_and(|root| root.held_until_ms > 0)

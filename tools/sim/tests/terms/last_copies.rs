@@ -273,7 +273,7 @@ fn r20_drained_nodes_that_die_while_they_are_consulted_about_an_unconfirmed_bloc
     grid.hold(Leg::Request, |_, _: Fill| true);
     grid.strike(&grid.peers()[..1], ProcessFault::Kill);
     grid.wait_for_map(|map| map.slots().filter(|slot| !slot.previous_owners.is_empty()).count() >= 5);
-    grid.scrap(drained);
+    grid.destroy(drained);
     grid.let_go();
     grid.calm();
     grid.wait(A_MINUTE);
