@@ -55,7 +55,7 @@ impl Server {
     fn digest(&self, database: &str) -> String {
         self.sql(
             database,
-            "select count(*), md5(string_agg(admin_commands::text, '' order by id)) from orders;
+            "select count(*), md5(string_agg(orders::text, '' order by id)) from orders;
              select count(*), md5(string_agg(customers::text, '' order by id)) from customers;
              select indexdef from pg_indexes where schemaname = 'public' order by 1",
         )

@@ -52,6 +52,7 @@ fn a_key_that_several_domains_have_is_listed_for_each_and_never_guessed() {
 
     // A tenant cannot stop an administrator's own backups by taking their name.
     fs::create_dir_all(grid.path("folder/inner")).unwrap();
+    fs::write(grid.path("folder/inner/file"), "data").unwrap();
     grid.run("backup ledger folder --replace").succeeds();
     grid.command("put ledger --replace --domain blue").feed(&b"for blue"[..]).succeeds();
     assert_eq!(grid.run_as("blue", "get ledger").succeeds().stdout, b"for blue");
