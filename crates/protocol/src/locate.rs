@@ -14,13 +14,13 @@ use crate::{
 
 /// Where a block can be read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Whereabouts {
+pub struct BlockLocation {
     pub shape: Shape,
     /// The copies to try, the likeliest last. A leader names exactly one.
     pub copies: Vec<Location>,
 }
 
-impl Whereabouts {
+impl BlockLocation {
     /// Combines index entries with `children`, which has an item for each address that [`pointers_among`] returned. A
     /// pointer block whose children were not found gives `None`.
     pub fn of_all(entries: &[Option<Entry>], children: Vec<Option<Children>>) -> Vec<Option<Self>> {
@@ -89,12 +89,12 @@ fn batches(mentions: &BTreeSet<(u32, u32)>, addresses: &[Address]) -> BTreeSet<u
 /// The search need not know which copy is in use, or whether the block has been killed since: a copy either verifies
 /// against the address, or cannot be read.
 pub struct Search {
-    found: BTreeMap<Address, Option<Whereabouts>>,
+    found: BTreeMap<Address, Option<BlockLocation>>,
 }
 
 impl Search {
     /// Starts from what the checkpoint has for each address.
-    pub fn new(found: impl Iterator<Item = (Address, Option<Whereabouts>)>) -> Self {
+    pub fn new(found: impl Iterator<Item = (Address, Option<BlockLocation>)>) -> Self {
         Self { found: found.collect() }
     }
 
@@ -103,7 +103,7 @@ impl Search {
             match record {
                 Record::Block { address, shape, location, .. } => {
                     if let Some(found) = self.found.get_mut(address) {
-                        found.get_or_insert_with(|| Whereabouts { shape: shape.clone(), copies: Vec::new() });
+                        found.get_or_insert_with(|| BlockLocation { shape: shape.clone(), copies: Vec::new() });
                     }
                     self.add(address, *location);
                 }
@@ -126,7 +126,7 @@ impl Search {
         self.found.get(address)?.as_ref()?.shape.children.clone()
     }
 
-    pub fn result(&self, domain: Domain, address: &Address) -> Option<Whereabouts> {
+    pub fn result(&self, domain: Domain, address: &Address) -> Option<BlockLocation> {
         self.found.get(address)?.clone().filter(|found| domain.sees(found.shape.domain))
     }
 }
@@ -152,7 +152,7 @@ mod tests {
 
         let mut checkpoint = crate::state::State::default();
         for (trimmed, manifest) in chain.log.iter().enumerate() {
-            let known = |address| Whereabouts::of_all(&[checkpoint.index.get(&address)], Vec::new()).remove(0);
+            let known = |address| BlockLocation::of_all(&[checkpoint.index.get(&address)], Vec::new()).remove(0);
             let addresses: Vec<_> = (0..4).map(address).collect();
             let mut search = Search::new(addresses.iter().map(|it| (*it, known(*it))));
             let mut mentions = Mentions::default();

@@ -11,7 +11,7 @@ use crate::{
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ruling {
+pub enum ReleaseDecision {
     Keep,
     Delete,
     /// Keep it until the slot's owner has caught up.
@@ -36,28 +36,28 @@ pub struct Releaser<'a> {
 }
 
 impl Releaser<'_> {
-    pub fn rule(&self, holder: Holder, container: ContainerId, slot: u8) -> Ruling {
-        let Some(holders) = self.supernode.slots.get(usize::from(slot)) else { return Ruling::Keep };
+    pub fn decide(&self, holder: Holder, container: ContainerId, slot: u8) -> ReleaseDecision {
+        let Some(holders) = self.supernode.slots.get(usize::from(slot)) else { return ReleaseDecision::Keep };
         if container.term > self.supernode.term || self.pinned.contains(&container) {
-            return Ruling::Keep;
+            return ReleaseDecision::Keep;
         }
         if !self.state.index.containers().contains_key(&container) {
-            return Ruling::Delete;
+            return ReleaseDecision::Delete;
         }
         if holders.names(holder.disk) {
-            return Ruling::Keep;
+            return ReleaseDecision::Keep;
         }
         if self.has_lost_blocks || self.damaged.contains(&container) {
-            return Ruling::LastCopy;
+            return ReleaseDecision::LastCopy;
         }
         // That the map has dropped this holder is not enough: this leader must have seen the owner's copy.
-        if self.caught_up[usize::from(slot)] { Ruling::Delete } else { Ruling::AskAgain }
+        if self.caught_up[usize::from(slot)] { ReleaseDecision::Delete } else { ReleaseDecision::AskAgain }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::{Ruling::*, *};
+    use super::{ReleaseDecision::*, *};
     use crate::{
         map::{DiskId, NodeId, Slot, Term},
         state::tests::{Chain, at, container, leaf},
@@ -78,11 +78,14 @@ mod tests {
         let releaser =
             Releaser { supernode, pinned: &[pinned].into(), state, caught_up, damaged, has_lost_blocks: false };
 
-        assert_eq!([live, emptied, pinned, later].map(|id| releaser.rule(owner, id, 1)), [Keep, Delete, Keep, Keep]);
-        assert_eq!([owner, previous_owner, dropped].map(|holder| releaser.rule(holder, live, 1)), [Keep, Keep, Delete]);
-        assert_eq!([0, 12].map(|slot| releaser.rule(dropped, live, slot)), [AskAgain, Keep]);
-        assert_eq!(releaser.rule(Holder { node: NodeId(9), ..owner }, live, 1), Keep, "the owner's disk has moved");
-        assert_eq!(Releaser { damaged: &[live].into(), ..releaser }.rule(dropped, live, 1), LastCopy);
-        assert_eq!(Releaser { has_lost_blocks: true, ..releaser }.rule(dropped, live, 1), LastCopy);
+        assert_eq!([live, emptied, pinned, later].map(|id| releaser.decide(owner, id, 1)), [Keep, Delete, Keep, Keep]);
+        assert_eq!(
+            [owner, previous_owner, dropped].map(|holder| releaser.decide(holder, live, 1)),
+            [Keep, Keep, Delete]
+        );
+        assert_eq!([0, 12].map(|slot| releaser.decide(dropped, live, slot)), [AskAgain, Keep]);
+        assert_eq!(releaser.decide(Holder { node: NodeId(9), ..owner }, live, 1), Keep, "the owner's disk has moved");
+        assert_eq!(Releaser { damaged: &[live].into(), ..releaser }.decide(dropped, live, 1), LastCopy);
+        assert_eq!(Releaser { has_lost_blocks: true, ..releaser }.decide(dropped, live, 1), LastCopy);
     }
 }

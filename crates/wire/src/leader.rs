@@ -5,7 +5,7 @@ use std::sync::Arc;
 use gridvault_api::{Answer, Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, Version};
 use gridvault_block::{Address, Compressed, Domain, Epoch, Origin, Receipt};
 use gridvault_protocol::{
-    locate::Whereabouts,
+    locate::BlockLocation,
     manifest::{ContainerId, Shape},
     map::{Holder, Leader, Mount, Term},
     prefix::Prefix,
@@ -78,7 +78,7 @@ pub struct Locate {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Located {
     pub term: Term,
-    pub whereabouts: Whereabouts,
+    pub location: BlockLocation,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

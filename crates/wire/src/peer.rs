@@ -9,7 +9,7 @@ use gridvault_block::{Address, Domain};
 pub use gridvault_platform::Reach;
 use gridvault_protocol::{
     checkpoint::Checkpoint,
-    locate::Whereabouts,
+    locate::BlockLocation,
     manifest::{ContainerId, Location},
     map::{Holder, Position, Supernode, Term},
     prefix::Prefix,
@@ -31,7 +31,7 @@ requests! {
     24: Compare => Comparison, on Read;
     25: ReadLog => Bytes, on Read;
     26: ReadRun => Bytes, on Copy;
-    27: Find => Vec<Option<Whereabouts>>, on Read;
+    27: Find => Vec<Option<BlockLocation>>, on Read;
     28: ReadFragments => FragmentsRead, on Read;
     29: CopyFragments => FragmentsRead, on Copy;
 

@@ -8,7 +8,7 @@ use gridvault_block::{Address, Compressed};
 use gridvault_platform::Host;
 use gridvault_protocol::{
     QUORUM, SLOTS,
-    locate::Whereabouts,
+    locate::BlockLocation,
     map::{Map, Supernode},
 };
 use gridvault_wire::{
@@ -75,14 +75,14 @@ impl Reader<'_> {
         reserve(bytes)?;
 
         let compressed = self.fetch(&map, addresses, &places).await?;
-        let block = |(place, compressed): (&Whereabouts, _)| StoredBlock {
+        let block = |(place, compressed): (&BlockLocation, _)| StoredBlock {
             children: place.shape.children().to_vec(),
             compressed,
         };
         Ok(places.iter().zip(compressed).map(block).collect())
     }
 
-    async fn locate_all(&self, map: &Map, addresses: &[Address]) -> Result<Vec<Whereabouts>> {
+    async fn locate_all(&self, map: &Map, addresses: &[Address]) -> Result<Vec<BlockLocation>> {
         let groups = by_supernode(map, addresses.iter().copied().enumerate())?;
         let mut shares = Vec::new();
         for (supernode, indexes) in &groups {
@@ -97,7 +97,7 @@ impl Reader<'_> {
         Ok(places.into_iter().map(|(_, place)| place).collect())
     }
 
-    async fn locate(&self, supernode: &Supernode, addresses: Vec<Address>) -> Result<Vec<Whereabouts>> {
+    async fn locate(&self, supernode: &Supernode, addresses: Vec<Address>) -> Result<Vec<BlockLocation>> {
         let shunned = supernode.leader().is_none_or(|(node, _)| self.router.rpc.shunned.contains(node));
         if shunned && let Some(found) = self.locate_at_peers(supernode, &addresses).await {
             return Ok(found);
@@ -108,7 +108,7 @@ impl Reader<'_> {
             Some(found) = self.hedge_if_leader_is_silent(supernode, &addresses), if !shunned => return Ok(found),
         };
         match located {
-            Ok(located) => Ok(located.into_iter().map(|located| located.whereabouts).collect()),
+            Ok(located) => Ok(located.into_iter().map(|located| located.location).collect()),
             Err(error @ Error::Unavailable(_)) if !shunned => {
                 self.locate_at_peers(supernode, &addresses).await.ok_or(error)
             }
@@ -136,7 +136,7 @@ impl Reader<'_> {
         &self,
         supernode: &Supernode,
         addresses: &[Address],
-    ) -> Option<Vec<Whereabouts>> {
+    ) -> Option<Vec<BlockLocation>> {
         let ((node, _), timeout) = (supernode.leader()?, self.router.coordinators.stretched(HEDGE_AFTER));
         tokio::time::sleep(timeout).await;
         self.router.rpc.ask(node, &Ping, timeout).await.err()?;
@@ -147,7 +147,7 @@ impl Reader<'_> {
 
     /// R7: reads need no leader, since any peer can locate blocks from its disk. A peer that is behind may not know a
     /// block, so the next peer is tried.
-    async fn locate_at_peers(&self, supernode: &Supernode, addresses: &[Address]) -> Option<Vec<Whereabouts>> {
+    async fn locate_at_peers(&self, supernode: &Supernode, addresses: &[Address]) -> Option<Vec<BlockLocation>> {
         let mut shards: Vec<_> = Shard::all_of(supernode).collect();
         let first = self.host.random() as usize % shards.len();
         shards.rotate_left(first);
@@ -173,7 +173,7 @@ impl Reader<'_> {
     }
 
     /// Returns one block for each of `places`. A block's copies are tried from the last, which is the likeliest.
-    async fn fetch(&self, map: &Map, addresses: &[Address], places: &[Whereabouts]) -> Result<Vec<Compressed>> {
+    async fn fetch(&self, map: &Map, addresses: &[Address], places: &[BlockLocation]) -> Result<Vec<Compressed>> {
         let reach = if addresses.len() >= RESTORE_BLOCKS { Reach::Around } else { Reach::Exact };
         let mut read: Vec<Option<Compressed>> = vec![None; places.len()];
         for attempt in 0.. {
@@ -208,7 +208,7 @@ impl Reader<'_> {
         map: &Map,
         supernode: &Supernode,
         address: Address,
-        place: &Whereabouts,
+        place: &BlockLocation,
         shortfall: &Shortfall,
     ) -> Error {
         let why = format!("block {address} has only {} of the {QUORUM} fragments that it needs", shortfall.found);
@@ -218,7 +218,7 @@ impl Reader<'_> {
             let again = self.block_reader.gather(supernode, &place.copies, Purpose::Client(Reach::Exact)).await;
             if again.iter().all(|gathered| gathered.as_ref().is_err_and(|shortfall| !in_doubt(shortfall))) {
                 match self.locate_at_leader(supernode, &[address], true).await {
-                    Ok(now) if now == [Located { term: supernode.term, whereabouts: place.clone() }] => {
+                    Ok(now) if now == [Located { term: supernode.term, location: place.clone() }] => {
                         return Error::Lost(why);
                     }
                     Err(collected @ Error::NotFound(_)) => return collected,

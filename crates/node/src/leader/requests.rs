@@ -10,7 +10,7 @@ use gridvault_api::{Answer, AuditEvent, Error, Grant, Issued, Listing, Pace, Roo
 use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
 use gridvault_protocol::{
     erasure::Encoded,
-    locate::{Whereabouts, pointers_among},
+    locate::{BlockLocation, pointers_among},
     manifest::{Location, Record, Stamp},
     map::Map,
     state::{ADMIN_ADDRESS, Offer, Outcome, ShapeSummary, State},
@@ -175,8 +175,8 @@ impl Leader {
         if children.contains(&None) {
             return Err(Fault::NotNow("a block was collected while it was being located".into()));
         }
-        let found = Whereabouts::of_all(&entries, children).into_iter();
-        let located: Vec<_> = found.map(|whereabouts| Some(Located { term, whereabouts: whereabouts? })).collect();
+        let found = BlockLocation::of_all(&entries, children).into_iter();
+        let located: Vec<_> = found.map(|location| Some(Located { term, location: location? })).collect();
         if request.confirm || located.contains(&None) {
             self.chain.peers.confirm().await?;
         }
@@ -193,7 +193,7 @@ impl Leader {
         if !state.prefix.contains(&request.key.address()) {
             return Err(Fault::Misdirected);
         }
-        let deleted_bytes = state.roots.doomed(&by, &request).next().map_or(0, |root| root.bytes);
+        let deleted_bytes = state.roots.versions_to_delete(&by, &request).next().map_or(0, |root| root.bytes);
         let meets_a_lock =
             request.lock.is_some() || request.held_until_ms > 0 || state.roots.first_locked(&by, &request, 0).is_some();
         let witnessed_ms = if meets_a_lock { Some(self.clock.quorum_time_ms().await?) } else { None };

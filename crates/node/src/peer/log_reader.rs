@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gridvault_protocol::{checkpoint::Checkpoint, locate::Whereabouts, map::Position, prefix::Prefix};
+use gridvault_protocol::{checkpoint::Checkpoint, locate::BlockLocation, map::Position, prefix::Prefix};
 use gridvault_wire::{
     Fault,
     peer::{AskBases, Compare, Comparison, Find, ReadLog, ReadRun},
@@ -72,7 +72,7 @@ impl LogReader {
 
     /// Locates blocks without a leader (R7). A disk that is still fetching its checkpoint knows only the blocks in its
     /// log.
-    pub async fn find(&self, request: Find) -> Result<Vec<Option<Whereabouts>>, Fault> {
+    pub async fn find(&self, request: Find) -> Result<Vec<Option<BlockLocation>>, Fault> {
         let Find { prefix, domain, addresses, .. } = request;
         let usefulness = |replica: &Arc<Replica>| (replica.has_base(&self.store.volume), replica.last());
         let replicas = self.replicas.lineage(prefix).into_iter().filter(|replica| replica.log().exists());

@@ -65,7 +65,7 @@ impl Replica {
 
     pub(super) fn search(&self, volume: &Volume, addresses: &[Address]) -> io::Result<Search> {
         let (log, reader, batches) = self.consult(volume, |mentions| mentions.of_copies(addresses))?;
-        let found = reader.whereabouts(&run_reader(volume, self.chain), addresses)?;
+        let found = reader.locate(&run_reader(volume, self.chain), addresses)?;
         let mut search = Search::new(addresses.iter().copied().zip(found));
         batches.into_iter().try_for_each(|batch| log.scan_one(volume, self.chain, batch, |it| search.scan(it)))?;
         Ok(search)

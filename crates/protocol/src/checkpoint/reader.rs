@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     frame::{self, Corrupt},
-    locate::{Whereabouts, pointers_among},
+    locate::{BlockLocation, pointers_among},
     prefix::Prefix,
     rows::{Row, leading, overlay},
     state::{Entry, EpochState, RootRow, Segments, State},
@@ -120,10 +120,10 @@ impl Reader {
     }
 
     /// Where each block lay when its entry was last written. It may have been killed since.
-    pub fn whereabouts(&self, read: &impl ReadAt, addresses: &[Address]) -> io::Result<Vec<Option<Whereabouts>>> {
+    pub fn locate(&self, read: &impl ReadAt, addresses: &[Address]) -> io::Result<Vec<Option<BlockLocation>>> {
         let entries = self.find(read, ENTRIES, addresses, |bytes| Entry::as_written(bytes).map(|(entry, _)| entry))?;
         let entries: Vec<_> = entries.into_iter().map(Option::flatten).collect();
-        Ok(Whereabouts::of_all(&entries, self.children(read, &pointers_among(addresses, &entries))?))
+        Ok(BlockLocation::of_all(&entries, self.children(read, &pointers_among(addresses, &entries))?))
     }
 
     pub fn children(&self, read: &impl ReadAt, addresses: &[Address]) -> io::Result<Vec<Option<Children>>> {

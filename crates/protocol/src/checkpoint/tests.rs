@@ -197,7 +197,7 @@ fn blocks_are_found_in_every_run_and_on_every_page_without_loading_the_index() {
     chain.append([Record::Rewrite { into: container(2, 1), copies }]);
     disk.write(&chain, 1);
     let addresses: Vec<_> = (0..2300).map(address).chain([Address([0xff; 32])]).collect();
-    let found = disk.reader().unwrap().whereabouts(&disk.read(), &addresses).unwrap();
+    let found = disk.reader().unwrap().locate(&disk.read(), &addresses).unwrap();
     for (address, found) in addresses.iter().zip(found) {
         let expected = chain.state.index.get(address).map(|entry| (entry.shape, vec![entry.location]));
         assert_eq!(found.map(|found| ((&found.shape).into(), found.copies)), expected);

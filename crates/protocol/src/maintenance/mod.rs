@@ -51,7 +51,7 @@ pub enum MaintenanceTask {
     },
 }
 
-pub struct Situation<'a> {
+pub struct TaskPlanner<'a> {
     pub state: &'a State,
     pub supernode: &'a Supernode,
     pub holdings: &'a [Holdings; SLOTS],
@@ -85,7 +85,7 @@ pub struct MaintenanceTasks {
     pub rewriting: bool,
 }
 
-impl Situation<'_> {
+impl TaskPlanner<'_> {
     pub fn tasks(&self) -> MaintenanceTasks {
         let writable = self.open && self.owners().count() == SLOTS;
         let rewrites = if writable { self.rewrites() } else { Vec::new() };

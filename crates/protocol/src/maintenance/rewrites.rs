@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{MaintenanceTask, Situation};
+use super::{MaintenanceTask, TaskPlanner};
 use crate::{
     manifest::{ContainerId, MAX_CONTAINER_BLOCKS},
     regroup,
@@ -27,7 +27,7 @@ impl CompactionThresholds {
     const NOTHING: Self = Self { garbage_percent: u64::MAX, small_containers: usize::MAX };
 }
 
-impl Situation<'_> {
+impl TaskPlanner<'_> {
     /// Inherited containers, oldest first; then those with much garbage; then small ones, merged.
     pub(super) fn rewrites(&self) -> Vec<MaintenanceTask> {
         let full = self.any_full();

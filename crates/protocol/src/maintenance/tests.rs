@@ -10,11 +10,11 @@ use crate::{
 
 /// Plans tasks for a supernode with one full container for each item of `fragments`, which says how many owners hold
 /// that container. All containers span the same origins.
-fn tasks(fragments: &[usize], change: impl FnOnce(&mut Situation)) -> MaintenanceTasks {
+fn tasks(fragments: &[usize], change: impl FnOnce(&mut TaskPlanner)) -> MaintenanceTasks {
     tasks_with_log(fragments, 0, change)
 }
 
-fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut Situation)) -> MaintenanceTasks {
+fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut TaskPlanner)) -> MaintenanceTasks {
     let mut chain = Chain::new();
     for number in 0..2 * fragments.len() as u32 {
         let location = Location { origin: Origin(number % 2), ..at(container(1, number / 2), number % 2) };
@@ -32,7 +32,7 @@ fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut 
     let slots = std::array::from_fn(|_| Slot { owner, mount: None, previous_owners: Vec::new(), home: None });
     let (prefix, start) = (state.prefix, state.position);
     let supernode = Supernode { predecessor: None, prefix, term: start.term.next(), start, leader: 0, slots };
-    let mut situation = Situation {
+    let mut planner = TaskPlanner {
         state: &state,
         supernode: &supernode,
         holdings: &holdings,
@@ -47,8 +47,8 @@ fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut 
         busy: false,
         quiet_for: Duration::ZERO,
     };
-    change(&mut situation);
-    situation.tasks()
+    change(&mut planner);
+    planner.tasks()
 }
 
 #[test]
@@ -72,14 +72,14 @@ fn r13_containers_with_the_fewest_fragments_are_filled_first() {
 #[test]
 fn a_regrouping_that_waits_only_for_a_collection_to_end_is_due() {
     assert!(!tasks(&[12; 4], |_| {}).rewriting);
-    let waiting = tasks(&[12; 4], |situation| (situation.quiet_for, situation.thorough) = (Duration::MAX, true));
+    let waiting = tasks(&[12; 4], |planner| (planner.quiet_for, planner.thorough) = (Duration::MAX, true));
     assert!(waiting.list.is_empty() && waiting.compacted && waiting.rewriting, "{waiting:?}");
 }
 
 #[test]
 fn r19_an_overdue_checkpoint_waits_only_for_containers_with_no_fragment_to_spare() {
     let place = |overdue| {
-        let change = |situation: &mut Situation| situation.checkpoint_overdue = overdue;
+        let change = |planner: &mut TaskPlanner| planner.checkpoint_overdue = overdue;
         let list = tasks_with_log(&[10, 9, 10, 11], 1 << 30, change).list;
         list.iter().position(|task| matches!(task, MaintenanceTask::Checkpoint { .. }))
     };

@@ -138,7 +138,11 @@ impl Roots {
     }
 
     /// The versions that the request would delete, unless one of them is locked.
-    pub fn doomed<'a>(&'a self, by: &Grant, request: &RootRequest) -> impl Iterator<Item = &'a Root> + use<'a> {
+    pub fn versions_to_delete<'a>(
+        &'a self,
+        by: &Grant,
+        request: &RootRequest,
+    ) -> impl Iterator<Item = &'a Root> + use<'a> {
         let named = self.keys.get(&request.key).zip(request.delete).map(|(history, delete)| {
             let (domain, versions) = history.named(by, delete);
             history.live.range(versions).map(|(_, root)| root).filter(move |root| root.domain == domain)
@@ -198,7 +202,9 @@ impl Roots {
         is_full: bool,
     ) -> Result<(), Box<Outcome>> {
         let locked = self.first_locked(&stamp.by, request, stamp.witnessed_ms.unwrap_or(0));
-        let delete = locked.or_else(|| self.doomed(&stamp.by, request).next()).map(|root| Deletion::Only(root.version));
+        let delete = locked
+            .or_else(|| self.versions_to_delete(&stamp.by, request).next())
+            .map(|root| Deletion::Only(root.version));
         self.screen(&RootRequest { delete, ..request.clone() }, stamp, epoch, is_full).map(drop)
     }
 
@@ -227,7 +233,7 @@ impl Roots {
         if let Some(outcome) = self.retry_or_expired(request, &stamp.by, epoch) {
             return outcome;
         }
-        let deletes = self.doomed(&stamp.by, request).next().is_some();
+        let deletes = self.versions_to_delete(&stamp.by, request).next().is_some();
         let answer = self.decide(request, stamp);
         let changed = answer.as_ref().is_ok_and(|root| root.is_some() || deletes);
         self.requests.remember(request, &stamp.by, changed, answer.clone());
@@ -290,7 +296,7 @@ impl Roots {
             self.log(request, stamp, Act::Thwarted { key, domain: locked.domain, version: locked.version });
             return Err(locked.refusal());
         }
-        let doomed: Vec<Root> = self.doomed(&stamp.by, request).cloned().collect();
+        let doomed: Vec<Root> = self.versions_to_delete(&stamp.by, request).cloned().collect();
         let (Some(first), Some(last)) = (doomed.first(), doomed.last()) else { return Ok(()) };
         let domain = first.domain;
         for root in &doomed {

@@ -31,7 +31,7 @@ pub fn run(input: &[u8]) {
     let mut kept = usize::from(loaded.is_some());
     let (mut state, last) = loaded.unwrap_or_default();
     let addresses: Vec<_> = state.index.range(..).map(|(address, _)| address).collect();
-    let found = last.whereabouts(&reader(&files), &addresses).unwrap_or_default();
+    let found = last.locate(&reader(&files), &addresses).unwrap_or_default();
     let mut search = Search::new(addresses.into_iter().zip(found));
     let (mut delta, mut mentions, prefix) = (Delta::default(), Mentions::default(), state.prefix);
     for records in batches.iter().filter_map(|batch| decode(batch)) {

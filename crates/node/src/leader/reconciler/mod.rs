@@ -25,7 +25,7 @@ use std::{
 use gridvault_platform::Host;
 use gridvault_protocol::{
     SLOTS,
-    maintenance::{MaintenanceTask, Situation},
+    maintenance::{MaintenanceTask, TaskPlanner},
     manifest::ContainerId,
     map::{Holder, Map, Position, Supernode},
     report::{PossibleLoss, Survey},
@@ -171,7 +171,7 @@ impl Reconciler {
         let thorough = state.epoch() >= requested && before.compacted.max(map.collection.compacted) < requested;
         let reexamine = history.reexamined.is_none_or(|when| when.elapsed() >= REEXAMINE_EVERY);
         let (settings, scrub, open) = (&map.settings, &map.scrub, open && !self.chain.peers.is_broken());
-        let situation = Situation {
+        let planner = TaskPlanner {
             state: &state,
             supernode,
             holdings,
@@ -186,7 +186,7 @@ impl Reconciler {
             busy: self.budget.is_busy(),
             quiet_for: self.budget.quiet_for(),
         };
-        let tasks = situation.tasks();
+        let tasks = planner.tasks();
 
         let unswept = self.prompt_sweeps(&state, supernode, holdings).await;
         let mut survey = summarize(&state, supernode, holdings, &findings);

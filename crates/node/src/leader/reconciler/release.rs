@@ -11,7 +11,7 @@ use gridvault_protocol::{
     SLOTS,
     manifest::ContainerId,
     map::Supernode,
-    release::{Releaser, Ruling},
+    release::{ReleaseDecision, Releaser},
     state::State,
     survey::Holdings,
 };
@@ -63,9 +63,9 @@ impl Reconciler {
             damaged: &state.index.damaged().map(|(_, _, entry)| entry.location.container).collect(),
             has_lost_blocks: survey.lost_blocks > 0,
         };
-        let rulings: Vec<_> = files.iter().map(|&(id, slot)| releaser.rule(holder, id, slot)).collect();
+        let decisions: Vec<_> = files.iter().map(|&(id, slot)| releaser.decide(holder, id, slot)).collect();
         let mut is_wanted = false;
-        for (file, _) in files.iter().zip(&rulings).filter(|(_, ruling)| **ruling == Ruling::LastCopy) {
+        for (file, _) in files.iter().zip(&decisions).filter(|(_, decision)| **decision == ReleaseDecision::LastCopy) {
             is_wanted |= self.strays.lock().offer(holder, mount, *file, releaser.has_lost_blocks);
         }
 
@@ -73,10 +73,10 @@ impl Reconciler {
         let safe = open && self.logs_whole.load(Relaxed);
         let spare_log = chain != supernode.prefix || supernode.slots.iter().all(|slot| slot.owner.disk != holder.disk);
         Ok(Release {
-            files: rulings.iter().map(|ruling| *ruling == Ruling::Delete).collect(),
+            files: decisions.iter().map(|decision| *decision == ReleaseDecision::Delete).collect(),
             log: spare_log && safe,
-            ask_again: rulings.contains(&Ruling::AskAgain) || is_wanted || (spare_log && !safe),
-            keeps_last_copies: rulings.contains(&Ruling::LastCopy),
+            ask_again: decisions.contains(&ReleaseDecision::AskAgain) || is_wanted || (spare_log && !safe),
+            keeps_last_copies: decisions.contains(&ReleaseDecision::LastCopy),
         })
     }
 
