@@ -20,7 +20,7 @@ use gridvault_platform::{Endpoint, Network, Platform, Registry};
 use gridvault_protocol::{
     QUORUM, SLOTS,
     lineage::Acceptor,
-    map::{Map, Membership},
+    map::{Map, Membership, Slot},
     placement,
 };
 use gridvault_wire::{
@@ -71,9 +71,10 @@ pub async fn rebuild(
 }
 
 /// Rebuilds the registry automatically if the nodes refuse this coordinator for a harmless reason: they made promises
-/// to a rebuild that was abandoned, or a node has returned with a map from a dead branch.
+/// to a rebuild that was abandoned, a node has returned with a map from a dead branch, or a forced rebuild of this
+/// registry missed their maps.
 ///
-/// In those cases the registry already has everything that the nodes have acted on, so no operator has to choose.
+/// In none of those cases does an operator still have to choose which registry to keep.
 pub async fn rebuild_if_refused(shared: Arc<Shared>) {
     loop {
         let was_refused = !shared.governs();
@@ -88,8 +89,11 @@ async fn rebuild_if_up_to_date(shared: &Shared) -> Result<(), RebuildError> {
     let (Coordinator { store, platform, .. }, own) = (&*shared.coordinator, shared.map());
     let nodes = own.nodes.values().map(|member| member.info.peer_endpoint.clone()).collect();
     let poll = Poll::take(&*platform.network, nodes).await?;
-    let adds_nothing = |tip: &Map| own.covers(tip.id()) || tip.is_dead_branch(own.lineage.confirmed);
-    if poll.tips.iter().all(|tip| tip.grid == own.grid && adds_nothing(tip)) {
+    let was_missed =
+        |tip: &Map| tip.generation() <= own.lineage.rebuilt && own.lineage.confirmed.generation() < own.lineage.rebuilt;
+    let is_superseded =
+        |tip: &Map| own.covers(tip.id()) || tip.is_dead_branch(own.lineage.confirmed) || was_missed(tip);
+    if poll.tips.iter().all(|tip| tip.grid == own.grid && is_superseded(tip)) {
         gridvault_protocol::mark("a rebuild that no operator asked for");
         rebuild_into(store, platform, poll, false).await?;
     }
@@ -234,9 +238,13 @@ impl<'a> Poll<'a> {
         of_nodes.chain(self.tips.iter().map(|tip| tip.generation())).max().unwrap_or(0)
     }
 
+    /// Only the nodes that hold a slot count. A term keeps 7 of the peers before it, so one of those would know of any
+    /// term that was missed. Other members may have only just been admitted, and have no map yet.
     fn has_enough(&self, map: &Map) -> Result<(), RebuildError> {
         let heard: BTreeSet<_> = self.nodes.values().map(|node| &node.name).collect();
-        let members = map.nodes.values().filter(|member| member.membership != Membership::Forgotten);
+        let holders: BTreeSet<_> = map.slots().flat_map(Slot::holders).map(|holder| holder.node).collect();
+        let members = holders.iter().filter_map(|node| map.nodes.get(node));
+        let members = members.filter(|member| member.membership != Membership::Forgotten);
         let silent: Vec<_> = members.map(|it| &it.info.name).filter(|name| !heard.contains(name)).cloned().collect();
         if silent.len() <= SLOTS - QUORUM { Ok(()) } else { Err(RebuildError::TooFewAnswers(silent)) }
     }

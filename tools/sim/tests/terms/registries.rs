@@ -16,6 +16,11 @@ const A_WHILE: Duration = Duration::from_secs(20);
 #[track_caller]
 fn assert_governs_nothing(grid: &SimGrid, reason: RegistryFault) {
     grid.wait(A_WHILE);
+    assert_is_ungoverned(grid, reason);
+}
+
+#[track_caller]
+fn assert_is_ungoverned(grid: &SimGrid, reason: RegistryFault) {
     let status = grid.status();
     assert!(!status.settled);
     assert_eq!(status.coordinator, None);
@@ -102,8 +107,8 @@ fn r8_a_higher_version_is_no_proof_that_a_map_descends_from_the_nodes_own() {
     assert_one_rebuild_mends(&grid, ledger);
 }
 
-#[test]
-fn r8_a_forced_rebuild_from_one_old_node_does_not_outrank_the_nodes_that_were_away() {
+/// The nodes that were away have just come back, and refuse the rebuilt map. Returns a backup that only they know of.
+fn force_a_rebuild_from_one_old_node() -> (SimGrid, Bytes) {
     let grid = grid();
     let (old, others) = (&grid.nodes()[..1], &grid.nodes()[1..]);
     let past = grid.snapshot(old);
@@ -120,8 +125,24 @@ fn r8_a_forced_rebuild_from_one_old_node_does_not_outrank_the_nodes_that_were_aw
     grid.wait(A_WHILE);
 
     grid.calm();
-    assert_governs_nothing(&grid, RegistryFault::Outdated);
+    // Long enough for the nodes to be told, and too short for the coordinator to rebuild by itself.
+    grid.wait(Duration::from_secs(4));
+    assert_is_ungoverned(&grid, RegistryFault::Outdated);
+    (grid, ledger)
+}
+
+#[test]
+fn r8_a_forced_rebuild_from_one_old_node_does_not_outrank_the_nodes_that_were_away() {
+    let (grid, ledger) = force_a_rebuild_from_one_old_node();
     assert_one_rebuild_mends(&grid, ledger);
+}
+
+#[test]
+fn r8_nodes_that_a_forced_rebuild_missed_are_taken_in_without_a_second_command() {
+    let (grid, ledger) = force_a_rebuild_from_one_old_node();
+    assert_eq!(grid.settle().ungoverned, None);
+    assert_failover_works(&grid);
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
 }
 
 #[test]
@@ -304,4 +325,25 @@ fn r8_a_term_that_is_recorded_late_does_not_go_on_under_both_of_two_registries()
     for block in blocks.into_iter().flatten() {
         assert_eq!(read(&grid, &peers[0], block).map(drop), Ok(()));
     }
+}
+
+#[test]
+fn r8_a_rebuild_does_not_wait_for_nodes_that_hold_no_slot() {
+    let grid = SimGrid::new(7, Shape { nodes: 18, ..Shape::default() });
+    let (ledger, peers) = (back_up_in_a_new_term(&grid), grid.peers());
+    let spares: Vec<_> = grid.nodes().into_iter().filter(|node| !peers.contains(node)).collect();
+    grid.strike(&spares[..4], ProcessFault::PowerOff);
+    grid.lose_registry();
+    grid.finish(grid.begin_rebuild()).unwrap();
+    assert_failover_works(&grid);
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
+}
+
+#[test]
+fn r8_a_grid_whose_nodes_have_promised_themselves_to_a_stray_rebuild_is_not_settled() {
+    let grid = grid();
+    // So that no coordinator notices, and tells the nodes.
+    grid.strike(&grid.coordinators(), ProcessFault::Freeze);
+    grid.finish(grid.begin_rebuild_elsewhere()).unwrap();
+    assert!(!grid.status().settled);
 }
