@@ -6,106 +6,106 @@ added it. [docs/](../docs) tells of the code as it is.
 
 ## The job
 
-- [The job and the target](2027-01-04-the-job-and-the-target.md)
-- [Libraries](2027-01-04-libraries.md)
-- [The benchmark's streams](2027-01-04-benchmark-streams.md)
-- [The baseline](2027-01-04-baseline.md)
+- 012 [The workload, the performance targets and the first design choices](012-workload-and-targets.md)
+- 009 [Libraries for erasure coding, hashing and compression](009-erasure-coding-and-other-libraries.md)
+- 001 [The benchmark's synthetic backup data](001-benchmark-data.md)
+- 022 [Baseline benchmarks against restic and borg](022-baseline-benchmarks.md)
 
 ## Chains, terms and failures
 
-- [One batch in flight, and state as snapshots](2027-01-04-chain-and-state.md)
-- [A model of ending a term](2027-01-04-ending-a-term-model.md)
-- [A term that works is handed over, not fenced](2027-01-04-handing-a-term-over.md)
-- [A batch that nobody can fetch](2027-01-04-a-batch-that-nobody-can-fetch.md)
-- [Failure detection and stand-ins](2027-01-04-failure-detection.md)
-- [A slow peer: lateness adds up](2027-01-04-a-slow-peer.md)
-- [A rift between a few nodes](2027-01-04-a-rift.md)
-- [A read that cannot succeed](2027-01-04-a-read-that-cannot-succeed.md)
-- [A stand-in joins with the log alone](2027-01-04-joining-without-the-checkpoint.md)
-- [The registry: a file for each register, and a small etcd client of our own](2027-01-04-registry-and-etcd-client.md)
-- [Gossip and a rebuilt registry](2027-01-04-gossip-and-a-rebuild.md)
-- [The nodes outrank the registry](2027-01-05-the-nodes-outrank-the-registry.md)
-- [Mistakes about a sound disk](2027-01-04-mistakes-about-a-sound-disk.md)
-- [A twelfth node after a loss](2027-01-04-a-twelfth-node-after-a-loss.md)
-- [What can be written can be read back](2027-01-05-size-limits.md)
-- [The last copies, and disks that come back](2027-01-05-the-last-copies.md)
-- [Failures, measured](2027-01-04-failures-measured.md)
+- 008 [Log replication: one batch in flight, and state as snapshots](008-log-replication-and-snapshots.md)
+- 006 [Model checking of leader failover and fencing](006-model-checking-failover.md)
+- 018 [Graceful leader handover without fencing](018-graceful-leader-handover.md)
+- 014 [Failover when only an unreachable leader has the last batch](014-failover-with-an-unreachable-leader.md)
+- 015 [Failure detection and failover](015-failure-detection.md)
+- 046 [Detecting stragglers: slow disks and slow nodes](046-straggler-detection.md)
+- 064 [Partial network partitions](064-partial-network-partitions.md)
+- 055 [Read timeouts during network partitions](055-read-timeouts-in-partitions.md)
+- 030 [Failover without copying the checkpoint first](030-failover-without-copying-the-checkpoint.md)
+- 005 [The registry: embedded files, and our own etcd client](005-registry-and-etcd-client.md)
+- 040 [Races in rebuilding a lost registry](040-registry-rebuild-races.md)
+- 072 [Registry rollback and split brain](072-registry-rollback-and-split-brain.md)
+- 061 [Data loss on healthy disks: moved disks and transient read errors](061-data-loss-on-healthy-disks.md)
+- 063 [Resuming writes on twelve nodes after data loss](063-resuming-writes-after-data-loss.md)
+- 076 [Size limits shared by writers and readers](076-size-limits.md)
+- 079 [Keeping the last copies of fragments, and disks that return](079-last-copies-and-returning-disks.md)
+- 024 [Failover and repair times, measured](024-failover-and-repair-benchmarks.md)
 
 ## Collection, repair and growth
 
-- [Rounds are pulled level by level, and have no attempts](2027-01-04-rounds-without-attempts.md)
-- [Trying collection on the real code](2027-01-04-collection-on-the-real-code.md)
-- [Collection, measured](2027-01-04-collection-measured.md)
-- [Rounds spill to disk, and metadata counts](2027-01-05-rounds-spill.md)
-- [The reconciler remembers nothing, and holders ask before they delete](2027-01-04-one-reconciler.md)
-- [Placement: a greedy balancer over shares, with quotas for hosts and racks](2027-01-04-placement.md)
-- [Growth, measured](2027-01-04-growth-measured.md)
-- [The last room on a disk](2027-01-04-the-last-room-on-a-disk.md)
+- 011 [Garbage collection: distributed reference counting in rounds](011-garbage-collection-rounds.md)
+- 016 [Model checking of garbage collection on the real code](016-model-checking-garbage-collection.md)
+- 023 [Garbage collection and compaction, measured](023-garbage-collection-benchmarks.md)
+- 080 [Garbage collection in bounded memory, and splits by metadata size](080-garbage-collection-in-bounded-memory.md)
+- 010 [Repair by reconciliation, and safe deletion of fragments](010-repair-and-safe-deletion.md)
+- 007 [Data placement and rebalancing across hosts and racks](007-data-placement.md)
+- 025 [Expansion, splits and rebalancing, measured](025-expansion-benchmarks.md)
+- 035 [Full disks and space reservations](035-full-disks.md)
 
 ## Speed
 
-- [The chunker: MinCDC, with ties broken by context](2027-01-04-chunker.md)
-- [The client's pipeline](2027-01-04-client-pipeline.md)
-- [The client: few, large calls](2027-01-04-few-large-calls.md)
-- [Slow is not stuck: when a client sends its blocks again](2027-01-04-slow-is-not-stuck.md)
-- [Peers talk over framed TCP, and clients over gRPC](2027-01-04-peer-transport.md)
-- [The grid's CPU goes on waking threads](2027-01-04-the-write-path.md)
-- [Durable append: a journal, which long runs bypass](2027-01-04-durable-append.md)
-- [Nodes keep glibc's allocator, for now](2027-01-04-node-allocator.md)
-- [A crowd at one gateway](2027-01-04-a-crowd-at-one-gateway.md)
-- [What the benchmark did not show](2027-01-04-what-the-bench-hid.md)
-- [A beat that follows the crowd](2027-01-04-a-beat-for-the-crowd.md)
-- [A restore's CPU](2027-01-04-restore-cpu.md)
-- [Restore locality: regroup by stream, and read around](2027-01-04-restore-locality.md)
-- [Restores again: a shelf for SSDs, and longer extents for hard disks](2027-01-04-restores-again.md)
+- 002 [Content-defined chunking: MinCDC against FastCDC](002-content-defined-chunking.md)
+- 003 [The client's backup pipeline](003-client-backup-pipeline.md)
+- 036 [Request batching and CPU in the client](036-client-request-batching.md)
+- 058 [Client timeouts and retries on slow links](058-client-timeouts-and-retries.md)
+- 004 [RPC transport: framed TCP between nodes, gRPC for clients](004-rpc-transport.md)
+- 029 [CPU on the write path: context switches and group commit](029-write-path-cpu.md)
+- 028 [The write-ahead log, and direct writes that bypass it](028-write-ahead-log.md)
+- 013 [The memory allocator: glibc against jemalloc and mimalloc](013-memory-allocator.md)
+- 043 [Write throttling at an overloaded gateway](043-gateway-write-throttling.md)
+- 049 [Performance of `put`: start-up, cloned machines, files and pipes](049-put-command-performance.md)
+- 048 [An adaptive interval for group commit](048-adaptive-group-commit.md)
+- 038 [The CPU cost of a restore](038-restore-cpu.md)
+- 039 [Fragmentation and restore speed on hard disks](039-restore-fragmentation.md)
+- 054 [Restore speed: direct I/O on SSDs, and read-ahead on hard disks](054-restore-direct-io-and-read-ahead.md)
 
 ## Scale
 
-- [The index: packed pages in memory, sorted runs on disk](2027-01-04-the-index.md)
-- [What grew with the grid](2027-01-04-what-grew-with-the-grid.md)
-- [A saturated grid](2027-01-04-a-saturated-grid.md)
-- [Counting packets, and a square of relays](2027-01-04-counting-packets.md)
-- [Silent or late: ask the other nodes](2027-01-04-silent-or-late.md)
-- [Why a growing grid stalled](2027-01-04-stalls-while-growing.md)
+- 041 [The deduplication index and its checkpoints](041-deduplication-index.md)
+- 045 [Scalability of the control plane to 1,000 nodes](045-control-plane-scalability.md)
+- 044 [Adaptive timeouts under overload](044-adaptive-timeouts.md)
+- 053 [Network overhead at scale: keep-alives and request relays](053-network-overhead-and-relays.md)
+- 050 [Indirect failure detection: telling dead nodes from slow nodes](050-indirect-failure-detection.md)
+- 051 [Write stalls during expansion](051-write-stalls-during-expansion.md)
 
 ## Access, operation and clients
 
-- [Where tokens live, and what a domain owns](2027-01-04-tokens-and-domains.md)
-- [Locks, and clocks that are wrong](2027-01-04-locks-and-clocks.md)
-- [Dating a root](2027-01-04-dating-a-root.md)
-- [Metadata never changes](2027-01-05-metadata-never-changes.md)
-- [Remembering refusals, within a limit](2027-01-05-remembering-refusals.md)
-- [Charging a call what it costs](2027-01-05-charging-what-a-call-costs.md)
-- [Locks under attack](2027-01-05-locks-under-attack.md)
-- [The cost of TLS](2027-01-04-the-cost-of-tls.md)
-- [Watching a grid](2027-01-04-watching-a-grid.md)
-- [What a status knows](2027-01-04-what-a-status-knows.md)
-- [Out of whose reach?](2027-01-04-out-of-whose-reach.md)
-- [Where the S3 endpoint runs, and what it rests on](2027-01-04-s3-endpoint.md)
-- [S3 refuses what it does not understand](2027-01-05-s3-allow-list.md)
-- [Cutting the seams of a multipart upload again](2027-01-04-s3-multipart.md)
-- [Directories: one stream, with its catalog at the end](2027-01-04-directories.md)
-- [A failed backup must not look like a good one](2027-01-05-failed-backups.md)
-- [One key in several domains, and where a prefix ends](2027-01-05-naming-a-backup.md)
-- [A status that is true, and a client that finds a gateway](2027-01-05-status-and-gateways.md)
+- 027 [Access tokens, tenant domains and the audit log](027-access-tokens-and-tenants.md)
+- 026 [Retention locks and clock skew](026-retention-locks-and-clock-skew.md)
+- 062 [Backup timestamps and clock skew](062-backup-timestamps-and-clock-skew.md)
+- 074 [Immutable metadata, and annotations](074-immutable-metadata.md)
+- 075 [Bounding the idempotency records of refused requests](075-idempotency-records.md)
+- 073 [Admission control: request amplification and decompression bombs](073-admission-control.md)
+- 081 [Denial of service through retention locks](081-denial-of-service-through-locks.md)
+- 037 [The overhead of TLS](037-tls-overhead.md)
+- 034 [Monitoring: metrics, alerts and the status page](034-monitoring.md)
+- 052 [False `unavailable` status under overload](052-status-under-overload.md)
+- 056 [False reports of data loss during network partitions](056-false-data-loss-reports.md)
+- 031 [The S3 endpoint: its process, authentication and speed](031-s3-endpoint.md)
+- 068 [An allow-list for S3 operations and headers](068-s3-allow-list.md)
+- 032 [Deduplication of S3 multipart uploads](032-s3-multipart-deduplication.md)
+- 042 [Directory backups: one stream, with its catalog at the end](042-directory-backups.md)
+- 069 [Failed, empty and incomplete backups](069-failed-and-incomplete-backups.md)
+- 070 [Key names across tenant domains, and prefix matching](070-key-names-across-tenants.md)
+- 071 [Status accuracy, repair estimates and gateway discovery](071-status-accuracy-and-gateway-discovery.md)
 
 ## Checking
 
-- [The simulator, and what it found](2027-01-04-the-simulator.md)
-- [What fresh seeds found in the last pass](2027-01-04-what-fresh-seeds-found.md)
-- [What settled means](2027-01-04-what-settled-means.md)
-- [Breaking the rules on purpose](2027-01-04-breaking-the-rules.md)
-- [Fuzzing all that is read from a port or a disk](2027-01-04-fuzzing.md)
-- [The fault test](2027-01-04-the-fault-test.md)
-- [The hour, judged](2027-01-04-the-judged-hour.md)
-- [The last check, with S3, locks and tokens](2027-01-04-the-last-check.md)
-- [The check from outside, with an operator's faults](2027-01-05-the-check-with-an-operator.md)
-- [Tokens, locks and hostile clients in random runs](2027-01-05-tokens-in-random-runs.md)
-- [Bad sectors](2027-01-05-bad-sectors.md)
+- 017 [Deterministic simulation, and the bugs that it found](017-deterministic-simulation.md)
+- 065 [Bugs found by new simulation seeds](065-bugs-found-by-new-seeds.md)
+- 047 [The `settled` status and pending compaction](047-settled-status-and-compaction.md)
+- 020 [Mutation testing](020-mutation-testing.md)
+- 021 [Fuzzing network and disk input](021-fuzzing.md)
+- 019 [Fault injection and linearizability checking on real processes](019-fault-injection.md)
+- 033 [Long fault injection runs on separate machines](033-long-fault-injection-runs.md)
+- 067 [Fault injection with S3, retention locks and tokens](067-fault-injection-with-s3-and-locks.md)
+- 082 [Fault injection with operator errors](082-fault-injection-with-operator-errors.md)
+- 078 [Simulating access control, retention locks and hostile clients](078-simulating-access-control.md)
+- 077 [Bad sectors](077-bad-sectors.md)
 
 ## Reading it all again
 
-- [Reading the leader, the peer and the state as a newcomer](2027-01-04-reading-it-as-a-newcomer.md)
-- [What the simulator cannot see, read line by line](2027-01-04-reading-the-machine-layer.md)
-- [One vocabulary, and documents that are checked](2027-01-04-one-vocabulary.md)
-- [What the last fixes cost](2027-01-04-what-the-last-fixes-cost.md)
+- 060 [Code review of the leader, the peer and the state machine](060-code-review-of-leader-and-peer.md)
+- 057 [Code review of the operating system layer, TLS and `unsafe`](057-code-review-of-os-and-tls.md)
+- 059 [Terminology: one meaning for each word, and checked documents](059-terminology-and-checked-documents.md)
+- 066 [A check for performance regressions after bug fixes](066-performance-regression-check.md)
