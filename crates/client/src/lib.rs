@@ -6,6 +6,7 @@
 //!
 //! Start reading at `put/` (backup) and `get/` (restore). `chunking` and `tree` define the format that both use. Every
 //! call to the grid goes through a `session`, which retries it, and `gateways` chooses where it is sent.
+//! Rule numbers such as R1 refer to docs/design.md.
 
 mod admin;
 mod chunking;

@@ -20,7 +20,7 @@ use gridvault_protocol::{
 };
 use tokio::time::Instant;
 
-/// After so long without an answer, the others are asked.
+/// Once a node has left a probe unanswered for this long, the other nodes are asked about it.
 pub const OVERDUE: Duration = Duration::from_millis(300);
 pub const SILENCE: Duration = Duration::from_secs(1);
 /// The minimum probe timeout for a node that other nodes still hear, since an overload begins before its late answers
@@ -39,26 +39,27 @@ const MAX_ASKED_ABOUT: usize = 64;
 pub struct Doubts {
     overdue: BTreeMap<NodeId, Doubt>,
     accused: BTreeMap<NodeId, Accusation>,
-    /// Both with when that was last seen.
+    /// The nodes that have lately been cut off, each with when that was last seen.
     lately_cut_off: BTreeMap<NodeId, Instant>,
+    /// The nodes on either side of a recent partial partition, each with when that was last seen.
     beside_partial_partitions: BTreeMap<NodeId, Instant>,
 }
 
 #[derive(Clone)]
 struct Accusation {
     since: Instant,
-    /// With when each last said so.
+    /// The nodes that say that they cannot reach the accused node, each with when it last said so.
     accusers: BTreeMap<NodeId, Instant>,
-    /// Those that have heard from it since, or just before.
+    /// The nodes that have heard from the accused node since the accusation began, or just before.
     defenders: BTreeSet<NodeId>,
 }
 
 #[derive(Clone)]
 struct Doubt {
     probed: Instant,
-    /// It is known to have answered some node at this time or later.
+    /// The doubted node is known to have answered some node at this time or later.
     alive: Option<Instant>,
-    /// Those that had waited for it in vain, and when they were last asked.
+    /// The nodes that had waited for the doubted node in vain, and when they were last asked.
     waiting: BTreeMap<NodeId, Instant>,
 }
 
@@ -71,7 +72,8 @@ impl Doubts {
         self.overdue.remove(&node);
     }
 
-    /// If there are very many, those of which nothing has been heard for longest.
+    /// The overdue and the accused nodes, which the next probes ask about. If very many are overdue, those that have
+    /// been silent longest are chosen.
     pub fn to_ask_about(&self) -> Vec<NodeId> {
         let mut doubted: Vec<_> = self.overdue.iter().map(|(node, doubt)| (doubt.alive, doubt.probed, *node)).collect();
         doubted.sort_unstable_by_key(|(alive, probed, _)| alive.unwrap_or(*probed).max(*probed));
@@ -79,7 +81,8 @@ impl Doubts {
         doubted.chain(self.accused.keys().copied().take(MAX_ASKED_ABOUT)).collect()
     }
 
-    /// What is said is dated by when it was `asked` for, so a witness that is itself late cannot keep a node alive.
+    /// Records what the node `witness` reports about other nodes. Its testimony is dated by when it was `asked` for, so
+    /// a witness that is itself late cannot keep a dead node alive.
     pub fn hear(&mut self, witness: NodeId, asked: Instant, report: &NodeReport) {
         let now = Instant::now();
         for &node in &report.unreached {
@@ -94,7 +97,7 @@ impl Doubts {
                 doubt.alive = doubt.alive.max(heard);
                 doubt.waiting.extend((u128::from(awaited_ms) >= SILENCE.as_millis()).then_some((witness, asked)));
             }
-            // A witness that is waiting for it pings it only so often.
+            // A witness pings the accused node only at intervals, so an answer from just before the accusation counts.
             let defends = |it: &&mut Accusation| heard.is_some_and(|heard| heard + PINGED_WITHIN >= it.since);
             if let Some(accusation) =
                 self.accused.get_mut(&of).filter(defends).filter(|_| !report.unreached.contains(&of))
@@ -121,7 +124,7 @@ impl Doubts {
         }
     }
 
-    /// Once all have had the time to speak.
+    /// The nodes that others cannot reach. An accusation counts only once all nodes have had time to dispute it.
     pub fn cut_off(&self, slack: u8) -> BTreeSet<NodeId> {
         let stands = |node: &NodeId, Accusation { since, accusers, defenders }: &Accusation| {
             let is_outvoted = accusers.len() >= ACCUSERS.max(defenders.len() + 1);
@@ -152,7 +155,7 @@ impl Doubts {
         pairs.filter(|[one, other]| one < other && accuses(one, other) && accuses(other, one)).collect()
     }
 
-    /// How long its probe may go unanswered.
+    /// How long a probe of `node` may go unanswered.
     pub fn timeout(&self, node: NodeId, slack: u8) -> Duration {
         let stretched = SILENCE * slack.into();
         let Some(Doubt { probed, alive, waiting }) = self.overdue.get(&node) else { return stretched };

@@ -3,6 +3,7 @@
 //!
 //! The decisions are made in [`gridvault_protocol::placement`]. This crate adds the timeouts and makes the calls. Start
 //! at `active.rs`, the main loop. `terms/` does failover, and `schedule.rs` and `round.rs` do garbage collection.
+//! Rule numbers such as R5 refer to docs/design.md.
 //!
 //! One coordinator holds a lease and is active, while the others stand by. Safety does not depend on the lease: every
 //! change is a compare-and-swap of the whole map, and only committed maps are sent out. Nor does safety depend on there

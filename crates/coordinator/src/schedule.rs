@@ -17,8 +17,8 @@ use tokio::time::Instant;
 use crate::round::Outcome;
 
 /// How many epochs `gridvault gc` must run to free everything. A block touched in *e* is wanted in round *e + 1* and
-/// condemned in round *e + 2*. By *e + 4* it has been condemned for two epochs, so it is killed on entering *e + 5*
-/// (R17).
+/// condemned in round *e + 2*. It stays condemned for two more epochs, *e + 3* and *e + 4*, and is killed on entering
+/// *e + 5* (R17).
 const EPOCHS_TO_KILL: u64 = 5;
 /// Every this many epochs, a round is audited. That is once a week, at the usual four hours an epoch.
 const AUDIT_EVERY: u64 = 42;

@@ -1,21 +1,21 @@
 //! The timeout multiplier, here called slack: by how much to stretch the timeouts after which a node is taken for dead.
 //!
 //! When the network is saturated, heartbeats queue behind backups. Taking that for failure makes it worse: terms are
-//! ended, and all that was under way is sent again. So the timeouts follow how late the answers are that do come.
+//! ended, and all that was under way is sent again. So the timeouts grow with the delay of recent answers.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use gridvault_protocol::{QUORUM, SLOTS, map::NodeId};
 use tokio::time::Instant;
 
-/// An answer that took three times this long asks for a slack of three.
+/// The unit of lateness: a node whose answer to a probe takes *n* times this long asks for a slack of *n*.
 const LATE: Duration = Duration::from_millis(125);
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 pub const MAX: u8 = 8;
 
 #[derive(Clone, Default)]
 pub struct Slack {
-    /// The latest of each node's late answers, unless one before was worse.
+    /// For each node that has lately been late: the largest slack that its answers ask for, and when one last did.
     late: BTreeMap<NodeId, (u8, Instant)>,
     /// The factor less one, so that the default is no stretch.
     beyond_one: u8,
@@ -29,7 +29,8 @@ impl Slack {
         }
     }
 
-    /// A few late nodes are a fault of their own, which must be found as fast as ever. So they do not count.
+    /// Recomputes the factor for a grid of `nodes`. The slowest 3 nodes, or 5% if that is more, are ignored: so few
+    /// late nodes are a fault rather than an overload, and must not slow down their own detection.
     pub fn review(&mut self, nodes: usize) {
         self.late.retain(|_, (_, at)| at.elapsed() < REMEMBERED_FOR);
         let mut asked_for: Vec<_> = self.late.values().map(|(slack, _)| *slack).collect();

@@ -1,12 +1,12 @@
 //! Group commit: when a leader sends a batch of bulk writes.
 //!
-//! A batch costs 24 messages and 12 syncs however little is in it, and a supernode's share of a night is only a few
-//! blocks at a time. So chains send on a beat. The beat is taken from the wall clock, and so is the same for all
-//! leaders: their batches for one node travel together, and reach its disk in time for one sync. A clock that is wrong
-//! only loses that saving.
+//! A batch costs 24 messages and 12 syncs however little is in it, and a backup that is mostly duplicates sends each
+//! supernode only a few blocks at a time. So leaders send on a *beat*, a regular tick. The beat is taken from the wall
+//! clock, and so is the same for all leaders: their batches for one node travel together, and reach its disk in time
+//! for one sync. A clock that is wrong only loses that saving.
 //!
-//! The more streams are writing, the longer the beat. A lone one would only wait for itself, while each of a crowd is
-//! held back by the others anyway. Each length is a multiple of the shorter ones, so nodes that differ still coincide.
+//! The more streams are writing, the longer the beat. A single stream has no beat, since it has nobody to share a batch
+//! with. Each length of beat is a multiple of the shorter lengths, so nodes with different lengths still tick together.
 
 use std::{
     collections::VecDeque,
@@ -18,7 +18,7 @@ use gridvault_block::Origin;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// From so many streams on, the beat has so many milliseconds.
+/// The lengths of the beat, longest first: the fewest streams for which each is used, and its milliseconds.
 const BEATS: [(usize, u64); 2] = [(12, 20), (2, 10)];
 /// For a crowd on a large grid that is short of time. It is the slow grid that makes the batches thin there.
 const STRAINED_BEAT_MS: u64 = 40;
@@ -26,7 +26,7 @@ const MAX_STREAMS: usize = BEATS[0].0;
 /// A stream counts for this long after a write.
 const LATELY: Duration = Duration::from_millis(200);
 
-/// One for all the leaders of a node.
+/// The beat that all the leaders of a node share.
 #[derive(Default)]
 pub struct Beat {
     /// The streams that wrote last, with when they did. The latest is at the back.

@@ -1,8 +1,14 @@
-//! A storage node. It plays three roles: a peer on each of its disks, the leader of some supernodes, and a gateway
-//! through which clients reach every supernode.
+//! A storage node. A *supernode* is a group of 12 disks that stores one range of block addresses, and the *map* says
+//! which disks those are. A node plays three roles, which a write meets in this order:
+//!
+//! 1. `gateway/`: the node takes clients' calls, and routes them to the leader of any supernode.
+//! 2. `leader/`: the node leads some supernodes. It puts their writes in order, and replicates them.
+//! 3. `peer/`: each of the node's disks is one of the 12 *peers* of some supernodes, and keeps their logs and its own
+//!    fragments of their blocks, in a `store/`.
 //!
 //! Everything outside the process is reached through `gridvault_platform`, so this same code runs in the simulator.
-//! A node never changes the map, and never talks to the registry.
+//! A node never changes the map, and never talks to the registry, the store in which the coordinators keep the map.
+//! Rule numbers such as R5 refer to docs/design.md.
 
 mod beat;
 mod budget;

@@ -4,8 +4,8 @@
 //! its own. So the nodes are laid out in a square, by their numbers. A request goes along its gateway's row to the
 //! leader's column, and then down that. What goes the same way at about the same time is bundled.
 //!
-//! No rule rests on it. The leader sees the very request that the gateway made, and one that does not get through is
-//! sent again directly.
+//! Safety does not depend on relaying. The leader sees the very request that the gateway made, and a request that does
+//! not get through is sent again directly.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -42,7 +42,7 @@ enum Leg {
     Last,
 }
 
-/// To a neighbour, for requests of one lane.
+/// What the requests in one bundle share: the neighbour that they go to, the leg of their route, and their lane.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Way(NodeId, Leg, Lane);
 
@@ -53,7 +53,7 @@ pub struct Relay {
     map: Arc<LocalMap>,
     rpc: Arc<Rpc>,
     beat: Arc<Beat>,
-    /// This node's.
+    /// This node's name.
     name: String,
     fewest_nodes: usize,
     square: Mutex<Option<Square>>,

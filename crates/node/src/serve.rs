@@ -86,7 +86,7 @@ impl Service for Node {
             Issue => |request| self.leaders.get(request.leader)?.issue(request).await,
             ReadTokens => |request| self.leaders.get(request.leader)?.read_tokens(request).await,
             ReadDomains => |request| self.leaders.get(request.leader)?.read_domains(request).await,
-            StoreAuditEvents => |request| self.leaders.get(request.leader)?.file_audit_events(request).await,
+            StoreAuditEvents => |request| self.leaders.get(request.leader)?.store_audit_events(request).await,
             ReadAuditEvents => |request| self.leaders.get(request.leader)?.read_audit_events(request).await,
             Suspect => |request| self.leaders.get(request.leader)?.suspect(request).await,
             AskRelease => |request| self.leaders.get(request.leader)?.release(request).await,

@@ -22,7 +22,8 @@ use crate::{
 /// The most blocks in one container. This bounds the messages that list a container's blocks.
 pub const MAX_CONTAINER_BLOCKS: u32 = 1 << 16;
 
-/// Identifies a container. Unique within a supernode and its ancestors, since terms keep rising across splits.
+/// Identifies a container: a group of blocks that are stored together, as one file of fragments on each of the 12
+/// peers. The id is unique within a supernode and its ancestors, since terms keep rising across splits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ContainerId {
     pub term: Term,
@@ -71,7 +72,8 @@ pub struct RefCount {
     pub count: u64,
     /// Whether this block's own pointers are included in its children's counts.
     pub counted: bool,
-    /// The epoch whose round found the block unreferenced. It is killed two rounds later, unless it is used again.
+    /// The epoch *e* whose round found the block unused. Unless it is used again, the block is killed (dropped from the
+    /// index) at the end of *e + 2* at the earliest, that is, on entering *e + 3*.
     pub condemned: Option<Epoch>,
 }
 

@@ -135,7 +135,8 @@ impl Map {
             .take_while(move |descendant| prefix.covers(descendant.prefix))
     }
 
-    /// The supernodes that share addresses with `prefix`: its [`Self::descendants`], or else the larger one that contains it.
+    /// The supernodes that share addresses with `prefix`: its [`Self::descendants`], or else the larger one that
+    /// contains it.
     pub fn overlapping(&self, prefix: Prefix) -> impl Iterator<Item = &Supernode> {
         let before = self.supernodes.get_prev(&prefix).map(|(_, before)| before);
         before

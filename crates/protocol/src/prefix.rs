@@ -39,7 +39,7 @@ impl Prefix {
         (self.length < Self::MAX_LENGTH).then(|| [child(0), child(1)])
     }
 
-    /// This prefix, its parent, and so on up to [`Self::ALL`].
+    /// This prefix, its parent, and so on up to [`Self::ALL`]. Unrelated to [`crate::lineage`], a map's ancestry.
     pub fn lineage(self) -> impl Iterator<Item = Self> {
         (0..=self.length).rev().map(move |length| self.shortened(length))
     }

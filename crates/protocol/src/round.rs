@@ -5,6 +5,10 @@
 //! which may be in any supernode. A [`Phase`] ends when nobody has anything to send. The round itself deletes nothing:
 //! its result is logged, and takes effect when the next epoch begins (R17).
 //!
+//! Every phase walks from the roots towards the leaves. [`Phase::Up`] and [`Phase::Down`] are named for the way that
+//! the counts go. `state/collection.rs` defines *touched*, *condemned* and *killed*, and says why a block that a
+//! running backup reuses is safe.
+//!
 //! A round reads only state that was frozen when the epoch began, and what a block sends depends only on the sum of
 //! what it has received. So the result is the same whoever computes it, however often, and however the addresses are
 //! divided among supernodes. That lets a new leader simply replay its part after a failover or a split (R18).

@@ -111,6 +111,7 @@ struct Job {
 }
 
 impl Pipeline {
+    /// Queues a job for its turn with the chunker, and starts the job whose turn it is, if the chunker is idle.
     fn join(self: &Arc<Self>, number: u64, job: Job) {
         self.start(self.change(|queue| drop(queue.waiting.insert(number, job))));
     }
@@ -142,6 +143,7 @@ impl Pipeline {
         }
     }
 
+    /// Runs a job whose turn has come: chunks its portion, passes the chunker on, and then hashes the leaves.
     fn take(self: &Arc<Self>, Job { fetch, finish }: Job, mut chunker: Chunker) {
         if !finish.is_awaited() {
             return;

@@ -1,6 +1,11 @@
 //! The backup pipeline: chunk, hash, deduplicate, compress and write a stream. The stages run concurrently, in bounded
 //! memory.
 //!
+//! A stream becomes a tree: *leaves* hold its data, and *pointer blocks* list their children's addresses. For each
+//! block that it has, the grid gives a *receipt*, its signed proof that the block's whole subtree is stored. Writing a
+//! pointer block takes the receipts of its children. Writing the *root*, the record that makes the tree a version of a
+//! key, takes the receipt of the top block.
+//!
 //! A block passes through the files in this order:
 //!
 //! 1. `source` reads a portion of the stream, and `leaves` chunks and hashes it.
@@ -214,13 +219,13 @@ impl Put<'_> {
         };
         tokio::select! {
             biased;
-            root = self.retain(&upload, &top) => root,
+            root = self.commit(&upload, &top) => root,
             never = keeping => never,
         }
     }
 
-    /// Writes the retention root for the tree under `top`.
-    async fn retain(&self, upload: &Upload<'_>, top: &Pending) -> Result<Root> {
+    /// Commits the backup, by writing a root for the tree under `top`. The grid's answer is the acknowledgement.
+    async fn commit(&self, upload: &Upload<'_>, top: &Pending) -> Result<Root> {
         let mut receipt = upload.top_receipt(top).await?;
         let lock = self.options.lock.map(|until| Lock { version: None, until });
         let (metadata, delete) = (self.metadata()?, self.older_versions(receipt.subtree.bytes).await?);

@@ -1,8 +1,9 @@
 //! Keeps a running backup's receipts from expiring, so that garbage collection cannot remove its blocks before it has a
 //! root.
 //!
-//! A receipt is valid in its own epoch and the next (R14). This task asks the grid to postpone the expiry, and renews
-//! old receipts, even while the backup's input or writes are stalled.
+//! A receipt is valid in its own epoch and the next (R14). This task exchanges old receipts for new ones, even while
+//! the backup's input or writes are stalled. It also asks the grid to postpone the next epoch until that is done.
+//! Safety does not depend on the postponement: the grid refuses an expired receipt, so at worst the backup fails.
 
 use gridvault_api::MAX_ADDRESSES;
 use gridvault_block::{Epoch, Receipt};

@@ -211,6 +211,7 @@ impl Parent {
     }
 }
 
+/// The distinct addresses of those `blocks` that have no valid receipt, and for which no task is getting one.
 fn unknown<'a>(blocks: impl IntoIterator<Item = &'a Pending>) -> Vec<Address> {
     let unknown = blocks.into_iter().filter(|block| block.block_ref.state() == State::Unknown);
     let mut addresses: Vec<_> = unknown.map(|block| block.block_ref.address).collect();

@@ -1,11 +1,18 @@
 //! Failover: decides when each supernode's term ends, and records the next term in the map.
 //!
-//! A term ends at once if a peer has died, after a backoff if its leader reports a problem, and for the balancer only
-//! if nothing else is wrong. A failover takes these steps:
+//! A *term* is a period in which a supernode has one leader and one set of 12 disks. There are no elections: to replace
+//! the leader or any other peer, the coordinator ends the term and names the next.
+//!
+//! A term ends at once if a peer has died (`probe.rs` finds that out), after a backoff if its leader reports a problem,
+//! and for the balancer only if nothing else is wrong. A failover takes these steps:
 //!
 //! 1. [`Terms::due`] finds the terms that should end, and [`Terms::begin`] notes the attempt.
-//! 2. [`end`] fences a quorum of the term's disks, picks the longest log, and has a quorum copy it (R5).
-//! 3. [`Terms::attempted`] takes the result, and [`Terms::draft`] puts the next term into the map.
+//! 2. [`end`] *fences* a quorum of the term's disks, which then refuse the term's batches. It picks the end of the log,
+//!    normally that of the longest, and has a quorum copy the log up to there (R5).
+//! 3. [`Terms::attempted`] takes the result, and [`Terms::draft`] puts the next term into the map that the main loop is
+//!    about to commit. A spare disk, the *stand-in*, takes the place of a dead one if there is any to spare.
+//! 4. The new leader's node sees that map, and opens the term (`leader/leaders.rs` and `leader/chain.rs` in the `node`
+//!    crate). Writes resume once all 12 peers have joined the term.
 //!
 //! A term that still works skips the fencing, and is handed over: see [`placement::hand_over`].
 
@@ -35,7 +42,8 @@ const TERMS_PER_SPLIT: usize = 8;
 #[derive(Default)]
 pub struct Terms {
     failovers: BTreeMap<Prefix, Failover>,
-    /// Since when each supernode has had a stand-in for a disk.
+    /// For each supernode and each of its *home* disks (those that are away and expected back):
+    /// since when a stand-in has had the home disk's slot.
     away_since: BTreeMap<(Prefix, Holder), Instant>,
     stalls: Stalls,
 }

@@ -93,8 +93,9 @@ impl Gateway {
         }
     }
 
-    /// Checks a new block's size and its children's receipts. The leader checks its hash.
-    fn upload(&self, map: &Map, NewBlock { address, children, compressed, origin }: NewBlock) -> Result<Upload> {
+    /// Checks a new block's size and its children's receipts, and returns the block in the form that its leader takes.
+    /// The leader checks the block's hash.
+    fn check_block(&self, map: &Map, NewBlock { address, children, compressed, origin }: NewBlock) -> Result<Upload> {
         let largest = compressed.bytes.len().max(compressed.data_bytes as usize);
         if largest > MAX_DATA_BYTES {
             return Err(BadBlock::TooLarge(largest).into());
@@ -175,7 +176,7 @@ impl BlockApi for Gateway {
         if weight > MAX_WRITE_BYTES {
             return Err(Error::Invalid(format!("a write of {weight} bytes is over the limit of {MAX_WRITE_BYTES}")));
         }
-        let uploads = blocks.into_iter().map(|block| self.upload(&map, block)).collect::<Result<Vec<_>>>()?;
+        let uploads = blocks.into_iter().map(|block| self.check_block(&map, block)).collect::<Result<Vec<_>>>()?;
         let decompressed: usize = uploads.iter().map(|upload| upload.compressed.data_bytes as usize).sum();
         if decompressed > MAX_DECOMPRESSED_BYTES {
             let why = format!(

@@ -1,7 +1,7 @@
 //! The leader of one supernode, for one term.
 //!
 //! One of a supernode's 12 peers leads it. The leader puts all writes in order, replicates them to the peers, and
-//! answers only from state that all 12 have on disk (R2, R4). It takes no part in failover: it never replaces a peer or
+//! answers only from state that all 12 have on disk (R2, R4). It decides no failover: it never replaces a peer or
 //! ends its own term. It reports what it sees to the coordinator, and [`Leaders`] drops it when the map has a new term.
 //!
 //! | Requests | From | Answered in |

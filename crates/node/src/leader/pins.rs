@@ -1,7 +1,8 @@
 //! Pins: protection for new containers that are still being written.
 //!
 //! A disk may delete a container that the state does not name (R11). A new container has files on the peers before the
-//! record that names it is applied, so it is pinned until then, and the leader never releases a pinned container.
+//! record that names it is applied, so it is pinned until then. The leader never *releases* a pinned container, that
+//! is, never gives a disk permission to delete it.
 
 use std::collections::BTreeSet;
 

@@ -36,7 +36,8 @@ impl Leader {
     // Blocks.
 
     /// The deduplication lookup: returns a receipt for each block that is already stored. A hit on a live block reads
-    /// one snapshot and writes nothing. A condemned block is touched first, to save it from garbage collection (R15).
+    /// one snapshot and writes nothing. Of the blocks that garbage collection has condemned and nobody has touched
+    /// lately, a leaf is saved by logging a touch first, and a pointer block is reported as missing (R15).
     pub async fn query(&self, Query { domain, addresses, .. }: Query) -> Result<Vec<Option<Receipt>>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
         let loss_suspected = map.loss_suspected || self.reconciler.suspects_a_loss();
@@ -264,7 +265,7 @@ impl Leader {
         Ok(seen.map(|(name, domain)| (name.to_owned(), domain)).collect())
     }
 
-    pub async fn file_audit_events(
+    pub async fn store_audit_events(
         &self,
         StoreAuditEvents { audit_events, .. }: StoreAuditEvents,
     ) -> Result<(), Fault> {

@@ -256,10 +256,10 @@ impl Sequencer {
     /// were full. The grid's own records are never held back: they grow with the state, not with what clients send.
     fn check_backlog(&self, items: &[Item]) -> Result<(), Fault> {
         let (log_bytes, max_bytes) = self.backlog();
-        // This counts the lifting of a hold as a deletion, since a held version cannot be deleted without it.
+        // `frees_space` counts lifting a version's hold as a deletion, since the version cannot be deleted before that.
         let frees_space =
             |by: &_, request: &_| self.chain.snapshot().is_some_and(|now| now.state.roots.frees_space(by, request));
-        let is_held = |item: &Item| match item {
+        let must_wait = |item: &Item| match item {
             // A deletion may free the space that the checkpoint needs, so deletions go on up to twice the limit.
             Item::Record(Record::Root { request, stamp }) if frees_space(&stamp.by, request) => {
                 log_bytes / 2 > max_bytes
@@ -267,7 +267,7 @@ impl Sequencer {
             Item::Block { .. } | Item::Record(Record::Root { .. } | Record::Touch { .. }) => true,
             Item::Record(_) => false,
         };
-        if log_bytes > max_bytes && items.iter().any(is_held) {
+        if log_bytes > max_bytes && items.iter().any(must_wait) {
             gridvault_protocol::mark("a write that is held back for a checkpoint");
             let why = "a supernode's checkpoint has fallen behind its writes; a larger `gridvault budget` speeds it up";
             return Err(Fault::NotNow(why.into()));

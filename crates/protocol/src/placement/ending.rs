@@ -15,7 +15,7 @@ use crate::{
 pub struct Fenced {
     /// The position at which the disk's log ends.
     pub last: Position,
-    /// The disk has been mounted since the term began, so it has not been rolled back. It may still have dropped a
+    /// The disk has stayed mounted throughout the term, so it has not been rolled back. It may still have dropped a
     /// corrupt batch, and is then one of the few disks that the quorum outnumbers.
     pub same_mount: bool,
 }

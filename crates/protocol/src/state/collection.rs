@@ -1,6 +1,21 @@
 //! A supernode's garbage collection state: its epoch, whether the round's result is complete, and the rule for when a
 //! condemned block is killed (R14 to R17).
 //!
+//! An unused block goes in two steps. A round *condemns* it, on finding that nothing points at it and that it was not
+//! *touched* (written, or saved by a `Touch` record) in the previous epoch. If no later round counts it again, it is
+//! *killed*: dropped from the index, which leaves its space for compaction to free.
+//!
+//! The wait between the two steps is why a running backup can reuse a block without leaving a trace:
+//!
+//! 1. In epoch *e* the backup gets a receipt for a block that is not condemned. At worst, round *e* is condemning the
+//!    block just then, so the block can be killed at the end of *e + 2* at the earliest.
+//! 2. The receipt is honoured until the end of *e + 1* (R14). By then the backup has renewed it, or has used it to
+//!    write a parent or a root. Any later use is refused.
+//! 3. A parent or a root written by *e + 1* is counted by round *e + 2* at the latest, and with it the block and all
+//!    that is under the block. That lifts the condemnation before the kill.
+//!
+//! A block that is already condemned gets a receipt only with a recent touch: see [`super::State::offer`].
+//!
 //! Reference counts change only on entering an epoch, and a new touch is recorded only for the current epoch. So
 //! everything that a round reads stays frozen for the whole epoch, without being copied.
 
