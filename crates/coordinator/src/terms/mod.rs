@@ -42,8 +42,8 @@ const TERMS_PER_SPLIT: usize = 8;
 #[derive(Default)]
 pub struct Terms {
     failovers: BTreeMap<Prefix, Failover>,
-    /// For each supernode and each of its *home* disks (those that are away and expected back):
-    /// since when a stand-in has had the home disk's slot.
+    /// For each supernode and each of its *home* disks (those that are away and expected back): since when a
+    /// stand-in has had the home disk's slot.
     away_since: BTreeMap<(Prefix, Holder), Instant>,
     stalls: Stalls,
 }
