@@ -84,3 +84,18 @@ Without the mutation, all 330 such seeds from 0 to 1,499 pass.
 - The rest of a checkpoint's state is still one frame: containers, damaged blocks, tokens and 8 MiB of the log of
   deletions. Its reader has no limit, and a leader has all of it in memory anyway.
 - The list of all tokens is one reply. Beyond 64 MiB it is an error.
+
+## Later: what the defect fixes cost together
+
+This compares 5139007 with 769ee8e, which has these limits and all the other defect fixes made with them. There were
+four alternating runs on 16 nodes, on an otherwise idle machine of 32 cores. Cells are the median (range).
+
+| | 5139007 | 769ee8e |
+|---|---|---|
+| `bench night --size 8GiB --nights 4`: later nights, MB/s | 6,431 (4,635 to 6,933) | 7,054 (6,066 to 7,167) |
+| The grid's CPU in those nights, s/GB | 0.75 | 0.75 |
+| The first night, MB/s | 1,310 (876 to 1,361) | 1,345 (1,317 to 1,358) |
+| `bench small --duration 6s`: top rate, MB/s | 230 (216 to 239) | 220 (215 to 227) |
+
+The later nights' gain is within the noise. Small backups are about 4% slower, perhaps because a root request is now
+[screened before it is applied](075-idempotency-records.md). That was not timed apart.
