@@ -2,6 +2,10 @@
 
 *2027-01-04*
 
+> **Partly overturned.** Queries and writes now go in large batches, and a block is let go once it is written
+> ([036](036-client-request-batching.md)). A file is read on several cores ([049](049-put-command-performance.md)), and
+> a restore uses three gateways in turn ([054](054-restore-direct-io-and-read-ahead.md)).
+
 ## The problem
 
 One stream of any size must use many cores in under 128 MiB, send no block twice, and keep its receipts alive through

@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** Frequent TCP keep-alive probes gave way to an empty frame that is sent only while a call waits
+> ([053](053-network-overhead-and-relays.md)).
+
 ## The problem
 
 Every new block crosses the grid thirteen times: to its leader, and as fragments to twelve peers. The whole grid may

@@ -2,6 +2,8 @@
 
 *2027-01-04*
 
+> **Partly overturned.** The etcd client now has mutual TLS ([security.md](../docs/security.md)).
+
 ## The problem
 
 Coordinators need a few linearizable registers: from etcd in a real cluster, and from something embedded on one machine.

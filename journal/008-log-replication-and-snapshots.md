@@ -2,6 +2,10 @@
 
 *2027-01-04*
 
+> **Partly overturned.** The block index is in packed pages, not persistent maps ([041](041-deduplication-index.md)). A
+> stand-in joins before it has the checkpoint ([030](030-failover-without-copying-the-checkpoint.md)). Long runs of
+> fragments bypass the journal ([028](028-write-ahead-log.md)).
+
 **The problem.** No reply may leave a leader before all that it rests on is acknowledged (R2), and yet a hit must wait
 for nothing. With several batches in flight, every entry needs to know which batch it came in, every hit has to compare
 that with a watermark, and a term's end leaves a run of batches in doubt.

@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** The index's entries are no longer in `imbl`'s maps, but in packed pages
+> ([041](041-deduplication-index.md)).
+
 The chunker, the peer transport and the etcd client have entries of their own.
 
 ## Erasure coding: rusty_erasure, pinned

@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** The owner's verified copies no longer suffice for a release: a file with a damaged block is
+> never deleted ([079](079-last-copies-and-returning-disks.md)).
+
 **The problem.** Repair, hand-back, moves, compaction and splits each leave work half done when something dies. If that
 work is tracked by records, each kind needs its own recovery, and a lost message leaks a file for ever.
 

@@ -2,6 +2,10 @@
 
 *2027-01-04*
 
+> **Partly overturned.** A supernode now pulls only from those that sent to it
+> ([045](045-control-plane-scalability.md)), and a round's lists spill to disk
+> ([080](080-garbage-collection-in-bounded-memory.md)).
+
 **The problem.** The first design pushes numbered messages within numbered attempts, makes splits wait for a running
 attempt, and adds a replay so that a new leader need not restart the round. That is three mechanisms, and a message that
 is applied twice or never is a wrong count.

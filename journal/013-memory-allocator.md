@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** The allocator is still glibc's, but it is now tuned to keep freed memory until the node is idle
+> ([029](029-write-path-cpu.md)).
+
 ## The problem
 
 In the benchmark of the transports, a 1 MiB gRPC call cost 4.3 ms of CPU with glibc's allocator, 1.8 ms with mimalloc

@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** The fixed timeouts now grow under overload ([044](044-adaptive-timeouts.md)), and other nodes
+> are asked about a node that is silent ([050](050-indirect-failure-detection.md)).
+
 ## The problem
 
 A batch needs all 12 peers and every stream touches every supernode, so one dead, frozen or slow node stalls every

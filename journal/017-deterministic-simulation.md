@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** A seed's range no longer decides its kind of plan: each theme is drawn on its own
+> ([078](078-simulating-access-control.md)).
+
 ## The problem
 
 The design review found ten ways to lose data, all of them between the parts and none inside the modelled core. Tests on

@@ -2,6 +2,8 @@
 
 *2027-01-04*
 
+> **Partly overturned.** Nodes now do pass maps to each other ([045](045-control-plane-scalability.md)).
+
 **How we knew.** The check from outside (seed 3, at 2470fc0) froze two of three etcd members while all 16 nodes were
 healthy, and writes stalled for 39 s. The coordinator had begun, 80 ms earlier, to move two leaders for balance. It had
 fenced their terms, and could not record the next ones. Every stream touches every supernode, so every backup waited.

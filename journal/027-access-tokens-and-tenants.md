@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** An administrator's own domain no longer goes first. A lookup is refused if several domains have
+> the key, unless it names a domain ([070](070-key-names-across-tenants.md)).
+
 These were weighed on paper, and only the choices were built.
 
 **Tokens.** There may be 12,000. Reads must go on with no coordinator and no leader, so checking a token may not ask

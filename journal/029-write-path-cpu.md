@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** The fixed group commit interval of 10 ms now follows the number of streams
+> ([048](048-adaptive-group-commit.md)).
+
 ## The problem
 
 A later night cost the grid 1.6 to 1.7 CPU s/GB against a target of 0.25, and a first night 9 to 14 against 3. In the

@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** An amendment can no longer replace a version's metadata, and sets an annotation instead
+> ([074](074-immutable-metadata.md)).
+
 ## One URL, and any node may die
 
 An S3 tool is given one URL and has no way to move to another. `local up` writes that URL to `s3.env`, and whoever tests

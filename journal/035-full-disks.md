@@ -2,6 +2,8 @@
 
 *2027-01-04*
 
+> **Partly overturned.** Trimming a log now reserves its space too ([076](076-size-limits.md)).
+
 The problem: after a failed write a disk changes nothing, so one that has filled itself can delete nothing, and stays
 failed. The reserve was meant to prevent that, but nothing held writes to it.
 

@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** A second pipe is used after all, a file is read on several cores, and a client waits longer for
+> a block that another has announced ([049](049-put-command-performance.md)).
+
 ## The problem
 
 A later night cost the client 1.07 to 1.37 CPU s per GB, against a floor of about 0.7, and the grid over 3. The grid's

@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** Direct reads were built after all, for SSDs, and locating blocks is now hedged
+> ([054](054-restore-direct-io-and-read-ahead.md)).
+
 ## The problem
 
 The baseline spent 11 to 13 CPU seconds on a GB on a quiet machine, five sixths of it in the grid. A client asked for

@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** An SSD is now read with direct I/O, and a hard disk reads 1 MiB ahead where several fragments
+> are wanted ([054](054-restore-direct-io-and-read-ahead.md)).
+
 ## The problem
 
 A block that is read on its own costs nine seeks, or 144 for each MiB. The baseline made 84 when fresh and 114 when

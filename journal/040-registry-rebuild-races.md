@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Mostly overturned.** The reservation, the pledge and the test for a needless rebuild were all replaced by one rule:
+> a node accepts only a map that descends from its own ([072](072-registry-rollback-and-split-brain.md)).
+
 **The problem.** A rebuild may miss three nodes. That was safe because a map which only they have cannot open a term:
 the other peers never get it. Gossip made that untrue. The guide has the coordinators stopped during a rebuild, which is
 just when nodes gossip. So a node that came back in that time could hand round a map that the rebuilt one had left out,

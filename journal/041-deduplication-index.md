@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** A round's reference counts are no longer vectors in memory, but sorted lists that spill to disk
+> ([080](080-garbage-collection-in-bounded-memory.md)).
+
 **The problem.** A leader kept its entries in persistent maps, at 288 bytes a block before any children were counted.
 The target is 64, summed over the grid, with no disk access for "do you have this?" and addresses compared in full. A
 checkpoint rewrote the whole state, so the log had to grow to half of that before one was worth it, and a new leader

@@ -2,6 +2,10 @@
 
 *2027-01-04*
 
+> **Partly overturned.** A node that no other node hears is now found down without the longer timeouts
+> ([050](050-indirect-failure-detection.md)), and `status` no longer gives each node just a second
+> ([052](052-status-under-overload.md)).
+
 ## How we knew
 
 The first run on separate machines gave 24 one-core nodes 1,200 streams of new data, with all the window that they

@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** A node no longer takes any map that is newer, but only one that descends from its own
+> ([072](072-registry-rollback-and-split-brain.md)).
+
 The grid had never had more than 64 nodes. `gridvault-sim --seed 1 --nodes N` (a126d9d) takes one grid through a night,
 a death, growth by a sixth and collection, and counts the calls and bytes of each kind. It showed what follows. "Before"
 is a126d9d and "after" is bd8a665, both with seed 1; the counts are exact, since the simulator is deterministic.

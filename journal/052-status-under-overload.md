@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** A gateway that hears half of the nodes or fewer now refuses `Status`, an option that is
+> rejected here ([056](056-false-data-loss-reports.md)).
+
 ## The problem
 
 `status` gave each node a second, and took all that had not answered for dead. So it said `unavailable` of a saturated

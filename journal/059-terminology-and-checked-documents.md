@@ -2,6 +2,9 @@
 
 *2027-01-04*
 
+> **Partly overturned.** The project's private words, and the glossary of them, gave way to the field's standard terms
+> ([083](083-renaming-to-standard-terms.md)). The checks of the documents remain.
+
 ## Words
 
 The code had grown in parts, and each part had reached for the same plain words. We listed the names of all types, the

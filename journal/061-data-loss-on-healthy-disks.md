@@ -2,6 +2,10 @@
 
 *2027-01-04*
 
+> **Partly overturned.** A disk that is moved to another node now keeps its slots
+> ([079](079-last-copies-and-returning-disks.md)). A bad sector is now told from other failed reads, and repaired like
+> bit rot ([077](077-bad-sectors.md)).
+
 A review looked for ways in which a disk that still has all its bytes could be led to delete them. Each that it found
 has a story in `crates/sim/tests/disks.rs`, which failed before the change. No storm had found them: storms move no
 disks, and make no more of them unreadable than P1 allows.

@@ -2,6 +2,10 @@
 
 *2027-01-04*
 
+> **Partly overturned.** The test for a needless rebuild is gone ([072](072-registry-rollback-and-split-brain.md)). The
+> gap that is left open here was closed in another way: a file with a damaged block is never deleted
+> ([079](079-last-copies-and-returning-disks.md)).
+
 Any change of timing gives every seed a new course, so after a day of mending we ran seeds that had never been run.
 Three of 136000..142000 failed at dbe08a9, and one of another 10,000 just before it. None was in code that had been
 modelled. [Two earlier finds](040-registry-rebuild-races.md#rebuilds-that-defeat-each-other) were in the rebuild.

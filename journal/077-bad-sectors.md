@@ -2,6 +2,9 @@
 
 *2027-01-05*
 
+> **Partly overturned.** The control read of another file now goes to the device, past the kernel's cache
+> ([079](079-last-copies-and-returning-disks.md)).
+
 **The problem.** The simulated disk could fail reads at random for a while, but had no sector that stays bad, which is
 how real disks most often fail. With such sectors, four things went wrong:
 

@@ -1,111 +1,140 @@
 # The journal
 
 One file for each decision: the problem, the options with their numbers and commits, the choice, and the wrong guesses.
-An entry tells of the code as it was then, in the words of the time; a figure that names no commit is as of the one that
-added it. [docs/](../docs) tells of the code as it is.
+Entries are numbered in the order in which they were written, and grouped here by subject. An entry tells of the code as
+it was then, in [the words of the time](#old-words); a figure that names no commit is as of the one that added it. If a
+decision was later overturned, a note under the entry's heading says what replaced it. [docs/](../docs) tells of the
+code as it is.
 
-## The job
+## Workload and baseline
 
-- 012 [The workload, the performance targets and the first design choices](012-workload-and-targets.md)
-- 009 [Libraries for erasure coding, hashing and compression](009-erasure-coding-and-other-libraries.md)
 - 001 [The benchmark's synthetic backup data](001-benchmark-data.md)
+- 009 [Libraries for erasure coding, hashing and compression](009-erasure-coding-and-other-libraries.md)
+  *(partly overturned by 041)*
+- 012 [The workload, the performance targets and the first design choices](012-workload-and-targets.md)
 - 022 [Baseline benchmarks against restic and borg](022-baseline-benchmarks.md)
 
-## Chains, terms and failures
+## Replication, failover and durability
 
-- 008 [Log replication: one batch in flight, and state as snapshots](008-log-replication-and-snapshots.md)
+- 005 [The registry: embedded files, and our own etcd client](005-registry-and-etcd-client.md) *(partly overturned)*
 - 006 [Model checking of leader failover and fencing](006-model-checking-failover.md)
-- 018 [Graceful leader handover without fencing](018-graceful-leader-handover.md)
+- 008 [Log replication: one batch in flight, and state as snapshots](008-log-replication-and-snapshots.md)
+  *(partly overturned by 028, 030 and 041)*
 - 014 [Failover when only an unreachable leader has the last batch](014-failover-with-an-unreachable-leader.md)
-- 015 [Failure detection and failover](015-failure-detection.md)
-- 046 [Detecting stragglers: slow disks and slow nodes](046-straggler-detection.md)
-- 064 [Partial network partitions](064-partial-network-partitions.md)
-- 055 [Read timeouts during network partitions](055-read-timeouts-in-partitions.md)
+- 015 [Failure detection and failover](015-failure-detection.md) *(partly overturned by 044 and 050)*
+- 018 [Graceful leader handover without fencing](018-graceful-leader-handover.md) *(partly overturned by 045)*
+- 024 [Failover and repair times, measured](024-failover-and-repair-benchmarks.md)
 - 030 [Failover without copying the checkpoint first](030-failover-without-copying-the-checkpoint.md)
-- 005 [The registry: embedded files, and our own etcd client](005-registry-and-etcd-client.md)
-- 040 [Races in rebuilding a lost registry](040-registry-rebuild-races.md)
-- 072 [Registry rollback and split brain](072-registry-rollback-and-split-brain.md)
+- 040 [Races in rebuilding a lost registry](040-registry-rebuild-races.md) *(mostly overturned by 072)*
+- 046 [Detecting stragglers: slow disks and slow nodes](046-straggler-detection.md)
+- 055 [Read timeouts during network partitions](055-read-timeouts-in-partitions.md)
 - 061 [Data loss on healthy disks: moved disks and transient read errors](061-data-loss-on-healthy-disks.md)
+  *(partly overturned by 077 and 079)*
 - 063 [Resuming writes on twelve nodes after data loss](063-resuming-writes-after-data-loss.md)
+- 064 [Partial network partitions](064-partial-network-partitions.md)
+- 072 [Registry rollback and split brain](072-registry-rollback-and-split-brain.md)
 - 076 [Size limits shared by writers and readers](076-size-limits.md)
 - 079 [Keeping the last copies of fragments, and disks that return](079-last-copies-and-returning-disks.md)
-- 024 [Failover and repair times, measured](024-failover-and-repair-benchmarks.md)
 
-## Collection, repair and growth
+## Garbage collection, repair and expansion
 
+- 007 [Data placement and rebalancing across hosts and racks](007-data-placement.md)
+- 010 [Repair by reconciliation, and safe deletion of fragments](010-repair-and-safe-deletion.md)
+  *(partly overturned by 079)*
 - 011 [Garbage collection: distributed reference counting in rounds](011-garbage-collection-rounds.md)
+  *(partly overturned by 045 and 080)*
 - 016 [Model checking of garbage collection on the real code](016-model-checking-garbage-collection.md)
 - 023 [Garbage collection and compaction, measured](023-garbage-collection-benchmarks.md)
-- 080 [Garbage collection in bounded memory, and splits by metadata size](080-garbage-collection-in-bounded-memory.md)
-- 010 [Repair by reconciliation, and safe deletion of fragments](010-repair-and-safe-deletion.md)
-- 007 [Data placement and rebalancing across hosts and racks](007-data-placement.md)
 - 025 [Expansion, splits and rebalancing, measured](025-expansion-benchmarks.md)
-- 035 [Full disks and space reservations](035-full-disks.md)
+- 035 [Full disks and space reservations](035-full-disks.md) *(partly overturned by 076)*
+- 080 [Garbage collection in bounded memory, and splits by metadata size](080-garbage-collection-in-bounded-memory.md)
 
-## Speed
+## Performance
 
 - 002 [Content-defined chunking: MinCDC against FastCDC](002-content-defined-chunking.md)
-- 003 [The client's backup pipeline](003-client-backup-pipeline.md)
-- 036 [Request batching and CPU in the client](036-client-request-batching.md)
-- 058 [Client timeouts and retries on slow links](058-client-timeouts-and-retries.md)
-- 004 [RPC transport: framed TCP between nodes, gRPC for clients](004-rpc-transport.md)
-- 029 [CPU on the write path: context switches and group commit](029-write-path-cpu.md)
+- 003 [The client's backup pipeline](003-client-backup-pipeline.md) *(partly overturned by 036, 049 and 054)*
+- 004 [RPC transport: framed TCP between nodes, gRPC for clients](004-rpc-transport.md) *(partly overturned by 053)*
+- 013 [The memory allocator: glibc against jemalloc and mimalloc](013-memory-allocator.md) *(partly overturned by 029)*
 - 028 [The write-ahead log, and direct writes that bypass it](028-write-ahead-log.md)
-- 013 [The memory allocator: glibc against jemalloc and mimalloc](013-memory-allocator.md)
+- 029 [CPU on the write path: context switches and group commit](029-write-path-cpu.md) *(partly overturned by 048)*
+- 036 [Request batching and CPU in the client](036-client-request-batching.md) *(partly overturned by 049)*
+- 038 [The CPU cost of a restore](038-restore-cpu.md) *(partly overturned by 054)*
+- 039 [Fragmentation and restore speed on hard disks](039-restore-fragmentation.md) *(partly overturned by 054)*
 - 043 [Write throttling at an overloaded gateway](043-gateway-write-throttling.md)
-- 049 [Performance of `put`: start-up, cloned machines, files and pipes](049-put-command-performance.md)
 - 048 [An adaptive interval for group commit](048-adaptive-group-commit.md)
-- 038 [The CPU cost of a restore](038-restore-cpu.md)
-- 039 [Fragmentation and restore speed on hard disks](039-restore-fragmentation.md)
+- 049 [Performance of `put`: start-up, cloned machines, files and pipes](049-put-command-performance.md)
 - 054 [Restore speed: direct I/O on SSDs, and read-ahead on hard disks](054-restore-direct-io-and-read-ahead.md)
+- 058 [Client timeouts and retries on slow links](058-client-timeouts-and-retries.md)
 
 ## Scale
 
-- 041 [The deduplication index and its checkpoints](041-deduplication-index.md)
-- 045 [Scalability of the control plane to 1,000 nodes](045-control-plane-scalability.md)
-- 044 [Adaptive timeouts under overload](044-adaptive-timeouts.md)
-- 053 [Network overhead at scale: keep-alives and request relays](053-network-overhead-and-relays.md)
+- 041 [The deduplication index and its checkpoints](041-deduplication-index.md) *(partly overturned by 080)*
+- 044 [Adaptive timeouts under overload](044-adaptive-timeouts.md) *(partly overturned by 050 and 052)*
+- 045 [Scalability of the control plane to 1,000 nodes](045-control-plane-scalability.md) *(partly overturned by 072)*
 - 050 [Indirect failure detection: telling dead nodes from slow nodes](050-indirect-failure-detection.md)
 - 051 [Write stalls during expansion](051-write-stalls-during-expansion.md)
+- 053 [Network overhead at scale: keep-alives and request relays](053-network-overhead-and-relays.md)
 
 ## Access, operation and clients
 
-- 027 [Access tokens, tenant domains and the audit log](027-access-tokens-and-tenants.md)
 - 026 [Retention locks and clock skew](026-retention-locks-and-clock-skew.md)
-- 062 [Backup timestamps and clock skew](062-backup-timestamps-and-clock-skew.md)
-- 074 [Immutable metadata, and annotations](074-immutable-metadata.md)
-- 075 [Bounding the idempotency records of refused requests](075-idempotency-records.md)
-- 073 [Admission control: request amplification and decompression bombs](073-admission-control.md)
-- 081 [Denial of service through retention locks](081-denial-of-service-through-locks.md)
-- 037 [The overhead of TLS](037-tls-overhead.md)
-- 034 [Monitoring: metrics, alerts and the status page](034-monitoring.md)
-- 052 [False `unavailable` status under overload](052-status-under-overload.md)
-- 056 [False reports of data loss during network partitions](056-false-data-loss-reports.md)
-- 031 [The S3 endpoint: its process, authentication and speed](031-s3-endpoint.md)
-- 068 [An allow-list for S3 operations and headers](068-s3-allow-list.md)
+- 027 [Access tokens, tenant domains and the audit log](027-access-tokens-and-tenants.md) *(partly overturned by 070)*
+- 031 [The S3 endpoint: its process, authentication and speed](031-s3-endpoint.md) *(partly overturned by 074)*
 - 032 [Deduplication of S3 multipart uploads](032-s3-multipart-deduplication.md)
+- 034 [Monitoring: metrics, alerts and the status page](034-monitoring.md)
+- 037 [The overhead of TLS](037-tls-overhead.md)
 - 042 [Directory backups: one stream, with its catalog at the end](042-directory-backups.md)
+- 052 [False `unavailable` status under overload](052-status-under-overload.md) *(partly overturned by 056)*
+- 056 [False reports of data loss during network partitions](056-false-data-loss-reports.md)
+- 062 [Backup timestamps and clock skew](062-backup-timestamps-and-clock-skew.md)
+- 068 [An allow-list for S3 operations and headers](068-s3-allow-list.md)
 - 069 [Failed, empty and incomplete backups](069-failed-and-incomplete-backups.md)
 - 070 [Key names across tenant domains, and prefix matching](070-key-names-across-tenants.md)
 - 071 [Status accuracy, repair estimates and gateway discovery](071-status-accuracy-and-gateway-discovery.md)
+- 073 [Admission control: request amplification and decompression bombs](073-admission-control.md)
+- 074 [Immutable metadata, and annotations](074-immutable-metadata.md)
+- 075 [Bounding the idempotency records of refused requests](075-idempotency-records.md)
+- 081 [Denial of service through retention locks](081-denial-of-service-through-locks.md)
 
-## Checking
+## Testing
 
 - 017 [Deterministic simulation, and the bugs that it found](017-deterministic-simulation.md)
-- 065 [Bugs found by new simulation seeds](065-bugs-found-by-new-seeds.md)
-- 047 [The `settled` status and pending compaction](047-settled-status-and-compaction.md)
+  *(partly overturned by 078)*
+- 019 [Fault injection and linearizability checking on real processes](019-fault-injection.md)
 - 020 [Mutation testing](020-mutation-testing.md)
 - 021 [Fuzzing network and disk input](021-fuzzing.md)
-- 019 [Fault injection and linearizability checking on real processes](019-fault-injection.md)
 - 033 [Long fault injection runs on separate machines](033-long-fault-injection-runs.md)
+- 047 [The `settled` status and pending compaction](047-settled-status-and-compaction.md)
+- 065 [Bugs found by new simulation seeds](065-bugs-found-by-new-seeds.md) *(partly overturned by 072 and 079)*
 - 067 [Fault injection with S3, retention locks and tokens](067-fault-injection-with-s3-and-locks.md)
-- 082 [Fault injection with operator errors](082-fault-injection-with-operator-errors.md)
+- 077 [Bad sectors](077-bad-sectors.md) *(partly overturned by 079)*
 - 078 [Simulating access control, retention locks and hostile clients](078-simulating-access-control.md)
-- 077 [Bad sectors](077-bad-sectors.md)
+- 082 [Fault injection with operator errors](082-fault-injection-with-operator-errors.md)
 
-## Reading it all again
+## Code review and terminology
 
-- 060 [Code review of the leader, the peer and the state machine](060-code-review-of-leader-and-peer.md)
 - 057 [Code review of the operating system layer, TLS and `unsafe`](057-code-review-of-os-and-tls.md)
 - 059 [Terminology: one meaning for each word, and checked documents](059-terminology-and-checked-documents.md)
+  *(partly overturned by 083)*
+- 060 [Code review of the leader, the peer and the state machine](060-code-review-of-leader-and-peer.md)
 - 066 [A check for performance regressions after bug fixes](066-performance-regression-check.md)
+- 083 [Renaming to the field's standard terms](083-renaming-to-standard-terms.md)
+
+## Old words
+
+Entries before [083](083-renaming-to-standard-terms.md) use these words. The code still has beat, shelf and slack.
+
+| In old entries | Now | In old entries | Now |
+|---|---|---|---|
+| patience | timeout | retire | delete |
+| rift | partial partition | packed, packing | compressed, compression |
+| slack | timeout multiplier | coding | erasure coding |
+| beat | group commit | slab | direct write |
+| deed | audit event | shelf | read cache |
+| order | admin command | room | free space, or quota |
+| chore | maintenance task | booking | reservation |
+| steering | placement | turnstile | write throttle |
+| former | previous owner | lobby | handshake limiter |
+| verdict | round result | storm | random run |
+| tally | reference count | story | scenario |
+| collection | garbage collection | roll call; census | status poll; fragment count |
