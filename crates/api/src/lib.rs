@@ -3,6 +3,9 @@
 //! The traits here are implemented by the gateway in every node and by the gRPC client that reaches one, so the same
 //! client code runs over a socket and in the simulator. This crate knows nothing of how a grid answers.
 
+// A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod access;
 mod admin;
 mod audit_event;

@@ -2,6 +2,9 @@
 //!
 //! This crate knows nothing of nodes, chains or streams.
 
+// A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod address;
 mod block;
 mod compressed;

@@ -8,6 +8,9 @@
 //! call to the grid goes through a `session`, which retries it, and `gateways` chooses where it is sent.
 //! Rule numbers such as R1 refer to docs/design.md.
 
+// A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod admin;
 mod chunking;
 mod error;

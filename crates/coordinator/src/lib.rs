@@ -9,6 +9,9 @@
 //! change is a compare-and-swap of the whole map, and only committed maps are sent out. Nor does safety depend on there
 //! being only one registry: see [`gridvault_protocol::lineage`].
 
+// A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod active;
 mod admin_commands;
 mod balancer;

@@ -10,6 +10,9 @@
 //! A node never changes the map, and never talks to the registry, the store in which the coordinators keep the map.
 //! Rule numbers such as R5 refer to docs/design.md.
 
+// A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod beat;
 mod budget;
 mod contact;

@@ -3,6 +3,9 @@
 //! Each is a trait with two implementations: one for real machines, and one in the deterministic simulator. Timers are
 //! tokio's, which the simulator runs on virtual time. This crate knows nothing of blocks or chains.
 
+// A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod disk;
 mod host;
 mod network;

@@ -13,6 +13,9 @@
 //! - **Garbage collection.** Once an epoch, a [`round`] updates the reference counts. The [`state`] drops the blocks
 //!   that have been unreferenced for long enough.
 
+// A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 pub mod access;
 pub mod checkpoint;
 pub mod delta;

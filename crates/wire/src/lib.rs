@@ -2,6 +2,9 @@
 //!
 //! A request is a protocol version, a kind and a body. Each kind of request names its lane and its type of reply.
 
+// A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 pub mod access;
 pub mod control;
 pub mod leader;

@@ -4,6 +4,9 @@
 //! A seed decides everything, so a seed and a commit replay any failure. [`run_seed`] draws a grid, a workload and a
 //! set of faults, and checks the promises. [`SimGrid`] runs short scripted scenarios under the same checks.
 
+// A simulated run must depend only on its seed, so the bans in clippy.toml apply here.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod access;
 mod grid;
 mod history;

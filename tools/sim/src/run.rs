@@ -54,6 +54,7 @@ pub fn run_seed(seed: u64, log: LevelFilter) -> Outcome {
 }
 
 /// Hands each outcome to `report` as it comes, on the calling thread. With a `theme`, skips the seeds that lack it.
+#[expect(clippy::disallowed_methods, reason = "each thread runs whole seeds, which share nothing")]
 pub fn run_seeds(seeds: Range<u64>, theme: Option<Theme>, threads: usize, report: impl FnMut(Outcome)) {
     let next = AtomicU64::new(seeds.start);
     let (finished, outcomes) = std::sync::mpsc::sync_channel(threads);
@@ -87,6 +88,7 @@ async fn run_plan(grid: &Arc<Grid>, plan: &Plan) -> Check {
     grid.transcript.check_histories()
 }
 
+#[expect(clippy::disallowed_methods, reason = "these tasks drive users from outside their processes")]
 async fn random_run(grid: &Arc<Grid>, plan: &Plan) -> Check {
     let dice = &grid.world.dice;
     let user = |name: &str| User::new(grid, name, dice.millis(2_000..=30_000));

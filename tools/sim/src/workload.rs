@@ -78,6 +78,7 @@ impl Workload {
     }
 
     /// An activity may fail. Whether it failed in a way that is allowed is checked by `user` and its links.
+    #[expect(clippy::disallowed_methods, reason = "the workload's own task belongs to no process")]
     pub async fn perform(&self, user: &User, activity: Activity) {
         let dice = &user.grid.world.dice;
         let keys = (0..self.keys).map(|number| key(&format!("{}key{number}", PREFIXES[number % PREFIXES.len()])));

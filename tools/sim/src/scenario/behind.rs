@@ -24,17 +24,20 @@ impl SimGrid {
     }
 
     /// Like [`Self::call`], for a lookup that is left running.
+    #[expect(clippy::disallowed_methods, reason = "a scenario's own task belongs to no process")]
     pub fn begin_look_up_at(&self, node: &str, key: &api::Key) -> JoinHandle<api::Result<Root>> {
         let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
         let key = key.clone();
         self.act(|_| tokio::spawn(async move { gateway.look_up(key, None).await }))
     }
 
+    #[expect(clippy::disallowed_methods, reason = "a scenario's own task belongs to no process")]
     pub fn begin_write_at(&self, node: &str, blocks: Vec<api::NewBlock>) -> JoinHandle<api::Result<Vec<Receipt>>> {
         let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
         self.act(|_| tokio::spawn(async move { gateway.write(blocks, api::Pace::Bulk).await }))
     }
 
+    #[expect(clippy::disallowed_methods, reason = "a scenario's own task belongs to no process")]
     pub fn begin_read_at(&self, node: &str, addresses: Vec<Address>) -> JoinHandle<api::Result<Vec<api::StoredBlock>>> {
         let (_, gateway) = self.grid().gateway(node).unwrap_or_else(|| panic!("{node} is not running"));
         self.act(|_| tokio::spawn(async move { gateway.read(addresses).await }))

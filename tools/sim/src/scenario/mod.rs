@@ -216,6 +216,7 @@ impl SimGrid {
         self.run(async { script(&User::new(self.grid(), "user", TIMEOUT)).await })
     }
 
+    #[expect(clippy::disallowed_methods, reason = "a scenario's own task belongs to no process")]
     fn begin<T, F>(&self, name: &str, script: impl FnOnce(User) -> F) -> JoinHandle<T>
     where
         T: Send + 'static,

@@ -172,6 +172,7 @@ impl Process {
         }
     }
 
+    #[expect(clippy::disallowed_methods, reason = "a message in flight outlives its sender")]
     fn send<T, F, A>(self: &Arc<Self>, to: &str, late: bool, answer: A) -> impl Future<Output = Result<T, Miss>>
     where
         A: FnOnce() -> Option<(Arc<Process>, F)> + Send + 'static,

@@ -97,6 +97,7 @@ impl Process {
         self.world.clocks.lock().ever_wrong.extend((milliseconds != 0).then(|| self.name.clone()));
     }
 
+    #[expect(clippy::disallowed_methods, reason = "this is the simulated `Host` itself")]
     pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.clone().run(task));
     }
