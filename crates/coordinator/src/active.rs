@@ -276,6 +276,7 @@ impl Active {
         if map != *self.stored.map || (map.lineage.author != shared.author && needs_generation) {
             map.advance(shared.author);
             map.lineage.trim(&held);
+            map.assert_may_follow(&self.stored.map);
         }
         (map, answers)
     }

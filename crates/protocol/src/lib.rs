@@ -52,3 +52,20 @@ pub const QUORUM: usize = 9;
 pub fn mark(mark: &'static str) {
     tracing::debug!(target: "mark", mark);
 }
+
+/// Asserts an invariant of one of the design's rules, in release builds too. A panic aborts a node or a coordinator, and
+/// the grid fails over, which is safer than going on with a bug that could destroy data.
+///
+/// Assert only what this process has itself computed, and do so before the result is stored or sent. No request, reply
+/// or file may be able to make the condition false: every node could receive or replay the same input, and stop.
+#[macro_export]
+macro_rules! invariant {
+    ($rule:literal, $holds:expr, $($broken:tt)+) => {
+        assert!(
+            $holds,
+            "invariant {} is broken: {}. This is a bug in Gridvault, and the process stops to protect the data.",
+            $rule,
+            format_args!($($broken)+),
+        )
+    };
+}

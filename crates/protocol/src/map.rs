@@ -9,7 +9,7 @@ use gridvault_block::{Address, Epoch, ReceiptKey};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{SLOTS, access::Access, lineage::Lineage, prefix::Prefix};
+use crate::{SLOTS, access::Access, invariant, lineage::Lineage, prefix::Prefix};
 
 /// Each generation (one run of a coordinator) starts its map versions and its new terms at a fresh multiple of this
 /// number. Another registry may have handed out the numbers in between, and a term must never have two leaders. See
@@ -143,6 +143,18 @@ impl Map {
             .filter(|before| before.prefix != prefix && before.prefix.covers(prefix))
             .into_iter()
             .chain(self.descendants(prefix))
+    }
+
+    /// Stops the coordinator if this map, which it has drafted from `before`, must not be stored. No process could read
+    /// back a map with a gap, a term that falls could get two leaders, and an epoch that falls would revive receipts.
+    pub fn assert_may_follow(&self, before: &Map) {
+        invariant!("R19", covers_once(&self.supernodes), "the next map does not cover every address once");
+        for &Supernode { prefix, term, .. } in before.supernodes.values() {
+            let keeps_rising = self.overlapping(prefix).all(|next| next.term >= term);
+            invariant!("R5", keeps_rising, "the next map takes {prefix:?} back from term {term}");
+        }
+        let (from, to) = (before.collection.epoch, self.collection.epoch);
+        invariant!("R17", to >= from, "the next map takes the epoch back from {from} to {to}");
     }
 
     /// A copy of this map with the given nodes and supernodes.

@@ -102,3 +102,48 @@ fn advertised(listener: &TcpListener, chosen: Option<Endpoint>) -> anyhow::Resul
 fn host_name() -> anyhow::Result<String> {
     Ok(nix::unistd::gethostname().context("cannot find this machine's name")?.to_string_lossy().into_owned())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{env, os::unix::process::ExitStatusExt, process::Command};
+
+    use gridvault_platform::Host;
+    use gridvault_protocol::invariant;
+    use nix::sys::{
+        resource::{Resource, setrlimit},
+        signal::Signal,
+    };
+
+    use super::*;
+
+    /// Set when the test runs itself as a daemon. It says where that daemon is to break an invariant.
+    const BREAK_IN: &str = "GRIDVAULT_TEST_BREAK_IN";
+
+    /// Ends without an error if it survives the panic.
+    async fn daemon_with_a_bug(place: String) -> anyhow::Result<()> {
+        let host: Arc<dyn Host> = OsHost::current();
+        let (alive, ended) = tokio::sync::oneshot::channel::<()>();
+        let bug = move || invariant!("R5", alive.is_closed(), "a promise fell");
+        match place.as_str() {
+            "task" => host.spawn(async move { bug() }),
+            _ => host.compute_boxed(Box::new(bug)),
+        }
+        _ = ended.await;
+        Ok(())
+    }
+
+    #[test]
+    fn a_broken_invariant_in_a_task_or_a_job_stops_the_daemon_and_says_why() {
+        if let Ok(place) = env::var(BREAK_IN) {
+            setrlimit(Resource::RLIMIT_CORE, 0, 0).unwrap();
+            return run(2, daemon_with_a_bug(place)).unwrap();
+        }
+        for place in ["task", "job"] {
+            let mut daemon = Command::new(env::current_exe().unwrap());
+            let ended = daemon.args(["a_broken_invariant", "--nocapture"]).env(BREAK_IN, place).output().unwrap();
+            let said = String::from_utf8_lossy(&ended.stderr);
+            assert_eq!(ended.status.signal(), Some(Signal::SIGABRT as i32), "in a {place}: {said}");
+            assert!(said.contains("invariant R5 is broken: a promise fell. This is a bug"), "in a {place}: {said}");
+        }
+    }
+}

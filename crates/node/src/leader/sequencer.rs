@@ -11,7 +11,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use gridvault_api::{Error, Pace};
 use gridvault_platform::Host;
 use gridvault_protocol::{
-    SLOTS,
+    SLOTS, invariant,
     limits::{Limits, MAX_PROPOSAL_BYTES},
     manifest::{Link, Location, Manifest, Record},
     map::Position,
@@ -230,6 +230,7 @@ impl Sequencer {
     /// Appends a batch to all 12 peers. Only then applies it to `state` and publishes the result, so that nothing is
     /// answered from a batch that is not durable (R2).
     async fn commit(&self, state: &mut Arc<State>, batch: Batch, pace: Pace) -> Result<Vec<Outcome>, Fault> {
+        self.check_invariants(state, &batch);
         let previous = state.position;
         let link = Link { position: Position { number: previous.number.saturating_add(1), ..previous }, previous };
         let Batch { records, fragments } = batch;
@@ -248,6 +249,22 @@ impl Sequencer {
         self.chain.publish(state.clone());
         self.chain.pins.unpin_after_batch(container);
         Ok(outcomes)
+    }
+
+    /// Stops the node rather than replicate a batch that would fork the chain, or delete blocks an epoch early.
+    fn check_invariants(&self, state: &State, batch: &Batch) {
+        let (previous, term) = (state.position, self.chain.supernode.term);
+        let acknowledged = self.chain.snapshot().filter(|it| it.open).map(|it| it.state.position);
+        invariant!(
+            "R2",
+            acknowledged == Some(previous) && previous.term == term,
+            "a batch of term {term} is built on {previous:?}, but the last acknowledged batch is {acknowledged:?}"
+        );
+        for record in &batch.records {
+            if let Record::Advance { epoch, .. } = *record {
+                invariant!("R17", epoch <= state.epoch().next(), "epoch {} would jump to {epoch}", state.epoch());
+            }
+        }
     }
 
     /// Backpressure: refuses clients' items, with a retryable error, while the log is over its limit (R19).

@@ -5,6 +5,7 @@ use std::{io, sync::Arc};
 use gridvault_protocol::{
     checkpoint::Checkpoint,
     frame::{self, Corrupt},
+    invariant,
     map::{Position, Term},
     prefix::Prefix,
 };
@@ -110,6 +111,13 @@ impl Replica {
     }
 
     pub fn edits_to_promise(&self, promise: Promise) -> Vec<Edit> {
+        let before = self.promise();
+        invariant!(
+            "R5",
+            promise >= before,
+            "the promise for {:?} would fall from {before:?} to {promise:?}",
+            self.chain
+        );
         Edit::replace(FileName::Chain(self.chain, ChainFile::Promise), frame::encode_twice(&promise))
     }
 

@@ -6,7 +6,7 @@ use super::{
     layout::{Disk, sort_key, tiebreak},
 };
 use crate::{
-    QUORUM, SLOTS,
+    QUORUM, SLOTS, invariant,
     map::{GENERATION, Holder, Map, Position, Slot, Supernode, Term},
     prefix::Prefix,
     report::DiskReport,
@@ -83,6 +83,9 @@ pub fn end_term(
     let Some(ended) = map.supernodes.get(&prefix).filter(is_that_term) else { return };
     let term = term.next().max(Term(map.version - map.version % GENERATION));
     let next = Supernode { term, start: end, ..successor(map, health_view, layout, ended, cause) };
+    let nodes = || next.slots.iter().filter(|slot| slot.mount.is_some()).map(|slot| slot.owner.node);
+    let are_distinct = nodes().enumerate().all(|(index, node)| nodes().take(index).all(|other| other != node));
+    invariant!("R12", are_distinct, "one node would be two peers in term {term} of {prefix:?}");
     layout.remove(ended, health_view);
     layout.add(&next, health_view);
     let splits = cause.planned_change == Some(PlannedChange::Split) && next.slots == ended.slots;

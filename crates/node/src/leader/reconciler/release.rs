@@ -8,7 +8,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::future::join_all;
 use gridvault_protocol::{
-    SLOTS,
+    SLOTS, invariant,
     manifest::ContainerId,
     map::Supernode,
     release::{ReleaseDecision, Releaser},
@@ -64,6 +64,11 @@ impl Reconciler {
             has_lost_blocks: survey.lost_blocks > 0,
         };
         let decisions: Vec<_> = files.iter().map(|&(id, slot)| releaser.decide(holder, id, slot)).collect();
+        for (&(id, slot), _) in files.iter().zip(&decisions).filter(|(_, it)| **it == ReleaseDecision::Delete) {
+            let is_holder = supernode.slots.get(usize::from(slot)).is_some_and(|slot| slot.names(holder.disk));
+            let is_in_use = pinned.contains(&id) || (is_holder && state.index.containers().contains_key(&id));
+            invariant!("R11", !is_in_use, "{holder:?} would be told to delete slot {slot} of {id:?}, which is in use");
+        }
         let mut is_wanted = false;
         for (file, _) in files.iter().zip(&decisions).filter(|(_, decision)| **decision == ReleaseDecision::LastCopy) {
             is_wanted |= self.strays.lock().offer(holder, mount, *file, releaser.has_lost_blocks);
