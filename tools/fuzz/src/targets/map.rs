@@ -52,7 +52,7 @@ pub fn run(input: &[u8]) {
 
 /// The value under the map's key in the registry.
 pub fn pack(map: &[u8]) -> Vec<u8> {
-    [vec![2], zstd::bulk::compress(map, 1).unwrap()].concat()
+    [vec![3], zstd::bulk::compress(map, 1).unwrap()].concat()
 }
 
 pub fn coordinate(map: Option<&[u8]>, reports: Vec<NodeReport>, settings: Settings) {
