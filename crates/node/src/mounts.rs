@@ -47,9 +47,12 @@ impl Node {
                     Err(_) => {}
                 }
             }
-            for (index, failed) in self.peers().into_iter().enumerate().filter(|(_, peer)| peer.store.may_recover()) {
-                failed.unmount().await;
-                if let Ok(peer) = self.mount(failed.store.disk.clone()).await {
+            for (index, old) in self.peers().into_iter().enumerate() {
+                if !old.store.may_recover().await {
+                    continue;
+                }
+                old.unmount().await;
+                if let Ok(peer) = self.mount(old.store.disk.clone()).await {
                     self.peers.write()[index] = peer;
                 }
             }

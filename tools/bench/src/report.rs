@@ -67,6 +67,8 @@ pub struct Grid {
     /// The sum of each node's peak since it started.
     pub peak_memory_bytes: u64,
     /// The new compressed bytes, less any that were collected meanwhile.
+    // The JSON fields keep their first names, so that the reports of any two versions can be compared.
+    #[serde(rename = "new_packed_bytes")]
     pub new_compressed_bytes: u64,
     pub disk_written_bytes: u64,
     pub disk_syncs: u64,
@@ -75,6 +77,7 @@ pub struct Grid {
     /// This and the rest are as at the end of the phase.
     pub nodes_up: usize,
     pub blocks: u64,
+    #[serde(rename = "packed_bytes")]
     pub compressed_bytes: u64,
     pub stored_bytes: u64,
 }

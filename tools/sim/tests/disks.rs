@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use gridvault_api::AdminCommand;
 use gridvault_protocol::state::State;
-use gridvault_sim::{DiskFault, Shape, SimGrid};
+use gridvault_sim::{DiskFault, ProcessFault, Shape, SimGrid};
+use gridvault_wire::control::Fence;
 
 const A_WHILE: Duration = Duration::from_secs(30);
 
@@ -102,4 +103,23 @@ fn r12_a_node_that_gets_the_disk_of_another_peer_does_not_serve_two_slots() {
     grid.back_up("wednesday", &grid.data(4_000));
     grid.settle();
     grid.watch_fragments(A_WHILE / 10);
+}
+
+#[test]
+fn a_disk_that_ran_out_of_space_is_mounted_again_though_requests_keep_failing_on_it() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (node, supernode) = (&grid.peers()[..1], grid.supernode());
+    let fence = Fence { holder: supernode.leading_slot().owner, prefix: supernode.prefix, term: supernode.term };
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.inject_disk_fault(node, DiskFault::Crowded(0));
+    assert!(grid.ask(&node[0], &fence).is_err());
+    grid.wait(A_WHILE / 10);
+
+    grid.calm();
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    let is_fenced = |_| {
+        grid.wait(Duration::from_millis(300));
+        grid.ask(&node[0], &fence).is_ok()
+    };
+    assert!((0..30).any(is_fenced));
 }

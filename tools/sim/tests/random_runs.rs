@@ -12,7 +12,7 @@ const RACES: &[&str] = &[
     "a spared block",
     "a rerun round",
     "a kill during a rewrite",
-    "a split that meets a result",
+    "a split that meets a round result",
     "a retried root",
     "a refusal that there is no room to remember",
     "an unconfirmed batch",

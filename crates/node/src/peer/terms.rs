@@ -11,7 +11,7 @@ use gridvault_protocol::{
     frame,
     limits::MAX_MANIFEST_BYTES,
     manifest::Link,
-    map::{Map, Position, Supernode},
+    map::{Map, Position, Supernode, Term},
 };
 use gridvault_wire::{
     Fault,
@@ -212,8 +212,7 @@ impl Terms {
         let closing = map.closing(prefix, term);
         // Only a coordinator with a rival registry fences a term that this node's map lacks. That coordinator must not
         // count this disk towards its quorum (R8).
-        let is_named = map.supernodes.get(&prefix).is_some_and(|supernode| supernode.term == term);
-        if (replica.promise() > promise || !is_named) && closing.is_none() {
+        if !may_end(&map, &replica, term) && closing.is_none() {
             return Err(Fault::Fenced);
         }
         if replica.promise() == promise {
@@ -230,8 +229,12 @@ impl Terms {
                 self.sweeper.schedule(prefix);
             }
         }
+        let last = match closing {
+            Some(_) => self.replicas.last_of_descendants(prefix),
+            // Batches of a later term that a rebuild has left out were never acknowledged.
+            None => replica.log().latest().find(|position| position.term <= term).unwrap_or_default(),
+        };
         // A failed disk may show batches that are not durable.
-        let last = if closing.is_some() { self.replicas.last_of_descendants(prefix) } else { replica.last() };
         self.store.volume.failure().map_or(Ok(last), |failure| Err(Fault::Disk(failure.to_string())))
     }
 
@@ -239,7 +242,8 @@ impl Terms {
     pub async fn adopt(&self, Adopt { holder, prefix, term, end, sources }: Adopt) -> Result<(), Fault> {
         let replica = self.replicas.get(prefix)?;
         let _write_lock = replica.write_lock.lock().await;
-        if replica.promise() != Promise::fenced(term) {
+        let is_left_out = replica.promise() > Promise::fenced(term) && may_end(&*self.map.current()?, &replica, term);
+        if replica.promise() != Promise::fenced(term) && !is_left_out {
             let has_moved_on = replica.promise() > Promise::fenced(term) && replica.status.lock().log.contains(end);
             return if has_moved_on { Ok(()) } else { Err(Fault::Fenced) };
         }
@@ -250,4 +254,13 @@ impl Terms {
     fn free_space(&self) -> FreeSpace {
         FreeSpace { spare_bytes: self.store.spare_bytes() }
     }
+}
+
+/// Whether the disk can take part in ending `term`, which must be the term that its node's map names.
+///
+/// The disk may have promised itself to a later term all the same, if a rebuild of the registry has left that term out
+/// (R8). That promise fences `term` too.
+fn may_end(map: &Map, replica: &Replica, term: Term) -> bool {
+    let is_named = map.supernodes.get(&replica.chain).is_some_and(|supernode| supernode.term == term);
+    is_named && replica.promise() != Promise::UNKNOWN
 }

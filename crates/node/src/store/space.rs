@@ -87,11 +87,15 @@ impl Store {
 
     /// Whether the disk failed because it was full, and has free space again, so that it can be remounted. Any other
     /// failure lasts until the node restarts.
-    pub fn may_recover(&self) -> bool {
-        let for_space = self.volume.failure().is_some_and(|error| error.kind() == io::ErrorKind::StorageFull);
+    pub async fn may_recover(&self) -> bool {
+        if !self.volume.failure().is_some_and(|error| error.kind() == io::ErrorKind::StorageFull) {
+            return false;
+        }
+        // The journal measures only after a commit that succeeds or while it is idle, and it may now be neither.
+        self.measure_space().await;
         let space = self.volume.space();
         // Drafts count as free space, since a new mount begins by deleting them.
         let drafted = || self.volume.drafts().filter_map(|draft| self.volume.length(draft)).sum::<u64>();
-        for_space && space.free_bytes + drafted() > (256 << 20).min(space.total_bytes / 64)
+        space.free_bytes + drafted() > (256 << 20).min(space.total_bytes / 64)
     }
 }

@@ -16,9 +16,12 @@ use gridvault_protocol::{
     map::{GENERATION, Map},
 };
 use gridvault_sim::{DiskFault, Leg, ProcessFault, SimGrid};
-use gridvault_wire::control::{Prepare, Probe, SavedMap};
+use gridvault_wire::{
+    control::{Prepare, Probe, SavedMap},
+    peer::{Join, Joined},
+};
 
-use crate::{grid, key, leaf, read, write};
+use crate::{draft_next_term, grid, key, leaf, read, write};
 
 type Rebuild = tokio::task::JoinHandle<Result<Arc<Map>, RebuildError>>;
 
@@ -260,4 +263,22 @@ fn r8_a_request_for_the_last_generation_blocks_no_rebuild() {
     grid.lose_and_rebuild_registry();
     assert_eq!(grid.map().generation(), 1);
     assert_failover_works(&grid);
+}
+
+#[test]
+fn r8_a_disk_that_joined_a_term_which_a_rebuild_left_out_still_helps_to_end_the_one_before() {
+    let grid = grid();
+    let (peers, ledger) = (grid.peers(), grid.data(5000));
+    grid.back_up("ledger", &ledger);
+    let (node, shard, map) = draft_next_term(&grid);
+    grid.offer_map(&node, map);
+    assert_eq!(grid.ask(&node, &Join(shard)), Ok(Joined::Done));
+    grid.strike(std::slice::from_ref(&node), ProcessFault::PowerOff);
+    grid.lose_and_rebuild_registry();
+
+    // The term cannot end without that disk.
+    grid.destroy(&peers[9..]);
+    grid.calm();
+    grid.back_up("tuesday", &grid.data(100));
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
 }
