@@ -70,8 +70,10 @@ impl CatchUp {
             return replica.restart_log(&self.store, &self.map, None).await;
         }
         let mut fault = Fault::NotNow("no peer in reach has the log".into());
-        // Try this disk first, since after a split it has the parent's log. Then try whichever peer answers first.
-        for local in [true, false] {
+        // Try this disk first, since after a split it has the parent's log. Try it twice, since the parent's last trim
+        // may replace that log in mid-copy, and only a local copy can share the parent's checkpoint. Then try whichever
+        // peer answers first.
+        for local in [true, true, false] {
             let mine: Vec<_> = replica.log().latest().take(COMPARED_POSITIONS).collect();
             let compare = async |(holder, endpoint): &(Holder, Endpoint)| {
                 let request = Compare { holder: *holder, prefix: replica.chain, end, mine: mine.clone() };

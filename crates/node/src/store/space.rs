@@ -88,7 +88,7 @@ impl Store {
     /// Whether the disk failed because it was full, and has free space again, so that it can be remounted. Any other
     /// failure lasts until the node restarts.
     pub async fn may_recover(&self) -> bool {
-        if !self.volume.failure().is_some_and(|error| error.kind() == io::ErrorKind::StorageFull) {
+        if self.volume.failure().is_none_or(|error| error.kind() != io::ErrorKind::StorageFull) {
             return false;
         }
         // The journal measures only after a commit that succeeds or while it is idle, and it may now be neither.
