@@ -32,6 +32,8 @@ pub fn run(input: &[u8]) {
     let (mut state, last) = loaded.unwrap_or_default();
     let addresses: Vec<_> = state.index.range(..).map(|(address, _)| address).collect();
     let found = last.locate(&reader(&files), &addresses).unwrap_or_default();
+    // No writer makes a run whose directory misplaces its pages.
+    let is_indexed = found.iter().flatten().count() == addresses.len();
     let mut search = Search::new(addresses.into_iter().zip(found));
     let (mut delta, mut mentions, prefix) = (Delta::default(), Mentions::default(), state.prefix);
     for records in batches.iter().filter_map(|batch| decode(batch)) {
@@ -54,7 +56,7 @@ pub fn run(input: &[u8]) {
     // No leader widens its prefix, or stores a block that lies outside it.
     let is_sane = prefix.covers(state.prefix) && state.index.range(..).all(|(it, _)| state.prefix.contains(&it));
     let writer = Writer::new(1, state.clone(), last, kept, delta).unwrap();
-    if let Some(checkpoint) = write(writer, &mut files).filter(|_| is_sane) {
+    if let Some(checkpoint) = write(writer, &mut files).filter(|_| is_indexed && is_sane) {
         assert!(checkpoint.load(&reader(&files)).unwrap() == state, "R3: a checkpoint carries the whole state");
     }
 }
