@@ -215,7 +215,7 @@ impl Terms {
         if !may_end(&map, &replica, term) && closing.is_none() {
             return Err(Fault::Fenced);
         }
-        if replica.promise() == promise {
+        if replica.promise() == promise || (replica.promise() > promise && closing.is_none()) {
             // This is a repeated fence. The last attempt to end the term may have failed because only this disk has the
             // last batch, and cannot read it. The error may be transient, so the batch is kept, but the disk gives no
             // answer, so that the term can end without it.
@@ -229,12 +229,8 @@ impl Terms {
                 self.sweeper.schedule(prefix);
             }
         }
-        let last = match closing {
-            Some(_) => self.replicas.last_of_descendants(prefix),
-            // Batches of a later term that a rebuild has left out were never acknowledged.
-            None => replica.log().latest().find(|position| position.term <= term).unwrap_or_default(),
-        };
         // A failed disk may show batches that are not durable.
+        let last = if closing.is_some() { self.replicas.last_of_descendants(prefix) } else { replica.last() };
         self.store.volume.failure().map_or(Ok(last), |failure| Err(Fault::Disk(failure.to_string())))
     }
 
@@ -259,8 +255,9 @@ impl Terms {
 /// Whether the disk can take part in ending `term`, which must be the term that its node's map names.
 ///
 /// The disk may have promised itself to a later term all the same, if a rebuild of the registry has left that term out
-/// (R8). That promise fences `term` too.
+/// (R8). That promise fences `term` too. But a disk that has a batch of the later term refuses, since all 12 peers had
+/// then joined that term, and it may have acknowledged something.
 fn may_end(map: &Map, replica: &Replica, term: Term) -> bool {
     let is_named = map.supernodes.get(&replica.chain).is_some_and(|supernode| supernode.term == term);
-    is_named && replica.promise() != Promise::UNKNOWN
+    is_named && replica.promise() != Promise::UNKNOWN && replica.last().term <= term
 }

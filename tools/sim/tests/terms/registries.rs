@@ -134,7 +134,14 @@ fn force_a_rebuild_from_one_old_node() -> (SimGrid, Bytes) {
 #[test]
 fn r8_a_forced_rebuild_from_one_old_node_does_not_outrank_the_nodes_that_were_away() {
     let (grid, ledger) = force_a_rebuild_from_one_old_node();
-    assert_one_rebuild_mends(&grid, ledger);
+    // No coordinator is running, so only the command can have mended the registry.
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    let rebuilt = grid.finish(grid.begin_rebuild()).unwrap();
+    assert!(grid.nodes().iter().all(|node| grid.offer_map(node, rebuilt.clone()) == Some(rebuilt.version)));
+    grid.revive(&grid.coordinators());
+    assert_eq!(grid.settle().ungoverned, None);
+    assert_failover_works(&grid);
+    assert_eq!(grid.restore("ledger"), Ok(ledger));
 }
 
 #[test]
