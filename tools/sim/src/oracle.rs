@@ -58,9 +58,9 @@ impl Oracle {
         self.epoch = self.epoch.max(ended);
         self.audit_has_failed |= map.collection.audit_failed;
         self.check_terms(&map)?;
-        let Some(before) = self.last.replace(map.clone()) else { return Ok(()) };
+        let Some(last) = self.last.replace(map.clone()) else { return Ok(()) };
         // The last map may have been another registry's.
-        let before = if before.lineage.author == map.lineage.author { before } else { map.clone() };
+        let before = if last.lineage.author == map.lineage.author { last.clone() } else { map.clone() };
 
         for parent in before.supernodes.values().filter(|parent| map.descendants(parent.prefix).count() > 1) {
             let state = state_where(disks, &before, parent, |state| state.position.term == parent.term);
@@ -68,7 +68,14 @@ impl Oracle {
                 world.mark("a split of an unfinished child");
             }
         }
-        if self.epoch > ended { self.check_round(world, disks, &before, ended) } else { Ok(()) }
+        // A coordinator that has been cut off may open an epoch in its own registry after another has split some of the
+        // supernodes. The round's results are then on the disks under the other map's prefixes.
+        let is_finer = last.supernodes.len() > before.supernodes.len();
+        if self.epoch > ended {
+            self.check_round(world, disks, if is_finer { &last } else { &before }, ended)
+        } else {
+            Ok(())
+        }
     }
 
     /// R8: however many registries there are, they never give one term to two leaders.

@@ -13,7 +13,8 @@ use std::{
 
 use futures::future::{join_all, try_join_all};
 use gridvault_protocol::{
-    map::{Holder, Map, Supernode},
+    manifest::ContainerId,
+    map::{GENERATION, Holder, Map, Supernode},
     prefix::Prefix,
 };
 use gridvault_wire::{
@@ -159,7 +160,7 @@ impl Sweeper {
             self.rpc.ask(node, &request, TIMEOUT).await
         };
         let releases: Vec<Release> = try_join_all(map.descendants(chain).map(ask)).await?;
-        if releases.is_empty() {
+        if releases.is_empty() && !self.is_of_a_dropped_split(map, chain, &files) {
             return Err(not_now("the map is older than the disk"));
         }
 
@@ -186,6 +187,15 @@ impl Sweeper {
         Ok(Swept { descendants: map.descendants(chain).cloned().collect(), only_under })
     }
 
+    /// Whether a chain that `map` lacks was begun by a split that a rebuild of the registry left out (R8). A map has every
+    /// split of the generations before its confirmed one, unless the children never took a batch.
+    fn is_of_a_dropped_split(&self, map: &Map, chain: Prefix, files: &[(ContainerId, u8)]) -> bool {
+        let replica = self.replicas.get_or_create(chain);
+        let term = replica.promise().term;
+        let has_no_batch = files.is_empty() && replica.last().term < term;
+        has_no_batch && term.0 / GENERATION < map.lineage.confirmed.generation()
+    }
+
     /// Deletes a chain's log, checkpoint and promise. The promise can go because the saved map, which has a later term,
     /// keeps the disk from joining an old term.
     async fn remove_log(&self, map: &Map, chain: Prefix) -> Result<(), Fault> {
@@ -194,8 +204,10 @@ impl Sweeper {
         self.claims.check_unclaimed(map, chain)?;
         let saved = self.saved_map.latest().is_some_and(|saved| saved.version >= map.version);
         let promise = replica.promise();
-        // The coordinator may be a step ahead of this node's map, and count on this log to end a later term.
-        if !saved || map.descendants(chain).any(|descendant| promise >= Promise::joined(descendant.term)) {
+        // The coordinator may be a step ahead of this node's map, and count on this log to end a later term. It cannot
+        // if the promise is corrupt, since the disk then answers no fence.
+        let is_ahead = map.descendants(chain).any(|descendant| promise >= Promise::joined(descendant.term));
+        if !saved || (is_ahead && promise != Promise::UNKNOWN) {
             return Err(Fault::NotNow("a newer map is on its way".into()));
         }
         *replica.status.lock() = Default::default();

@@ -13,12 +13,12 @@ use gridvault_block::Compressed;
 use gridvault_coordinator::RebuildError;
 use gridvault_protocol::{
     lineage::Acceptor,
-    map::{GENERATION, Map},
+    map::{GENERATION, Map, Supernode},
 };
 use gridvault_sim::{DiskFault, Leg, ProcessFault, SimGrid};
 use gridvault_wire::{
     control::{Prepare, Probe, SavedMap},
-    peer::{Join, Joined},
+    peer::{Join, Joined, Shard},
 };
 
 use crate::{draft_next_term, grid, key, leaf, read, write};
@@ -281,4 +281,20 @@ fn r8_a_disk_that_joined_a_term_which_a_rebuild_left_out_still_helps_to_end_the_
     grid.calm();
     grid.back_up("tuesday", &grid.data(100));
     assert_eq!(grid.restore("ledger"), Ok(ledger));
+}
+
+#[test]
+fn r8_the_log_of_a_split_that_a_rebuild_left_out_is_deleted() {
+    let grid = grid();
+    grid.back_up("ledger", &grid.data(5000));
+    let (node, shard, map) = draft_next_term(&grid);
+    let (mut map, children) = (Map::clone(&map), shard.prefix.children().unwrap());
+    let parent = map.supernodes.remove(&shard.prefix).unwrap();
+    map.supernodes.extend(children.map(|prefix| (prefix, Supernode { prefix, ..parent.clone() })));
+    grid.offer_map(&node, Arc::new(map));
+    assert_eq!(grid.ask(&node, &Join(Shard { prefix: children[0], ..shard })), Ok(Joined::Done));
+    grid.strike(std::slice::from_ref(&node), ProcessFault::PowerOff);
+    grid.lose_and_rebuild_registry();
+    grid.calm();
+    grid.collect();
 }
