@@ -6,6 +6,9 @@
 //! 3. `peer/`: each of the node's disks is one of the 12 *peers* of some supernodes, and keeps their logs and its own
 //!    fragments of their blocks, in a `store/`.
 //!
+//! Each of the 12 peers has one *slot*, and fragment *i* of every block belongs in slot *i*. A *shard* is one slot on
+//! one disk, as a leader addresses it. A peer appends its fragments to files that are called *containers*.
+//!
 //! Everything outside the process is reached through `gridvault_platform`, so this same code runs in the simulator.
 //! A node never changes the map, and never talks to the registry, the store in which the coordinators keep the map.
 //! Rule numbers such as R5 refer to docs/design.md.

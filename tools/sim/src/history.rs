@@ -97,7 +97,7 @@ struct Search<'a> {
 pub fn is_linearizable(history: &[Operation]) -> bool {
     let made = |operation: &Operation| if let Action::Write { made, .. } = operation.action { made } else { None };
     let claimed = history.iter().filter_map(made).collect();
-    let has_refusals = history.iter().any(|operation| matches!(operation.action, Action::Refused { .. }));
+    let has_refusals = history.iter().any(|it| matches!(it.action, Action::Refused { .. } | Action::Ambiguous));
     let mut search = Search { history, claimed, has_refusals, tried: BTreeSet::new() };
     search.explain(vec![false; history.len()], Model::default())
 }
@@ -326,6 +326,17 @@ mod tests {
         let locked = put_as(Change { lock: Some((None, 20..=21)), ..Change::default() }, 0, Some(1), 1);
         assert!(is_linearizable(&[locked.clone(), remove(2, None, 1), get(30, None)]));
         assert!(!is_linearizable(&[locked, remove(2, None, 1), get(10, None)]));
+    }
+
+    #[test]
+    fn a_key_is_ambiguous_only_if_a_second_domain_may_have_written_it() {
+        let by = Grant { role: Role::Write, domain: Domain(1), ..Grant::founder() };
+        let (foreign, ambiguous) = (Operation { by, ..put(0, Some(1), 1) }, operation(4, Some(5), Action::Ambiguous));
+        let change = Change { retains: true, ..Change::default() };
+        let unseen = |began| operation(began, None, Action::Write { change: change.clone(), made: None });
+        assert!(is_linearizable(&[foreign.clone(), unseen(2), ambiguous.clone()]));
+        assert!(!is_linearizable(&[foreign.clone(), unseen(6), ambiguous.clone()]));
+        assert!(!is_linearizable(&[foreign, ambiguous]));
     }
 
     #[test]

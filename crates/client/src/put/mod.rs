@@ -8,7 +8,7 @@
 //!
 //! A block passes through the files in this order:
 //!
-//! 1. `source` reads a portion of the stream, and `leaves` chunks and hashes it.
+//! 1. `source` reads the stream a buffer at a time (a *portion*), and `leaves` chunks and hashes it.
 //! 2. `tree_builder` builds pointer blocks over the leaves, and passes them on in groups called waves.
 //! 3. `upload` asks the grid which of a wave's blocks it already has, and queues the missing blocks.
 //! 4. `write_queue` collects those until they are worth a write, and `writer` compresses and sends them.
