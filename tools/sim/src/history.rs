@@ -90,6 +90,7 @@ struct Search<'a> {
     history: &'a [Operation],
     /// The versions that somebody saw, which a write whose version nobody saw cannot have made.
     claimed: BTreeSet<Version>,
+    /// Whether any operation was refused, or found the key ambiguous.
     has_refusals: bool,
     tried: BTreeSet<(Vec<bool>, Model)>,
 }
@@ -134,7 +135,7 @@ impl Search<'_> {
             let live = Live { domain: operation.by.domain, annotation: Bytes::new(), lock_ms, held_until_ms: 0 };
             after.live.insert(after.highest, live);
         }
-        // A version that nobody saw can explain nothing but a refusal.
+        // A version that nobody saw can explain nothing but a refusal or an ambiguous key.
         let matters = changes_others || made.is_some() || (change.retains && self.has_refusals);
         (operation.ended.is_some() || matters).then_some(after)
     }
