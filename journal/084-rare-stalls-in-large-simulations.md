@@ -23,7 +23,7 @@ also explain an ambiguous key. Seeds 30004718 and 30048441 now pass, with the tr
 
 ## Still open
 
-In each of these the grid stops making progress. None lost an acknowledged block or gave a wrong answer. The seeds are
+In each of these the grid stops making progress. None reported a lost block or a wrong answer. The seeds are
 for a2fc028.
 
 | Seed | What happens | A likely cure, not yet tried |

@@ -110,6 +110,7 @@ code as it is.
 - 077 [Bad sectors](077-bad-sectors.md) *(partly overturned by 079)*
 - 078 [Simulating access control, retention locks and hostile clients](078-simulating-access-control.md)
 - 082 [Fault injection with operator errors](082-fault-injection-with-operator-errors.md)
+- 084 [Rare stalls, found by simulating 50,000 seeds at a time](084-rare-stalls-in-large-simulations.md)
 
 ## Code review and terminology
 
