@@ -49,3 +49,9 @@ excuses, no read that had to retry waited over 4.9 s, and no write or lookup ove
 Five runs on one machine, of 100 to 300 s, had 604,716 entries and one offence: a frozen endpoint ended by `SIGHUP`.
 That came from the shell which had started the run in the background, and then exited. A stopped `sleep` meets the same
 end there. So keep a run's shell alive.
+
+## Repeated after the last fixes
+
+a2fc028 kept every checked promise under the same scripts: 630 s, 20 nodes, 18 faults and 24 more at the S3 endpoints,
+386,866 entries. The longest wait was 4.7 s for a read, and 7.5 s for a write or lookup. At the end all 66,261 blocks
+were read back.
