@@ -43,14 +43,14 @@ pub struct Announce(pub Query);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Write {
     pub leader: Leader,
-    pub uploads: Vec<Upload>,
+    pub uploads: Vec<BlockWrite>,
     pub pace: Pace,
 }
 
 /// A block to be stored. The gateway has verified the signatures of its children's receipts. Whether those have expired
 /// is decided when the block's record is applied (R2).
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Upload {
+pub struct BlockWrite {
     pub address: Address,
     pub shape: Shape,
     pub oldest_receipt: Option<Epoch>,

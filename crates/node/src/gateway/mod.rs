@@ -6,11 +6,11 @@
 //! have their own files: `scatter`, `read`, `list`, `status_poll` and `admin_commands`.
 
 mod admin_commands;
+mod fail_fast;
 mod guard;
 mod list;
 mod meter;
 mod postponements;
-mod reach;
 mod read;
 mod retries;
 mod router;
@@ -32,7 +32,7 @@ use gridvault_protocol::{
     manifest::Shape,
     map::{Map, Membership},
 };
-use gridvault_wire::leader::{Announce, LookUp, Query, Renew, Upload, Write, WriteRoot};
+use gridvault_wire::leader::{Announce, BlockWrite, LookUp, Query, Renew, Write, WriteRoot};
 
 use self::{admin_commands::AdminCommands, read::Reader, router::Router, scatter::scatter, status_poll::StatusPoll};
 pub use self::{
@@ -95,7 +95,11 @@ impl Gateway {
 
     /// Checks a new block's size and its children's receipts, and returns the block in the form that its leader takes.
     /// The leader checks the block's hash.
-    fn check_block(&self, map: &Map, NewBlock { address, children, compressed, origin }: NewBlock) -> Result<Upload> {
+    fn check_block(
+        &self,
+        map: &Map,
+        NewBlock { address, children, compressed, origin }: NewBlock,
+    ) -> Result<BlockWrite> {
         let largest = compressed.bytes.len().max(compressed.data_bytes as usize);
         if largest > MAX_DATA_BYTES {
             return Err(BadBlock::TooLarge(largest).into());
@@ -104,7 +108,7 @@ impl Gateway {
         children.iter().try_for_each(|receipt| self.check_receipt(map, receipt))?;
         let oldest_receipt = children.iter().map(|receipt| receipt.epoch).min();
         let children = (!children.is_empty()).then(|| children.iter().map(|receipt| receipt.address).collect());
-        Ok(Upload {
+        Ok(BlockWrite {
             address,
             shape: Shape { domain: self.grant.domain, subtree, children },
             oldest_receipt,

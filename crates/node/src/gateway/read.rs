@@ -18,7 +18,7 @@ use gridvault_wire::{
 };
 
 use super::{
-    reach::until_out_of_reach,
+    fail_fast::until_out_of_reach,
     router::{Router, by_supernode, supernode_of},
 };
 use crate::gather::{BlockReader, Purpose, Shortfall};

@@ -18,7 +18,7 @@ use gridvault_protocol::{
 use gridvault_wire::{
     Fault,
     access::{Issue, ReadAuditEvents, ReadDomains, ReadTokens, StoreAuditEvents},
-    leader::{Announce, List, Locate, Located, LookUp, Query, Renew, Upload, Write, WriteRoot},
+    leader::{Announce, BlockWrite, List, Locate, Located, LookUp, Query, Renew, Write, WriteRoot},
 };
 
 use super::{Leader, batch::Item, chain::OPENING_TIMEOUT, sequencer::not_writable};
@@ -91,14 +91,14 @@ impl Leader {
         }
         // A full grid still accepts duplicates, but only within a domain: the addresses have not been verified yet, and
         // the answer must not reveal that another domain has a block.
-        let is_stored = |Upload { address, shape, .. }: &Upload| {
+        let is_stored = |BlockWrite { address, shape, .. }: &BlockWrite| {
             state.entry(shape.domain, address).is_some() && self.reach.is_sound(&state, address)
         };
         if self.chain.peers.any_full() && !uploads.iter().all(is_stored) {
             return Err(Error::Full.into());
         }
 
-        let is_hit = |Upload { address, shape, .. }: &Upload| {
+        let is_hit = |BlockWrite { address, shape, .. }: &BlockWrite| {
             matches!(self.reach.offer(&state, shape.domain, address), Offer::Hit(_))
         };
         let hits = uploads.iter().map(is_hit).collect();
@@ -309,9 +309,9 @@ struct Verified {
 
 /// Checks every upload against its address, even a duplicate (R2), and erasure-codes the uploads that are not hits.
 /// Returns all the blocks, and an item for each that is not a hit.
-fn verify_and_encode(uploads: Vec<Upload>, hits: Vec<bool>) -> Result<(Vec<Verified>, Vec<Item>), BadBlock> {
+fn verify_and_encode(uploads: Vec<BlockWrite>, hits: Vec<bool>) -> Result<(Vec<Verified>, Vec<Item>), BadBlock> {
     let (mut blocks, mut items) = (Vec::with_capacity(uploads.len()), Vec::new());
-    for (Upload { address, shape, oldest_receipt, compressed, origin }, is_hit) in uploads.into_iter().zip(hits) {
+    for (BlockWrite { address, shape, oldest_receipt, compressed, origin }, is_hit) in uploads.into_iter().zip(hits) {
         let actual = Address::of(shape.domain, shape.children(), &compressed.decompress()?);
         if actual != address {
             return Err(BadBlock::WrongAddress { expected: address, actual });
