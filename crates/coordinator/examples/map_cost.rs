@@ -44,7 +44,7 @@ fn main() {
             let node = index as u64 * each + (number + noise(number / each * 16 + index as u64) % each) % each;
             let disk = reports[&NodeId(node as u32)].disks[(number / each % disks) as usize];
             let owner = Holder { node: NodeId(node as u32), disk: disk.id };
-            Slot { owner, mount: Some(disk.mount), previous_owners: Vec::new(), home: None }
+            Slot::new(owner, Some(disk.mount))
         });
         let (term, leader) = (Term(noise(number) % 1000), (number % SLOTS as u64) as u8);
         let start = Position { term, number: noise(number) >> 20 };

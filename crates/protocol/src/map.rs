@@ -284,12 +284,31 @@ pub struct Slot {
     pub mount: Option<Mount>,
     /// Earlier owners that may still have fragments, oldest first. They are dropped once the owner has caught up.
     pub previous_owners: Vec<Holder>,
+    /// Those of the previous owners that had been dropped, and were put back to be read for damaged blocks (R20).
+    pub strays: Vec<DiskId>,
     /// The disk that the owner is temporarily standing in for, and that is expected back. While this is set, the slot's
     /// fragments are rebuilt only for containers that have no fragment to spare.
     pub home: Option<Holder>,
 }
 
 impl Slot {
+    /// A slot that has had no other owner.
+    pub fn new(owner: Holder, mount: Option<Mount>) -> Self {
+        Self { owner, mount, previous_owners: Vec::new(), strays: Vec::new(), home: None }
+    }
+
+    /// Whether `holder` is a stray. The grid had stopped relying on that disk before it came back, so its silence or
+    /// its loss casts no doubt on an unconfirmed block (R20).
+    pub fn is_stray(&self, holder: Holder) -> bool {
+        self.strays.contains(&holder.disk)
+    }
+
+    /// Drops the previous owners that `keep` rejects.
+    pub fn retain_previous_owners(&mut self, keep: impl Fn(Holder) -> bool) {
+        self.previous_owners.retain(|holder| keep(*holder));
+        self.strays.retain(|stray| self.previous_owners.iter().any(|holder| holder.disk == *stray));
+    }
+
     /// The owner, then the previous owners from the newest back.
     pub fn holders(&self) -> impl Iterator<Item = Holder> {
         std::iter::once(self.owner).chain(self.previous_owners.iter().rev().copied())

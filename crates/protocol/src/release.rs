@@ -71,8 +71,7 @@ mod tests {
         let mut chain = Chain::new();
         chain.append([leaf(0, at(live, 0))]);
         let (state, prefix, start) = (&chain.state, chain.state.prefix, chain.state.position);
-        let slots =
-            std::array::from_fn(|_| Slot { owner, mount: None, previous_owners: vec![previous_owner], home: None });
+        let slots = std::array::from_fn(|_| Slot { previous_owners: vec![previous_owner], ..Slot::new(owner, None) });
         let supernode = &Supernode { predecessor: None, prefix, term: Term(2), start, leader: 0, slots };
         let (caught_up, damaged) = (std::array::from_fn(|slot| slot == 1), &BTreeSet::new());
         let releaser =

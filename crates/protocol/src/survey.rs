@@ -81,9 +81,6 @@ pub struct Holdings {
     pub previous_owners: Vec<(Holder, Inventory)>,
     /// Corruption has been found on the owner's disk, so all its files must be verified.
     pub distrusted: bool,
-    /// Previous owners that the map had already dropped, and that this leader has had put back only to consult them
-    /// about an unconfirmed block (R20). Their silence casts no more doubt on a block than their absence did.
-    pub optional: Vec<Holder>,
 }
 
 impl Holdings {
@@ -192,10 +189,7 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
         unheard: unheard.iter().copied().filter(|(slot, _)| spread[usize::from(*slot)].is_none()).collect(),
     };
     let recorded = state.index.damaged().filter(|(_, damage, _)| *damage == Damage::Lost).count() as u64;
-    let unconfirmed = {
-        let is_required = |(slot, holder): &(u8, Holder)| !holdings[usize::from(*slot)].optional.contains(holder);
-        unconfirmed(state, supernode, &unheard.iter().copied().filter(is_required).collect::<Vec<_>>())
-    };
+    let unconfirmed = unconfirmed(state, supernode, &unheard);
     let undecided = unconfirmed.is_some();
     let possible_losses: Vec<_> = short.into_iter().map(doubt).chain(unconfirmed).collect();
     let home_unreached = |slot: &u8| {
@@ -235,9 +229,11 @@ fn unheard(supernode: &Supernode, holdings: &[Holdings; SLOTS]) -> Vec<(u8, Hold
 /// Decides whether unconfirmed blocks count as lost (R6). Normally such a block, if unreadable, was never acknowledged.
 /// But with more than three previous owners away, it may have been acknowledged and be out of reach.
 fn unconfirmed(state: &State, supernode: &Supernode, unheard: &[(u8, Holder)]) -> Option<PossibleLoss> {
-    let is_previous_owner =
-        |(slot, holder): &(u8, Holder)| supernode.slots[usize::from(*slot)].previous_owners.contains(holder);
-    let unheard: Vec<_> = unheard.iter().copied().filter(is_previous_owner).collect();
+    let casts_doubt = |(slot, holder): &(u8, Holder)| {
+        let slot = &supernode.slots[usize::from(*slot)];
+        slot.previous_owners.contains(holder) && !slot.is_stray(*holder)
+    };
+    let unheard: Vec<_> = unheard.iter().copied().filter(casts_doubt).collect();
     let slots: BTreeSet<_> = unheard.iter().map(|(slot, _)| slot).collect();
     // A node that has left two slots still had only one fragment of any block (R12).
     let nodes: BTreeSet<_> = unheard.iter().map(|(_, holder)| holder.node).collect();
@@ -267,8 +263,7 @@ mod tests {
         let containers = state.index.containers().iter().map(held).collect();
         let mut holdings: [Holdings; SLOTS] = Default::default();
         holdings[0].owner = Some(Inventory { containers, joined: true, ..Inventory::empty(Mount(0)) });
-        let mut slots =
-            std::array::from_fn(|_| Slot { owner: HOLDER, mount: None, previous_owners: Vec::new(), home: None });
+        let mut slots = std::array::from_fn(|_| Slot::new(HOLDER, None));
         change(&mut holdings[0], &mut slots[0]);
 
         let (prefix, start) = (state.prefix, state.position);

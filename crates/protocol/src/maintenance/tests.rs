@@ -29,7 +29,7 @@ fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut 
         Holdings { owner: Some(Inventory { containers: containers.collect(), ..empty }), ..Holdings::default() }
     });
     let owner = Holder { node: NodeId(0), disk: DiskId(0) };
-    let slots = std::array::from_fn(|_| Slot { owner, mount: None, previous_owners: Vec::new(), home: None });
+    let slots = std::array::from_fn(|_| Slot::new(owner, None));
     let (prefix, start) = (state.prefix, state.position);
     let supernode = Supernode { predecessor: None, prefix, term: start.term.next(), start, leader: 0, slots };
     let mut planner = TaskPlanner {

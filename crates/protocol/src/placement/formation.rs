@@ -63,7 +63,7 @@ fn place_supernodes(map: &mut Map, health_view: &HealthView) -> Option<()> {
             *surplus.entry(*owner).or_default() += if index < QUORUM { SLOTS as i32 } else { 0 } - QUORUM as i32;
         }
         let leader = (0..SLOTS).min_by_key(|index| sort_key(layout.leads(owners[*index].node)))? as u8;
-        let slot = |owner| Slot { owner, mount: health_view.mount(owner), previous_owners: Vec::new(), home: None };
+        let slot = |owner| Slot::new(owner, health_view.mount(owner));
         let slots = std::array::from_fn(|index| slot(owners[index]));
         let supernode =
             Supernode { predecessor: None, prefix, term: Term(1), start: Position::default(), leader, slots };

@@ -130,8 +130,8 @@ pub fn drop_previous_owners(
                 // might be taken for one that was never written (R6).
                 let told = (caught_up || survey.lost_blocks > 0) && !survey.undecided;
                 let needless = |previous_owner: Holder| whole || (told && map.is_forgotten(previous_owner));
-                next.previous_owners
-                    .retain(|&previous_owner| Some(previous_owner) == next.home || !needless(previous_owner));
+                let home = next.home;
+                next.retain_previous_owners(|holder| Some(holder) == home || !needless(holder));
             }
             changed.extend((next != *slot).then_some((supernode.prefix, index, next)));
         }
@@ -152,6 +152,7 @@ pub fn reinstate_previous_owners(map: &mut Map, health_view: &HealthView) {
         let slot = map.supernodes.get_mut(&prefix).and_then(|supernode| supernode.slots.get_mut(usize::from(index)));
         if let Some(slot) = slot.filter(|slot| !slot.names(holder.disk)) {
             slot.previous_owners.insert(0, holder);
+            slot.strays.push(holder.disk);
         }
     }
 }
@@ -168,7 +169,7 @@ fn new_disk_for(lost: Holder, health_view: &HealthView, layout: &Layout) -> Opti
 
 /// Makes `to` the slot's owner. The old owner becomes the newest previous owner.
 pub(super) fn transfer_slot(slot: &mut Slot, to: Holder) {
-    slot.previous_owners.retain(|previous_owner| *previous_owner != to);
+    slot.retain_previous_owners(|previous_owner| previous_owner != to);
     slot.previous_owners.push(slot.owner);
     slot.owner = to;
     slot.home = slot.home.filter(|home| *home != to);

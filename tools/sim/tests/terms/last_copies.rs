@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use gridvault_api::{AdminCommand, Health, Pace};
 use gridvault_block::{Address, Compressed, Domain};
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
@@ -258,29 +259,57 @@ fn r20_dead_nodes_whose_disks_wait_in_other_nodes_are_given_up_at_no_cost() {
     assert_eq!(grid.restore("monday"), Ok(ledger));
 }
 
-#[test]
-fn r20_drained_nodes_that_die_while_they_are_consulted_about_an_unconfirmed_block_raise_no_alarm() {
+/// Five drained nodes are put back into the map because of an unconfirmed block, and die before they have been read.
+/// Returns the grid, its one backup, and those nodes.
+fn lose_five_strays() -> (SimGrid, Bytes, Vec<String>) {
     let mut shape = Shape { nodes: 20, ..Shape::default() };
     shape.settings.rebuild_after = Duration::from_secs(2);
     let grid = SimGrid::new(7, shape);
     let (ledger, data) = (grid.data(4_000), grid.data(500));
     grid.back_up("monday", &ledger);
-    let drained = &interrupt_write(&grid, &leaf(&data, Compressed::raw(data.clone())), 6)[..5];
-    for node in drained {
+    let drained = interrupt_write(&grid, &leaf(&data, Compressed::raw(data.clone())), 6)[..5].to_vec();
+    for node in &drained {
         grid.carry_out(AdminCommand::Drain { node: node.clone() });
     }
     // A new leader consults the drained disks again.
     grid.hold(Leg::Request, |_, _: Fill| true);
     grid.strike(&grid.peers()[..1], ProcessFault::Kill);
     grid.wait_for_map(|map| map.slots().filter(|slot| !slot.previous_owners.is_empty()).count() >= 5);
-    grid.destroy(drained);
+    grid.destroy(&drained);
+    (grid, ledger, drained)
+}
+
+fn assert_no_alarm(grid: &SimGrid) {
     grid.let_go();
     grid.calm();
     grid.wait(A_MINUTE);
     let status = grid.status();
     assert_eq!((status.health, status.lost_blocks, status.unconfirmed_blocks), (Health::Healthy, 0, 1));
+}
 
-    grid.forget(drained);
+#[test]
+fn r20_drained_nodes_that_die_while_they_are_consulted_about_an_unconfirmed_block_raise_no_alarm() {
+    let (grid, ledger, drained) = lose_five_strays();
+    assert_no_alarm(&grid);
+    grid.forget(&drained);
     grid.settle();
     assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn r20_strays_that_die_raise_no_alarm_though_the_leader_that_asked_for_them_dies_too() {
+    let (grid, ledger, drained) = lose_five_strays();
+    grid.strike(&grid.peers()[..1], ProcessFault::Kill);
+    assert_no_alarm(&grid);
+    grid.forget(&drained);
+    grid.settle();
+    assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn r20_strays_that_are_given_up_do_not_make_an_unconfirmed_block_lost() {
+    let (grid, _, drained) = lose_five_strays();
+    grid.forget_accepting_loss(&drained);
+    grid.strike(&grid.peers()[..1], ProcessFault::Kill);
+    assert_no_alarm(&grid);
 }

@@ -35,9 +35,6 @@ impl Reconciler {
         let mounted = |shard: &&Shard| self.chain.peers.mounted[usize::from(shard.slot)];
         let owners = self.chain.peers.shards.iter().filter(mounted).copied();
         holdings.iter_mut().for_each(|slot| (slot.silent, slot.previous_owners) = (true, Vec::new()));
-        for (index, slot) in (0..).zip(holdings.iter_mut()) {
-            slot.optional = self.strays.lock().optional_in(index);
-        }
         let had_joined = self.chain.peers.who_has_joined();
         for (shard, inventory) in self.inventories(owners, self.coordinators.stretched(INVENTORY_TIMEOUT)).await {
             let slot = usize::from(shard.slot);

@@ -13,7 +13,7 @@ use gridvault_protocol::{
     QUORUM, SLOTS,
     maintenance::{MaintenanceTask, Urgency},
     manifest::{ContainerId, Location, Record, rewritten},
-    map::Holder,
+    map::{Holder, Slot},
     regroup::lay_out,
     state::{Damage, State},
 };
@@ -134,12 +134,12 @@ impl Reconciler {
         Ok(result.rotten_slots)
     }
 
-    /// Whether more than three of the slots that this term began with had a holder that has been given up.
+    /// Whether more than three of the slots that this term began with had a holder that has been given up. Strays do
+    /// not count (R20).
     fn follows_a_loss(&self) -> Result<bool, Fault> {
         let map = self.map.current()?;
-        let given_up =
-            self.chain.supernode.slots.iter().filter(|slot| slot.holders().any(|holder| map.is_forgotten(holder)));
-        Ok(given_up.count() > SLOTS - QUORUM)
+        let lost_a_holder = |slot: &&Slot| slot.holders().any(|it| map.is_forgotten(it) && !slot.is_stray(it));
+        Ok(self.chain.supernode.slots.iter().filter(lost_a_holder).count() > SLOTS - QUORUM)
     }
 
     /// Copies blocks into a new container, and commits the move: the core of compaction. Damaged blocks stay behind,

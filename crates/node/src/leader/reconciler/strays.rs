@@ -19,8 +19,6 @@ pub struct Strays {
     wanted: BTreeSet<(u8, Holder)>,
     /// For each stray, its mount when it turned up, and those of its files that a repair has read since.
     consulted: BTreeMap<Holder, (Mount, BTreeSet<(ContainerId, u8)>)>,
-    /// The disks that were last wanted only for an unconfirmed block, each with its slot.
-    optional: BTreeSet<(u8, Holder)>,
 }
 
 impl Strays {
@@ -40,17 +38,7 @@ impl Strays {
         }
         let is_wanted = has_lost_blocks || !consulted.1.contains(&file);
         self.wanted.extend(is_wanted.then_some((file.1, holder)));
-        if has_lost_blocks {
-            self.optional.remove(&(file.1, holder));
-        } else if is_wanted {
-            self.optional.insert((file.1, holder));
-        }
         is_wanted
-    }
-
-    /// See [`gridvault_protocol::survey::Holdings::optional`].
-    pub fn optional_in(&self, slot: u8) -> Vec<Holder> {
-        self.optional.iter().filter(|(theirs, _)| *theirs == slot).map(|(_, holder)| *holder).collect()
     }
 
     /// Notes that a slot's owner has asked `previous_owner` for all the fragments that it lacks of `file`.
