@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use gridvault_block::{Address, BadBlock, Block, Compressed, Domain, Epoch, Origin, Receipt, Verified};
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, ListRequest, Listing, Result, Root, RootRequest, Version};
+use crate::{Error, Key, ListRequest, Listing, Result, Root, RootRequest, Version};
 
 /// The most addresses, receipts or blocks in one request.
 pub const MAX_ADDRESSES: usize = 4096;
@@ -17,6 +17,8 @@ pub const MAX_WRITE_BYTES: usize = 4 << 20;
 pub const MAX_DECOMPRESSED_BYTES: usize = 16 << 20;
 /// A reply to a read ends with the block that takes it past this many bytes.
 pub const MAX_READ_BYTES: usize = 8 << 20;
+/// The most roots that [`BlockApi::bases`] returns.
+pub const MAX_BASES: usize = 4;
 /// The timeout for a write or a read while its gateway is alive. A slow link or a saturated grid may need this long.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -75,6 +77,19 @@ pub trait BlockApi: Send + Sync + 'static {
     /// If the caller sees the key in several domains, there is no single newest version, and asking for it is
     /// `Invalid`.
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root>;
+
+    /// Returns up to [`MAX_BASES`] backups that a new version of `key` may build on, the likeliest first: the key's
+    /// newest version, and those of keys that resemble it, such as last night's if the key contains a date. All are of
+    /// the caller's domain, and the caller may read them.
+    ///
+    /// Call it once, before a large backup. It costs a constant number of calls to supernodes, and also notes the key
+    /// for later backups to find. It is only advice: it may miss a backup, or return one with unrelated content.
+    async fn bases(&self, key: Key) -> Result<Vec<Root>> {
+        match self.look_up(key, None).await {
+            Err(Error::NotFound(_)) => Ok(Vec::new()),
+            newest => Ok(vec![newest?]),
+        }
+    }
 
     /// Returns one page of roots, sorted by key and then by version.
     async fn list(&self, request: ListRequest) -> Result<Listing>;

@@ -123,6 +123,11 @@ impl BlockApi for Remote {
         Wire::decode(self.reply(self.blocks().await?.look_up(request).await)?)
     }
 
+    async fn bases(&self, key: Key) -> Result<Vec<Root>> {
+        let request = proto::BasesRequest { key: key.to_string() };
+        Wire::decode(self.reply(self.blocks().await?.bases(request).await)?.roots)
+    }
+
     async fn list(&self, request: ListRequest) -> Result<Listing> {
         Wire::decode(self.reply(self.blocks().await?.list(request.encode()).await)?)
     }

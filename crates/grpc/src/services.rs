@@ -101,6 +101,11 @@ impl Blocks for Services {
         reply(async { Ok(self.0.look_up(key.try_into()?, version.map(Version)).await?.encode()) }).await
     }
 
+    async fn bases(&self, request: Request<BasesRequest>) -> Reply<BasesReply> {
+        let key = request.into_inner().key.try_into();
+        reply(async { Ok(BasesReply { roots: self.0.bases(key?).await?.encode() }) }).await
+    }
+
     async fn list(&self, request: Request<ListRequest>) -> Reply<ListReply> {
         let request = Wire::decode(request.into_inner());
         reply(async { Ok(self.0.list(request?).await?.encode()) }).await

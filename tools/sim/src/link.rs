@@ -11,7 +11,7 @@ use std::{
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, Gateway, Grant, GridInfo, Key, ListRequest, Listing,
-    NewBlock, Pace, Result, Role, Root, RootRequest, Status, StoredBlock, Token, Version,
+    MAX_BASES, NewBlock, Pace, Result, Role, Root, RootRequest, Status, StoredBlock, Token, Version,
 };
 use gridvault_block::{Address, Domain, Epoch, Receipt};
 use tokio::time::sleep;
@@ -266,6 +266,18 @@ impl BlockApi for Link {
             }
             link.expect(link.grid.transcript.looked_up(&link.grant, began, &key, version, outcome.as_ref().ok()));
             outcome
+        })
+        .await
+    }
+
+    /// A base is only advice, so it may be missing or stale. But it must be one that the token may read.
+    async fn bases(&self, key: Key) -> Result<Vec<Root>> {
+        self.call(rights::to_find_bases(&self.grant, &key), move |link, gateway| async move {
+            let bases = link.judge("bases", None, gateway.bases(key).await)?;
+            let is_own = |base: &Root| base.domain == link.grant.domain && rights::may_name(&link.grant, &base.key);
+            let fair = bases.len() <= MAX_BASES && bases.iter().all(is_own);
+            link.expect(fair.then_some(()).ok_or_else(|| format!("{:?} was offered the bases {bases:?}", link.grant)));
+            Ok(bases)
         })
         .await
     }

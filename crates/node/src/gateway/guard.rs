@@ -123,6 +123,11 @@ impl BlockApi for Guard {
         self.0.look_up(key, version).await
     }
 
+    async fn bases(&self, key: Key) -> Result<Vec<Root>> {
+        self.grant()?.may_retain(&key)?;
+        self.0.bases(key).await
+    }
+
     async fn list(&self, mut request: ListRequest) -> Result<Listing> {
         let grant = self.reader()?;
         // A listing that is wider than the token's prefix is narrowed to that prefix, and not refused.

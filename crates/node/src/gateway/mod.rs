@@ -6,6 +6,7 @@
 //! have their own files: `scatter`, `read`, `list`, `status_poll` and `admin_commands`.
 
 mod admin_commands;
+mod bases;
 mod fail_fast;
 mod guard;
 mod list;
@@ -245,6 +246,10 @@ impl BlockApi for Gateway {
             Some(version) => Error::NotFound(format!("there is no version {version} of {key}")),
             None => Error::NotFound(format!("there is no backup named {key}")),
         })
+    }
+
+    async fn bases(&self, key: Key) -> Result<Vec<Root>> {
+        bases::find(&self.router, &self.grant, &key).await
     }
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {

@@ -160,6 +160,10 @@ impl BlockApi for Tap {
     }
 
     /// Recorded by the caller, which has all the pages.
+    async fn bases(&self, key: Key) -> Result<Vec<Root>> {
+        self.remote.bases(key).await
+    }
+
     async fn list(&self, request: ListRequest) -> Result<Listing> {
         limited(self.remote.list(request)).await
     }

@@ -28,7 +28,7 @@ use tokio::{
 
 use crate::canned::Canned;
 
-const METHODS: [&str; 11] = [
+const METHODS: [&str; 12] = [
     "Blocks/Hello",
     "Blocks/Query",
     "Blocks/Write",
@@ -40,6 +40,7 @@ const METHODS: [&str; 11] = [
     "Blocks/List",
     "Operator/Status",
     "Operator/Execute",
+    "Blocks/Bases",
 ];
 
 struct Ends {

@@ -64,6 +64,10 @@ impl BlockApi for Retrying {
         repeat(|| self.0.look_up(key.clone(), version)).await
     }
 
+    async fn bases(&self, key: Key) -> Result<Vec<Root>> {
+        repeat(|| self.0.bases(key.clone())).await
+    }
+
     async fn list(&self, request: ListRequest) -> Result<Listing> {
         repeat(|| self.0.list(request.clone())).await
     }
