@@ -150,7 +150,7 @@ def rows(run, pages):
 
 def location_in(entry):
     word, digest = struct.unpack_from("<QQ", entry)
-    source = io.BytesIO(entry[20:])
+    source = io.BytesIO(entry[16:])
     container = {"term": varint(source), "number": varint(source)}
     narrow = word >> 6 & 2**18 - 1, word >> 24 & 2**17 - 1, word >> 41
     data_bytes, compressed_bytes, offset = [varint(source) for _ in range(3)] if word & 8 else narrow

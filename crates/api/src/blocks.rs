@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use gridvault_block::{Address, BadBlock, Block, Compressed, Domain, Epoch, Origin, Receipt, Verified};
+use gridvault_block::{Address, BadBlock, Block, Compressed, Domain, Epoch, Receipt, Verified};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Key, ListRequest, Listing, Result, Root, RootRequest, Version};
@@ -137,7 +137,6 @@ pub struct NewBlock {
     /// A receipt for each child, in order. R1: a parent is accepted only with proof that its children are stored.
     pub children: Vec<Receipt>,
     pub compressed: Compressed,
-    pub origin: Origin,
 }
 
 impl NewBlock {

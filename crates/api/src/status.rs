@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub health: Health,
-    /// No repair, split, move, compaction or regrouping was due when the leaders last looked.
+    /// No repair, split, move or compaction was due when the leaders last looked.
     pub settled: bool,
     /// Every supernode takes writes.
     pub writable: bool,

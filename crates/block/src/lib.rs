@@ -9,12 +9,10 @@ mod address;
 mod block;
 mod compressed;
 mod hash;
-mod origin;
 mod receipt;
 pub mod zero_copy;
 
 pub use address::{Address, Domain};
 pub use block::{BadBlock, Block, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Verified};
 pub use compressed::{Codec, Compressed};
-pub use origin::Origin;
 pub use receipt::{Epoch, Receipt, ReceiptKey, Subtree};

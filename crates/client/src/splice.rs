@@ -44,7 +44,7 @@ impl Client {
             {
                 return Ok(receipt);
             }
-            match store_leaves(&session, key, false, spliced(&session, domain, &stretches)).await {
+            match store_leaves(&session, false, spliced(&session, domain, &stretches)).await {
                 // Either a leaf is damaged and must be sent again, or another program chunked the stream. Copy the data
                 // instead.
                 Err(error) if error.is_expired() || matches!(error, Error::NotAStream) => {}

@@ -7,7 +7,7 @@ use gridvault_api::{
     Amendment, Condition, Deletion, Error, GridInfo, ListRequest, Listing, Lock, NewBlock, RequestId, Result,
     Retention, Root, RootRequest, Serial, StoredBlock, Until, Version,
 };
-use gridvault_block::{Address, Codec, Compressed, Domain, Epoch, Origin, Receipt, Subtree};
+use gridvault_block::{Address, Codec, Compressed, Domain, Epoch, Receipt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::proto::{self, write_root_request};
@@ -107,12 +107,11 @@ impl Wire for NewBlock {
     type Message = proto::NewBlock;
 
     fn encode(self) -> proto::NewBlock {
-        let Self { address, children, compressed, origin: Origin(origin) } = self;
+        let Self { address, children, compressed } = self;
         proto::NewBlock {
             address: address.encode(),
             children: children.encode(),
             compressed: Some(compressed.encode()),
-            origin,
         }
     }
 
@@ -121,7 +120,6 @@ impl Wire for NewBlock {
             address: Wire::decode(block.address)?,
             children: Wire::decode(block.children)?,
             compressed: required(block.compressed, "a block's data")?,
-            origin: Origin(block.origin),
         })
     }
 }

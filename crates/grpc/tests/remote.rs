@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::{Pace, *};
-use gridvault_block::{Address, Compressed, Domain, Epoch, Origin, Receipt, Subtree};
+use gridvault_block::{Address, Compressed, Domain, Epoch, Receipt, Subtree};
 use gridvault_grpc::{Remote, Traffic, proto};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use prost::Message;
@@ -59,12 +59,7 @@ fn root_telling(key: Key, question: impl std::fmt::Debug) -> Root {
 
 fn block(bytes: usize, children: usize) -> NewBlock {
     let address = Address([bytes as u8; 32]);
-    NewBlock {
-        address,
-        children: vec![receipt(address); children],
-        compressed: Compressed::raw(vec![5; bytes].into()),
-        origin: Origin(7),
-    }
+    NewBlock { address, children: vec![receipt(address); children], compressed: Compressed::raw(vec![5; bytes].into()) }
 }
 
 fn heaviest_write() -> Vec<NewBlock> {

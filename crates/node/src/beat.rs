@@ -8,20 +8,13 @@
 //! The more streams are writing, the longer the beat. A single stream has no beat, since it has nobody to share a batch
 //! with. Each length of beat is a multiple of the shorter lengths, so nodes with different lengths still tick together.
 
-use std::{
-    collections::VecDeque,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
-use gridvault_block::Origin;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// The lengths of the beat, longest first: the fewest streams for which each is used, and its milliseconds.
 const BEATS: [(usize, u64); 2] = [(12, 20), (2, 10)];
-/// For a crowd on a large grid that is short of time. It is the slow grid that makes the batches thin there.
-const STRAINED_BEAT_MS: u64 = 40;
 const MAX_STREAMS: usize = BEATS[0].0;
 /// A stream counts for this long after a write.
 const LATELY: Duration = Duration::from_millis(200);
@@ -29,23 +22,19 @@ const LATELY: Duration = Duration::from_millis(200);
 /// The beat that all the leaders of a node share.
 #[derive(Default)]
 pub struct Beat {
-    /// The streams that wrote last, with when they did. The latest is at the back.
-    streams: Mutex<VecDeque<(Origin, Instant)>>,
-    is_strained: AtomicBool,
+    /// The gateways that wrote last, with when they did. The latest is at the back. A client uses one gateway at a
+    /// time, so each gateway stands for a stream.
+    streams: Mutex<VecDeque<(u32, Instant)>>,
 }
 
 impl Beat {
-    pub fn note_write(&self, origin: Origin) {
+    pub fn note_write(&self, gateway: u32) {
         let mut streams = self.streams.lock();
-        streams.retain(|(other, _)| !other.is_near(origin));
+        streams.retain(|(other, _)| *other != gateway);
         if streams.len() == MAX_STREAMS {
             streams.pop_front();
         }
-        streams.push_back((origin, Instant::now()));
-    }
-
-    pub fn note_strain(&self, is_strained: bool) {
-        self.is_strained.store(is_strained, Relaxed);
+        streams.push_back((gateway, Instant::now()));
     }
 
     /// When the next batch is due, unless that is now.
@@ -53,7 +42,6 @@ impl Beat {
         let now = Instant::now();
         let streams = self.streams.lock().iter().filter(|(_, wrote)| now - *wrote < LATELY).count();
         let (_, beat_ms) = BEATS.into_iter().find(|(fewest, _)| streams >= *fewest)?;
-        let beat_ms = if self.is_strained.load(Relaxed) { STRAINED_BEAT_MS } else { beat_ms };
         Some(now + Duration::from_millis(beat_ms - wall_clock_ms % beat_ms))
     }
 }
@@ -66,14 +54,12 @@ mod tests {
     async fn the_beat_is_long_in_a_crowd_and_a_lone_stream_has_none() {
         let beat = Beat::default();
         let wait_ms = || beat.next(1_000_003).map(|due| (due - Instant::now()).as_millis());
-        (0..1000).for_each(|piece| beat.note_write(Origin(u32::MAX - 9).after(piece << 20)));
+        (0..1000).for_each(|_| beat.note_write(0));
         assert_eq!(wait_ms(), None);
-        beat.note_write(Origin(1 << 24));
+        beat.note_write(1);
         assert_eq!(wait_ms(), Some(7));
-        (2..100).for_each(|stream| beat.note_write(Origin(stream << 24)));
+        (2..100).for_each(|stream| beat.note_write(stream));
         assert_eq!(wait_ms(), Some(17));
-        beat.note_strain(true);
-        assert_eq!(wait_ms(), Some(37));
         tokio::time::advance(LATELY).await;
         assert_eq!(wait_ms(), None);
     }

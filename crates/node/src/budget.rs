@@ -29,30 +29,17 @@ struct Account {
     debt_bytes: f64,
     as_of: Instant,
     busy_until: Instant,
-    last_client: Instant,
 }
 
 impl Budget {
     pub fn new(map: watch::Receiver<Option<Arc<Map>>>) -> Self {
         let now = Instant::now();
-        Self { map, account: Mutex::new(Account { debt_bytes: 0.0, as_of: now, busy_until: now, last_client: now }) }
+        Self { map, account: Mutex::new(Account { debt_bytes: 0.0, as_of: now, busy_until: now }) }
     }
 
     /// Notes that a backup is being served, which slows background work for a while.
     pub fn yield_to_clients(&self) {
-        let (mut account, now) = (self.account.lock(), Instant::now());
-        (account.busy_until, account.last_client) = (now + BUSY_FOR, now);
-    }
-
-    /// Notes that a client is reading. That delays only the work that waits for a quiet time, and does not slow repair,
-    /// which the reader benefits from.
-    pub fn note_a_reader(&self) {
-        self.account.lock().last_client = Instant::now();
-    }
-
-    /// The time since a client last read or wrote.
-    pub fn quiet_for(&self) -> Duration {
-        self.account.lock().last_client.elapsed()
+        self.account.lock().busy_until = Instant::now() + BUSY_FOR;
     }
 
     pub fn is_busy(&self) -> bool {

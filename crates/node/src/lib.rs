@@ -30,7 +30,6 @@ mod leader;
 mod local_map;
 mod mounts;
 mod peer;
-mod relay;
 mod rpc;
 mod serve;
 mod shunned;
@@ -67,7 +66,6 @@ use crate::{
     leader::Leaders,
     local_map::LocalMap,
     peer::Peer,
-    relay::Relay,
     rpc::Rpc,
     store::Counters,
 };
@@ -80,8 +78,6 @@ pub struct NodeConfig {
     pub coordinators: Vec<Endpoint>,
     /// How much of each disk may be used, if not all of it.
     pub disk_capacity_bytes: Option<u64>,
-    /// In a grid of at least this many nodes, the gateway relays its requests to leaders through other nodes.
-    pub relay_from_nodes: usize,
     pub limits: Limits,
 }
 
@@ -105,7 +101,8 @@ pub struct Node {
     beat: Arc<Beat>,
     expected: Arc<Expected>,
 
-    relay: Arc<Relay>,
+    /// Tells this gateway's writes from those of others.
+    sender: u32,
     postponements: Arc<Postponements>,
     meter: Arc<Meter>,
     write_throttle: Arc<WriteThrottle>,
@@ -124,17 +121,18 @@ impl Node {
     }
 
     fn new(config: NodeConfig, Platform { host, network }: Platform) -> Self {
-        let (map, beat) = (Arc::<LocalMap>::default(), Arc::<Beat>::default());
+        let map = Arc::<LocalMap>::default();
         let coordinators = Arc::new(CoordinatorLink::new(network.clone(), config.coordinators.clone()));
         let rpc = Arc::new(Rpc::new(network, map.clone(), coordinators.clone()));
         Self {
             block_reader: Arc::new(BlockReader::new(host.clone(), rpc.clone())),
             budget: Arc::new(Budget::new(map.subscribe())),
-            relay: Relay::new(&config, host.clone(), map.clone(), rpc.clone(), beat.clone()),
+            sender: host.random() as u32,
             peers: RwLock::default(),
             counters: Arc::default(),
             spill_memory: Arc::default(),
             leaders: Leaders::default(),
+            beat: Arc::default(),
             expected: Arc::default(),
             postponements: Arc::default(),
             meter: Arc::default(),
@@ -144,7 +142,6 @@ impl Node {
             map,
             coordinators,
             rpc,
-            beat,
         }
     }
 

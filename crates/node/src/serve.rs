@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
-use gridvault_platform::{Lane, Service};
+use gridvault_platform::Service;
 use gridvault_protocol::{lineage::Acceptor, report::NodeReport};
 use gridvault_wire::{
     Fault, Incoming, Request,
@@ -17,7 +17,6 @@ use gridvault_wire::{
         ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
     },
     reject,
-    relay::{Asks, Parcel, PassAsks, PassWrites, Replies, Writes},
     round::{Conclude, Pull, Step},
 };
 use tokio::time::timeout;
@@ -94,10 +93,6 @@ impl Service for Node {
             Conclude => |request| self.leaders.get(request.0.leader)?.conclude(request).await,
             Pull => |request| self.leaders.pull(request).await,
 
-            PassAsks => |request| Ok(self.relay.pass_on(Lane::Ask, request.0).await),
-            PassWrites => |request| Ok(self.relay.pass_on(Lane::Write, request.0).await),
-            Asks => |request| self.open_bundle(request.0, &[Announce::KIND, Query::KIND, Renew::KIND]).await,
-            Writes => |request| self.open_bundle(request.0, &[Write::KIND]).await,
         }
     }
 }
@@ -133,16 +128,5 @@ impl Node {
         let save = async |peer: Arc<Peer>| timeout(PROMISE_TIMEOUT, peer.store.promise_generation(generation)).await;
         let saved = join_all(self.peers().into_iter().map(save)).await.into_iter().flatten().flatten().next();
         saved.map(|()| before).ok_or_else(|| Fault::Disk("none could save the promise".into()))
-    }
-
-    /// Handles the requests in a relayed bundle. Only `kinds` are allowed, since other requests might wait for the lane
-    /// that the bundle occupies, or be bundles themselves.
-    async fn open_bundle(self: &Arc<Self>, parcels: Vec<Parcel>, kinds: &[u8]) -> Result<Replies, Fault> {
-        let belongs =
-            |parcel: &Parcel| Incoming::parse(parcel.request.clone()).is_ok_and(|it| kinds.contains(&it.kind));
-        if !parcels.iter().all(belongs) {
-            return Err(Fault::Malformed("a bundle has a request that does not belong in it".into()));
-        }
-        Ok(join_all(parcels.into_iter().map(|parcel| self.clone().handle(parcel.request).map(Some))).await)
     }
 }

@@ -29,9 +29,6 @@ pub enum Lane {
     Ask,
     /// Block writes from a gateway to a leader.
     Write,
-    /// `Ask` and `Write` requests on their way to a relay.
-    PassAsk,
-    PassWrite,
     /// Requests for repair, compaction and garbage collection.
     Background,
 }

@@ -6,7 +6,7 @@
 
 use std::{ops::Bound, time::Instant};
 
-use gridvault_block::{Address, Codec, Domain, Origin, Subtree};
+use gridvault_block::{Address, Codec, Domain, Subtree};
 use gridvault_protocol::{
     checkpoint::{Delta, Reader, Run, Writer},
     erasure::Payload,
@@ -37,12 +37,12 @@ fn block(number: u64) -> (Shape, Location) {
     let payload =
         Payload { codec: Codec::Zstd, data_bytes, compressed_bytes: data_bytes / (1 + (digest >> 62) as u32), digest };
     let container = ContainerId { term: Term(1 + number / 200_000), number: (number % 200_000 / 2000) as u32 };
-    let (offset, origin) = ((number % 2000) as u32 * 3700, Origin((digest >> 16) as u32));
+    let offset = (number % 2000) as u32 * 3700;
     let (subtree, children) = match number % 64 {
         0 => (Subtree { height: 1, bytes: 4 << 20 }, Some([].into())),
         _ => (Subtree { height: 0, bytes: data_bytes.into() }, None),
     };
-    (Shape { domain: Domain::SHARED, subtree, children }, Location { container, offset, payload, origin })
+    (Shape { domain: Domain::SHARED, subtree, children }, Location { container, offset, payload })
 }
 
 fn resident_bytes() -> f64 {

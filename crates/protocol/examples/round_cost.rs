@@ -10,7 +10,7 @@
 use std::{collections::HashMap, error::Error, fs::File, io, os::unix::fs::FileExt, sync::Arc, time::Instant};
 
 use gridvault_api::{Deletion, RequestId, Retention, RootRequest, Version};
-use gridvault_block::{Address, Codec, Domain, Origin, ReceiptKey, Subtree};
+use gridvault_block::{Address, Codec, Domain, ReceiptKey, Subtree};
 use gridvault_protocol::{
     erasure::Payload,
     limits::Limits,
@@ -69,12 +69,7 @@ impl Grid {
             let payload = Payload { codec: Codec::Raw, data_bytes: 36, compressed_bytes: 36, digest: 0 };
             let (number, offset) = (self.stored[at] / 2048, self.stored[at] % 2048 * payload.fragment_bytes());
             self.stored[at] += 1;
-            let location = Location {
-                container: ContainerId { term: Term(1), number },
-                offset,
-                payload,
-                origin: Origin::default(),
-            };
+            let location = Location { container: ContainerId { term: Term(1), number }, offset, payload };
             let children = (height > 0).then(|| Arc::from(children));
             self.children.extend(children.clone().map(|children| (address, children)));
             let shape = Shape { domain: Domain::SHARED, subtree: Subtree { height, bytes: 0 }, children };

@@ -30,7 +30,6 @@ pub mod map;
 pub mod placement;
 pub mod prefix;
 pub mod region;
-pub mod regroup;
 pub mod release;
 pub mod report;
 pub mod round;

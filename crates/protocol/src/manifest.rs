@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use gridvault_api::{AuditEvent, Grant, NewToken, RootRequest, Serial};
-use gridvault_block::{Address, Domain, Epoch, Origin, Subtree};
+use gridvault_block::{Address, Domain, Epoch, Subtree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -36,8 +36,6 @@ pub struct Location {
     pub container: ContainerId,
     pub offset: u32,
     pub payload: Payload,
-    /// Where the block came from in its stream. A rewrite puts blocks with nearby origins next to each other.
-    pub origin: Origin,
 }
 
 impl Location {

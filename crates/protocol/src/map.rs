@@ -368,8 +368,6 @@ pub struct Settings {
     pub container_bytes: u64,
     /// A log shorter than this is not worth a checkpoint.
     pub checkpoint_after_bytes: u64,
-    /// How long a node must have been without clients before it brings each stream's blocks together.
-    pub regroup_after: Duration,
 }
 
 impl Settings {
@@ -399,7 +397,6 @@ impl Default for Settings {
             budget_bytes_per_second: 200 << 20,
             container_bytes: 64 << 20,
             checkpoint_after_bytes: 4 << 20,
-            regroup_after: Duration::from_secs(300),
         }
     }
 }

@@ -192,7 +192,7 @@ pub struct Survey {
     pub check_pending: bool,
     /// Some block of a term's last batch may have been acknowledged, though nobody has yet been able to tell.
     pub undecided: bool,
-    /// Compaction or regrouping is due or under way, or its sources are still to be deleted.
+    /// Compaction is due or under way, or its sources are still to be deleted.
     pub rewriting: bool,
     /// The latest `gridvault gc` (see [`crate::map::Collection`]) for which compaction has finished and freed the
     /// space.

@@ -11,7 +11,7 @@ use std::{
 };
 
 use gridvault_api::{Deletion, Key, RequestId, Retention, RootRequest, Version};
-use gridvault_block::{Address, Codec, Domain, Epoch, Origin, Receipt, Subtree};
+use gridvault_block::{Address, Codec, Domain, Epoch, Receipt, Subtree};
 use gridvault_protocol::{
     checkpoint::{Delta, Reader, Run, Writer},
     erasure::Payload,
@@ -183,7 +183,7 @@ impl<'a> Grid<'a> {
         let addresses = children.iter().map(|&child| self.world.addresses[child]);
         let children = (!children.is_empty()).then(|| addresses.collect());
         let shape = Shape { domain: Domain::SHARED, subtree: SUBTREE, children };
-        let location = Location { container, offset, payload: PAYLOAD, origin: Origin::default() };
+        let location = Location { container, offset, payload: PAYLOAD };
         self.propose(block, Record::Block { address, shape, location, oldest_receipt });
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gridvault_api::{Answer, Grant, Key, ListRequest, Listing, Pace, Root, RootRequest, Version};
-use gridvault_block::{Address, Compressed, Domain, Epoch, Origin, Receipt};
+use gridvault_block::{Address, Compressed, Domain, Epoch, Receipt};
 use gridvault_protocol::{
     locate::BlockLocation,
     manifest::{ContainerId, Shape},
@@ -44,6 +44,8 @@ pub struct Announce(pub Query);
 pub struct Write {
     pub leader: Leader,
     pub uploads: Vec<BlockWrite>,
+    /// A number that the sending gateway drew at random. Group commit counts the senders (`beat.rs`).
+    pub sender: u32,
     pub pace: Pace,
 }
 
@@ -55,7 +57,6 @@ pub struct BlockWrite {
     pub shape: Shape,
     pub oldest_receipt: Option<Epoch>,
     pub compressed: Compressed,
-    pub origin: Origin,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

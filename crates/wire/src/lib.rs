@@ -9,7 +9,6 @@ pub mod access;
 pub mod control;
 pub mod leader;
 pub mod peer;
-pub mod relay;
 pub mod round;
 mod rpc;
 

@@ -151,7 +151,6 @@ impl Machine {
             info,
             coordinators: vec![COORDINATOR.into()],
             disk_capacity_bytes: None,
-            relay_from_nodes: 80,
             limits: Default::default(),
         };
         let node = Node::start(config, Platform { host, network }, vec![disk.mount(&process)]).await.ok()?;

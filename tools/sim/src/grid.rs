@@ -320,7 +320,6 @@ impl Grid {
             info,
             coordinators: self.coordinators(),
             disk_capacity_bytes: None,
-            relay_from_nodes: 80,
             limits: self.shape.limits,
         };
         let disks = disks.iter().map(|disk| disk.mount(&process)).collect();

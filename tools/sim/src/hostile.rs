@@ -17,8 +17,7 @@ use gridvault_api::{
     RootRequest, Serial, Token, Until, Version,
 };
 use gridvault_block::{
-    Address, Block, Codec, Compressed, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Origin, Receipt,
-    Subtree,
+    Address, Block, Codec, Compressed, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Receipt, Subtree,
 };
 
 use crate::{
@@ -128,7 +127,7 @@ async fn write_root(user: &User, request: RootRequest) -> Result<Option<gridvaul
 fn block(user: &User, data: Bytes, children: Vec<Receipt>) -> NewBlock {
     let addresses = children.iter().map(|child| child.address).collect();
     let address = Block { children: addresses, data: data.clone() }.address(user.grant.domain);
-    NewBlock { address, children, compressed: Compressed::raw(data), origin: Origin::of_stream(address) }
+    NewBlock { address, children, compressed: Compressed::raw(data) }
 }
 
 async fn new_leaf(user: &User) -> Result<Receipt> {

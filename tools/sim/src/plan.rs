@@ -24,7 +24,7 @@ use crate::{
 /// Each theme is drawn on its own, so any range of seeds has every theme, alone and together with the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Theme {
-    /// Regrouping, torn direct writes and general stalls.
+    /// Small containers, torn direct writes and general stalls.
     Strain,
     /// One split after another, with crashes at each step of a split, move, rewrite or release.
     Growth,
@@ -112,7 +112,7 @@ impl Plan {
     fn add_strain(&mut self, dice: &Dice) {
         let settings = &mut self.shape.settings;
         settings.container_bytes = dice.scale(2 << 10..=6 << 10);
-        // One supernode has more to regroup, and only several can blame more than three nodes at once.
+        // One supernode has more to compact, and only several can blame more than three nodes at once.
         settings.slots_per_node = if dice.chance(0.6) { 0 } else { 3 };
         settings.split_at_bytes = Settings::default().split_at_bytes;
         self.faults.extend([[Fault::TornDirectWrite, Fault::GeneralStall]; 3].concat());
@@ -196,7 +196,6 @@ impl Plan {
             budget_bytes_per_second: dice.scale(256 << 10..=usual.budget_bytes_per_second),
             container_bytes: dice.scale(1 << 10..=64 << 10),
             checkpoint_after_bytes: dice.scale(1 << 10..=64 << 10),
-            regroup_after: Duration::ZERO,
         };
         let shape = Shape {
             nodes: if dice.chance(0.05) { dice.within(18..=26) } else { dice.within(12..=17) },

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use gridvault_api::{self as api, BlockApi, NewBlock, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Address, Compressed, Domain, MAX_HEIGHT, Origin, Receipt};
+use gridvault_block::{Address, Compressed, Domain, MAX_HEIGHT, Receipt};
 
 use crate::{
     user::{User, key},
@@ -67,7 +67,7 @@ fn block(dice: &Dice, children: Vec<Receipt>, aimed: bool) -> NewBlock {
         let data = Bytes::from(dice.bytes(8));
         let address = Address::of(Domain::SHARED, &addresses, &data);
         if !aimed || address.0[0] >= 0xe0 {
-            return NewBlock { address, children, compressed: Compressed::raw(data), origin: Origin::default() };
+            return NewBlock { address, children, compressed: Compressed::raw(data) };
         }
     }
 }

@@ -8,7 +8,7 @@ use futures::{Stream, StreamExt, stream};
 use gridvault_api::{
     self as api, AdminCommand, BlockApi, Grant, Key, NewBlock, Pace, RequestId, Retention, RootRequest,
 };
-use gridvault_block::{Block, Compressed, Epoch, Origin, Receipt};
+use gridvault_block::{Block, Compressed, Epoch, Receipt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -224,7 +224,7 @@ pub async fn store(user: &User, data: Bytes, children: Vec<Receipt>) -> api::Res
     {
         return Ok(hit);
     }
-    let block = &NewBlock { address, children, compressed, origin: Origin::of_stream(address) };
+    let block = &NewBlock { address, children, compressed };
     Ok(user.call(|link| async move { link.write(vec![block.clone()], Pace::Prompt).await }).await?[0])
 }
 

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::{AdminCommand, NewBlock, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Address, Compressed, Domain, Origin, Receipt, Subtree};
+use gridvault_block::{Address, Compressed, Domain, Receipt, Subtree};
 use gridvault_node::{Node, NodeConfig, inspect::Inspector};
 use gridvault_platform::{Files, Network};
 use gridvault_protocol::{
@@ -83,13 +83,7 @@ async fn lone_node(prepare: impl FnOnce(&dyn Files)) -> (Arc<dyn Network>, Arc<d
     prepare(&*disk.files());
     let [name, peer_endpoint, gateway_endpoint, host, rack] = ["node"; 5].map(String::from);
     let info = NodeInfo { name, peer_endpoint, gateway_endpoint, host, rack };
-    let config = NodeConfig {
-        info,
-        coordinators: Vec::new(),
-        disk_capacity_bytes: None,
-        relay_from_nodes: 80,
-        limits: Default::default(),
-    };
+    let config = NodeConfig { info, coordinators: Vec::new(), disk_capacity_bytes: None, limits: Default::default() };
     world.wires.listen(&process, Node::start(config, process.platform(), vec![disk.clone()]).await.unwrap());
     (process.platform().network, disk.files())
 }
@@ -177,10 +171,7 @@ fn a_client_that_describes_more_bytes_than_can_be_counted_harms_no_status() {
         for _ in 0..8 {
             let addresses: Vec<_> = children.iter().map(|child| child.address).collect();
             let (address, compressed) = (Address::of(Domain::SHARED, &addresses, b"x"), Compressed::raw("x".into()));
-            children = gateway
-                .write(vec![NewBlock { address, children, compressed, origin: Origin::default() }], Pace::Prompt)
-                .await?
-                .repeat(512);
+            children = gateway.write(vec![NewBlock { address, children, compressed }], Pace::Prompt).await?.repeat(512);
         }
         let receipt = children[0];
         assert_eq!(receipt.subtree.bytes, 1 << 63);

@@ -24,7 +24,6 @@ const RACES: &[&str] = &[
     "a round that agrees with mark and sweep",
     "a split of an unfinished child",
     "a rescued handover",
-    "regrouped containers",
     "a torn direct write that had bypassed the journal",
     "a general stall",
     "a trim that leaves a long log",

@@ -1,33 +1,54 @@
-//! Scenarios about the way back: holders that do not answer, and blocks that move to be near each other.
+//! Scenarios about the way back: holders that do not answer, and blocks that stay near each other.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use gridvault_api::AdminCommand;
+use gridvault_block::Address;
+use gridvault_protocol::manifest::ContainerId;
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::{Fill, ReadFragments};
 
-const QUIET: Duration = Duration::from_secs(20);
-
-/// Eight streams that were backed up together, night after night, so that every container has a little of each.
-fn interleaved() -> (SimGrid, Vec<(String, Bytes)>) {
+/// Backups whose small containers are due to be merged at the next garbage collection, after every other backup has
+/// been deleted.
+fn half_deleted() -> (SimGrid, Vec<(String, Bytes)>) {
     let mut shape = Shape { nodes: 13, ..Shape::default() };
-    (shape.settings.container_bytes, shape.settings.regroup_after) = (8 << 10, QUIET);
+    shape.settings.container_bytes = 8 << 10;
     let grid = SimGrid::new(7, shape);
-    let mut streams: Vec<_> = (0..8).map(|number| (format!("host-{number}"), Bytes::new())).collect();
-    for _night in 0..8 {
-        for (name, content) in &mut streams {
-            *content = [content.clone(), grid.data(1000)].concat().into();
-            grid.back_up(name, content);
+    let mut streams = Vec::new();
+    for number in 0..16 {
+        let (name, content) = (format!("host-{number}"), grid.data(3000));
+        grid.back_up(&name, &content);
+        match number % 2 {
+            0 => streams.push((name, content)),
+            _ => grid.delete(&name),
         }
     }
     (grid, streams)
 }
 
-/// How many containers the origins of a container overlap with, at the most.
-fn depth(grid: &SimGrid) -> usize {
-    let state = grid.durable_copy(&grid.peers()[0]).state(grid.supernode().prefix).unwrap().unwrap();
-    let spans: Vec<_> = state.index.containers().values().map(|it| it.first_origin..it.last_origin).collect();
-    spans.iter().map(|span| spans.iter().filter(|other| other.contains(&span.start)).count()).max().unwrap()
+/// The blocks of each container, in the order in which they lie.
+fn layout(grid: &SimGrid) -> Vec<(ContainerId, Vec<Address>)> {
+    let copy = grid.durable_copy(&grid.peers()[0]);
+    let mut places = Vec::new();
+    for prefix in grid.map().supernodes.keys() {
+        let state = copy.state(*prefix).unwrap().unwrap();
+        places.extend(
+            state.index.range(..).map(|(address, it)| (it.location.container, *prefix, it.location.offset, address)),
+        );
+    }
+    places.sort();
+    let containers = places.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
+    containers.map(|blocks| (blocks[0].0, blocks.iter().map(|place| place.3).collect())).collect()
+}
+
+/// Of each container of `before`, the blocks that now share a container lie in one run, and in the same order.
+fn assert_order_is_kept(before: &[(ContainerId, Vec<Address>)], after: &[(ContainerId, Vec<Address>)]) {
+    assert!(after.iter().any(|(id, _)| before.iter().all(|(old, _)| old != id)), "nothing was rewritten");
+    for ((_, old), (_, new)) in before.iter().flat_map(|old| after.iter().map(move |new| (old, new))) {
+        let moved: Vec<_> = old.iter().copied().filter(|address| new.contains(address)).collect();
+        assert!(moved.is_empty() || new.windows(moved.len()).any(|run| run == moved));
+    }
 }
 
 fn assert_restorable(grid: &SimGrid, streams: &[(String, Bytes)]) {
@@ -35,53 +56,67 @@ fn assert_restorable(grid: &SimGrid, streams: &[(String, Bytes)]) {
 }
 
 #[test]
-fn a_quiet_grid_brings_each_streams_blocks_together_and_then_rests() {
-    let (grid, streams) = interleaved();
-    let containers = || grid.durable_copy(&grid.peers()[0]).containers(grid.supernode().prefix);
-    let before = depth(&grid);
-    assert!(!grid.has_reached("regrouped containers"), "it did not wait for the backups to end");
-
-    grid.watch_fragments(2 * QUIET);
-    grid.assert_reached("regrouped containers");
-    assert!(depth(&grid) * 2 <= before, "from {before} deep to {}", depth(&grid));
-    let settled = containers();
-    grid.wait(2 * QUIET);
-    assert_eq!(containers(), settled);
+fn compaction_keeps_blocks_in_the_order_in_which_they_were_written_and_then_rests() {
+    let (grid, streams) = half_deleted();
+    let before = layout(&grid);
+    grid.collect();
+    let after = layout(&grid);
+    assert_order_is_kept(&before, &after);
+    grid.watch_fragments(Duration::from_secs(40));
+    assert_eq!(layout(&grid), after);
     assert_restorable(&grid, &streams);
 }
 
 #[test]
-fn a_grid_is_not_settled_until_it_has_regrouped_and_deleted_the_sources() {
-    let (grid, _) = interleaved();
+fn a_split_keeps_blocks_in_the_order_in_which_they_were_written() {
+    let mut shape = Shape { nodes: 12, ..Shape::default() };
+    shape.settings.split_at_bytes = 60_000;
+    let grid = SimGrid::new(7, shape);
+    grid.back_up("monday", &grid.data(20_000));
+    let before = layout(&grid);
+    grid.back_up("tuesday", &grid.data(60_000));
+    grid.wait(Duration::from_secs(60));
+    assert!(grid.map().supernodes.len() > 1);
+    assert_order_is_kept(&before, &layout(&grid));
+}
+
+/// Has garbage collected, and holds the compaction that follows when its first container is written but not recorded.
+fn stall_compaction(grid: &SimGrid) {
+    grid.hold(Leg::Reply, |_, _: Fill| true);
+    grid.execute(AdminCommand::Collect { audit: false });
+    grid.watch_fragments(Duration::from_secs(40));
+    assert!(!grid.has_reached("a rewritten container"));
+}
+
+#[test]
+fn a_grid_is_not_settled_until_it_has_compacted_and_deleted_the_sources() {
+    let (grid, _) = half_deleted();
     let is_settled = || grid.call(&grid.peers()[0], async |gateway| gateway.status().await).unwrap().settled;
     let containers = || grid.durable_copy(&grid.peers()[0]).containers(grid.supernode().prefix);
     grid.settle();
-    grid.hold(Leg::Reply, |_, _: Fill| true);
-    grid.wait(3 * QUIET);
-    assert!(!is_settled() && !grid.has_reached("regrouped containers"));
+    stall_compaction(&grid);
+    assert!(!is_settled());
 
     grid.let_go();
     while !is_settled() {}
     let settled = containers();
-    grid.assert_reached("regrouped containers");
-    grid.wait(2 * QUIET);
+    grid.assert_reached("a rewritten container");
+    grid.wait(Duration::from_secs(40));
     assert_eq!(containers(), settled);
 }
 
 #[test]
-fn a_regrouping_that_is_cut_short_loses_nothing() {
+fn a_compaction_that_is_cut_short_loses_nothing() {
     for strike_all in [false, true] {
-        let (grid, streams) = interleaved();
-        // The first of the new containers are in the chain, and the next is written but is not.
-        grid.hold(Leg::Reply, |_, fill: Fill| fill.wanted.first().is_some_and(|first| first.from.origin.0 > 1 << 31));
-        grid.watch_fragments(2 * QUIET);
-        assert!(grid.has_reached("a rewritten container") && !grid.has_reached("regrouped containers"));
+        let (grid, streams) = half_deleted();
+        stall_compaction(&grid);
         assert_restorable(&grid, &streams);
 
         grid.strike(&if strike_all { grid.nodes() } else { grid.peers()[..1].to_vec() }, ProcessFault::PowerOff);
         grid.calm();
-        grid.wait(2 * QUIET);
+        grid.wait(Duration::from_secs(40));
         grid.collect();
+        grid.assert_reached("a rewritten container");
         grid.strike(&grid.peers()[..3], ProcessFault::Kill);
         assert_restorable(&grid, &streams);
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridvault_api::{AdminCommand, Error, Gateway, Key, NewBlock, Pace};
-use gridvault_block::{Address, Block, Compressed, Domain, Origin};
+use gridvault_block::{Address, Block, Compressed, Domain};
 use gridvault_protocol::map::Slot;
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
@@ -29,7 +29,7 @@ fn terms(grid: &SimGrid) -> u64 {
 fn leaf(grid: &SimGrid) -> NewBlock {
     let data = grid.data(500);
     let address = Block::leaf(data.clone()).address(Domain::SHARED);
-    NewBlock { address, children: Vec::new(), compressed: Compressed::raw(data), origin: Origin::default() }
+    NewBlock { address, children: Vec::new(), compressed: Compressed::raw(data) }
 }
 
 fn time_to_fail<T>(grid: &SimGrid, node: &str, call: impl AsyncFnOnce(&dyn Gateway) -> Result<T, Error>) -> Duration {

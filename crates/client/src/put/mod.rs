@@ -40,7 +40,7 @@ use futures::{
     stream,
 };
 use gridvault_api::{self as api, Deletion, INCOMPLETE_MARKER, Key, Lock, MAX_METADATA_BYTES, Retention, Root, Until};
-use gridvault_block::{Domain, Origin, Receipt};
+use gridvault_block::{Domain, Receipt};
 use tokio::{sync::mpsc, time::sleep};
 
 use self::{
@@ -158,18 +158,18 @@ impl Client {
     /// Stores a stream without writing a root, for a caller that knows the root's metadata only at the end of the
     /// stream.
     ///
-    /// Nothing renews the returned receipt, so pass it to [`Client::change`] at once. `key` is only a locality hint.
-    pub async fn store(&self, key: &Key, source: impl Stream<Item = io::Result<Bytes>> + Send) -> Result<Receipt> {
+    /// Nothing renews the returned receipt, so pass it to [`Client::change`] at once.
+    pub async fn store(&self, _key: &Key, source: impl Stream<Item = io::Result<Bytes>> + Send) -> Result<Receipt> {
         let session = Session::new(self);
         let domain = session.domain().await?;
         let mut input =
             Source::Stream(Input::new(source.map_ok(Piece::Data), self.options.job_bytes(), Arc::default()));
         let first = input.first(self).await?;
         if !first.is_last {
-            return store_leaves(&session, key, false, leaves(self, domain, first, &mut input)).await;
+            return store_leaves(&session, false, leaves(self, domain, first, &mut input)).await;
         }
         for _ in 0..MAX_TRIES {
-            match store_leaves(&session, key, true, leaves(self, domain, first.clone(), &mut input)).await {
+            match store_leaves(&session, true, leaves(self, domain, first.clone(), &mut input)).await {
                 Err(error) if error.is_expired() => {}
                 outcome => return outcome,
             }
@@ -208,7 +208,7 @@ impl Put<'_> {
         let mut keeping = pin!(keep_alive(&upload));
         let top = tokio::select! {
             biased;
-            top = store_tree(&upload, self.domain, self.key, leaves(&session.client, self.domain, first, input)) => top?,
+            top = store_tree(&upload, self.domain, leaves(&session.client, self.domain, first, input)) => top?,
             error = &mut keeping => return Err(error),
         };
         // From here a renewal error must not cancel the root request, because the request's outcome would then be
@@ -281,13 +281,12 @@ fn invalid(why: impl Into<String>) -> Error {
 /// Stores the tree over `leaves` without writing a root, and returns the receipt of its top block.
 pub(crate) async fn store_leaves(
     session: &Session,
-    key: &Key,
     is_small: bool,
     leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send,
 ) -> Result<Receipt> {
     let (domain, progress) = (session.domain().await?, Progress::default());
     let upload = Upload::new(session, &progress, is_small);
-    let storing = async { upload.top_receipt(&store_tree(&upload, domain, key, leaves).await?).await };
+    let storing = async { upload.top_receipt(&store_tree(&upload, domain, leaves).await?).await };
     tokio::select! {
         biased;
         receipt = storing => receipt,
@@ -307,11 +306,10 @@ async fn keep_alive(upload: &Upload<'_>) -> Error {
 async fn store_tree<'u>(
     upload: &'u Upload<'u>,
     domain: Domain,
-    key: &Key,
     leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send,
 ) -> Result<Pending> {
     let (waves, mut to_store) = mpsc::unbounded_channel();
-    let mut tree_builder = TreeBuilder::new(upload, domain, Origin::of_stream(key.address()), waves);
+    let mut tree_builder = TreeBuilder::new(upload, domain, waves);
     let building = async move {
         tree_builder.push_leaves(leaves).await?;
         Ok(tree_builder.close().await)

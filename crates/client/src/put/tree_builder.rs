@@ -7,7 +7,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use gridvault_block::{Domain, Origin};
+use gridvault_block::Domain;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::{Instant, timeout_at},
@@ -32,9 +32,6 @@ pub(super) struct TreeBuilder<'a> {
     upload: &'a Upload<'a>,
     domain: Domain,
     builder: Builder<Pending>,
-    start: Origin,
-    /// The offset of the next leaf in the stream.
-    offset: u64,
     window: Arc<Semaphore>,
     window_permits: usize,
     wave: Vec<Parent>,
@@ -45,15 +42,13 @@ pub(super) struct TreeBuilder<'a> {
 }
 
 impl<'a> TreeBuilder<'a> {
-    pub fn new(upload: &'a Upload<'a>, domain: Domain, start: Origin, waves: mpsc::UnboundedSender<Wave<'a>>) -> Self {
+    pub fn new(upload: &'a Upload<'a>, domain: Domain, waves: mpsc::UnboundedSender<Wave<'a>>) -> Self {
         let options = upload.session.client.options;
         let window_permits = (options.window_bytes / PERMIT_BYTES).clamp(1, 1 << 24);
         Self {
             upload,
             domain,
             builder: Builder::new(options.chunking, domain),
-            start,
-            offset: 0,
             window: Arc::new(Semaphore::new(window_permits)),
             window_permits,
             wave: Vec::new(),
@@ -90,11 +85,8 @@ impl<'a> TreeBuilder<'a> {
         if child.subtree.height > 0 {
             self.upload.progress.done.add(child.subtree.bytes);
         }
-        let origin = self.start.after(self.offset);
-        self.offset += child.subtree.bytes;
-        let completed = self
-            .builder
-            .push(child, Pending { block_ref: self.upload.receipt_table.block_ref(child.address), data, origin });
+        let completed =
+            self.builder.push(child, Pending { block_ref: self.upload.receipt_table.block_ref(child.address), data });
         self.hand_over(completed).await;
     }
 
@@ -119,13 +111,12 @@ impl<'a> TreeBuilder<'a> {
         while let Some(Pointer { itself, data, children }) = completed {
             let leaf_bytes = if itself.subtree.height == 1 { itself.subtree.bytes } else { 0 };
             let block_ref = receipt_table.block_ref(itself.address);
-            let origin = children.first().map_or(self.start, |child| child.origin);
-            let pending = Pending { block_ref: receipt_table.block_ref(itself.address), data: None, origin };
+            let pending = Pending { block_ref: receipt_table.block_ref(itself.address), data: None };
             if block_ref.claim() {
                 // A leaf whose data is in memory may pin the whole source buffer that it was cut from.
                 let pinned = if children.iter().any(|child| child.data.is_some()) { leaf_bytes as usize } else { 0 };
                 let share = self.take_share(pinned / PERMIT_BYTES + children.len()).await;
-                self.add_to_wave(Parent { block_ref, data, children, origin, leaf_bytes, share });
+                self.add_to_wave(Parent { block_ref, data, children, leaf_bytes, share });
             } else {
                 self.upload.progress.done.add(leaf_bytes);
             }

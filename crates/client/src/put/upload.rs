@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::try_join_all;
 use gridvault_api::{Answer, MAX_ADDRESSES, NewBlock};
-use gridvault_block::{Address, Compressed, Origin, Receipt};
+use gridvault_block::{Address, Compressed, Receipt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{
@@ -35,7 +35,6 @@ pub(super) struct Pending {
     pub block_ref: BlockRef,
     /// A leaf's data, until the grid has been queried for the leaf. `None` for other blocks.
     pub data: Option<Bytes>,
-    pub origin: Origin,
 }
 
 /// A pointer block that has been claimed in the receipt table.
@@ -43,7 +42,6 @@ pub(super) struct Parent {
     pub block_ref: BlockRef,
     pub data: Bytes,
     pub children: Vec<Pending>,
-    pub origin: Origin,
     /// The total size of the children that are leaves.
     pub leaf_bytes: u64,
     /// The block's share of the window. Each missing leaf takes its own part of the share with it to the write queue.
@@ -120,12 +118,7 @@ impl<'a> Upload<'a> {
         let compressed = Compressed::new(&parent.data);
         for _ in 0..MAX_TRIES {
             let children = self.receipts(&parent.children).await?;
-            let block = NewBlock {
-                address: parent.block_ref.address,
-                children,
-                compressed: compressed.clone(),
-                origin: parent.origin,
-            };
+            let block = NewBlock { address: parent.block_ref.address, children, compressed: compressed.clone() };
             let (stored, outcome) = oneshot::channel();
             self.write_queue.push_pointer(NewPointer { block, stored });
             if outcome.await.is_ok() {
@@ -159,7 +152,7 @@ impl<'a> Upload<'a> {
         if let Some(data) = top.data.clone()
             && top.block_ref.claim()
         {
-            let leaf = NewLeaf { address: top.block_ref.address, data, origin: top.origin, share: None };
+            let leaf = NewLeaf { address: top.block_ref.address, data, share: None };
             self.write_batch(Batch { leaves: vec![leaf], pointers: Vec::new() }).await?;
         }
         top.block_ref.state().receipt().ok_or(Error::EXPIRED)
@@ -205,7 +198,7 @@ impl Parent {
             let data = child.data.take().filter(|_| child.block_ref.claim())?;
             let share =
                 spare.as_mut().and_then(|spare| spare.split(spare.num_permits().min(data.len() / PERMIT_BYTES)));
-            Some(NewLeaf { address: child.block_ref.address, data, origin: child.origin, share })
+            Some(NewLeaf { address: child.block_ref.address, data, share })
         };
         self.children.iter_mut().filter_map(claim).collect()
     }

@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::NewBlock;
-use gridvault_block::{Address, Origin};
+use gridvault_block::Address;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, oneshot},
@@ -31,7 +31,6 @@ pub(super) const DEFER_FOR: Duration = Duration::from_millis(700);
 pub(super) struct NewLeaf {
     pub address: Address,
     pub data: Bytes,
-    pub origin: Origin,
     pub share: Option<OwnedSemaphorePermit>,
 }
 

@@ -163,10 +163,10 @@ fn split_evenly<T>(items: Vec<T>, limit: usize, weight: impl Fn(&T) -> usize) ->
     groups
 }
 
-fn compress_leaf(NewLeaf { address, data, origin, share }: NewLeaf) -> OutgoingBlock {
+fn compress_leaf(NewLeaf { address, data, share }: NewLeaf) -> OutgoingBlock {
     let compressed = Compressed::new(&data);
     // The copy frees memory: the bytes are a slice of the source's buffer, or of a buffer sized for the worst case.
     let compressed = Compressed { bytes: Bytes::copy_from_slice(&compressed.bytes), ..compressed };
     let share = share.and_then(|mut share| share.split(share.num_permits().min(compressed.bytes.len() / PERMIT_BYTES)));
-    OutgoingBlock { block: NewBlock { address, children: Vec::new(), compressed, origin }, _share: share, stored: None }
+    OutgoingBlock { block: NewBlock { address, children: Vec::new(), compressed }, _share: share, stored: None }
 }

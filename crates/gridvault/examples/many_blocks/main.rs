@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use gridvault_api::{BlockApi, NewBlock, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Block, Compressed, Domain, Origin, Receipt};
+use gridvault_block::{Block, Compressed, Domain, Receipt};
 use gridvault_grpc::{ClientConfig, Remote};
 
 use crate::trees::{BACKUP_BLOCKS, FAN_OUT, Tree};
@@ -64,7 +64,6 @@ impl Grid {
             address: block.address(Domain::SHARED),
             children: children.next().unwrap_or_default().to_vec(),
             compressed: Compressed::raw(block.data.clone()),
-            origin: Origin::default(),
         };
         let blocks: Vec<_> = blocks.iter().map(new).collect();
         self.call(number, |gateway| gateway.write(blocks.clone(), pace)).await

@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use gridvault_block::{Block, Compressed, Domain, Origin, Subtree};
+use gridvault_block::{Block, Compressed, Domain, Subtree};
 use gridvault_node::inspect::Inspector;
 use gridvault_os::OsDisk;
 use gridvault_platform::Disk;
@@ -114,7 +114,7 @@ impl Bed {
             fs::write(folder.join(name), fragments.concat())?;
         }
         let record = |(address, shape, encoded): &(_, Shape, Encoded)| {
-            let location = Location { container, offset, payload: encoded.payload, origin: Origin::default() };
+            let location = Location { container, offset, payload: encoded.payload };
             offset = location.end();
             Record::Block { address: *address, shape: shape.clone(), location, oldest_receipt: None }
         };

@@ -25,8 +25,6 @@ const PEER_LISTEN: &str = "127.0.0.1:7411";
 pub const GATEWAY_LISTEN: &str = "127.0.0.1:7412";
 /// The async tasks only pass messages around. Hashing, erasure coding and disk I/O have their own threads.
 const MAX_THREADS: usize = 8;
-/// At 96 nodes the relay's extra hop halves backup throughput, and at 240 it gains about what it costs.
-const RELAY_FROM_NODES: usize = 400;
 
 #[derive(Args)]
 pub struct Run {
@@ -78,9 +76,6 @@ pub struct Options {
     /// Threads for the network and the protocols [default: one for each core, up to 8]
     #[arg(long, value_name = "N")]
     pub threads: Option<usize>,
-    /// In a grid of at least this many nodes, relay queries and writes through a few neighbours [default: 400]
-    #[arg(long, value_name = "NODES")]
-    pub relay_from: Option<usize>,
 }
 
 impl Run {
@@ -123,7 +118,6 @@ async fn serve(options: Options, security: Security, disks: Vec<Arc<dyn Disk>>) 
     };
     let config = NodeConfig {
         info: info.clone(),
-        relay_from_nodes: options.relay_from.unwrap_or(RELAY_FROM_NODES),
         coordinators: if options.coordinators.is_empty() {
             vec![coordinator::LISTEN.into()]
         } else {

@@ -66,9 +66,6 @@ pub struct SettingsOptions {
     /// The smallest size of a supernode's log at which a checkpoint is written [default: 4MiB]
     #[arg(long, value_name = "SIZE")]
     checkpoint_after: Option<Size>,
-    /// How long a node is without clients before it lays each stream's blocks together, for faster restores [default: 5m]
-    #[arg(long, value_name = "DURATION")]
-    regroup_after: Option<Span>,
 }
 
 impl SettingsOptions {
@@ -84,7 +81,6 @@ impl SettingsOptions {
             budget_bytes_per_second: self.budget.map_or(usual.budget_bytes_per_second, Size::bytes),
             container_bytes: self.container_size.map_or(usual.container_bytes, Size::bytes),
             checkpoint_after_bytes: self.checkpoint_after.map_or(usual.checkpoint_after_bytes, Size::bytes),
-            regroup_after: self.regroup_after.map_or(usual.regroup_after, Span::duration),
         }
     }
 }

@@ -17,7 +17,7 @@ use gridvault_api::{
     Grant, Key, ListRequest, Lock, NewBlock, NewToken, Pace, RequestId, Retention, Role, Root, RootRequest, Serial,
     Token, TokenKey, Until, Version,
 };
-use gridvault_block::{Block, Compressed, Domain, Origin, Receipt};
+use gridvault_block::{Block, Compressed, Domain, Receipt};
 use gridvault_grpc::{ClientConfig, Remote};
 
 use crate::harness::{Grid, MIB, Outcome, Retrying, TIMEOUT, data, recipe, wait_until};
@@ -48,8 +48,8 @@ fn key(name: &str) -> Key {
 
 fn block(domain: Domain, data: &'static str, children: &[Receipt]) -> Vec<NewBlock> {
     let block = Block { data: data.into(), children: children.iter().map(|child| child.address).collect() };
-    let (address, origin) = (block.address(domain), Origin::default());
-    vec![NewBlock { address, children: children.to_vec(), compressed: Compressed::raw(block.data), origin }]
+    let address = block.address(domain);
+    vec![NewBlock { address, children: children.to_vec(), compressed: Compressed::raw(block.data) }]
 }
 
 fn retention(name: &str, receipt: Receipt) -> RootRequest {
@@ -364,7 +364,7 @@ async fn what_a_small_request_can_make_the_grid_hold_or_decompress_is_bounded() 
 
     let zeros = Block { data: vec![0; 1 << 20].into(), children: Vec::new() };
     let (address, compressed) = (zeros.address(Domain::SHARED), Compressed::new(&zeros.data));
-    let zeros = NewBlock { address, children: Vec::new(), compressed, origin: Origin::default() };
+    let zeros = NewBlock { address, children: Vec::new(), compressed };
     let leaf = client.write(vec![zeros.clone(); 16], Pace::Prompt).await.unwrap()[0];
     assert!(is_invalid(refusal(client.write(vec![zeros; 17], Pace::Prompt).await)));
 

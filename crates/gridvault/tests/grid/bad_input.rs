@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use gridvault_api::{BlockApi, Error, MAX_ADDRESSES, NewBlock, Pace, RequestId, Retention, RootRequest};
 use gridvault_block::{
-    Address, Block, Codec, Compressed, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, Origin, Receipt, Subtree,
+    Address, Block, Codec, Compressed, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, Receipt, Subtree,
 };
 
 use crate::harness::{Grid, MIB, data, recipe, wait_until};
@@ -20,7 +20,6 @@ fn block(data: impl Into<Bytes>, children: &[Receipt]) -> NewBlock {
         address: block.address(Domain::SHARED),
         children: children.to_vec(),
         compressed: Compressed::raw(block.data),
-        origin: Origin::default(),
     }
 }
 

@@ -49,6 +49,7 @@ const GATEWAYS_NAMED: usize = 32;
 pub struct Gateway {
     host: Arc<dyn Host>,
     router: Router,
+    sender: u32,
     block_reader: Arc<BlockReader>,
     postponements: Arc<Postponements>,
     write_throttle: Arc<WriteThrottle>,
@@ -63,12 +64,8 @@ impl Gateway {
     pub fn new(node: &Node, grant: Grant, token_key: Option<TokenKey>) -> Self {
         Self {
             host: node.host.clone(),
-            router: Router {
-                map: node.map.clone(),
-                coordinators: node.coordinators.clone(),
-                rpc: node.rpc.clone(),
-                relay: node.relay.clone(),
-            },
+            router: Router { map: node.map.clone(), coordinators: node.coordinators.clone(), rpc: node.rpc.clone() },
+            sender: node.sender,
             block_reader: node.block_reader.clone(),
             postponements: node.postponements.clone(),
             write_throttle: node.write_throttle.clone(),
@@ -96,11 +93,7 @@ impl Gateway {
 
     /// Checks a new block's size and its children's receipts, and returns the block in the form that its leader takes.
     /// The leader checks the block's hash.
-    fn check_block(
-        &self,
-        map: &Map,
-        NewBlock { address, children, compressed, origin }: NewBlock,
-    ) -> Result<BlockWrite> {
+    fn check_block(&self, map: &Map, NewBlock { address, children, compressed }: NewBlock) -> Result<BlockWrite> {
         let largest = compressed.bytes.len().max(compressed.data_bytes as usize);
         if largest > MAX_DATA_BYTES {
             return Err(BadBlock::TooLarge(largest).into());
@@ -114,7 +107,6 @@ impl Gateway {
             shape: Shape { domain: self.grant.domain, subtree, children },
             oldest_receipt,
             compressed,
-            origin,
         })
     }
 
@@ -191,9 +183,13 @@ impl BlockApi for Gateway {
         }
         let timing = self.meter.begin(|served| &mut served.writes);
         let _permit = self.write_throttle.acquire(weight, pace).await;
-        let receipts =
-            scatter(&self.router, &uploads, |upload| upload.address, |leader, uploads| Write { leader, uploads, pace })
-                .await?;
+        let receipts = scatter(
+            &self.router,
+            &uploads,
+            |upload| upload.address,
+            |leader, uploads| Write { leader, uploads, sender: self.sender, pace },
+        )
+        .await?;
         self.postpone_for(&receipts);
         timing.succeeded(receipts.iter().filter(|it| it.subtree.height == 0).map(|leaf| leaf.subtree.bytes));
         Ok(receipts)

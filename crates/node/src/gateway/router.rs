@@ -10,7 +10,7 @@ use gridvault_wire::{Fault, Request};
 use tokio::time::sleep;
 
 use super::retries::Retries;
-use crate::{coordinator_link::CoordinatorLink, local_map::LocalMap, relay::Relay, rpc::Rpc};
+use crate::{coordinator_link::CoordinatorLink, local_map::LocalMap, rpc::Rpc};
 
 /// How long to wait for a leader that is alive. Giving up on a busy leader sooner would only add a retry to its load.
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -21,7 +21,6 @@ pub struct Router {
     pub map: Arc<LocalMap>,
     pub coordinators: Arc<CoordinatorLink>,
     pub rpc: Arc<Rpc>,
-    pub relay: Arc<Relay>,
 }
 
 impl Router {
@@ -37,39 +36,21 @@ impl Router {
         self.ask_leader(supernode_of(&*self.map.current()?, &address)?, request).await
     }
 
+    /// Makes one attempt. Waits for the reply only while the leader is alive and the map still names it.
     pub async fn ask_leader<R: Request>(
         &self,
         supernode: &Supernode,
         request: impl FnOnce(Leader) -> R,
     ) -> Result<R::Reply> {
-        self.send(supernode, false, request).await
-    }
-
-    /// Makes one attempt. Waits for the reply only while the leader is alive and the map still names it.
-    pub async fn send<R: Request>(
-        &self,
-        supernode: &Supernode,
-        may_relay: bool,
-        request: impl FnOnce(Leader) -> R,
-    ) -> Result<R::Reply> {
         let (node, leader) =
             supernode.leader().ok_or_else(|| Error::Unavailable("a supernode has no leader".into()))?;
         let request = request(leader);
-        let reply = async {
-            if may_relay && let Some(reply) = self.relay.ask(node, &request).await {
-                return reply;
-            }
-            tokio::select! {
-                biased;
-                reply = self.rpc.ask(node, &request, TIMEOUT) => reply,
-                fault = sleep(WATCH_AFTER).then(|()| self.rpc.until_silent(node)) => Err(fault),
-            }
-        };
         let is_deposed =
             |map: &Map| map.supernodes.get(&leader.prefix).and_then(Supernode::leader) != Some((node, leader));
         tokio::select! {
             biased;
-            reply = reply => Ok(reply?),
+            reply = self.rpc.ask(node, &request, TIMEOUT) => Ok(reply?),
+            fault = sleep(WATCH_AFTER).then(|()| self.rpc.until_silent(node)) => Err(fault.into()),
             _ = sleep(WATCH_AFTER).then(|()| self.map.wait_until(is_deposed)) => Err(Fault::Fenced.into()),
         }
     }

@@ -18,9 +18,6 @@ const FOLLOW_FOR: Duration = Duration::from_secs(5);
 /// Every client waits at least this long. In an older call, a pass counts as progress only if replies were still
 /// arriving near its end.
 const MIN_CLIENT_TIMEOUT: Duration = Duration::from_secs(15);
-/// A call for at most this many supernodes bypasses the relay, unless the grid is overloaded: it takes few packets, and
-/// its client may be in a hurry.
-const MAX_DIRECT: usize = 8;
 
 /// The items sent to one leader in one pass, and the leader's reply.
 struct Share<'a, A> {
@@ -46,11 +43,10 @@ pub async fn scatter<T: Clone, A, R: Request<Reply = Vec<A>>>(
         if groups.is_empty() {
             return Ok(answers.into_iter().flatten().collect());
         }
-        let may_relay = groups.len() > MAX_DIRECT || router.relay.is_strained();
         let mut asks = Vec::new();
         for (supernode, indexes) in groups {
             let share = indexes.iter().map(|&index| items[index].clone()).collect();
-            let reply = router.send(supernode, may_relay, |leader| request(leader, share));
+            let reply = router.ask_leader(supernode, |leader| request(leader, share));
             asks.push(async move { Share { supernode, indexes, reply: reply.await, replied: Instant::now() } });
         }
         let shares = join_all(asks).await;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use gridvault_api::Error;
-use gridvault_block::{Address, Epoch, Origin};
+use gridvault_block::{Address, Epoch};
 use gridvault_protocol::{
     SLOTS,
     erasure::Encoded,
@@ -34,7 +34,6 @@ pub enum Item {
         shape: Shape,
         oldest_receipt: Option<Epoch>,
         encoded: Encoded,
-        origin: Origin,
     },
 }
 
@@ -149,12 +148,12 @@ impl<'a> BatchBuilder<'a> {
             {
                 (Record::Touch { address, oldest_receipt }, None)
             }
-            Item::Block { address, shape, oldest_receipt, encoded, origin } => {
+            Item::Block { address, shape, oldest_receipt, encoded } => {
                 let (container, offset) = match self.blocks.last() {
                     Some((last, _)) => (last.container, last.end()),
                     None => self.place(),
                 };
-                let location = Location { container, offset, payload: encoded.payload, origin };
+                let location = Location { container, offset, payload: encoded.payload };
                 self.blocks.push((location, encoded));
                 (Record::Block { address, shape, location, oldest_receipt }, Some(location))
             }
@@ -212,7 +211,7 @@ mod tests {
         const { assert!(MAX_WRITE_BYTES + MAX_ADDRESSES * RECORD_WEIGHT <= MAX_PROPOSAL_BYTES) };
         let into = ContainerId { term: Term(u64::MAX), number: u32::MAX };
         let payload = Encoded::new(&Compressed::raw(vec![0; MAX_DATA_BYTES].into())).payload;
-        let copy = (Address([0; 32]), Location { container: into, offset: u32::MAX, payload, origin: Origin(0) });
+        let copy = (Address([0; 32]), Location { container: into, offset: u32::MAX, payload });
         // A container that is just short of its limit takes one more batch.
         let blocks = MAX_CONTAINER_BLOCKS as usize + (BATCH_BYTES + MAX_PROPOSAL_BYTES) / RECORD_WEIGHT;
         assert!(Item::Record(Record::Rewrite { into, copies: vec![copy; blocks] }).weight() <= MAX_PROPOSAL_BYTES);

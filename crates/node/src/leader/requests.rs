@@ -78,7 +78,7 @@ impl Leader {
     }
 
     /// Verifies and erasure-codes blocks, and returns their receipts once all 12 peers have the fragments on disk.
-    pub async fn write(&self, Write { uploads, pace, .. }: Write) -> Result<Vec<Receipt>, Fault> {
+    pub async fn write(&self, Write { uploads, sender, pace, .. }: Write) -> Result<Vec<Receipt>, Fault> {
         let (map, state) = self.ready_for_writers().await?;
         if !uploads.iter().all(|upload| state.honours(upload.oldest_receipt)) {
             return Err(Error::Expired.into());
@@ -86,8 +86,8 @@ impl Leader {
         if !uploads.iter().all(|upload| state.prefix.contains(&upload.address)) {
             return Err(Fault::Misdirected);
         }
-        if let (Pace::Bulk, Some(upload)) = (pace, uploads.first()) {
-            self.beat.note_write(upload.origin);
+        if pace == Pace::Bulk {
+            self.beat.note_write(sender);
         }
         // A full grid still accepts duplicates, but only within a domain: the addresses have not been verified yet, and
         // the answer must not reveal that another domain has a block.
@@ -311,14 +311,14 @@ struct Verified {
 /// Returns all the blocks, and an item for each that is not a hit.
 fn verify_and_encode(uploads: Vec<BlockWrite>, hits: Vec<bool>) -> Result<(Vec<Verified>, Vec<Item>), BadBlock> {
     let (mut blocks, mut items) = (Vec::with_capacity(uploads.len()), Vec::new());
-    for (BlockWrite { address, shape, oldest_receipt, compressed, origin }, is_hit) in uploads.into_iter().zip(hits) {
+    for (BlockWrite { address, shape, oldest_receipt, compressed }, is_hit) in uploads.into_iter().zip(hits) {
         let actual = Address::of(shape.domain, shape.children(), &compressed.decompress()?);
         if actual != address {
             return Err(BadBlock::WrongAddress { expected: address, actual });
         }
         blocks.push(Verified { address, shape: (&shape).into(), is_hit });
         if !is_hit {
-            items.push(Item::Block { address, shape, oldest_receipt, encoded: Encoded::new(&compressed), origin });
+            items.push(Item::Block { address, shape, oldest_receipt, encoded: Encoded::new(&compressed) });
         }
     }
     Ok((blocks, items))

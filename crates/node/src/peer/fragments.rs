@@ -132,7 +132,6 @@ impl FragmentReader {
         if reach == Reach::Exact {
             return read.await;
         }
-        self.budget.note_a_reader();
         let _place =
             self.restore_places.try_acquire().map_err(|_| Fault::NotNow("too many restores are waiting".into()))?;
         let _turn = within(QUEUE_TIMEOUT, "other restores", self.restore_turns.acquire()).await?;

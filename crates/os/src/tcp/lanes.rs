@@ -7,17 +7,8 @@ use gridvault_platform::{Lane, Service};
 use tokio::sync::Semaphore;
 
 /// The lanes, in the order of their numbers on the wire.
-pub const LANES: [Lane; 9] = [
-    Lane::Control,
-    Lane::Read,
-    Lane::Copy,
-    Lane::Append,
-    Lane::Ask,
-    Lane::Write,
-    Lane::Background,
-    Lane::PassAsk,
-    Lane::PassWrite,
-];
+pub const LANES: [Lane; 7] =
+    [Lane::Control, Lane::Read, Lane::Copy, Lane::Append, Lane::Ask, Lane::Write, Lane::Background];
 
 pub fn number(lane: Lane) -> usize {
     match lane {
@@ -28,8 +19,6 @@ pub fn number(lane: Lane) -> usize {
         Lane::Ask => 4,
         Lane::Write => 5,
         Lane::Background => 6,
-        Lane::PassAsk => 7,
-        Lane::PassWrite => 8,
     }
 }
 
@@ -41,9 +30,7 @@ fn limits(lane: Lane) -> (usize, usize) {
         Lane::Copy => (128, 64 << 20),
         // Large, so that requests that wait for one stalled disk leave space for the node's other disks.
         Lane::Append => (8192, 256 << 20),
-        Lane::Control | Lane::Ask | Lane::Write | Lane::PassAsk | Lane::PassWrite | Lane::Background => {
-            (4096, 64 << 20)
-        }
+        Lane::Control | Lane::Ask | Lane::Write | Lane::Background => (4096, 64 << 20),
     }
 }
 

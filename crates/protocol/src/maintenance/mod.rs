@@ -5,7 +5,7 @@ mod rewrites;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
@@ -41,8 +41,6 @@ pub enum MaintenanceTask {
     Reexamine(ContainerId),
     /// Copy the undamaged blocks of these containers into a new container.
     Rewrite(Vec<ContainerId>),
-    /// Like `Rewrite`, but into several containers, each with its own range of origins.
-    Regroup(Vec<ContainerId>),
     /// Close the open container, since only closed containers are checked or rewritten.
     Close,
     CheckLog(u8),
@@ -70,8 +68,6 @@ pub struct TaskPlanner<'a> {
     pub checkpoint_overdue: bool,
     /// Backups are coming in.
     pub busy: bool,
-    /// The time since this node last served a backup or a restore.
-    pub quiet_for: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -81,7 +77,7 @@ pub struct MaintenanceTasks {
     pub scrubbed: bool,
     /// There is too little left to gain from compaction.
     pub compacted: bool,
-    /// Some container is due to be compacted or regrouped, though that may have to wait for other work.
+    /// Some container is due to be compacted, though that may have to wait for other work.
     pub rewriting: bool,
 }
 
@@ -104,12 +100,8 @@ impl TaskPlanner<'_> {
         // An owner that is still fetching the last checkpoint could not seal the next.
         let checkpoint = checkpoint.filter(|_| logs.is_empty());
         let logs = logs.into_iter().map(MaintenanceTask::CheckLog).collect();
-        let regrouping = rewrites.is_empty().then(|| self.regrouping()).flatten();
-        let rewriting = !writable || !rewrites.is_empty() || regrouping.is_some();
-        // Regrouping adds no redundancy and frees no space, so it waits for all work that does.
-        let regrouping = regrouping.filter(|_| compacted && !self.thorough).into_iter().collect();
-        let lists =
-            [urgent, reexaminations, logs, checkpoint.into_iter().collect(), repairs, rewrites, scrubbing, regrouping];
+        let rewriting = !writable || !rewrites.is_empty();
+        let lists = [urgent, reexaminations, logs, checkpoint.into_iter().collect(), repairs, rewrites, scrubbing];
         MaintenanceTasks {
             list: lists.into_iter().flatten().filter(|task| writable || *task != MaintenanceTask::Close).collect(),
             scrubbed,

@@ -1,12 +1,11 @@
-//! Compaction: chooses the containers to rewrite, whether to finish a split, to reclaim garbage, or to bring a stream's
-//! blocks together.
+//! Compaction: chooses the containers to rewrite, whether to finish a split, to reclaim garbage, or to merge small
+//! ones.
 
 use std::collections::BTreeSet;
 
 use super::{MaintenanceTask, TaskPlanner};
 use crate::{
     manifest::{ContainerId, MAX_CONTAINER_BLOCKS},
-    regroup,
     state::Container,
     survey::{Finding, Possession},
 };
@@ -14,8 +13,6 @@ use crate::{
 /// A container from before a split is deleted only when all the children have rewritten their share. To let a nearly
 /// full grid split, no child gets more than this many containers ahead of the others.
 const MAX_CONTAINERS_AHEAD: usize = 16;
-/// A grid that is never quiet regroups anyway once this many groups are waiting, which is nearly two nights of backups.
-const MAX_GROUPS_WAITING: usize = 16;
 
 /// The thresholds at which compaction is worth its cost.
 struct CompactionThresholds {
@@ -30,7 +27,6 @@ impl CompactionThresholds {
 impl TaskPlanner<'_> {
     /// Inherited containers, oldest first; then those with much garbage; then small ones, merged.
     pub(super) fn rewrites(&self) -> Vec<MaintenanceTask> {
-        let full = self.any_full();
         let thresholds = self.thresholds();
         let garbage_percent =
             |container: &Container| u64::from(container.garbage_bytes()) * 100 / u64::from(container.length.max(1));
@@ -38,12 +34,10 @@ impl TaskPlanner<'_> {
         let own = self.in_reach().rev().filter(|finding| !self.state.inherits(finding.id));
         let (mut wasteful, tidy): (Vec<_>, Vec<_>) =
             own.partition(|finding| garbage_percent(&finding.container) >= thresholds.garbage_percent);
-        // A full disk needs the most free space for the least copying.
-        wasteful.sort_by_key(|finding| std::cmp::Reverse(garbage_percent(&finding.container)));
-        if !full {
-            // Otherwise garbage only breaks ties: containers with nearby origins are merged, which preserves the
-            // locality that regrouping has gained.
-            wasteful.sort_by_key(|finding| regroup::by_span(&finding.container));
+        if self.any_full() {
+            // A full disk needs the most free space for the least copying. Otherwise containers stay in the order in
+            // which they were made, so that neighbours are merged.
+            wasteful.sort_by_key(|finding| std::cmp::Reverse(garbage_percent(&finding.container)));
         }
         let is_small = |finding: &&Finding| {
             let Container { length, blocks, .. } = finding.container;
@@ -51,8 +45,7 @@ impl TaskPlanner<'_> {
                 && blocks < MAX_CONTAINER_BLOCKS / 4
                 && !self.is_open(finding.id)
         };
-        let mut small: Vec<_> = tidy.into_iter().filter(is_small).collect();
-        small.sort_by_key(|finding| regroup::by_span(&finding.container));
+        let small: Vec<_> = tidy.into_iter().filter(is_small).collect();
 
         let open =
             self.state.index.open_container().filter(|(_, open)| garbage_percent(open) >= thresholds.garbage_percent);
@@ -81,21 +74,6 @@ impl TaskPlanner<'_> {
             // time.
             CompactionThresholds { garbage_percent: if self.busy { 50 } else { 25 }, small_containers: 8 }
         }
-    }
-
-    /// Regrouping is due when no owner is full or behind, and the clients have gone quiet.
-    pub(super) fn regrouping(&self) -> Option<MaintenanceTask> {
-        let settled =
-            |finding: &Finding| !finding.owners.contains(&Possession::Lacks) && !self.state.inherits(finding.id);
-        if self.any_full() || !self.findings.iter().all(settled) {
-            return None;
-        }
-        // A damaged block would stay behind, and its container would be chosen again and again.
-        let damaged: BTreeSet<_> = self.state.index.damaged().map(|(_, _, entry)| entry.location.container).collect();
-        let movable = self.in_reach().filter(|finding| !self.is_open(finding.id) && !damaged.contains(&finding.id));
-        let groups = regroup::groups(movable.map(|finding| (finding.id, finding.container)).collect());
-        let due = self.quiet_for >= self.settings.regroup_after || groups.len() >= MAX_GROUPS_WAITING;
-        groups.into_iter().next().filter(|_| due).map(MaintenanceTask::Regroup)
     }
 
     /// The containers from before a split that this supernode may rewrite now.

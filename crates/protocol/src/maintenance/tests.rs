@@ -1,15 +1,13 @@
-use gridvault_block::Origin;
-
 use super::*;
 use crate::{
-    manifest::{Location, Record},
+    manifest::Record,
     map::{DiskId, Holder, Mount, NodeId, Slot},
     state::tests::{Chain, FRAGMENT, at, container, leaf},
     survey::{Held, compare},
 };
 
 /// Plans tasks for a supernode with one full container for each item of `fragments`, which says how many owners hold
-/// that container. All containers span the same origins.
+/// that container.
 fn tasks(fragments: &[usize], change: impl FnOnce(&mut TaskPlanner)) -> MaintenanceTasks {
     tasks_with_log(fragments, 0, change)
 }
@@ -17,7 +15,7 @@ fn tasks(fragments: &[usize], change: impl FnOnce(&mut TaskPlanner)) -> Maintena
 fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut TaskPlanner)) -> MaintenanceTasks {
     let mut chain = Chain::new();
     for number in 0..2 * fragments.len() as u32 {
-        let location = Location { origin: Origin(number % 2), ..at(container(1, number / 2), number % 2) };
+        let location = at(container(1, number / 2), number % 2);
         chain.append([leaf(number, location)]);
     }
     chain.append([Record::CloseContainer]);
@@ -45,7 +43,6 @@ fn tasks_with_log(fragments: &[usize], log_bytes: u64, change: impl FnOnce(&mut 
         thorough: false,
         checkpoint_overdue: false,
         busy: false,
-        quiet_for: Duration::ZERO,
     };
     change(&mut planner);
     planner.tasks()
@@ -67,13 +64,6 @@ fn r13_containers_with_the_fewest_fragments_are_filled_first() {
             fill(4, 11, Urgency::Normal)
         ]
     );
-}
-
-#[test]
-fn a_regrouping_that_waits_only_for_a_collection_to_end_is_due() {
-    assert!(!tasks(&[12; 4], |_| {}).rewriting);
-    let waiting = tasks(&[12; 4], |planner| (planner.quiet_for, planner.thorough) = (Duration::MAX, true));
-    assert!(waiting.list.is_empty() && waiting.compacted && waiting.rewriting, "{waiting:?}");
 }
 
 #[test]

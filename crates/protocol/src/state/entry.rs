@@ -1,10 +1,10 @@
-//! A block's entry in the deduplication index, and its encoding in about 21 bytes, used in memory and in checkpoints.
+//! A block's entry in the deduplication index, and its encoding in about 17 bytes, used in memory and in checkpoints.
 //!
 //! An encoded entry records the epoch in which it was written, and is interpreted against the current epoch when it is
 //! read. So entering an epoch rewrites no entry: touches age, round results take effect and condemned blocks disappear
 //! lazily, in [`Entry::read`].
 
-use gridvault_block::{Codec, Domain, Epoch, MAX_DATA_BYTES, Origin, Subtree};
+use gridvault_block::{Codec, Domain, Epoch, MAX_DATA_BYTES, Subtree};
 
 use super::EpochState;
 use crate::{
@@ -122,9 +122,9 @@ impl Entry {
         bytes.first_chunk().is_some_and(|word| u64::from_le_bytes(*word) >> REF_COUNT_SHIFT & 3 == 3)
     }
 
-    /// Appends the encoded entry, at most 142 bytes, as written in `epoch`.
+    /// Appends the encoded entry, at most 138 bytes, as written in `epoch`.
     pub(crate) fn write(&self, epoch: Epoch, to: &mut Vec<u8>) {
-        let Location { container, offset, payload, origin } = self.location;
+        let Location { container, offset, payload } = self.location;
         let sizes = [payload.data_bytes, payload.compressed_bytes, offset].map(u64::from);
         let wide = sizes.iter().zip(SIZES).any(|(size, (_, width))| size >> width != 0);
         let has_shape = self.shape != ShapeSummary::plain(payload.data_bytes);
@@ -139,7 +139,6 @@ impl Entry {
         }
         to.extend(word.to_le_bytes());
         to.extend(payload.digest.to_le_bytes());
-        to.extend(origin.0.to_le_bytes());
         varint::put_all(to, [container.term.0, container.number.into()]);
         if wide {
             varint::put_all(to, sizes);
@@ -183,8 +182,7 @@ impl Entry {
     #[inline]
     pub(crate) fn as_written(bytes: &[u8]) -> Option<(Self, Option<Epoch>)> {
         let (word, bytes) = bytes.split_first_chunk()?;
-        let (digest, bytes) = bytes.split_first_chunk()?;
-        let (origin, mut bytes) = bytes.split_first_chunk()?;
+        let (digest, mut bytes) = bytes.split_first_chunk()?;
         let (word, digest, bytes) = (u64::from_le_bytes(*word), u64::from_le_bytes(*digest), &mut bytes);
         let container = ContainerId { term: Term(varint::take(bytes)?), number: varint::take(bytes)? as u32 };
         let [data_bytes, compressed_bytes, offset] = match word & WIDE {
@@ -197,7 +195,7 @@ impl Entry {
         }
         let codec = if word & ZSTD == 0 { Codec::Raw } else { Codec::Zstd };
         let payload = Payload { codec, data_bytes, compressed_bytes, digest };
-        let location = Location { container, offset, payload, origin: Origin(u32::from_le_bytes(*origin)) };
+        let location = Location { container, offset, payload };
         let mut shape = ShapeSummary::plain(data_bytes);
         if word & HAS_SHAPE != 0 {
             let (domain, kind) = (Domain(varint::take(bytes)? as u32), varint::take(bytes)?);

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use gridvault_block::Origin;
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
@@ -17,19 +16,12 @@ pub struct Container {
     pub length: u32,
     pub live_bytes: u32,
     pub blocks: u32,
-    /// The least and the greatest origin of the blocks that have been put in it.
-    pub first_origin: Origin,
-    pub last_origin: Origin,
 }
 
 impl Container {
-    pub(super) fn add_block(&mut self, Location { payload, origin, .. }: Location) {
-        (self.first_origin, self.last_origin) = match self.blocks {
-            0 => (origin, origin),
-            _ => (self.first_origin.min(origin), self.last_origin.max(origin)),
-        };
+    pub(super) fn add_block(&mut self, location: Location) {
         self.blocks = self.blocks.saturating_add(1);
-        self.live_bytes = self.live_bytes.saturating_add(payload.fragment_bytes());
+        self.live_bytes = self.live_bytes.saturating_add(location.payload.fragment_bytes());
     }
 
     pub(super) fn remove_block(&mut self, location: Location) {
@@ -38,8 +30,6 @@ impl Container {
     }
 
     fn absorb(&mut self, more: Self) {
-        self.first_origin = self.first_origin.min(more.first_origin);
-        self.last_origin = self.last_origin.max(more.last_origin);
         self.blocks = self.blocks.saturating_add(more.blocks);
         self.live_bytes = self.live_bytes.saturating_add(more.live_bytes);
     }

@@ -5,7 +5,7 @@ use gridvault_api::{
     Act, Amendment, Condition, Deletion, Key, ListRequest, Lock, RequestId, Retention, Role, RootRequest, Serial,
     Until, Version,
 };
-use gridvault_block::{Codec, Origin, ReceiptKey, Subtree};
+use gridvault_block::{Codec, ReceiptKey, Subtree};
 
 use super::*;
 use crate::{
@@ -121,7 +121,7 @@ pub fn container(term: u64, number: u32) -> ContainerId {
 /// The place of a container's `index`th block.
 pub fn at(container: ContainerId, index: u32) -> Location {
     let payload = Payload { codec: Codec::Raw, data_bytes: 90, compressed_bytes: 90, digest: 0 };
-    Location { container, offset: index * FRAGMENT, payload, origin: Origin::default() }
+    Location { container, offset: index * FRAGMENT, payload }
 }
 
 pub fn leaf(number: u32, location: Location) -> Record {

@@ -12,7 +12,7 @@ use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, BlockApi, Deletion, Error, Key, ListRequest, NewBlock, Pace, RequestId, Result,
     Retention, Root, RootRequest, Version,
 };
-use gridvault_block::{Address, Compressed, Epoch, Origin, Receipt};
+use gridvault_block::{Address, Compressed, Epoch, Receipt};
 use rand::prelude::*;
 
 use super::{Load, account::Account, tap::Tap, tree::Tree};
@@ -133,7 +133,7 @@ impl Caller {
     pub fn pack(&mut self, tree: &Tree, children: Vec<Receipt>) -> NewBlock {
         let compressed =
             if self.dice.random() { Compressed::new(&tree.data) } else { Compressed::raw(tree.data.clone()) };
-        NewBlock { address: tree.address, children, compressed, origin: Origin::of_stream(tree.address) }
+        NewBlock { address: tree.address, children, compressed }
     }
 
     pub async fn write(&mut self, blocks: &[NewBlock]) -> Result<Vec<Receipt>> {

@@ -27,7 +27,7 @@ pub const INNER_PORTS: &str = "{ 7410, 7411 }";
 
 /// Everything that takes hours in service takes seconds here.
 const SETTINGS: &str = "--epoch-every 3s --postpone-at-most 3s --rebuild-after 8s --split-at 2MiB --slots-per-node 4 \
-                        --container-size 256KiB --checkpoint-after 32KiB --regroup-after 0s";
+                        --container-size 256KiB --checkpoint-after 32KiB";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -236,7 +236,7 @@ impl Grid {
                 )
             }
             Role::Node => format!(
-                "node run --credentials {own} --name {name} --host {name} --disk disk --capacity 2GiB --threads 2 --relay-from 80 \
+                "node run --credentials {own} --name {name} --host {name} --disk disk --capacity 2GiB --threads 2 \
                  --peer-listen {address}:7411 --gateway-listen {address}:7412 {}",
                 each(Role::Coordinator, |coordinator| format!("--coordinator {}:7410", coordinator.address)).join(" ")
             ),

@@ -36,7 +36,7 @@ pub struct Options {
     /// The faults to inject [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Kind>,
-    /// How many nodes the grid starts with. Its gateways are told to use relays from 80 on
+    /// How many nodes the grid starts with
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(16..=200))]
     nodes: u8,
     /// The program to test [default: the `gridvault` beside this one]

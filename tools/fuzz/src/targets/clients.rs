@@ -8,7 +8,7 @@ use gridvault_api::{
     AdminCommand, AdminReply, Amendment, AuditEventId, Condition, Deletion, Gateway, Grant, Health, Key, ListRequest,
     NewBlock, NewToken, Pace, RequestId, Result, Retention, Role, RootRequest, Serial, Until, Version,
 };
-use gridvault_block::{Address, Codec, Compressed, Domain, Epoch, Origin, Receipt};
+use gridvault_block::{Address, Codec, Compressed, Domain, Epoch, Receipt};
 use gridvault_protocol::map::Settings;
 use tokio::time::sleep;
 
@@ -138,7 +138,7 @@ impl Enemy<'_> {
     async fn write(&mut self, children: Vec<Receipt>, compressed: Compressed, copies: usize) -> Result<()> {
         let addresses: Vec<_> = children.iter().map(|child| child.address).collect();
         let address = Address::of(Domain::SHARED, &addresses, &compressed.decompress().unwrap_or_default());
-        let block = NewBlock { address, children, compressed, origin: Origin::of_stream(address) };
+        let block = NewBlock { address, children, compressed };
         let copies = copies.min(1 + (5 << 20) / block.weight());
         self.receipts.extend(self.gateway.write(vec![block; copies], Pace::Prompt).await?.pop());
         Ok(())

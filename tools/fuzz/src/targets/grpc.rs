@@ -139,7 +139,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let compressed = Some(Compressed { codec: 1, data_bytes: 16, payload: short.clone() });
     let (addresses, receipts) = (vec![address.clone()], vec![receipt.clone()]);
     let block =
-        NewBlock { address: address.clone(), children: receipts.clone(), compressed: compressed.clone(), origin: 7 };
+        NewBlock { address: address.clone(), children: receipts.clone(), compressed: compressed.clone() };
     let root = Root {
         key: key.clone(),
         version: 1,

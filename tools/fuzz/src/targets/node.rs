@@ -7,9 +7,7 @@ use gridvault_platform::Service;
 use gridvault_wire::{
     Request,
     control::Probe,
-    leader::{Announce, Write},
     peer::{Append, Find, Shard},
-    relay::{Asks, Parcel, PassAsks, PassWrites, Writes},
 };
 use tokio::time::{sleep, timeout};
 
@@ -76,13 +74,5 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let Shard { holder, prefix, .. } = decode(&first_batch[2..]).unwrap();
     let find = Find { holder, prefix, domain: Domain::SHARED, addresses: vec![Address([0; 32])] };
     let find = join(requests.iter().take(16).cloned().chain([encode(&(gridvault_wire::VERSION, Find::KIND, find))]));
-    // Nor does a small one send bundles.
-    let bundle = |kind: u8, of: u8| {
-        let inner = RECORDING.messages.iter().filter(|message| message.kind == of && !message.is_reply).take(2);
-        let parcels: Vec<_> = inner.map(|message| Parcel { to: holder.node, request: message.bytes.clone() }).collect();
-        join(requests.iter().take(16).cloned().chain([encode(&(gridvault_wire::VERSION, kind, parcels))]))
-    };
-    let asks = [PassAsks::KIND, Asks::KIND].map(|kind| bundle(kind, Announce::KIND));
-    let writes = [PassWrites::KIND, Writes::KIND].map(|kind| bundle(kind, Write::KIND));
-    singles.chain(beginnings).chain([find]).chain(asks).chain(writes).collect()
+    singles.chain(beginnings).chain([find]).collect()
 }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gridvault_api::{Error, Key, NewBlock, Pace};
-use gridvault_block::{Address, Block, Compressed, Domain, Origin, Receipt};
+use gridvault_block::{Address, Block, Compressed, Domain, Receipt};
 use gridvault_protocol::map::Map;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
@@ -33,12 +33,7 @@ fn key(name: &str) -> Key {
 }
 
 fn leaf(data: &Bytes, compressed: Compressed) -> NewBlock {
-    NewBlock {
-        address: Block::leaf(data.clone()).address(Domain::SHARED),
-        children: Vec::new(),
-        compressed,
-        origin: Origin::default(),
-    }
+    NewBlock { address: Block::leaf(data.clone()).address(Domain::SHARED), children: Vec::new(), compressed }
 }
 
 fn write(grid: &SimGrid, gateway: &str, block: &NewBlock) -> Result<(), Error> {
@@ -47,7 +42,7 @@ fn write(grid: &SimGrid, gateway: &str, block: &NewBlock) -> Result<(), Error> {
 
 fn parent_of(child: Receipt) -> NewBlock {
     let address = Address::of(Domain::SHARED, &[child.address], &[]);
-    NewBlock { address, children: vec![child], compressed: Compressed::raw(Bytes::new()), origin: Origin::default() }
+    NewBlock { address, children: vec![child], compressed: Compressed::raw(Bytes::new()) }
 }
 
 fn receipt(grid: &SimGrid, gateway: &str, address: Address) -> Receipt {

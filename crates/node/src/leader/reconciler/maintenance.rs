@@ -14,7 +14,6 @@ use gridvault_protocol::{
     maintenance::{MaintenanceTask, Urgency},
     manifest::{ContainerId, Location, Record, rewritten},
     map::{Holder, Slot},
-    regroup::lay_out,
     state::{Damage, State},
 };
 use gridvault_wire::{
@@ -46,23 +45,14 @@ impl Reconciler {
         &self,
         state: &State,
         task: &MaintenanceTask,
-        mut blocks: Vec<(Address, Location)>,
+        blocks: Vec<(Address, Location)>,
     ) -> Result<Vec<u8>, Fault> {
         match task {
             MaintenanceTask::Fill { container, slots, urgency } => {
                 return Ok(self.fill_in_place(state, *container, &blocks, slots, *urgency).await?.rotten_slots);
             }
             MaintenanceTask::Reexamine(container) => return self.reexamine(state, *container, &blocks).await,
-            MaintenanceTask::Rewrite(_) => {
-                blocks.sort_by_key(|(_, location)| location.origin);
-                self.rewrite(state, blocks).await?;
-            }
-            MaintenanceTask::Regroup(sources) => {
-                for part in lay_out(blocks, sources.len(), self.map.current()?.settings.container_length()) {
-                    self.rewrite(state, part).await?;
-                }
-                gridvault_protocol::mark("regrouped containers");
-            }
+            MaintenanceTask::Rewrite(_) => self.rewrite(state, blocks).await?,
             MaintenanceTask::Close => drop(self.sequencer.record(Record::CloseContainer).await?),
             MaintenanceTask::CheckLog(slot) => self.check_log(*slot).await?,
             MaintenanceTask::Checkpoint { thorough } => self.checkpoint(*thorough).await?,
@@ -142,8 +132,9 @@ impl Reconciler {
         Ok(self.chain.supernode.slots.iter().filter(lost_a_holder).count() > SLOTS - QUORUM)
     }
 
-    /// Copies blocks into a new container, and commits the move: the core of compaction. Damaged blocks stay behind,
-    /// with whatever fragments they have left.
+    /// Copies blocks into a new container, and commits the move: the core of compaction. Blocks keep their order, so
+    /// that those which were written together can still be read together. Damaged blocks stay behind, with whatever
+    /// fragments they have left.
     async fn rewrite(&self, state: &State, mut copies: Vec<(Address, Location)>) -> Result<(), Fault> {
         copies.retain(|(address, _)| state.index.damage(address).is_none());
         let into = self.chain.pins.new_container(self.chain.supernode.term);

@@ -184,7 +184,6 @@ impl Reconciler {
             thorough,
             checkpoint_overdue: self.sequencer.is_checkpoint_overdue(),
             busy: self.budget.is_busy(),
-            quiet_for: self.budget.quiet_for(),
         };
         let tasks = planner.tasks();
 

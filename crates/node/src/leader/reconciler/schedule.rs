@@ -114,7 +114,7 @@ fn containers_of(task: &MaintenanceTask) -> &[ContainerId] {
         MaintenanceTask::Fill { container, .. } | MaintenanceTask::Reexamine(container) => {
             std::slice::from_ref(container)
         }
-        MaintenanceTask::Rewrite(sources) | MaintenanceTask::Regroup(sources) => sources,
+        MaintenanceTask::Rewrite(sources) => sources,
         MaintenanceTask::Close | MaintenanceTask::CheckLog(_) | MaintenanceTask::Checkpoint { .. } => &[],
     }
 }

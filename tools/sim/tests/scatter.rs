@@ -1,14 +1,12 @@
-//! A call for many blocks meets many nodes, and in a large grid goes through more. No one of them can fail it.
+//! A call for many blocks meets many nodes. No one of them can fail it.
 
 use std::time::Duration;
 
 use gridvault_api::{NewBlock, Pace};
-use gridvault_block::{Block, Compressed, Domain, Origin};
+use gridvault_block::{Block, Compressed, Domain};
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::leader::Write;
 use tokio::time::Instant;
-
-const LOST: &str = "a bundle that did not get through";
 
 fn large_grid() -> SimGrid {
     let mut shape = Shape { nodes: 80, ..Shape::default() };
@@ -24,7 +22,6 @@ fn new_blocks(grid: &SimGrid) -> Vec<NewBlock> {
         address: Block::leaf(data.clone()).address(Domain::SHARED),
         children: Vec::new(),
         compressed: Compressed::raw(data),
-        origin: Origin::default(),
     };
     (0..300).map(|_| leaf(grid.data(64))).collect()
 }
@@ -43,34 +40,18 @@ fn write_and_ask(grid: &SimGrid, gateway: &str) -> Duration {
     timed.unwrap()
 }
 
-/// The gateway that has the lowest number, and the next node in its row.
-fn neighbours(grid: &SimGrid) -> [String; 2] {
+fn two_nodes(grid: &SimGrid) -> [String; 2] {
     let map = grid.map();
     [0, 1].map(|place| map.nodes.values().nth(place).unwrap().info.name.clone())
 }
 
 #[test]
-fn a_neighbour_that_cannot_pass_a_request_on_is_gone_round() {
-    let grid = large_grid();
-    let [gateway, neighbour] = neighbours(&grid);
-    write_and_ask(&grid, &gateway);
-    assert!(!grid.has_reached(LOST));
-
-    // Nine is the side of the square, so this one is in the neighbour's column.
-    let below = grid.map().nodes.values().nth(10).unwrap().info.name.clone();
-    grid.cut(&[neighbour], &[below]);
-    write_and_ask(&grid, &gateway);
-    grid.assert_reached(LOST);
-}
-
-#[test]
-fn a_neighbour_that_dies_or_freezes_stalls_no_call_for_three_seconds() {
+fn a_node_that_dies_or_freezes_stalls_no_call_for_three_seconds() {
     for fault in [ProcessFault::Kill, ProcessFault::Freeze] {
         let grid = large_grid();
-        let [gateway, neighbour] = neighbours(&grid);
-        grid.strike(&[neighbour], fault);
+        let [gateway, other] = two_nodes(&grid);
+        grid.strike(&[other], fault);
         assert!(write_and_ask(&grid, &gateway) < Duration::from_secs(3));
-        grid.assert_reached(LOST);
         grid.wait(Duration::from_secs(4));
         assert!(write_and_ask(&grid, &gateway) < Duration::from_secs(1));
     }
