@@ -256,7 +256,7 @@ class Grid:
     def leaves(self, address, domain):
         children = self.children.get(address, [])
         key = b"gridvault block, v1\0" + struct.pack("<IQ", domain, len(children))
-        is_right = lambda data: data is not None and blake3.blake3(data + b"".join(children), key=key).digest() == address
+        is_right = lambda data: data is not None and blake3.blake3(data + b"".join(children), key=key).digest()[2:] == address[2:]
         data = next(filter(is_right, map(self.data_at, self.locations[address])), None)
         if data is None:
             sys.exit(f"too little is left of block {address.hex()}")

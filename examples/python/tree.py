@@ -73,7 +73,7 @@ class Grid:
             blocks = self.call("Read", api.ReadRequest(addresses=addresses)).blocks
             for address, block in zip(addresses, blocks):
                 data = decompress(block.compressed)
-                if address_of(domain, data, block.children) != address:
+                if address_of(domain, data, block.children)[2:] != address[2:]:  # The home is not checked.
                     raise ValueError(f"block {address.hex()} came back wrong")
                 yield from self.read(domain, block.children) if block.children else [data]
             addresses = addresses[len(blocks) :]

@@ -125,9 +125,22 @@ pub enum Pace {
 pub struct GridInfo {
     /// The caller's deduplication domain, which is an input to every address that the caller computes.
     pub domain: Domain,
+    /// How the domain's administrator wants new blocks to be placed.
+    pub placement: Placement,
     pub epoch: Epoch,
     /// Where other gateways listen, as `host:port`.
     pub gateways: Vec<String>,
+}
+
+/// How clients choose the homes of a domain's new blocks. It is advice to clients: the grid accepts any home.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Placement {
+    /// Each block goes to the home that its own hash gives, so every duplicate is found.
+    Exact,
+    /// Neighbouring new leaves share a home. That takes far fewer calls, and stores some duplicates twice.
+    #[default]
+    Grouped,
 }
 
 /// A block to be written.

@@ -20,7 +20,7 @@ pub use admin::{AdminApi, AdminCommand, AdminReply, ForgetCost, Preview};
 pub use audit_event::{Act, AuditEvent, AuditEventId, MAX_AUDIT_EVENTS};
 pub use blocks::{
     Answer, BlockApi, GridInfo, MAX_ADDRESSES, MAX_BASES, MAX_DECOMPRESSED_BYTES, MAX_READ_BYTES, MAX_WRITE_BYTES,
-    NewBlock, Pace, Reserve, StoredBlock, TRANSFER_TIMEOUT,
+    NewBlock, Pace, Placement, Reserve, StoredBlock, TRANSFER_TIMEOUT,
 };
 pub use error::{Error, Result};
 pub use root::{

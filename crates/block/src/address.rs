@@ -4,9 +4,48 @@ use std::{cmp::Ordering, fmt};
 
 use serde::{Deserialize, Serialize};
 
-/// The BLAKE3 hash that names a block. See [`crate::Block::address`].
+/// The name of a block: its [`Home`], and then its [`ContentHash`].
+///
+/// A block's identity is its whole address. The same content at two homes is two blocks, each with its own receipts,
+/// index entry and reference count.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Address(pub [u8; 32]);
+
+/// The first bytes of an address, which decide the block's supernode. The writer chooses them, so they may be anything:
+/// never assume that they are uniform.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Home(pub [u8; 2]);
+
+/// The part of an address that vouches for the block's content: the last 30 bytes of its BLAKE3 hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ContentHash(pub [u8; 30]);
+
+impl Address {
+    pub fn home(&self) -> Home {
+        Home([self.0[0], self.0[1]])
+    }
+
+    pub fn hash(&self) -> ContentHash {
+        let [_, _, hash @ ..] = self.0;
+        ContentHash(hash)
+    }
+
+    /// The address of the same content at another home.
+    #[must_use]
+    pub fn at(mut self, home: Home) -> Self {
+        [self.0[0], self.0[1]] = home.0;
+        self
+    }
+
+    /// 64 bits for filters and hash tables. They are uniform however homes are chosen, and differ between the homes of
+    /// one content.
+    #[inline]
+    pub fn fingerprint(&self) -> u64 {
+        // Multiplying by a large odd number spreads the home over all the bits.
+        let home = u64::from(u16::from_be_bytes(self.home().0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        self.0.last_chunk().copied().map_or(0, u64::from_le_bytes) ^ home
+    }
+}
 
 /// Addresses sort by their bytes. The first eight nearly always decide, and comparing them as an integer avoids a call
 /// to `memcmp`, which took a third of the time of a garbage collection round.

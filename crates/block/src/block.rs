@@ -26,18 +26,26 @@ impl Block {
         Self { children: Vec::new(), data: data.into() }
     }
 
+    /// The block's address at the home that its own hash gives.
     pub fn address(&self, domain: Domain) -> Address {
         Address::of(domain, &self.children, &self.data)
     }
 
     pub fn verify(self, domain: Domain, expected: Address) -> Result<Verified, BadBlock> {
-        let actual = self.address(domain);
-        if actual == expected { Ok(Verified(self)) } else { Err(BadBlock::WrongAddress { expected, actual }) }
+        expected.check(self.address(domain)).map(|()| Verified(self))
     }
 }
 
 impl Address {
-    /// The address of the block that has these children and this data.
+    /// Fails unless this address names the content whose address was computed as `actual`. Any home will do.
+    pub fn check(self, actual: Address) -> Result<(), BadBlock> {
+        match self.hash() == actual.hash() {
+            true => Ok(()),
+            false => Err(BadBlock::WrongAddress { expected: self, actual: actual.at(self.home()) }),
+        }
+    }
+
+    /// The address of the block that has these children and this data, at the home that its own hash gives.
     pub fn of(domain: Domain, children: &[Address], data: &[u8]) -> Self {
         // The domain and the number of children go into the key rather than in front of the data. That keeps the
         // encoding unambiguous, and a leaf aligned to BLAKE3's chunks, which it needs for its full speed.
@@ -100,6 +108,16 @@ mod tests {
         let child = Address([7; 32]);
         let parent = Block { children: vec![child], data: Bytes::new() };
         assert_ne!(parent.address(Domain::SHARED), Block::leaf(child.0.to_vec()).address(Domain::SHARED));
+    }
+
+    #[test]
+    fn a_block_verifies_at_any_home_but_every_other_byte_of_its_address_counts() {
+        let block = Block::leaf("ledger");
+        for byte in 0..32 {
+            let mut address = block.address(Domain::SHARED);
+            address.0[byte] ^= 1;
+            assert_eq!(block.clone().verify(Domain::SHARED, address).is_ok(), byte < 2, "byte {byte}");
+        }
     }
 
     #[test]

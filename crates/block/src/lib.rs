@@ -12,7 +12,7 @@ mod hash;
 mod receipt;
 pub mod zero_copy;
 
-pub use address::{Address, Domain};
+pub use address::{Address, ContentHash, Domain, Home};
 pub use block::{BadBlock, Block, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Verified};
 pub use compressed::{Codec, Compressed};
 pub use receipt::{Epoch, Receipt, ReceiptKey, Subtree};

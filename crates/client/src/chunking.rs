@@ -73,9 +73,8 @@ impl Chunking {
     /// two, so each level of a tree is smaller than the level below, even if all its blocks are the same.
     pub(crate) fn ends_pointer(self, children: usize, last: Address) -> bool {
         let fewest = (self.mean_children / 4).max(2);
-        // The first bytes of an address choose its supernode, so the last bytes are used here, to be independent of
-        // that.
-        let [.., low, high] = last.0;
+        // Only the hash counts, so the same leaves give the same tree wherever their homes are.
+        let [.., low, high] = last.hash().0;
         let chosen = usize::from(u16::from_le_bytes([low, high])).is_multiple_of(self.mean_children - fewest + 1);
         children >= fewest && (chosen || children >= 3 * self.mean_children)
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gridvault_api::{
-    Amendment, Condition, Deletion, Error, GridInfo, ListRequest, Listing, Lock, NewBlock, RequestId, Result,
-    Retention, Root, RootRequest, Serial, StoredBlock, Until, Version,
+    Amendment, Condition, Deletion, Error, GridInfo, ListRequest, Listing, Lock, NewBlock, Placement, RequestId,
+    Result, Retention, Root, RootRequest, Serial, StoredBlock, Until, Version,
 };
 use gridvault_block::{Address, Codec, Compressed, Domain, Epoch, Receipt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
@@ -140,11 +140,24 @@ impl Wire for GridInfo {
     type Message = proto::HelloReply;
 
     fn encode(self) -> proto::HelloReply {
-        proto::HelloReply { domain: self.domain.0, epoch: self.epoch.0, gateways: self.gateways }
+        let placement = match self.placement {
+            Placement::Exact => proto::Placement::Exact,
+            Placement::Grouped => proto::Placement::Grouped,
+        };
+        proto::HelloReply {
+            domain: self.domain.0,
+            placement: placement.into(),
+            epoch: self.epoch.0,
+            gateways: self.gateways,
+        }
     }
 
     fn decode(reply: proto::HelloReply) -> Result<Self> {
-        Ok(Self { domain: Domain(reply.domain), epoch: Epoch(reply.epoch), gateways: reply.gateways })
+        let placement = match reply.placement() {
+            proto::Placement::Exact => Placement::Exact,
+            proto::Placement::Grouped => Placement::Grouped,
+        };
+        Ok(Self { domain: Domain(reply.domain), placement, epoch: Epoch(reply.epoch), gateways: reply.gateways })
     }
 }
 

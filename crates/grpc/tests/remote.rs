@@ -69,9 +69,15 @@ fn heaviest_write() -> Vec<NewBlock> {
 #[async_trait]
 impl BlockApi for Mirror {
     async fn hello(&self) -> Result<GridInfo> {
-        self.failure
-            .clone()
-            .map_or(Ok(GridInfo { domain: Domain(1), epoch: Epoch(2), gateways: vec!["a:1".into()] }), Err)
+        self.failure.clone().map_or(
+            Ok(GridInfo {
+                domain: Domain(1),
+                placement: Default::default(),
+                epoch: Epoch(2),
+                gateways: vec!["a:1".into()],
+            }),
+            Err,
+        )
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {

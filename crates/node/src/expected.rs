@@ -37,19 +37,22 @@ impl Expected {
                 previous.clear();
             }
         }
-        let key = (domain, address.0.last_chunk().copied().map_or(0, u64::from_le_bytes));
+        let key = (domain, address.fingerprint());
         previous.contains(&key) || !current.insert(key)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use gridvault_block::Home;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn an_announcement_is_seen_only_in_its_domain_and_for_a_moment() {
         let (expected, address) = (Expected::default(), Address([7; 32]));
         assert_eq!([1, 1, 2].map(|domain| expected.note(Domain(domain), &address)), [false, true, false]);
+        assert!(!expected.note(Domain(1), &address.at(Home([0, 0]))));
         tokio::time::sleep(2 * PERIOD).await;
         assert!(!expected.note(Domain(1), &address));
     }

@@ -45,7 +45,7 @@ pub fn pointers_among(addresses: &[Address], entries: &[Option<Entry>]) -> Vec<A
 /// An index of which batches in a log may mention a block's location, so that a search need not read the others.
 #[derive(Default)]
 pub struct Mentions {
-    /// Four bytes of an address, and the batch's place in the log.
+    /// Half of an address's fingerprint, and the batch's place in the log.
     all: BTreeSet<(u32, u32)>,
     /// The same for the batches that store pointer blocks.
     pointers: BTreeSet<(u32, u32)>,
@@ -76,7 +76,7 @@ impl Mentions {
 }
 
 fn tag(address: &Address) -> u32 {
-    address.0.last_chunk().copied().map_or(0, u32::from_le_bytes)
+    address.fingerprint() as u32
 }
 
 fn batches(mentions: &BTreeSet<(u32, u32)>, addresses: &[Address]) -> BTreeSet<u32> {

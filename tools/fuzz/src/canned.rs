@@ -16,7 +16,7 @@ fn refuse<T>() -> Result<T> {
 #[async_trait]
 impl BlockApi for Canned {
     async fn hello(&self) -> Result<GridInfo> {
-        Ok(GridInfo { domain: Domain::SHARED, epoch: Epoch::FIRST, gateways: Vec::new() })
+        Ok(GridInfo { domain: Domain::SHARED, placement: Default::default(), epoch: Epoch::FIRST, gateways: Vec::new() })
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {

@@ -167,7 +167,10 @@ impl Door {
 impl BlockApi for Door {
     async fn hello(&self) -> Result<GridInfo> {
         let gateways = ["a", "b", "c"].map(String::from).into();
-        self.serve("hello", |state| Ok(GridInfo { domain: Domain::SHARED, epoch: state.epoch, gateways })).await
+        self.serve("hello", |state| {
+            Ok(GridInfo { domain: Domain::SHARED, placement: Default::default(), epoch: state.epoch, gateways })
+        })
+        .await
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {

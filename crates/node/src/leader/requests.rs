@@ -312,10 +312,7 @@ struct Verified {
 fn verify_and_encode(uploads: Vec<BlockWrite>, hits: Vec<bool>) -> Result<(Vec<Verified>, Vec<Item>), BadBlock> {
     let (mut blocks, mut items) = (Vec::with_capacity(uploads.len()), Vec::new());
     for (BlockWrite { address, shape, oldest_receipt, compressed }, is_hit) in uploads.into_iter().zip(hits) {
-        let actual = Address::of(shape.domain, shape.children(), &compressed.decompress()?);
-        if actual != address {
-            return Err(BadBlock::WrongAddress { expected: address, actual });
-        }
+        address.check(Address::of(shape.domain, shape.children(), &compressed.decompress()?))?;
         blocks.push(Verified { address, shape: (&shape).into(), is_hit });
         if !is_hit {
             items.push(Item::Block { address, shape, oldest_receipt, encoded: Encoded::new(&compressed) });

@@ -7,7 +7,7 @@ use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, GridInfo, Key, ListRequest, Listing, NewBlock, Pace,
     Result, Root, RootRequest, Status, StoredBlock, Version,
 };
-use gridvault_block::{Address, Domain, Epoch, Receipt};
+use gridvault_block::{Address, Domain, Epoch, Home, Receipt};
 use gridvault_grpc::Remote;
 
 use crate::record::{Event, Held, Id, Locks, Recorder, Sent, SentRoot, Time, now};
@@ -62,8 +62,10 @@ impl Tap {
         answer
     }
 
-    fn hash(&self, block: &StoredBlock) -> Id {
-        block.compressed.decompress().map_or(Id(0), |data| Address::of(self.domain, &block.children, &data).into())
+    /// The address that the block would have at `home`.
+    fn hash(&self, block: &StoredBlock, home: Home) -> Id {
+        let data = block.compressed.decompress();
+        data.map_or(Id(0), |data| Address::of(self.domain, &block.children, &data).at(home).into())
     }
 }
 
@@ -123,10 +125,13 @@ impl BlockApi for Tap {
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
         let ids = ids(&addresses);
+        // A block that was not asked for is recorded too, so that the checker sees it.
+        let homes =
+            Vec::from_iter(addresses.iter().map(Address::home)).into_iter().chain(std::iter::repeat(Home::default()));
         self.record(self.remote.read(addresses), |answer| Event::Read {
             ids,
             bytes: answer.iter().flat_map(|blocks| *blocks).map(|block| u64::from(block.compressed.data_bytes)).sum(),
-            answer: answer.map(|blocks| blocks.iter().map(|block| self.hash(block)).collect()),
+            answer: answer.map(|blocks| blocks.iter().zip(homes).map(|(block, home)| self.hash(block, home)).collect()),
         })
         .await
     }

@@ -34,7 +34,7 @@ pub fn now() -> Time {
     (wall.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default() + instant.elapsed()).as_micros() as Time
 }
 
-/// The first 8 bytes of a hash.
+/// The first 8 bytes of a hash or of an address.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Id(pub u64);

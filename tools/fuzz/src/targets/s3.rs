@@ -117,7 +117,7 @@ fn root(key: Key) -> Root {
 #[async_trait]
 impl BlockApi for Agreeable {
     async fn hello(&self) -> Result<GridInfo> {
-        Ok(GridInfo { domain: Domain::SHARED, epoch: Epoch::FIRST, gateways: Vec::new() })
+        Ok(GridInfo { domain: Domain::SHARED, placement: Default::default(), epoch: Epoch::FIRST, gateways: Vec::new() })
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
