@@ -288,13 +288,13 @@ pub struct Slot {
     pub strays: Vec<DiskId>,
     /// The disk that the owner is temporarily standing in for, and that is expected back. While this is set, the slot's
     /// fragments are rebuilt only for containers that have no fragment to spare.
-    pub home: Option<Holder>,
+    pub absent_owner: Option<Holder>,
 }
 
 impl Slot {
     /// A slot that has had no other owner.
     pub fn new(owner: Holder, mount: Option<Mount>) -> Self {
-        Self { owner, mount, previous_owners: Vec::new(), strays: Vec::new(), home: None }
+        Self { owner, mount, previous_owners: Vec::new(), strays: Vec::new(), absent_owner: None }
     }
 
     /// Whether `holder` is a stray. The grid had stopped relying on that disk before it came back, so its silence or

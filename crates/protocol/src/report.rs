@@ -170,8 +170,8 @@ pub struct Survey {
     pub unjoined: Vec<u8>,
     /// For each slot, whether its owner has joined the term and holds, checked, all that it should.
     pub caught_up: [bool; SLOTS],
-    /// Slots whose home disks did not answer the leader. Handing such a slot back would only stall writes again.
-    pub unreached_homes: Vec<u8>,
+    /// Slots whose absent owners did not answer the leader. Handing such a slot back would only stall writes again.
+    pub unreached_absent_owners: Vec<u8>,
     /// The supernode still used containers from before a split. Once this is false, their holders have been told to
     /// sweep.
     pub inherits: bool,

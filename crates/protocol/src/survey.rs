@@ -192,13 +192,14 @@ pub fn summarize(state: &State, supernode: &Supernode, holdings: &[Holdings; SLO
     let unconfirmed = unconfirmed(state, supernode, &unheard);
     let undecided = unconfirmed.is_some();
     let possible_losses: Vec<_> = short.into_iter().map(doubt).chain(unconfirmed).collect();
-    let home_unreached = |slot: &u8| {
-        let (home, answered) =
-            (supernode.slots[usize::from(*slot)].home, &holdings[usize::from(*slot)].previous_owners);
-        home.is_some_and(|home| answered.iter().all(|(previous_owner, _)| *previous_owner != home))
+    let absent_owner_unreached = |slot: &u8| {
+        let (absent_owner, answered) =
+            (supernode.slots[usize::from(*slot)].absent_owner, &holdings[usize::from(*slot)].previous_owners);
+        absent_owner
+            .is_some_and(|absent_owner| answered.iter().all(|(previous_owner, _)| *previous_owner != absent_owner))
     };
     Survey {
-        unreached_homes: (0..SLOTS as u8).filter(home_unreached).collect(),
+        unreached_absent_owners: (0..SLOTS as u8).filter(absent_owner_unreached).collect(),
         inherits: state.contents().inherited_bytes > 0,
         spreads: spreads.into_iter().collect(),
         unjoined: (0..SLOTS as u8).filter(|slot| joined(usize::from(*slot)).is_none()).collect(),

@@ -132,12 +132,12 @@ impl<'a> Grid<'a> {
         }
     }
 
-    fn home(&self, address: &Address) -> usize {
+    fn supernode(&self, address: &Address) -> usize {
         self.supernodes.iter().position(|supernode| supernode.state.prefix.contains(address)).unwrap()
     }
 
     fn state_of(&self, block: usize) -> &State {
-        &self.supernodes[self.home(&self.world.addresses[block])].state
+        &self.supernodes[self.supernode(&self.world.addresses[block])].state
     }
 
     fn is_stored(&self, block: usize) -> bool {
@@ -179,7 +179,7 @@ impl<'a> Grid<'a> {
         }
         let (address, children) = (self.world.addresses[block], &self.world.children[block]);
         let open = self.state_of(block).index.open_container().map(|(id, container)| (id, container.length));
-        let (container, offset) = open.unwrap_or_else(|| (self.new_container(self.home(&address)), 0));
+        let (container, offset) = open.unwrap_or_else(|| (self.new_container(self.supernode(&address)), 0));
         let addresses = children.iter().map(|&child| self.world.addresses[child]);
         let children = (!children.is_empty()).then(|| addresses.collect());
         let shape = Shape { domain: Domain::SHARED, subtree: SUBTREE, children };
@@ -193,8 +193,8 @@ impl<'a> Grid<'a> {
     }
 
     fn propose(&mut self, block: usize, record: Record) {
-        let home = self.home(&self.world.addresses[block]);
-        if let Outcome::Touched(epoch) = self.supernodes[home].record(record) {
+        let supernode = self.supernode(&self.world.addresses[block]);
+        if let Outcome::Touched(epoch) = self.supernodes[supernode].record(record) {
             (self.blocks[block].receipt, self.blocks[block].touched_now) = (Some(epoch), true);
         }
     }
@@ -212,8 +212,9 @@ impl<'a> Grid<'a> {
             delete,
             ..RootRequest::blank(id, self.epoch, self.world.keys[key].clone())
         });
-        let home = self.home(&request.key.address());
-        if let Outcome::Rooted(made) = self.supernodes[home].record(Record::Root { request, stamp: Default::default() })
+        let supernode = self.supernode(&request.key.address());
+        if let Outcome::Rooted(made) =
+            self.supernodes[supernode].record(Record::Root { request, stamp: Default::default() })
         {
             let live = &mut self.keys[key].live;
             live.retain(|(version, _)| !delete.is_some_and(|delete| delete.names(*version)));

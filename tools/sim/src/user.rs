@@ -212,8 +212,9 @@ impl User {
         let name = |holder: Holder| map.nodes[&holder.node].info.name.as_str();
         for Supernode { prefix, term, start, leader, slots, .. } in map.supernodes.values() {
             let holders = |slot: &Slot| {
-                let home = slot.home.map_or(String::new(), |home| format!("@{}", name(home)));
-                slot.holders().map(name).collect::<Vec<_>>().join("<") + &home
+                let absent_owner =
+                    slot.absent_owner.map_or(String::new(), |absent_owner| format!("@{}", name(absent_owner)));
+                slot.holders().map(name).collect::<Vec<_>>().join("<") + &absent_owner
             };
             tracing::error!(?prefix, %term, ?start, leader, "{}", slots.each_ref().map(holders).join(" "));
         }

@@ -42,8 +42,8 @@ const TERMS_PER_SPLIT: usize = 8;
 #[derive(Default)]
 pub struct Terms {
     failovers: BTreeMap<Prefix, Failover>,
-    /// For each supernode and each of its *home* disks (those that are away and expected back): since when a
-    /// stand-in has had the home disk's slot.
+    /// For each supernode and each of its absent owners (disks that are away and expected back): since when a
+    /// stand-in has had the absent owner's slot.
     away_since: BTreeMap<(Prefix, Holder), Instant>,
     stalls: Stalls,
 }
@@ -85,28 +85,27 @@ impl Terms {
     }
 
     fn drop_previous_owners(&mut self, map: &mut Map, health_view: &HealthView, layout: &Layout, watch: &Watch) {
-        let homes = map
-            .supernodes
-            .values()
-            .flat_map(|supernode| supernode.slots.iter().filter_map(|slot| Some((supernode.prefix, slot.home?))));
-        let since = |home| self.away_since.get(&home).copied().unwrap_or_else(Instant::now);
-        self.away_since = homes.map(|home| (home, since(home))).collect();
+        let absent_owners = map.supernodes.values().flat_map(|supernode| {
+            supernode.slots.iter().filter_map(|slot| Some((supernode.prefix, slot.absent_owner?)))
+        });
+        let since = |absent_owner| self.away_since.get(&absent_owner).copied().unwrap_or_else(Instant::now);
+        self.away_since = absent_owners.map(|absent_owner| (absent_owner, since(absent_owner))).collect();
 
         let timeout = map.settings.rebuild_after;
-        placement::drop_previous_owners(map, health_view, layout, |prefix, home| {
-            self.away_for(prefix, home, watch) >= timeout
+        placement::drop_previous_owners(map, health_view, layout, |prefix, absent_owner| {
+            self.away_for(prefix, absent_owner, watch) >= timeout
         });
     }
 
-    fn away_for(&self, prefix: Prefix, home: Holder, watch: &Watch) -> Duration {
-        let replaced_for = self.away_since.get(&(prefix, home)).map_or(Duration::ZERO, Instant::elapsed);
-        replaced_for.max(watch.down_for(home.node))
+    fn away_for(&self, prefix: Prefix, absent_owner: Holder, watch: &Watch) -> Duration {
+        let replaced_for = self.away_since.get(&(prefix, absent_owner)).map_or(Duration::ZERO, Instant::elapsed);
+        replaced_for.max(watch.down_for(absent_owner.node))
     }
 
-    /// The longest that any stand-in may still wait for its home disk before the slot is rebuilt.
+    /// The longest that any stand-in may still wait for its absent owner before the slot is rebuilt.
     pub fn rebuild_in(&self, map: &Map, watch: &Watch) -> Option<Duration> {
         let away = map.supernodes.values().flat_map(|supernode| {
-            supernode.slots.iter().filter_map(|slot| Some(self.away_for(supernode.prefix, slot.home?, watch)))
+            supernode.slots.iter().filter_map(|slot| Some(self.away_for(supernode.prefix, slot.absent_owner?, watch)))
         });
         Some(map.settings.rebuild_after.saturating_sub(away.min()?))
     }

@@ -35,7 +35,7 @@ async fn a_silent_node_is_replaced_within_two_seconds_and_rebuilt_only_much_late
     let stage = Stage::formed(16, &["a"]).await;
     stage.cut("*", "n3");
     assert!(stage.until(|map| owned_by(map, "n3") == 0).await < 3 * SECOND / 2);
-    assert!(stage.until(|map| map.slots().all(|slot| slot.home.is_none())).await > 595 * SECOND);
+    assert!(stage.until(|map| map.slots().all(|slot| slot.absent_owner.is_none())).await > 595 * SECOND);
 }
 
 #[tokio::test(start_paused = true)]

@@ -167,7 +167,11 @@ impl Script {
                 stragglers: (0..12).filter(|index| actor(slots[usize::from(*index)]).straggles).collect(),
                 isolated: false,
                 contents: Some(Contents { epoch: map.collection.epoch, ..Contents::default() }),
-                survey: Some(Survey { spreads, caught_up: slots.map(|slot| slot.home.is_none()), ..Survey::default() }),
+                survey: Some(Survey {
+                    spreads,
+                    caught_up: slots.map(|slot| slot.absent_owner.is_none()),
+                    ..Survey::default()
+                }),
             }
         };
         let leading = node.map.iter().flat_map(|map| {

@@ -37,7 +37,7 @@ pub struct Chain {
     host: Arc<dyn Host>,
     map: Arc<LocalMap>,
     /// The supernode as it was when the term began. Since then, the map can have changed only its slots'
-    /// `previous_owners` and `home`.
+    /// `previous_owners` and `absent_owner`.
     pub supernode: Supernode,
     /// The leader's own disk, which is one of the 12 peers. The state is loaded from it, and the children of pointer
     /// blocks are read from it.

@@ -155,7 +155,7 @@ impl TaskPlanner<'_> {
             };
             let slots = self.owners_where(|slot, owner| match finding.owners[slot] {
                 Possession::Lacks if urgency == Urgency::Critical => true,
-                Possession::Lacks if self.supernode.slots[slot].home.is_some() => false,
+                Possession::Lacks if self.supernode.slots[slot].absent_owner.is_some() => false,
                 // A rewrite brings the owner its share too, and spares it a file that is about to be dropped.
                 Possession::Lacks if urgency == Urgency::Normal && rewritten.contains(&finding.id) => false,
                 Possession::Lacks => urgency == Urgency::High || !owner.full,

@@ -133,14 +133,14 @@ impl Plan {
 fn is_whole(supernode: &Supernode, health_view: &HealthView) -> bool {
     let survey = health_view.survey(supernode);
     health_view.is_open(supernode)
-        && supernode.slots.iter().all(|slot| health_view.serves(slot) && slot.home.is_none())
+        && supernode.slots.iter().all(|slot| health_view.serves(slot) && slot.absent_owner.is_none())
         && survey.is_some_and(|survey| {
             survey.lost_blocks == 0 && !survey.check_pending && health_view.fragments(supernode, survey) == SLOTS
         })
 }
 
 fn is_movable(slot: &Slot, health_view: &HealthView) -> bool {
-    slot.home.is_none() && health_view.disk(slot.owner).is_some()
+    slot.absent_owner.is_none() && health_view.disk(slot.owner).is_some()
 }
 
 fn behind(supernode: &Supernode) -> usize {
@@ -184,7 +184,8 @@ impl Planner<'_> {
     /// Moves the slots that are on draining nodes, or in a host or rack that has too many of their supernode's.
     fn drain_and_spread(&mut self, supernode: &Supernode) {
         // A stand-in is temporary, so crowding that it causes is no reason to move other slots.
-        let crowded = supernode.slots.iter().all(|slot| slot.home.is_none()) && self.layout.is_crowded(supernode);
+        let crowded =
+            supernode.slots.iter().all(|slot| slot.absent_owner.is_none()) && self.layout.is_crowded(supernode);
         let slots = supernode.slots.iter().enumerate();
         let mut suspects: Vec<_> = slots
             .filter(|(_, slot)| (crowded || self.layout.is_draining(slot.owner)) && is_movable(slot, self.health_view))

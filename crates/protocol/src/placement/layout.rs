@@ -89,13 +89,13 @@ impl Layout {
         let share = sign * supernode.prefix.share();
         *self.leading.entry(supernode.leading_slot().owner.node).or_default() += share;
         for slot in &supernode.slots {
-            if let Some(disk) = self.disks.get_mut(&slot.home.unwrap_or(slot.owner)) {
+            if let Some(disk) = self.disks.get_mut(&slot.absent_owner.unwrap_or(slot.owner)) {
                 disk.share += share;
             }
             if !slot.previous_owners.is_empty()
                 && let Some(disk) = self.disks.get_mut(&slot.owner)
             {
-                disk.borrowed += if slot.home.is_some() { share } else { 0.0 };
+                disk.borrowed += if slot.absent_owner.is_some() { share } else { 0.0 };
                 disk.bytes += sign * health_view.slot_bytes(supernode.prefix) as f64;
             }
         }

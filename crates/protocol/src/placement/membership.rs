@@ -128,8 +128,8 @@ fn follow_disk(map: &mut Map, now: Holder) {
     let affected: Vec<_> = map.supernodes.values().filter(names_it).cloned().collect();
     for mut supernode in affected {
         let before = supernode.predecessor.iter_mut().flat_map(|before| &mut before.slots);
-        for Slot { owner, previous_owners, home, .. } in supernode.slots.iter_mut().chain(before) {
-            let holders = [owner].into_iter().chain(previous_owners).chain(home);
+        for Slot { owner, previous_owners, absent_owner, .. } in supernode.slots.iter_mut().chain(before) {
+            let holders = [owner].into_iter().chain(previous_owners).chain(absent_owner);
             holders.filter(|holder| is_outdated(holder)).for_each(|holder| *holder = now);
         }
         map.supernodes.insert(supernode.prefix, supernode);

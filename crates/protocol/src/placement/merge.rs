@@ -47,8 +47,8 @@ pub fn merge(tips: &[Arc<Map>], held: &[MapId]) -> Option<Map> {
 /// same number to different new nodes.
 fn import(map: &mut Map, source: &Map, mut supernode: Supernode) -> Supernode {
     let before = supernode.predecessor.iter_mut().flat_map(|before| &mut before.slots);
-    for Slot { owner, previous_owners, home, .. } in supernode.slots.iter_mut().chain(before) {
-        for holder in previous_owners.iter_mut().chain(home).chain([owner]) {
+    for Slot { owner, previous_owners, absent_owner, .. } in supernode.slots.iter_mut().chain(before) {
+        for holder in previous_owners.iter_mut().chain(absent_owner).chain([owner]) {
             holder.node = import_holder(map, source, *holder).unwrap_or(holder.node);
         }
     }

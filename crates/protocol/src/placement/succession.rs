@@ -104,7 +104,7 @@ pub(super) fn split(map: &mut Map, parent: Prefix) {
     }
 }
 
-/// Stops waiting for home disks that are gone or `overdue`, and drops previous owners that are no longer needed.
+/// Stops waiting for absent owners that are gone or `overdue`, and drops previous owners that are no longer needed.
 ///
 /// Neither change needs a new term. Neither deletes any file: only a leader's release does that (R11).
 pub fn drop_previous_owners(
@@ -118,9 +118,10 @@ pub fn drop_previous_owners(
         let survey = health_view.survey(supernode);
         for (index, slot) in supernode.slots.iter().enumerate().filter(|(_, slot)| !slot.previous_owners.is_empty()) {
             let mut next = slot.clone();
-            next.home = slot.home.filter(|&home| {
-                let hopeless = health_view.is_gone(map, home) && new_disk_for(home, health_view, layout).is_none();
-                !hopeless && !overdue(supernode.prefix, home)
+            next.absent_owner = slot.absent_owner.filter(|&absent_owner| {
+                let hopeless =
+                    health_view.is_gone(map, absent_owner) && new_disk_for(absent_owner, health_view, layout).is_none();
+                !hopeless && !overdue(supernode.prefix, absent_owner)
             });
             if let Some(survey) = survey {
                 let caught_up = survey.caught_up[index] && health_view.serves(slot);
@@ -130,8 +131,8 @@ pub fn drop_previous_owners(
                 // might be taken for one that was never written (R6).
                 let told = (caught_up || survey.lost_blocks > 0) && !survey.undecided;
                 let needless = |previous_owner: Holder| whole || (told && map.is_forgotten(previous_owner));
-                let home = next.home;
-                next.retain_previous_owners(|holder| Some(holder) == home || !needless(holder));
+                let absent_owner = next.absent_owner;
+                next.retain_previous_owners(|holder| Some(holder) == absent_owner || !needless(holder));
             }
             changed.extend((next != *slot).then_some((supernode.prefix, index, next)));
         }
@@ -172,7 +173,7 @@ pub(super) fn transfer_slot(slot: &mut Slot, to: Holder) {
     slot.retain_previous_owners(|previous_owner| previous_owner != to);
     slot.previous_owners.push(slot.owner);
     slot.owner = to;
-    slot.home = slot.home.filter(|home| *home != to);
+    slot.absent_owner = slot.absent_owner.filter(|absent_owner| *absent_owner != to);
 }
 
 /// The next term, while it is being chosen.
@@ -218,22 +219,23 @@ impl Draft<'_> {
         working.min_by_key(|&it| !self.health_view.serves(&slots[it])).is_some_and(|keeper| keeper != index)
     }
 
-    /// Returns a slot from its stand-in to its home disk, or to that disk's replacement.
+    /// Returns a slot from its stand-in to its absent owner, or to that disk's replacement.
     fn hand_back(&mut self, index: usize) {
-        let Some(home) = self.next.slots[index].home else { return };
-        let gone = self.health_view.is_gone(self.map, home);
-        // Wait until the leader has reached the home disk, which may be cut off from all but the coordinator.
-        let unreached = self.health_view.survey(&self.next).is_none_or(|s| s.unreached_homes.contains(&(index as u8)));
+        let Some(absent_owner) = self.next.slots[index].absent_owner else { return };
+        let gone = self.health_view.is_gone(self.map, absent_owner);
+        // Wait until the leader has reached the absent owner, which may be cut off from all but the coordinator.
+        let unreached =
+            self.health_view.survey(&self.next).is_none_or(|s| s.unreached_absent_owners.contains(&(index as u8)));
         if unreached && !gone && self.health_view.serves(&self.next.slots[index]) && !self.is_slow(index) {
             return;
         }
-        let to = if gone { new_disk_for(home, self.health_view, self.layout) } else { Some(home) };
+        let to = if gone { new_disk_for(absent_owner, self.health_view, self.layout) } else { Some(absent_owner) };
         let Some(to) = to.filter(|to| self.is_sound(*to)) else { return };
         if to == self.next.slots[index].owner {
-            self.next.slots[index].home = None;
+            self.next.slots[index].absent_owner = None;
         } else if self.layout.vacancy(&self.next, index).admits(to.node) {
             transfer_slot(&mut self.next.slots[index], to);
-            self.next.slots[index].home = None;
+            self.next.slots[index].absent_owner = None;
         }
     }
 
@@ -310,13 +312,13 @@ impl Draft<'_> {
         self.map.supernodes.values().any(|supernode| {
             self.health_view.contents(supernode).is_some_and(|contents| contents.inherited_bytes > 0)
                 || supernode.predecessor.is_some()
-                || supernode.slots.iter().any(|slot| slot.home.is_none() && !slot.previous_owners.is_empty())
+                || supernode.slots.iter().any(|slot| slot.absent_owner.is_none() && !slot.previous_owners.is_empty())
         })
     }
 
     fn stand_in(&mut self, index: usize, to: Holder, expected_back: bool) {
         let slot = &mut self.next.slots[index];
-        slot.home = slot.home.or(expected_back.then_some(slot.owner));
+        slot.absent_owner = slot.absent_owner.or(expected_back.then_some(slot.owner));
         transfer_slot(slot, to);
     }
 

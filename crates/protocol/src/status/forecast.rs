@@ -24,14 +24,15 @@ pub fn forecast(status: &mut Status, map: &Map, health_view: &HealthView, plan: 
     // A coordinator that has named no time has only just begun to wait.
     let wait = rebuild_in.unwrap_or(map.settings.rebuild_after).as_secs_f64().ceil() as u64;
     let is_waiting =
-        map.supernodes.values().any(|it| (0..SLOTS).any(|slot| waits_for_home(map, health_view, it, slot)));
+        map.supernodes.values().any(|it| (0..SLOTS).any(|slot| waits_for_absent_owner(map, health_view, it, slot)));
     status.repair_wait_seconds = if is_waiting { wait } else { 0 };
     status.seconds_left = Some(copying_seconds(map, health_view, plan).max(status.repair_wait_seconds));
 }
 
 fn obstacle(status: &Status, map: &Map, health_view: &HealthView, plan: &Plan) -> Option<Obstacle> {
     let is_active = |node: &NodeId| map.nodes.get(node).is_some_and(|member| member.membership == Membership::Active);
-    let needs_new_map = !plan.is_empty() || map.slots().any(|slot| !health_view.serves(slot) || slot.home.is_some());
+    let needs_new_map =
+        !plan.is_empty() || map.slots().any(|slot| !health_view.serves(slot) || slot.absent_owner.is_some());
     if status.supernodes.iter().any(|supernode| supernode.health == Health::Unavailable) {
         Some(Obstacle::Fragments)
     } else if health_view.working_nodes().into_iter().filter(is_active).count() < SLOTS {
@@ -47,14 +48,14 @@ fn obstacle(status: &Status, map: &Map, health_view: &HealthView, plan: &Plan) -
     }
 }
 
-/// Whether this slot is left unrepaired until its home disk returns, or `rebuild_after` has passed.
-fn waits_for_home(map: &Map, health_view: &HealthView, supernode: &Supernode, index: usize) -> bool {
+/// Whether this slot is left unrepaired until its absent owner returns, or `rebuild_after` has passed.
+fn waits_for_absent_owner(map: &Map, health_view: &HealthView, supernode: &Supernode, index: usize) -> bool {
     let slot = &supernode.slots[index];
-    // An owner that has just died becomes the home as soon as it has a stand-in.
-    let home = slot.home.unwrap_or(slot.owner);
+    // An owner that has just died becomes the absent owner as soon as it has a stand-in.
+    let absent_owner = slot.absent_owner.unwrap_or(slot.owner);
     let survey = health_view.survey(supernode);
-    let is_unreached = survey.is_some_and(|survey| survey.unreached_homes.contains(&(index as u8)));
-    let is_away = (health_view.disk(home).is_none() || is_unreached) && !health_view.is_gone(map, home);
+    let is_unreached = survey.is_some_and(|survey| survey.unreached_absent_owners.contains(&(index as u8)));
+    let is_away = (health_view.disk(absent_owner).is_none() || is_unreached) && !health_view.is_gone(map, absent_owner);
     // Containers that have no fragment to spare are repaired without waiting.
     let can_wait = survey.is_none_or(|survey| {
         survey.spreads.iter().any(|spread| {

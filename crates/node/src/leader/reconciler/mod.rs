@@ -201,7 +201,8 @@ impl Reconciler {
         survey.compacted = if compacted { requested } else { before.compacted.max(map.collection.compacted) };
         let needs_retry =
             unswept || survey.check_pending || self.chain.peers.any_full() || holdings.iter().any(|slot| slot.silent);
-        let waiting = !survey.unreached_homes.is_empty() || !open || (thorough && !compacted) || survey.inherits;
+        let waiting =
+            !survey.unreached_absent_owners.is_empty() || !open || (thorough && !compacted) || survey.inherits;
         *self.survey.lock() = Some(survey);
         self.strays.lock().note_surveyed(supernode, &state);
 

@@ -86,7 +86,7 @@ fn a_slow_peer_is_not_replaced_while_three_slots_are_behind() {
     let mut grid = Grid::new(alike(0..20));
     let slow = followers(&grid).iter().take(4).map(|(index, _)| *index).collect();
     grid.end_terms([(grid.first().prefix, Cause { slow, ..Cause::default() })]);
-    assert_eq!(grid.first().slots.iter().filter(|slot| slot.home.is_some()).count(), 3);
+    assert_eq!(grid.first().slots.iter().filter(|slot| slot.absent_owner.is_some()).count(), 3);
 }
 
 #[test]

@@ -131,7 +131,7 @@ impl Grid {
         }
         for supernode in self.map.supernodes.values() {
             let compressed_bytes = (self.compressed_bytes as f64 * supernode.prefix.share()) as u64;
-            let filled = supernode.slots.each_ref().map(|slot| health_view.serves(slot) && slot.home.is_none());
+            let filled = supernode.slots.each_ref().map(|slot| health_view.serves(slot) && slot.absent_owner.is_none());
             let spread = std::array::from_fn(|index| {
                 let slot = &supernode.slots[index];
                 slot.mount.filter(|_| filled[index]).map(|mount| (slot.owner, mount))
