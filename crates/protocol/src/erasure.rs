@@ -63,6 +63,7 @@ impl Payload {
 
     /// Puts the payload together from any nine verified fragments.
     pub fn decode(&self, fragments: &[Option<Bytes>; SLOTS]) -> Option<Compressed> {
+        crate::note_coding(self.compressed_bytes as usize);
         let width = self.column_bytes();
         let columns = fragments.each_ref().map(|fragment| fragment.as_ref()?.get(..width));
         let mut bytes = Vec::with_capacity(width * QUORUM);
@@ -103,6 +104,7 @@ pub struct Encoded {
 
 impl Encoded {
     pub fn new(compressed: &Compressed) -> Self {
+        crate::note_coding(compressed.bytes.len());
         let payload = Payload {
             codec: compressed.codec,
             data_bytes: compressed.data_bytes,

@@ -52,6 +52,11 @@ pub fn mark(mark: &'static str) {
     tracing::debug!(target: "mark", mark);
 }
 
+/// Logs that so many bytes were erasure coded or decoded, so that the simulator can charge the CPU time for them.
+fn note_coding(bytes: usize) {
+    tracing::trace!(target: "coding", bytes);
+}
+
 /// Asserts an invariant of one of the design's rules, in release builds too. A panic aborts a node or a coordinator, and
 /// the grid fails over, which is safer than going on with a bug that could destroy data.
 ///

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use crate::{
     oracle::Oracle,
     transcript::Transcript,
-    world::{Process, ProcessFault, Registers, SimDisk, SimRegistry, World},
+    world::{Hardware, Process, ProcessFault, Registers, SimDisk, SimRegistry, World},
 };
 
 /// Every simulated grid asks for tokens, and signs them with this.
@@ -37,6 +37,8 @@ pub struct Shape {
     pub coordinators: usize,
     pub settings: Settings,
     pub limits: Limits,
+    /// The speed of each node. Without it, nodes are never busy.
+    pub hardware: Option<Hardware>,
 }
 
 /// The default is one supernode with tiny containers and checkpoints. It splits, collects garbage and rebuilds only
@@ -57,6 +59,7 @@ impl Default for Shape {
             coordinators: 1,
             settings,
             limits: Limits::default(),
+            hardware: None,
         }
     }
 }
@@ -287,7 +290,7 @@ impl Grid {
 
     fn install(self: &Arc<Self>, name: &str, disks: Vec<Arc<SimDisk>>) {
         tracing::info!("Start {name}");
-        let process = Process::new(&self.world, name);
+        let process = Process::on(&self.world, name, self.shape.hardware.filter(|_| !disks.is_empty()));
         let machine = Machine { disks: disks.clone(), process: process.clone(), node: None, destroyed: false };
         let before = self.machines.lock().insert(name.to_owned(), machine);
         drop(before);

@@ -33,9 +33,9 @@ pub use large::{Stage, run_large};
 pub use nemesis::growth_steps;
 pub use plan::Theme;
 pub use run::{Outcome, run_seed, run_seeds};
-pub use scenario::{Past, SimGrid};
+pub use scenario::{Measured, Past, SimGrid, Writers};
 pub use wide::WideTree;
-pub use world::{DiskFault, Leg, Marks, ProcessFault};
+pub use world::{DiskFault, Hardware, Leg, Marks, ProcessFault};
 
 /// The result of a check. The error says which promise was broken, and how.
 pub type Check<T = ()> = Result<T, String>;

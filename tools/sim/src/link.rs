@@ -13,7 +13,7 @@ use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, Gateway, Grant, GridInfo, Key, ListRequest, Listing,
     MAX_BASES, NewBlock, Pace, Result, Role, Root, RootRequest, Status, StoredBlock, Token, Version,
 };
-use gridvault_block::{Address, Domain, Epoch, Receipt};
+use gridvault_block::{Address, Compressed, Domain, Epoch, Receipt};
 use tokio::time::sleep;
 
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
     grid::Grid,
     history::Refusal,
     rights::{self, Right},
-    world::{Miss, Process},
+    world::{Direction, Miss, Process},
 };
 
 /// The connection is dropped when three pings in a row go unanswered.
@@ -94,13 +94,16 @@ impl Link {
         let link = self.clone();
         let answer = move || {
             let (process, gate) = link.grid.gate(&link.node)?;
-            Some((process, async move {
+            Some((process.clone(), async move {
+                process.transfer(Direction::In, 0).await;
                 let grant = match link.authenticated.get() {
                     Some(grant) => grant.clone(),
                     None => gate.authenticate(Some(link.token.text().expose()))?,
                 };
                 link.authenticated.get_or_init(|| grant.clone());
-                work(link, gate.gateway(grant)).await
+                let outcome = work(link, gate.gateway(grant)).await;
+                process.transfer(Direction::Out, 0).await;
+                outcome
             }))
         };
         let outcome = tokio::select! {
@@ -123,6 +126,12 @@ impl Link {
             let cut = wires.is_cut(client, &self.node) || wires.is_cut(&self.node, client);
             missed = if cut || !self.grid.process(&self.node).is_running() { missed + 1 } else { 0 };
         }
+    }
+
+    /// Takes the time that the gateway needs to receive or send these payloads.
+    async fn transfer(&self, direction: Direction, payloads: impl Iterator<Item = &Compressed>) {
+        let bytes = payloads.map(|payload| payload.bytes.len()).sum();
+        self.grid.process(&self.node).transfer(direction, bytes).await;
     }
 
     fn expect(&self, check: Check) {
@@ -187,8 +196,10 @@ impl BlockApi for Link {
 
     async fn write(&self, blocks: Vec<NewBlock>, pace: Pace) -> Result<Vec<Receipt>> {
         self.grid.transcript.blocks_sent(self.grant.domain, &blocks);
+        self.grid.transcript.count_sent(&blocks);
         let oldest = blocks.iter().flat_map(|block| &block.children).map(|child| child.epoch).min();
         self.call(self.needs(Role::Append), move |link, gateway| async move {
+            link.transfer(Direction::In, blocks.iter().map(|block| &block.compressed)).await;
             link.judge("write", oldest, gateway.write(blocks, pace).await)
         })
         .await
@@ -220,6 +231,7 @@ impl BlockApi for Link {
                 let verified = block.clone().verify(domain, address);
                 link.expect(verified.map(drop).map_err(|bad| format!("P1: a read returned wrong bytes: {bad}")));
             }
+            link.transfer(Direction::Out, blocks.iter().map(|block| &block.compressed)).await;
             Ok(blocks)
         })
         .await

@@ -32,6 +32,7 @@ struct Records {
     requests: BTreeMap<(Serial, RequestId), Asked>,
     reads: Vec<(Key, Operation)>,
     blocks: BTreeMap<Address, (Domain, Vec<Address>)>,
+    leaf_bytes_sent: u64,
     /// The tokens whose revocation has been ordered, whatever came of that.
     revoked: BTreeSet<Serial>,
     beyond_the_promise: bool,
@@ -61,9 +62,19 @@ struct Asked {
 
 impl Transcript {
     pub fn new(world: &Arc<World>) -> Self {
-        let (now, backups, requests, reads, blocks, revoked, beyond_the_promise) = Default::default();
+        let (now, backups, requests, reads, blocks, leaf_bytes_sent, revoked, beyond_the_promise) = Default::default();
         let world = world.clone();
-        Self(Mutex::new(Records { world, now, backups, requests, reads, blocks, revoked, beyond_the_promise }))
+        Self(Mutex::new(Records {
+            world,
+            now,
+            backups,
+            requests,
+            reads,
+            blocks,
+            leaf_bytes_sent,
+            revoked,
+            beyond_the_promise,
+        }))
     }
 
     pub fn tick(&self) -> Tick {
@@ -90,6 +101,16 @@ impl Transcript {
     pub fn blocks_sent(&self, domain: Domain, blocks: &[NewBlock]) {
         let children = |block: &NewBlock| block.children.iter().map(|child| child.address).collect();
         self.0.lock().blocks.extend(blocks.iter().map(|block| (block.address, (domain, children(block)))));
+    }
+
+    /// Notes the leaves that a client has put on the wire, each time that it does.
+    pub fn count_sent(&self, blocks: &[NewBlock]) {
+        let leaves = blocks.iter().filter(|block| block.children.is_empty());
+        self.0.lock().leaf_bytes_sent += leaves.map(|leaf| leaf.compressed.bytes.len() as u64).sum::<u64>();
+    }
+
+    pub fn leaf_bytes_sent(&self) -> u64 {
+        self.0.lock().leaf_bytes_sent
     }
 
     pub fn domain_of(&self, address: &Address) -> Option<Domain> {

@@ -142,6 +142,12 @@ impl SimGrid {
         self.act(|grid| [grid.world.wires.cut(these, from), grid.world.wires.cut(from, these)]);
     }
 
+    /// Cuts these nodes off from all other machines of the grid. Clients still reach them.
+    pub fn isolate(&self, nodes: &[String]) {
+        let others: Vec<_> = self.grid().machines().into_iter().filter(|name| !nodes.contains(name)).collect();
+        self.cut(nodes, &others);
+    }
+
     /// A one-way partition: `these` cannot send to `towards`, but still hear them.
     pub fn mute(&self, these: &[String], towards: &[String]) {
         self.act(|grid| grid.world.wires.cut(these, towards));

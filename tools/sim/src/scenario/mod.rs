@@ -5,6 +5,7 @@
 
 mod behind;
 mod faults;
+mod load;
 
 use std::{sync::Arc, time::Duration};
 
@@ -15,7 +16,10 @@ use gridvault_protocol::map::{Map, Supernode};
 use tokio::{task::JoinHandle, time::sleep};
 use tracing::level_filters::LevelFilter;
 
-pub use self::faults::Past;
+pub use self::{
+    faults::Past,
+    load::{Measured, Writers},
+};
 use crate::{
     Check,
     grid::{Grid, Shape, within},

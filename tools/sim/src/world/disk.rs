@@ -6,7 +6,7 @@ use gridvault_platform::{Disk, Files, Job, Space};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{Process, Step, World, file::File};
+use super::{Process, Step, World, file::File, hardware::Pool};
 
 pub struct SimDisk {
     label: String,
@@ -23,6 +23,8 @@ pub enum DiskFault {
     Slow,
     /// Each job takes up to so many milliseconds.
     Sluggish(u64),
+    /// All that the [`super::Hardware`] takes time for takes so many times as long.
+    Slower(u32),
     /// No job runs.
     Stalled,
     /// Something else has taken all but this many bytes of the file system.
@@ -65,7 +67,8 @@ impl SimDisk {
     }
 
     pub fn mount(self: &Arc<Self>, process: &Arc<Process>) -> Arc<dyn Disk> {
-        Arc::new(Mounted { disk: self.clone(), process: process.clone() })
+        let pool = process.queues.as_ref().map(|queues| Arc::new(Pool::of_disk(&queues.hardware)));
+        Arc::new(Mounted { disk: self.clone(), process: process.clone(), pool })
     }
 
     pub fn fault(&self) -> Option<DiskFault> {
@@ -161,6 +164,8 @@ impl SimDisk {
 struct Mounted {
     disk: Arc<SimDisk>,
     process: Arc<Process>,
+    /// The disk's queue, if its machine has queues.
+    pool: Option<Arc<Pool>>,
 }
 
 impl Disk for Mounted {
@@ -176,25 +181,36 @@ impl Disk for Mounted {
         if self.process.is_dead() {
             return;
         }
-        let disk = self.disk.clone();
+        let (disk, pool) = (self.disk.clone(), self.pool.clone());
         self.process.spawn(async move {
             let longest = match disk.fault() {
-                Some(DiskFault::Slow) => 1000,
-                Some(DiskFault::Sluggish(longest)) => longest,
-                _ => 7,
+                Some(DiskFault::Slow) => Some(1000),
+                Some(DiskFault::Sluggish(longest)) => Some(longest),
+                Some(DiskFault::Quick) => None,
+                _ => pool.is_none().then_some(7),
             };
-            if disk.fault() != Some(DiskFault::Quick) {
+            if let Some(longest) = longest {
                 sleep(disk.world.dice.millis(1..=longest)).await;
             }
             while disk.fault() == Some(DiskFault::Stalled) {
                 sleep(Duration::from_millis(250)).await;
             }
-            job();
+            match pool {
+                Some(pool) => pool.run(job).await,
+                None => job(),
+            }
         });
     }
 }
 
 impl Mounted {
+    fn charge(&self, operations: u64, bytes: usize) {
+        if let (Some(queues), Some(pool)) = (&self.process.queues, &self.pool) {
+            let factor = if let Some(DiskFault::Slower(factor)) = self.disk.fault() { factor } else { 1 };
+            pool.charge(queues.hardware.disk_time(operations, bytes) * factor);
+        }
+    }
+
     fn inspect<T>(&self, look: impl FnOnce(&mut State) -> io::Result<T>) -> io::Result<T> {
         let mut state = self.disk.state.lock();
         // A job cannot be stopped in the middle, but once its process is dead the rest of it does nothing.
@@ -242,6 +258,9 @@ impl Files for Mounted {
     }
 
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        if name.contains("container") {
+            self.charge(1, length);
+        }
         self.inspect(|state| match state.fault {
             Some(DiskFault::Unreadable(chance)) if self.disk.world.dice.chance(chance) => Err(broken()),
             Some(DiskFault::RunsUnreadable(chance)) if name.contains("run") && self.disk.world.dice.chance(chance) => {
@@ -255,6 +274,7 @@ impl Files for Mounted {
     }
 
     fn read_uncached(&self, name: &str) -> io::Result<()> {
+        self.charge(1, 0);
         match self.disk.fault() {
             Some(DiskFault::OnlyCached) => Err(broken()),
             _ => self.read(name, 0, 1).map(drop),
@@ -262,6 +282,7 @@ impl Files for Mounted {
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.charge(0, bytes.len());
         self.change("write", name, |state, fails| {
             let written = if fails { self.disk.world.dice.within(0..=bytes.len()) } else { bytes.len() };
             self.grow(state, name, offset.saturating_add(bytes.len() as u64))?.write(offset, &bytes[..written]);
@@ -278,6 +299,7 @@ impl Files for Mounted {
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
+        self.charge(1, 0);
         self.change("sync", name, |state, fails| {
             let file = state.files.get_mut(name).ok_or(io::ErrorKind::NotFound)?;
             if fails {
@@ -290,6 +312,7 @@ impl Files for Mounted {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.charge(1, 0);
         self.change("rename", to, |state, _| {
             let mut file = state.files.remove(from).ok_or(io::ErrorKind::NotFound)?;
             file.keep_name();
@@ -299,6 +322,7 @@ impl Files for Mounted {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        self.charge(1, 0);
         self.change("remove", name, |state, _| {
             state.files.remove(name);
             Ok(())

@@ -6,6 +6,7 @@
 mod dice;
 mod disk;
 mod file;
+mod hardware;
 mod network;
 mod process;
 mod recorder;
@@ -21,6 +22,7 @@ use std::{
 
 pub use dice::Dice;
 pub use disk::{DiskFault, SimDisk, Snapshot};
+pub use hardware::{Direction, Hardware};
 pub use network::{Leg, MessageFaults, Miss, SimNetwork, Traffic};
 use parking_lot::Mutex;
 pub use process::{Process, ProcessFault};
@@ -45,6 +47,7 @@ pub struct World {
     trace: Mutex<Xxh3>,
     failure: watch::Sender<Option<String>>,
     marks: Mutex<Marks>,
+    bytes_coded: Mutex<u64>,
     steps: Mutex<Steps>,
     clocks: Mutex<Clocks>,
 }
@@ -94,6 +97,7 @@ impl World {
             trace: Mutex::default(),
             failure: watch::Sender::new(None),
             marks: Mutex::default(),
+            bytes_coded: Mutex::default(),
             steps: Mutex::default(),
             clocks: Mutex::default(),
         })
@@ -147,6 +151,11 @@ impl World {
 
     pub fn marks(&self) -> Marks {
         self.marks.lock().clone()
+    }
+
+    /// All that any process has erasure coded or decoded.
+    pub fn bytes_coded(&self) -> u64 {
+        *self.bytes_coded.lock()
     }
 
     /// Each kind of step once, so that a draw from them finds the rare as easily as the common.

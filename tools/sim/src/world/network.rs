@@ -17,7 +17,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Process, ProcessFault, Step, process::Inside};
+use super::{Direction, Process, ProcessFault, Step, process::Inside};
 
 /// The probabilities of faults for each message. The default is a network without faults.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,7 +38,7 @@ pub enum Miss {
     Silence,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Leg {
     Request,
     Reply,
@@ -240,6 +240,13 @@ impl Process {
         Ok(())
     }
 
+    /// Takes the time to send or receive a message of `bytes` on a connection with the process named `other`.
+    async fn transfer_on(&self, other: &str, lane: Lane, leg: Leg, direction: Direction, bytes: usize) {
+        if let Some(queues) = self.queues.as_ref().filter(|_| other != self.name) {
+            queues.transfer_on((other.to_owned(), lane, leg, direction), bytes).await;
+        }
+    }
+
     async fn lose(&self) -> Miss {
         sleep(Duration::from_millis(1)).await;
         if self.world.dice.chance(0.7) { Miss::Reset } else { Miss::Silence }
@@ -248,10 +255,12 @@ impl Process {
 
 #[async_trait]
 impl Network for Inside {
-    async fn call(&self, to: &str, _: Lane, request: Bytes) -> Result<Bytes, Unreachable> {
+    async fn call(&self, to: &str, lane: Lane, request: Bytes) -> Result<Bytes, Unreachable> {
         let (world, endpoint) = (self.0.world.clone(), to.to_owned());
         assert!(request.len() <= MAX_MESSAGE_BYTES, "a request of {} bytes", request.len());
         let kind = request.get(1).copied().unwrap_or_default();
+        self.0.transfer_on(to, lane, Leg::Request, Direction::Out, request.len()).await;
+        let caller = self.0.clone();
         let call = self.0.exchange(to, move || {
             let (process, service) = world.wires.listeners.lock().get(&endpoint)?.clone();
             Some((process.clone(), async move {
@@ -262,18 +271,23 @@ impl Network for Inside {
                     }
                 };
                 pass(Leg::Request).await;
+                process.transfer_on(&caller.name, lane, Leg::Request, Direction::In, request.len()).await;
                 world.trace((&endpoint, &request));
                 let reply = service.handle(request.clone()).await;
                 world.trace(&reply);
                 world.wires.count(kind, request.len() + reply.len());
                 world.step(&process, Step::Handled(kind));
+                process.transfer_on(&caller.name, lane, Leg::Reply, Direction::Out, reply.len()).await;
                 pass(Leg::Reply).await;
                 reply
             }))
         });
         self.0.world.step(&self.0, Step::Sent(kind));
         match call.await {
-            Ok(reply) => Ok(reply),
+            Ok(reply) => {
+                self.0.transfer_on(to, lane, Leg::Reply, Direction::In, reply.len()).await;
+                Ok(reply)
+            }
             Err(Miss::Reset) => Err(Unreachable { to: to.to_owned(), why: "connection reset".into() }),
             Err(Miss::Silence) => pending().await,
         }

@@ -7,7 +7,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     pin::pin,
     sync::Arc,
-    task::{Poll, Waker},
+    task::{Context, Poll, Waker},
     time::Duration,
 };
 
@@ -16,7 +16,10 @@ use gridvault_platform::{Host, Job, Platform, ProcessUsage};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::World;
+use super::{
+    Direction, Hardware, World,
+    hardware::{Delayable, Queues},
+};
 
 /// The clock moves only when every task waits, so a task that never does would hang the run.
 const MAX_POLLS_IN_ONE_INSTANT: u32 = 1_000_000;
@@ -39,6 +42,7 @@ pub enum ProcessFault {
 pub struct Process {
     pub name: String,
     pub world: Arc<World>,
+    pub(super) queues: Option<Queues>,
     state: Mutex<State>,
 }
 
@@ -52,7 +56,25 @@ struct State {
 
 impl Process {
     pub fn new(world: &Arc<World>, name: &str) -> Arc<Self> {
-        Arc::new(Self { name: name.to_owned(), world: world.clone(), state: Mutex::default() })
+        Self::on(world, name, None)
+    }
+
+    /// A process with a machine to itself. Without `hardware`, that machine is never busy.
+    pub fn on(world: &Arc<World>, name: &str, hardware: Option<Hardware>) -> Arc<Self> {
+        let queues = hardware.map(Queues::new);
+        Arc::new(Self { name: name.to_owned(), world: world.clone(), queues, state: Mutex::default() })
+    }
+
+    /// Takes the time to send or receive one of a client's messages, which share their connection in turns.
+    pub async fn transfer(&self, direction: Direction, bytes: usize) {
+        if let Some(queues) = &self.queues {
+            queues.transfer(direction, bytes).await;
+        }
+    }
+
+    pub(super) fn charge_coding(&self, bytes: u64) {
+        *self.world.bytes_coded.lock() += bytes;
+        self.queues.iter().for_each(|queues| queues.charge_coding(bytes));
     }
 
     /// The process whose task is running.
@@ -118,7 +140,10 @@ impl Process {
                 return Poll::Pending;
             }
             let outer = CURRENT.replace(Some(self.clone()));
+            let delayable = self.queues.as_ref().map(|_| Waker::from(Arc::new(Delayable(context.waker().clone()))));
+            let context = &mut Context::from_waker(delayable.as_ref().unwrap_or(context.waker()));
             let polled = catch_unwind(AssertUnwindSafe(|| task.as_mut().poll(context)));
+            self.queues.iter().for_each(|queues| queues.cores.settle());
             CURRENT.set(outer);
             polled.map(|poll| poll.map(Some)).unwrap_or_else(|panic| {
                 let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
@@ -173,9 +198,12 @@ impl Host for Inside {
     }
 
     fn compute_boxed(&self, job: Job) {
-        let dice = &self.0.world.dice;
+        let (process, dice) = (self.0.clone(), &self.0.world.dice);
         let queued = dice.chance(0.2).then(|| dice.millis(1..=8));
         self.spawn_boxed(Box::pin(async move {
+            if let Some(queues) = &process.queues {
+                return queues.cores.run(job).await;
+            }
             if let Some(queued) = queued {
                 sleep(queued).await;
             }

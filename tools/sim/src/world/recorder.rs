@@ -1,4 +1,4 @@
-//! Receives the tracing events of one run: counts the marks, and prints the log of a replay.
+//! Receives the tracing events of one run: counts the marks, charges for coding, and prints the log of a replay.
 
 use std::{
     fmt::{Debug, Write},
@@ -18,6 +18,8 @@ use super::{Process, Step, World};
 
 /// The target of the events by which code says that it has reached a race. Their field `mark` names it.
 const MARK: &str = "mark";
+/// The target of the events by which code says that it has erasure coded so many `bytes`.
+const CODING: &str = "coding";
 
 pub struct Recorder {
     pub world: Arc<World>,
@@ -31,10 +33,13 @@ impl Subscriber for Recorder {
     }
 
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
-        metadata.is_event() && (metadata.target() == MARK || *metadata.level() <= self.log)
+        metadata.is_event() && ([MARK, CODING].contains(&metadata.target()) || *metadata.level() <= self.log)
     }
 
     fn event(&self, event: &Event<'_>) {
+        if event.metadata().target() == CODING {
+            return event.record(&mut Coding);
+        }
         let mut fields = Fields::default();
         event.record(&mut fields);
         let process = Process::current();
@@ -65,6 +70,16 @@ impl Subscriber for Recorder {
     fn enter(&self, _: &span::Id) {}
 
     fn exit(&self, _: &span::Id) {}
+}
+
+struct Coding;
+
+impl Visit for Coding {
+    fn record_u64(&mut self, _: &Field, bytes: u64) {
+        Process::current().inspect(|process| process.charge_coding(bytes));
+    }
+
+    fn record_debug(&mut self, _: &Field, _: &dyn Debug) {}
 }
 
 #[derive(Default)]
