@@ -228,7 +228,7 @@ class Grid:
             if entry:
                 self.note(address, location_in(entry))
         for address, children in rows(run, directory["children"]):
-            self.children[address] = [children[at : at + 32] for at in range(0, len(children), 32)]
+            self.children[address] = decode("Children", children)
         for page in directory["roots"]:
             body = next(frames(run, page["start"]), b"\0")
             for root in (row for kind, row in decode("RootPage", body) if kind == "Live"):
@@ -256,14 +256,17 @@ class Grid:
     def leaves(self, address, domain):
         children = self.children.get(address, [])
         key = b"gridvault block, v1\0" + struct.pack("<IQ", domain, len(children))
-        is_right = lambda data: data is not None and blake3.blake3(data + b"".join(children), key=key).digest()[2:] == address[2:]
-        data = next(filter(is_right, map(self.data_at, self.locations[address])), None)
+        describe = lambda address, subtree: address + struct.pack("<BQ", subtree["height"], subtree["bytes"])
+        described = b"".join(describe(**child) for child in children)
+        is_right = lambda data: data is not None and blake3.blake3(data + described, key=key).digest()[2:] == address[2:]
+        # A block without data needs no fragments.
+        data = b"" if is_right(b"") else next(filter(is_right, map(self.data_at, self.locations[address])), None)
         if data is None:
             sys.exit(f"too little is left of block {address.hex()}")
         if not children:
             yield data
         for child in children:
-            yield from self.leaves(child, domain)
+            yield from self.leaves(child["address"], domain)
 
 
 def main():

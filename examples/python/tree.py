@@ -57,7 +57,7 @@ class Grid:
 
     def store(self, blocks):
         """Takes (data, the children's receipts) for each block, and returns a receipt for each."""
-        addresses = [address_of(self.domain, data, [child.address for child in children]) for data, children in blocks]
+        addresses = [address_of(self.domain, data, children) for data, children in blocks]
         answers = self.call("Query", api.QueryRequest(addresses=addresses)).answers
         missing = [
             api.NewBlock(address=address, children=children, compressed=compress(data))
@@ -75,7 +75,7 @@ class Grid:
                 data = decompress(block.compressed)
                 if address_of(domain, data, block.children)[2:] != address[2:]:  # The home is not checked.
                     raise ValueError(f"block {address.hex()} came back wrong")
-                yield from self.read(domain, block.children) if block.children else [data]
+                yield from self.read(domain, [child.address for child in block.children]) if block.children else [data]
             addresses = addresses[len(blocks) :]
 
     def write_root(self, **change):
@@ -86,7 +86,8 @@ class Grid:
 
 def address_of(domain, data, children):
     key = b"gridvault block, v1\0" + struct.pack("<IQ", domain, len(children))
-    return blake3.blake3(data + b"".join(children), key=key).digest()
+    described = (child.address + struct.pack("<BQ", child.height, child.subtree_bytes) for child in children)
+    return blake3.blake3(data + b"".join(described), key=key).digest()
 
 
 def compress(data):
@@ -127,9 +128,7 @@ class Backup:
                     self.adopt(CHILDREN)
 
     def adopt(self, count):
-        children = self.orphans[-count:]
-        data = b"gvs\x01" + b"".join(struct.pack("<BQ", child.height, child.subtree_bytes) for child in children)
-        self.orphans[-count:] = self.grid.store([(data, children)])
+        self.orphans[-count:] = self.grid.store([(b"", self.orphans[-count:])])
 
     def retain(self, key):
         if not self.orphans:

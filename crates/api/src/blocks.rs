@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use gridvault_block::{Address, BadBlock, Block, Compressed, Domain, Epoch, Receipt, Verified};
+use gridvault_block::{Address, BadBlock, Block, Child, Compressed, Domain, Epoch, Receipt, Verified};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Key, ListRequest, Listing, Result, Root, RootRequest, Version};
@@ -15,6 +15,9 @@ pub const MAX_WRITE_BYTES: usize = 4 << 20;
 /// The largest total size of one write's blocks after decompression. It bounds the work of the leaders, which
 /// decompress and hash every block.
 pub const MAX_DECOMPRESSED_BYTES: usize = 16 << 20;
+/// The most children, of all its blocks together, in one call of [`BlockApi::derive`]. The call may have
+/// [`MAX_ADDRESSES`] blocks, with [`MAX_WRITE_BYTES`] of data.
+pub const MAX_DERIVED: usize = 16 << 10;
 /// A reply to a read ends with the block that takes it past this many bytes.
 pub const MAX_READ_BYTES: usize = 8 << 20;
 /// The most roots that [`BlockApi::bases`] returns.
@@ -51,6 +54,15 @@ pub trait BlockApi: Send + Sync + 'static {
     ///
     /// Supernodes enter an epoch one by one, so for a moment a renewed receipt may still carry the previous epoch.
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>>;
+
+    /// Turns a receipt for a block into receipts for blocks under it, with no call to any leader (R21).
+    ///
+    /// `blocks[0]` is the block of `receipt`, and each later block is a pointer block that is a child of an earlier
+    /// one. Returns a receipt for each child of each block, in order, of the same epoch as `receipt`.
+    ///
+    /// Returns `None` if some block of the grid may be lost, or the gateway cannot tell (R10). The caller must then
+    /// query the children, and write those that are missing. A later call may succeed.
+    async fn derive(&self, receipt: Receipt, blocks: Vec<Block>) -> Result<Option<Vec<Receipt>>>;
 
     /// Asks the grid to postpone the epoch in which receipts from epoch `oldest` would expire. Returns the grid's
     /// epoch.
@@ -162,7 +174,7 @@ impl NewBlock {
 /// A block as a read returns it: still compressed, and not yet verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredBlock {
-    pub children: Vec<Address>,
+    pub children: Vec<Child>,
     pub compressed: Compressed,
 }
 

@@ -19,8 +19,8 @@ pub use access::{DEFAULT_DOMAIN, Gate, Grant, OpenGate, Role, Serial};
 pub use admin::{AdminApi, AdminCommand, AdminReply, ForgetCost, Preview};
 pub use audit_event::{Act, AuditEvent, AuditEventId, MAX_AUDIT_EVENTS};
 pub use blocks::{
-    Answer, BlockApi, GridInfo, MAX_ADDRESSES, MAX_BASES, MAX_DECOMPRESSED_BYTES, MAX_READ_BYTES, MAX_WRITE_BYTES,
-    NewBlock, Pace, Placement, Reserve, StoredBlock, TRANSFER_TIMEOUT,
+    Answer, BlockApi, GridInfo, MAX_ADDRESSES, MAX_BASES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_READ_BYTES,
+    MAX_WRITE_BYTES, NewBlock, Pace, Placement, Reserve, StoredBlock, TRANSFER_TIMEOUT,
 };
 pub use error::{Error, Result};
 pub use root::{

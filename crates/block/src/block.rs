@@ -3,8 +3,9 @@
 use std::ops::Deref;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
-use crate::{Address, Domain};
+use crate::{Address, Domain, Subtree};
 
 /// The most bytes in one block, before compression.
 pub const MAX_DATA_BYTES: usize = 1 << 20;
@@ -13,11 +14,18 @@ pub const MAX_CHILDREN: usize = 1024;
 /// The greatest height of a tree. A leaf has height 0.
 pub const MAX_HEIGHT: u8 = 32;
 
-/// A node of a Merkle tree: data, and the addresses of its children. A block without children is a leaf, and any other
-/// is a pointer block.
+/// A block as its parent describes it. The description is under the parent's hash, and the grid stores a parent only
+/// with a receipt that agrees with it, so a stored block tells the truth about its children.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Child {
+    pub address: Address,
+    pub subtree: Subtree,
+}
+
+/// A node of a Merkle tree: data, and children. A block without children is a leaf, and any other is a pointer block.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Block {
-    pub children: Vec<Address>,
+    pub children: Vec<Child>,
     pub data: Bytes,
 }
 
@@ -46,7 +54,7 @@ impl Address {
     }
 
     /// The address of the block that has these children and this data, at the home that its own hash gives.
-    pub fn of(domain: Domain, children: &[Address], data: &[u8]) -> Self {
+    pub fn of(domain: Domain, children: &[Child], data: &[u8]) -> Self {
         // The domain and the number of children go into the key rather than in front of the data. That keeps the
         // encoding unambiguous, and a leaf aligned to BLAKE3's chunks, which it needs for its full speed.
         let mut key = *b"gridvault block, v1\0\0\0\0\0\0\0\0\0\0\0\0\0";
@@ -56,10 +64,14 @@ impl Address {
             return Self(crate::hash::keyed_hash(&key, data));
         }
         let mut hasher = blake3::Hasher::new_keyed(&key);
-        hasher.update(data);
-        for child in children {
-            hasher.update(&child.0);
+        // One long update is several times as fast as many short ones.
+        let mut described = Vec::with_capacity(size_of_val(children));
+        for Child { address, subtree } in children {
+            described.extend(address.0);
+            described.push(subtree.height);
+            described.extend(subtree.bytes.to_le_bytes());
         }
+        hasher.update(data).update(&described);
         Self(hasher.finalize().into())
     }
 }
@@ -97,17 +109,21 @@ pub enum BadBlock {
     TreeTooLarge,
     #[error("the block's bytes do not decompress to the {0} bytes that it declares")]
     WillNotDecompress(usize),
+    #[error("block number {0} is not the receipt's block, or a pointer block under it")]
+    Unrelated(usize),
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const CHILD: Child = Child { address: Address([7; 32]), subtree: Subtree { height: 0, bytes: 5 } };
+
     #[test]
     fn a_child_cannot_pose_as_data() {
-        let child = Address([7; 32]);
-        let parent = Block { children: vec![child], data: Bytes::new() };
-        assert_ne!(parent.address(Domain::SHARED), Block::leaf(child.0.to_vec()).address(Domain::SHARED));
+        let parent = Block { children: vec![CHILD], data: Bytes::new() };
+        let described = [&CHILD.address.0[..], &[0, 5, 0, 0, 0, 0, 0, 0, 0]].concat();
+        assert_ne!(parent.address(Domain::SHARED), Block::leaf(described).address(Domain::SHARED));
     }
 
     #[test]
@@ -128,10 +144,10 @@ mod tests {
 
     #[test]
     fn addresses_are_a_format() {
-        let block = Block { children: vec![Address([7; 32])], data: "ledger".into() };
+        let block = Block { children: vec![CHILD], data: "ledger".into() };
         assert_eq!(
             block.address(Domain(1)).to_string(),
-            "7edc02041cb090093114f010555759abddefad85b4801cde791aa9fcf42bb9fc"
+            "bc48b984e01cd5f0cc258de4183a514f6dadf36f3c90e8908ddddbf5b7096c91"
         );
     }
 }

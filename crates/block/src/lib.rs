@@ -13,6 +13,6 @@ mod receipt;
 pub mod zero_copy;
 
 pub use address::{Address, ContentHash, Domain, Home};
-pub use block::{BadBlock, Block, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Verified};
+pub use block::{BadBlock, Block, Child, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Verified};
 pub use compressed::{Codec, Compressed};
 pub use receipt::{Epoch, Receipt, ReceiptKey, Subtree};

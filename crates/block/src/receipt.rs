@@ -1,10 +1,10 @@
 //! Receipts, which are the grid's signed proof that a block is stored, and the epochs in which they are valid.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, BadBlock, Domain, MAX_CHILDREN, MAX_HEIGHT};
+use crate::{Address, BadBlock, Block, Child, Domain, MAX_CHILDREN, MAX_HEIGHT};
 
 /// A period of garbage collection, four hours by default. Reference counts are updated once in each epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,7 +42,7 @@ pub struct Subtree {
 
 impl Subtree {
     /// The subtree of a block with this much data and these children. Fails if the tree would exceed a limit.
-    pub fn of(data_bytes: usize, children: &[Receipt]) -> Result<Self, BadBlock> {
+    pub fn of(data_bytes: usize, children: &[Child]) -> Result<Self, BadBlock> {
         let Some(highest) = children.iter().map(|child| child.subtree.height).max() else {
             return Ok(Self { height: 0, bytes: data_bytes as u64 });
         };
@@ -68,6 +68,13 @@ pub struct Receipt {
     pub mac: [u8; 16],
 }
 
+impl Receipt {
+    /// The block as a parent that is written with this receipt describes it.
+    pub fn child(&self) -> Child {
+        Child { address: self.address, subtree: self.subtree }
+    }
+}
+
 /// The secret with which a grid signs its receipts. Clients never see it.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceiptKey(pub [u8; 32]);
@@ -91,6 +98,27 @@ impl ReceiptKey {
         let genuine = self.sign(receipt.address, domain, receipt.subtree, receipt.epoch);
         // The MACs are compared as integers, so the time taken does not reveal how many bytes matched.
         receipt.domain == domain && u128::from_ne_bytes(genuine.mac) == u128::from_ne_bytes(receipt.mac)
+    }
+
+    /// R21: returns a receipt for each child of each block, in order, of the same epoch as `receipt`. The first block
+    /// must be that of `receipt`, and each later one a pointer block that is a child of an earlier one.
+    ///
+    /// The caller has checked that `receipt` is genuine, and that no loss is suspected (R10).
+    pub fn derive(&self, receipt: &Receipt, blocks: &[Block]) -> Result<Vec<Receipt>, BadBlock> {
+        let Receipt { domain, epoch, .. } = *receipt;
+        // A block is matched by its hash alone, since the same content has the same children at every home.
+        let mut vouched_for = BTreeSet::from([receipt.address.hash()]);
+        let mut derived = Vec::with_capacity(blocks.iter().map(|block| block.children.len()).sum());
+        for (number, block) in blocks.iter().enumerate() {
+            if !vouched_for.contains(&block.address(domain).hash()) {
+                return Err(BadBlock::Unrelated(number));
+            }
+            for &Child { address, subtree } in &block.children {
+                vouched_for.extend((subtree.height > 0).then(|| address.hash()));
+                derived.push(self.sign(address, domain, subtree, epoch));
+            }
+        }
+        Ok(derived)
     }
 }
 
@@ -125,11 +153,37 @@ mod tests {
         }
     }
 
+    fn pointer(children: &[Receipt]) -> (Block, Receipt) {
+        let block = Block { children: children.iter().map(Receipt::child).collect(), data: Default::default() };
+        let subtree = Subtree::of(0, &block.children).unwrap();
+        (block.clone(), KEY.sign(block.address(Domain(3)), Domain(3), subtree, Epoch(4)))
+    }
+
+    #[test]
+    fn r21_a_receipt_gives_those_of_the_blocks_under_it_and_no_others() {
+        let leaves = [receipt(0, 10), receipt(0, 20)];
+        let (low, low_receipt) = pointer(&leaves);
+        let (top, top_receipt) = pointer(&[low_receipt, leaves[0]]);
+        let derive =
+            |receipt, blocks: &[&Block]| KEY.derive(&receipt, &Vec::from_iter(blocks.iter().copied().cloned()));
+        assert_eq!(derive(top_receipt, &[&top, &low]), Ok(vec![low_receipt, leaves[0], leaves[0], leaves[1]]));
+
+        assert_eq!(derive(top_receipt, &[&low]), Err(BadBlock::Unrelated(0)));
+        assert_eq!(derive(low_receipt, &[&low, &top]), Err(BadBlock::Unrelated(1)));
+        assert_eq!(derive(Receipt { domain: Domain(9), ..top_receipt }, &[&top]), Err(BadBlock::Unrelated(0)));
+        for forged in [Subtree { height: 1, bytes: 10 }, Subtree { height: 0, bytes: 11 }] {
+            let mut lying = low.clone();
+            lying.children[0].subtree = forged;
+            assert_eq!(derive(top_receipt, &[&top, &lying]), Err(BadBlock::Unrelated(1)));
+        }
+    }
+
     #[test]
     fn trees_are_bounded() {
-        assert_eq!(Subtree::of(5, &[receipt(0, 10), receipt(2, 1)]), Ok(Subtree { height: 3, bytes: 11 }));
-        assert_eq!(Subtree::of(0, &[receipt(MAX_HEIGHT, 1)]), Err(BadBlock::TooHigh));
-        assert_eq!(Subtree::of(0, &[receipt(0, u64::MAX); 2]), Err(BadBlock::TreeTooLarge));
-        assert_eq!(Subtree::of(0, &[receipt(0, 1); 1025]), Err(BadBlock::TooManyChildren(1025)));
+        let child = |height, bytes| receipt(height, bytes).child();
+        assert_eq!(Subtree::of(5, &[child(0, 10), child(2, 1)]), Ok(Subtree { height: 3, bytes: 11 }));
+        assert_eq!(Subtree::of(0, &[child(MAX_HEIGHT, 1)]), Err(BadBlock::TooHigh));
+        assert_eq!(Subtree::of(0, &[child(0, u64::MAX); 2]), Err(BadBlock::TreeTooLarge));
+        assert_eq!(Subtree::of(0, &[child(0, 1); 1025]), Err(BadBlock::TooManyChildren(1025)));
     }
 }

@@ -4,21 +4,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use gridvault_api::Root;
+pub use gridvault_block::Child;
 use gridvault_block::{Address, Block, Domain, MAX_DATA_BYTES, MAX_HEIGHT, Subtree};
 
 use crate::{Chunking, Error, Result};
-
-/// Begins the data of every pointer block of a stream. The last byte is the format's version.
-const MAGIC: &[u8] = b"gvs\x01";
-/// The size of a child's entry in a pointer block: its height (1 byte) and its size (8 bytes).
-const ENTRY_BYTES: usize = 1 + 8;
-
-/// A block as its parent describes it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Child {
-    pub address: Address,
-    pub subtree: Subtree,
-}
 
 /// A subtree, and where its bytes begin in its stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +42,7 @@ impl Part {
             end += child.subtree.bytes;
             Self { offset: end - child.subtree.bytes, child }
         };
-        Ok(children_of(self.child, block)?.into_iter().map(place).collect())
+        Ok(children_of(self.child, block)?.iter().copied().map(place).collect())
     }
 
     /// The bytes of this leaf that lie within `range` of the stream, given its block.
@@ -71,36 +60,22 @@ pub(crate) fn not_as_described(address: Address) -> Error {
     Error::Broken(format!("block {address} is not the leaf that its parent describes"))
 }
 
-fn pointer_block(children: &[Child]) -> Block {
-    let mut data = MAGIC.to_vec();
-    for child in children {
-        data.push(child.subtree.height);
-        data.extend(child.subtree.bytes.to_le_bytes());
-    }
-    Block { children: children.iter().map(|child| child.address).collect(), data: data.into() }
-}
-
+/// A stream's pointer blocks have no data.
 pub(crate) fn is_of_a_stream(block: &Block) -> bool {
-    block.children.is_empty() || block.data.starts_with(MAGIC)
+    block.children.is_empty() || block.data.is_empty()
 }
 
-/// Parses a pointer block's children, and checks them against the height and size that `parent` declares.
+/// Checks a pointer block's children against the height and size that `parent` declares.
 ///
-/// The block may be hostile. Heights must decrease and no child may be empty, so a walk always ends, and does a bounded
-/// amount of work for each byte that it returns.
-fn children_of(parent: Child, block: &Block) -> Result<Vec<Child>> {
+/// The block may be hostile, and so may the grid that stored it. Heights must decrease and no child may be empty, so a
+/// walk always ends, and does a bounded amount of work for each byte that it returns.
+fn children_of(parent: Child, block: &Block) -> Result<&[Child]> {
     let broken = |what| Error::Broken(format!("pointer block {} {what}", parent.address));
-    let (entries, []) = block.data.strip_prefix(MAGIC).ok_or_else(|| broken("is not one"))?.as_chunks::<ENTRY_BYTES>()
-    else {
-        return Err(broken("ends in half an entry"));
-    };
-    if entries.is_empty() || entries.len() != block.children.len() {
-        return Err(broken("does not describe each of its children"));
+    if block.children.is_empty() || !block.data.is_empty() {
+        return Err(broken("is not one"));
     }
-    let mut children = Vec::with_capacity(entries.len());
     let mut total = 0u128;
-    for (&[height, bytes @ ..], &address) in entries.iter().zip(&block.children) {
-        let bytes = u64::from_le_bytes(bytes);
+    for Subtree { height, bytes } in block.children.iter().map(|child| child.subtree) {
         if height >= parent.subtree.height.min(MAX_HEIGHT) {
             return Err(broken("has a child that is no lower than itself"));
         }
@@ -108,18 +83,16 @@ fn children_of(parent: Child, block: &Block) -> Result<Vec<Child>> {
             return Err(broken("has a child of an impossible size"));
         }
         total += u128::from(bytes);
-        children.push(Child { address, subtree: Subtree { height, bytes } });
     }
     if total != u128::from(parent.subtree.bytes) {
         return Err(broken("has sizes that do not add up"));
     }
-    Ok(children)
+    Ok(&block.children)
 }
 
 /// A pointer block that has just been completed, with the value that was pushed along with each child.
 pub(crate) struct Pointer<T> {
     pub itself: Child,
-    pub data: Bytes,
     pub children: Vec<T>,
 }
 
@@ -177,10 +150,11 @@ impl<T> Builder<T> {
     fn complete(&mut self, height: usize) -> Pointer<T> {
         let (described, children): (Vec<Child>, _) = std::mem::take(&mut self.edge[height]).into_iter().unzip();
         let bytes = described.iter().map(|child| child.subtree.bytes).sum();
-        let block = pointer_block(&described);
-        let itself =
-            Child { address: block.address(self.domain), subtree: Subtree { height: height as u8 + 1, bytes } };
-        Pointer { itself, data: block.data, children }
+        let itself = Child {
+            address: Address::of(self.domain, &described, &[]),
+            subtree: Subtree { height: height as u8 + 1, bytes },
+        };
+        Pointer { itself, children }
     }
 }
 
@@ -221,7 +195,7 @@ mod tests {
         );
         assert_eq!(
             pointers.last().unwrap().0.address.to_string(),
-            "4de58001c1349c56df98e4e15aaecd9f2123d28f447d8a8cfcd34d14285dfa13"
+            "d33a9a30eadbb66df52131c323bd60697ab621c5e28695fc63846b7cb1c70036"
         );
     }
 
@@ -244,6 +218,7 @@ mod tests {
     #[test]
     fn a_pointer_block_that_lies_is_refused() {
         let child = |height, bytes| Child { subtree: Subtree { height, bytes }, ..leaf(0) };
+        let pointer_block = |children: &[Child]| Block { children: children.to_vec(), data: Bytes::new() };
         let honest = [child(0, 4), child(1, 6)];
         assert_eq!(children_of(child(2, 10), &pointer_block(&honest)).unwrap(), honest);
         for block in [
@@ -251,8 +226,8 @@ mod tests {
             pointer_block(&[child(0, 4), child(2, 6)]),
             pointer_block(&[child(0, 10), child(0, 0)]),
             pointer_block(&[child(1, u64::MAX), child(1, 11)]),
-            Block { children: vec![leaf(0).address], ..pointer_block(&honest) },
-            Block { data: pointer_block(&honest).data.slice(..20), ..pointer_block(&honest) },
+            Block { data: "a folder".into(), ..pointer_block(&honest) },
+            Block::leaf(""),
             Block::leaf("ten bytes."),
         ] {
             assert!(matches!(children_of(child(2, 10), &block), Err(Error::Broken(_))), "{block:?}");

@@ -286,8 +286,11 @@ impl Active {
         let (shared, map) = (self.shared.clone(), self.stored.map.clone());
         let watch = shared.snapshot();
         let health_view = watch.health_view(&map);
-        *shared.bulletin.lock() =
-            Bulletin { rebuild_in: self.terms.rebuild_in(&map, &watch), outage: Outage::of(&map, &health_view) };
+        *shared.bulletin.lock() = Bulletin {
+            rebuild_in: self.terms.rebuild_in(&map, &watch),
+            outage: Outage::of(&map, &health_view),
+            no_loss_suspected: !map.loss_suspected,
+        };
         if let Some(audit) = self.schedule.round_due(&map, &health_view) {
             let (epoch, driver) = (map.collection.epoch, shared.clone());
             self.spawn_for_event(async move { Event::Concluded(epoch, round::run(&driver, epoch, audit).await) });

@@ -13,7 +13,7 @@ use tonic::{
     codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
 };
 
-use crate::proto::WriteRequest;
+use crate::proto::{DeriveRequest, WriteRequest};
 
 /// Like tonic's own codec, except that it sizes its buffer once, counts a message's entries before allocating them, and
 /// reports a malformed message as `INVALID_ARGUMENT`.
@@ -56,9 +56,8 @@ impl<Out, In: Message + Default + 'static> Decoder for Protobuf<Out, In> {
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<In>, Status> {
         let malformed = |error: DecodeError| Status::invalid_argument(error.to_string());
-        if has_too_many_entries(buffer.chunk(), TypeId::of::<In>() == TypeId::of::<WriteRequest>())
-            .map_err(malformed)?
-        {
+        let has_blocks = [TypeId::of::<WriteRequest>(), TypeId::of::<DeriveRequest>()].contains(&TypeId::of::<In>());
+        if has_too_many_entries(buffer.chunk(), has_blocks).map_err(malformed)? {
             return Err(Status::invalid_argument("the message has too many addresses, receipts or blocks"));
         }
         In::decode(buffer).map(Some).map_err(malformed)
@@ -67,12 +66,12 @@ impl<Out, In: Message + Default + 'static> Decoder for Protobuf<Out, In> {
 
 /// Whether a message has too many entries to decode safely. An empty receipt takes two bytes on the wire and a hundred
 /// once decoded, so a message's length does not bound its memory. These limits are loose, and the gateway applies the
-/// exact ones. Only a write has nested lists.
-fn has_too_many_entries(message: &[u8], is_write: bool) -> Result<bool, DecodeError> {
+/// exact ones. The only nested lists are the children of blocks, in field 1 of a message that `has_blocks`.
+fn has_too_many_entries(message: &[u8], has_blocks: bool) -> Result<bool, DecodeError> {
     let (mut outer, mut inner) = (0, 0);
     for_each_field(message, |tag, content| {
         outer += 1;
-        if is_write && tag == 1 {
+        if has_blocks && tag == 1 {
             for_each_field(content, |_, _| {
                 inner += 1;
                 Ok(())

@@ -7,7 +7,7 @@ use gridvault_api::{
     Amendment, Condition, Deletion, Error, GridInfo, ListRequest, Listing, Lock, NewBlock, Placement, RequestId,
     Result, Retention, Root, RootRequest, Serial, StoredBlock, Until, Version,
 };
-use gridvault_block::{Address, Codec, Compressed, Domain, Epoch, Receipt, Subtree};
+use gridvault_block::{Address, Block, Child, Codec, Compressed, Domain, Epoch, Receipt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::proto::{self, write_root_request};
@@ -71,14 +71,45 @@ impl Wire for Receipt {
     }
 
     fn decode(receipt: proto::Receipt) -> Result<Self> {
-        let height = receipt.height.try_into().map_err(|_| Error::Invalid("a receipt's height is too great".into()))?;
         Ok(Self {
             address: Wire::decode(receipt.address)?,
             domain: Domain(receipt.domain),
-            subtree: Subtree { height, bytes: receipt.subtree_bytes },
+            subtree: subtree(receipt.height, receipt.subtree_bytes)?,
             epoch: Epoch(receipt.epoch),
             mac: exactly(&receipt.mac, "a receipt's MAC")?,
         })
+    }
+}
+
+impl Wire for Child {
+    type Message = proto::Child;
+
+    fn encode(self) -> proto::Child {
+        let Subtree { height, bytes } = self.subtree;
+        proto::Child { address: self.address.encode(), height: height.into(), subtree_bytes: bytes }
+    }
+
+    fn decode(child: proto::Child) -> Result<Self> {
+        Ok(Self { address: Wire::decode(child.address)?, subtree: subtree(child.height, child.subtree_bytes)? })
+    }
+}
+
+fn subtree(height: u32, bytes: u64) -> Result<Subtree> {
+    Ok(Subtree {
+        height: height.try_into().map_err(|_| Error::Invalid("a block's height is too great".into()))?,
+        bytes,
+    })
+}
+
+impl Wire for Block {
+    type Message = proto::Block;
+
+    fn encode(self) -> proto::Block {
+        proto::Block { children: self.children.encode(), data: self.data }
+    }
+
+    fn decode(block: proto::Block) -> Result<Self> {
+        Ok(Self { children: Wire::decode(block.children)?, data: block.data })
     }
 }
 
@@ -332,6 +363,6 @@ fn exactly<const N: usize>(bytes: &[u8], what: &str) -> Result<[u8; N]> {
     bytes.try_into().map_err(|_| Error::Invalid(format!("{what} has {N} bytes, not {}", bytes.len())))
 }
 
-fn required<T: Wire>(message: Option<T::Message>, what: &str) -> Result<T> {
+pub fn required<T: Wire>(message: Option<T::Message>, what: &str) -> Result<T> {
     T::decode(message.ok_or_else(|| Error::Invalid(format!("{what} is missing")))?)
 }

@@ -7,7 +7,7 @@ use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, GridInfo, Key, ListRequest, Listing, NewBlock, Pace,
     Result, Root, RootRequest, Status, StoredBlock, Version,
 };
-use gridvault_block::{Address, Epoch, Receipt};
+use gridvault_block::{Address, Block, Child, Epoch, Receipt};
 use hyper::{Uri, http::uri::Authority};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -103,6 +103,21 @@ impl BlockApi for Remote {
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
         let request = proto::RenewRequest { receipts: receipts.encode() };
         Wire::decode(self.reply(self.blocks().await?.renew(request).await)?.receipts)
+    }
+
+    async fn derive(&self, receipt: Receipt, blocks: Vec<Block>) -> Result<Option<Vec<Receipt>>> {
+        let children: Vec<_> = blocks.iter().flat_map(|block| block.children.iter().copied()).collect();
+        let request = proto::DeriveRequest { receipt: Some(receipt.encode()), blocks: blocks.encode() };
+        let reply = self.reply(self.blocks().await?.derive(request).await)?;
+        if reply.declined {
+            return Ok(None);
+        }
+        let (macs, rest) = reply.macs.as_chunks();
+        if macs.len() != children.len() || !rest.is_empty() {
+            return Err(Error::Invalid("the gateway did not derive one receipt for each child".into()));
+        }
+        let derived = |(Child { address, subtree }, &mac)| Receipt { address, subtree, mac, ..receipt };
+        Ok(Some(children.into_iter().zip(macs).map(derived).collect()))
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {

@@ -11,7 +11,7 @@ use tonic::{Request, Response, Status};
 use crate::{
     PULSE_EVERY,
     admission::Admitted,
-    convert::{Wire, from_document, to_document},
+    convert::{Wire, from_document, required, to_document},
     errors::to_status,
     proto::{blocks_server::Blocks, operator_server::Operator, *},
 };
@@ -78,6 +78,16 @@ impl Blocks for Services {
     async fn renew(&self, request: Request<RenewRequest>) -> Reply<RenewReply> {
         let receipts = Wire::decode(request.into_inner().receipts);
         reply(async { Ok(RenewReply { receipts: self.0.renew(receipts?).await?.encode() }) }).await
+    }
+
+    async fn derive(&self, request: Request<DeriveRequest>) -> Reply<DeriveReply> {
+        let DeriveRequest { receipt, blocks } = request.into_inner();
+        reply(async {
+            let derived = self.0.derive(required(receipt, "a receipt")?, Wire::decode(blocks)?).await?;
+            let macs: Vec<u8> = derived.iter().flatten().flat_map(|receipt| receipt.mac).collect();
+            Ok(DeriveReply { declined: derived.is_none(), macs: macs.into() })
+        })
+        .await
     }
 
     async fn postpone(&self, request: Request<PostponeRequest>) -> Reply<PostponeReply> {

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::{Pace, *};
-use gridvault_block::{Address, Compressed, Domain, Epoch, Receipt, Subtree};
+use gridvault_block::{Address, Block, Child, Compressed, Domain, Epoch, Receipt, Subtree};
 use gridvault_grpc::{Remote, Traffic, proto};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use prost::Message;
@@ -88,7 +88,7 @@ impl BlockApi for Mirror {
         self.writes.fetch_add(1, SeqCst);
         self.writes_held.subscribe().wait_for(|held| !held).await.unwrap();
         let tell = |new: NewBlock| {
-            let children: Vec<_> = new.children.iter().map(|child| child.address).chain([new.address]).collect();
+            let children: Vec<_> = new.children.iter().chain([&receipt(new.address)]).map(Receipt::child).collect();
             receipt(Address::of(Domain(new.compressed.data_bytes), &children, &new.compressed.bytes))
         };
         Ok(blocks.into_iter().map(tell).collect())
@@ -98,6 +98,19 @@ impl BlockApi for Mirror {
         Ok(receipts)
     }
 
+    async fn derive(&self, receipt: Receipt, blocks: Vec<Block>) -> Result<Option<Vec<Receipt>>> {
+        let derive = |child: &Child| Receipt {
+            address: child.address,
+            subtree: child.subtree,
+            mac: [child.address.0[0]; 16],
+            ..receipt
+        };
+        Ok(blocks
+            .iter()
+            .all(|block| block.data.is_empty())
+            .then(|| blocks.iter().flat_map(|block| &block.children).map(derive).collect()))
+    }
+
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
         Ok(oldest.next())
     }
@@ -105,7 +118,8 @@ impl BlockApi for Mirror {
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
         let payloads =
             [Compressed::new(&vec![0; 9000].into())].into_iter().chain(vec![block(1 << 20, 0).compressed; 9]);
-        Ok(payloads.map(|compressed| StoredBlock { children: addresses.clone(), compressed }).collect())
+        let children: Vec<_> = addresses.iter().map(|address| receipt(*address).child()).collect();
+        Ok(payloads.map(|compressed| StoredBlock { children: children.clone(), compressed }).collect())
     }
 
     async fn read_within(&self, addresses: Vec<Address>, reserve: Reserve<'_>) -> Result<Vec<StoredBlock>> {
@@ -208,6 +222,11 @@ async fn every_call_is_answered_as_it_would_be_in_place() {
     same!(write(heaviest_write(), Pace::Bulk));
     same!(write(vec![block(0, 1023); MAX_WRITE_BYTES / block(0, 1023).weight()], Pace::Bulk));
     same!(write(Vec::new(), Pace::Bulk));
+    for data in ["", "declined"] {
+        let children = addresses[..1024].iter().map(|address| receipt(*address).child()).collect();
+        let blocks = vec![Block { children, data: data.into() }; MAX_DERIVED / 1024];
+        same!(derive(receipt(addresses[9]), blocks));
+    }
     same!(renew(vec![receipt(addresses[1])]));
     same!(postpone(Epoch(7)));
     same!(read(addresses));

@@ -129,7 +129,9 @@ impl FragmentCount {
             let state = states.binary_search_by_key(&prefix, |state| Some(state.prefix)).ok().map(|at| &states[at]);
             match state.and_then(|state| state.index.get(&address)) {
                 _ if !seen.insert(address) => {}
-                Some(_) => waiting.extend(children.get(&address).into_iter().flat_map(|children| &children[..])),
+                Some(_) => {
+                    waiting.extend(children.get(&address).into_iter().flat_map(|all| all.iter().map(|it| it.address)))
+                }
                 None => self.dangling_pointers += 1,
             }
         }

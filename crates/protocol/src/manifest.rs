@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use gridvault_api::{AuditEvent, Grant, NewToken, RootRequest, Serial};
-use gridvault_block::{Address, Domain, Epoch, Subtree};
+use gridvault_block::{Address, Child, Domain, Epoch, Subtree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -50,11 +50,14 @@ pub struct Shape {
     pub domain: Domain,
     pub subtree: Subtree,
     /// `None` for a leaf, which spares most blocks an allocation.
-    pub children: Option<Arc<[Address]>>,
+    pub children: Option<Arc<[Child]>>,
 }
 
 impl Shape {
-    pub fn children(&self) -> &[Address] {
+    /// The most bytes that a child takes in a log or a checkpoint: its address, its height, and its size as a varint.
+    pub const MAX_CHILD_BYTES: usize = 32 + 1 + 10;
+
+    pub fn children(&self) -> &[Child] {
         self.children.as_deref().unwrap_or_default()
     }
 

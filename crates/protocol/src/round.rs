@@ -18,7 +18,7 @@
 
 use std::io;
 
-use gridvault_block::{Address, Epoch};
+use gridvault_block::{Address, Child, Epoch};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -69,7 +69,7 @@ impl Sending {
     pub fn add_children(&mut self, children: &[Children]) -> io::Result<()> {
         let _metered = self.workspace.meter(children.iter().map(|children| size_of_val(&**children)).sum());
         for children in children {
-            let mut children = children.to_vec();
+            let mut children = Vec::from_iter(children.iter().map(|child| child.address));
             children.sort_unstable();
             children.dedup();
             children.into_iter().try_for_each(|child| self.changes.add([(child, 1)]))?;
@@ -83,7 +83,7 @@ impl Sending {
     }
 
     fn choose_parents(&mut self) -> io::Result<()> {
-        let mut room = self.workspace.buffer_items(CHILDREN_FRACTION, size_of::<Address>());
+        let mut room = self.workspace.buffer_items(CHILDREN_FRACTION, size_of::<Child>());
         self.next.clear();
         while room > 0
             && let Some((parent, children)) = self.later.next_row()?

@@ -1,4 +1,4 @@
-//! Model checking of garbage collection (R14 to R18), on the real `State` and `Round` with no nodes around them.
+//! Model checking of garbage collection (R14 to R18, and R21), on the real `State` and `Round` with no nodes around them.
 //!
 //! Supernodes enter an epoch at arbitrary times, and clients keep every receipt that they were ever given. Every round
 //! result is compared with a plain mark-and-sweep, and after every step no root or honoured receipt may name an
@@ -11,9 +11,9 @@ use std::{
 };
 
 use gridvault_api::{Deletion, Key, RequestId, Retention, RootRequest, Version};
-use gridvault_block::{Address, Codec, Domain, Epoch, Receipt, Subtree};
+use gridvault_block::{Address, Child, Codec, Domain, Epoch, Receipt, Subtree};
 use gridvault_protocol::{
-    checkpoint::{Delta, Reader, Run, Writer},
+    checkpoint::{Children, Delta, Reader, Run, Writer},
     erasure::Payload,
     limits::PIECE_BYTES,
     manifest::{ContainerId, Link, Location, Manifest, Record, RefCount, Shape},
@@ -37,6 +37,10 @@ struct World {
 }
 
 impl World {
+    fn children_of(&self, block: usize) -> Children {
+        self.children[block].iter().map(|&child| Child { address: self.addresses[child], subtree: SUBTREE }).collect()
+    }
+
     fn reach(&self, tops: impl IntoIterator<Item = usize>) -> Vec<bool> {
         let mut reached = vec![false; self.children.len()];
         tops.into_iter().for_each(|top| reached[top] = true);
@@ -177,11 +181,10 @@ impl<'a> Grid<'a> {
         if self.is_stored(block) {
             return self.touch(block, oldest_receipt);
         }
-        let (address, children) = (self.world.addresses[block], &self.world.children[block]);
+        let (address, children) = (self.world.addresses[block], self.world.children_of(block));
         let open = self.state_of(block).index.open_container().map(|(id, container)| (id, container.length));
         let (container, offset) = open.unwrap_or_else(|| (self.new_container(self.supernode(&address)), 0));
-        let addresses = children.iter().map(|&child| self.world.addresses[child]);
-        let children = (!children.is_empty()).then(|| addresses.collect());
+        let children = (!children.is_empty()).then_some(children);
         let shape = Shape { domain: Domain::SHARED, subtree: SUBTREE, children };
         let location = Location { container, offset, payload: PAYLOAD };
         self.propose(block, Record::Block { address, shape, location, oldest_receipt });
@@ -270,10 +273,8 @@ impl Grid<'_> {
                 }
                 let Supernode { state, round, sent } = &mut self.supernodes[index];
                 let mut sending = round.level(state, phase, received).expect("no round is aborted");
-                let World { addresses, children, .. } = self.world;
                 let children_of = |parent: &Address| {
-                    let parent = addresses.iter().position(|address| address == parent).unwrap();
-                    children[parent].iter().map(|child| addresses[*child]).collect()
+                    self.world.children_of(self.world.addresses.iter().position(|address| address == parent).unwrap())
                 };
                 while !sending.parents().is_empty() {
                     sending.add_children(&sending.parents().iter().map(children_of).collect::<Vec<_>>()).unwrap();

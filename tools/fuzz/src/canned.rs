@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use async_trait::async_trait;
 use gridvault_api::{Pace, *};
-use gridvault_block::{Address, Domain, Epoch, Receipt};
+use gridvault_block::{Address, Block, Domain, Epoch, Receipt};
 
 #[derive(Default)]
 pub struct Canned(pub BTreeMap<Address, StoredBlock>);
@@ -16,7 +16,12 @@ fn refuse<T>() -> Result<T> {
 #[async_trait]
 impl BlockApi for Canned {
     async fn hello(&self) -> Result<GridInfo> {
-        Ok(GridInfo { domain: Domain::SHARED, placement: Default::default(), epoch: Epoch::FIRST, gateways: Vec::new() })
+        Ok(GridInfo {
+            domain: Domain::SHARED,
+            placement: Default::default(),
+            epoch: Epoch::FIRST,
+            gateways: Vec::new(),
+        })
     }
 
     async fn read(&self, addresses: Vec<Address>) -> Result<Vec<StoredBlock>> {
@@ -33,6 +38,10 @@ impl BlockApi for Canned {
 
     async fn renew(&self, _: Vec<Receipt>) -> Result<Vec<Receipt>> {
         refuse()
+    }
+
+    async fn derive(&self, _: Receipt, _: Vec<Block>) -> Result<Option<Vec<Receipt>>> {
+        Ok(None)
     }
 
     async fn postpone(&self, _: Epoch) -> Result<Epoch> {

@@ -125,8 +125,8 @@ async fn write_root(user: &User, request: RootRequest) -> Result<Option<gridvaul
 }
 
 fn block(user: &User, data: Bytes, children: Vec<Receipt>) -> NewBlock {
-    let addresses = children.iter().map(|child| child.address).collect();
-    let address = Block { children: addresses, data: data.clone() }.address(user.grant.domain);
+    let described = children.iter().map(Receipt::child).collect();
+    let address = Block { children: described, data: data.clone() }.address(user.grant.domain);
     NewBlock { address, children, compressed: Compressed::raw(data) }
 }
 

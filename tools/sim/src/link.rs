@@ -13,7 +13,7 @@ use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, Gateway, Grant, GridInfo, Key, ListRequest, Listing,
     MAX_BASES, NewBlock, Pace, Result, Role, Root, RootRequest, Status, StoredBlock, Token, Version,
 };
-use gridvault_block::{Address, Compressed, Domain, Epoch, Receipt};
+use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Receipt};
 use tokio::time::sleep;
 
 use crate::{
@@ -209,6 +209,13 @@ impl BlockApi for Link {
         let oldest = receipts.iter().map(|receipt| receipt.epoch).min();
         self.call(self.needs(Role::Append), move |link, gateway| async move {
             link.judge("renew", oldest, gateway.renew(receipts).await)
+        })
+        .await
+    }
+
+    async fn derive(&self, receipt: Receipt, blocks: Vec<Block>) -> Result<Option<Vec<Receipt>>> {
+        self.call(self.needs(Role::Append), move |link, gateway| async move {
+            link.judge("derive", Some(receipt.epoch), gateway.derive(receipt, blocks).await)
         })
         .await
     }

@@ -104,7 +104,11 @@ impl Oracle {
             for (address, entry) in state.index.range(prefix.addresses()) {
                 edge.extend(entry.touched.last.then_some(address));
                 let block = Block {
-                    children: children.get(&address).into_iter().flat_map(|it| it.iter().copied()).collect(),
+                    children: children
+                        .get(&address)
+                        .into_iter()
+                        .flat_map(|it| it.iter().map(|child| child.address))
+                        .collect(),
                     before: entry.ref_count,
                     judged: entry.next_ref_count(),
                     touched_since: entry.touched.now,

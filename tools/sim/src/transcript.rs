@@ -113,6 +113,12 @@ impl Transcript {
         self.0.lock().leaf_bytes_sent
     }
 
+    pub fn first_leaf(&self, top: Address) -> Address {
+        let records = self.0.lock();
+        let first_child = |parent: &Address| records.blocks.get(parent)?.1.first().copied();
+        std::iter::successors(Some(top), first_child).last().unwrap_or(top)
+    }
+
     pub fn domain_of(&self, address: &Address) -> Option<Domain> {
         self.0.lock().blocks.get(address).map(|(domain, _)| *domain)
     }

@@ -240,7 +240,8 @@ impl User {
             let blocks = blocks
                 .map_err(|error| if error.is_retryable() { Error::TimedOut(error) } else { Error::Refused(error) })?;
             edge.drain(..blocks.len());
-            edge.extend(blocks.into_iter().flat_map(|block| block.children).filter(|child| reached.insert(*child)));
+            let children = blocks.into_iter().flat_map(|block| block.children).map(|child| child.address);
+            edge.extend(children.filter(|child| reached.insert(*child)));
         }
         Ok(())
     }

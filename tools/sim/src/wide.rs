@@ -62,10 +62,10 @@ impl WideTree {
 }
 
 fn block(dice: &Dice, children: Vec<Receipt>, aimed: bool) -> NewBlock {
-    let addresses: Vec<_> = children.iter().map(|child| child.address).collect();
+    let described: Vec<_> = children.iter().map(Receipt::child).collect();
     loop {
         let data = Bytes::from(dice.bytes(8));
-        let address = Address::of(Domain::SHARED, &addresses, &data);
+        let address = Address::of(Domain::SHARED, &described, &data);
         if !aimed || address.0[0] >= 0xe0 {
             return NewBlock { address, children, compressed: Compressed::raw(data) };
         }

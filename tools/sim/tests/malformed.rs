@@ -169,8 +169,8 @@ fn a_client_that_describes_more_bytes_than_can_be_counted_harms_no_status() {
     let status = grid.call(&grid.nodes()[0], async |gateway| {
         let mut children = Vec::<Receipt>::new();
         for _ in 0..8 {
-            let addresses: Vec<_> = children.iter().map(|child| child.address).collect();
-            let (address, compressed) = (Address::of(Domain::SHARED, &addresses, b"x"), Compressed::raw("x".into()));
+            let described: Vec<_> = children.iter().map(Receipt::child).collect();
+            let (address, compressed) = (Address::of(Domain::SHARED, &described, b"x"), Compressed::raw("x".into()));
             children = gateway.write(vec![NewBlock { address, children, compressed }], Pace::Prompt).await?.repeat(512);
         }
         let receipt = children[0];

@@ -125,7 +125,7 @@ fn a_compaction_that_is_cut_short_loses_nothing() {
 #[test]
 fn a_read_does_not_wait_for_three_holders_that_never_answer() {
     let grid = SimGrid::new(7, Shape::default());
-    let root = grid.back_up("monday", &grid.data(5000));
+    let leaf = grid.first_leaf(&grid.back_up("monday", &grid.data(5000)));
     let (map, supernode) = (grid.map(), grid.supernode());
     let stuck: Vec<_> = supernode.slots[..3].iter().map(|slot| slot.owner).collect();
     let gateway = &map.nodes[&supernode.slots[11].owner.node].info.name;
@@ -133,7 +133,7 @@ fn a_read_does_not_wait_for_three_holders_that_never_answer() {
 
     // Far less than the time after which a holder is given up.
     let read = async |gateway: &dyn gridvault_api::Gateway| {
-        Ok(tokio::time::timeout(Duration::from_secs(1), gateway.read(vec![root.address])).await)
+        Ok(tokio::time::timeout(Duration::from_secs(1), gateway.read(vec![leaf])).await)
     };
     assert!(matches!(grid.call(gateway, read), Ok(Ok(Ok(_)))));
     grid.assert_reached("a hedged read");
@@ -142,7 +142,7 @@ fn a_read_does_not_wait_for_three_holders_that_never_answer() {
 #[test]
 fn a_read_does_not_wait_for_a_frozen_leader_to_be_given_up() {
     let grid = SimGrid::new(7, Shape::default());
-    let root = grid.back_up("monday", &grid.data(5000));
+    let leaf = grid.first_leaf(&grid.back_up("monday", &grid.data(5000)));
     let (map, (leader, _)) = (grid.map(), grid.supernode().leader().unwrap());
     let leader = map.nodes[&leader].info.name.clone();
     let gateway = grid.nodes().into_iter().find(|node| *node != leader).unwrap();
@@ -150,10 +150,24 @@ fn a_read_does_not_wait_for_a_frozen_leader_to_be_given_up() {
 
     // Less than it takes anybody to give a node up.
     let read = async |gateway: &dyn gridvault_api::Gateway| {
-        Ok(tokio::time::timeout(Duration::from_millis(800), gateway.read(vec![root.address])).await)
+        Ok(tokio::time::timeout(Duration::from_millis(800), gateway.read(vec![leaf])).await)
     };
     assert!(matches!(grid.call(&gateway, read), Ok(Ok(Ok(_)))));
     grid.assert_reached("a hedged search");
+}
+
+#[test]
+fn a_streams_pointer_block_is_read_without_any_fragment() {
+    let grid = SimGrid::new(7, Shape::default());
+    let (root, peers) = (grid.back_up("monday", &grid.data(5000)), grid.peers());
+    grid.hold(Leg::Request, |_, _: ReadFragments| true);
+    let read = || {
+        let block = grid.finish(grid.begin_read_at(&peers[5], vec![root.address])).unwrap().remove(0);
+        assert!(!block.verify(root.domain, root.address).unwrap().children.is_empty());
+    };
+    read();
+    grid.strike(&[grid.coordinators(), peers[..1].to_vec()].concat(), ProcessFault::Kill);
+    read();
 }
 
 #[test]

@@ -164,7 +164,7 @@ fn a_gateway_that_reaches_too_few_peers_sends_its_readers_on_after_one_wait() {
     // The leader, another peer, and a node that is neither. Each for one block, and for as many as a restore reads.
     for (place, blocks, cut_from) in [(0, 1, 16), (0, 40, 16), (5, 1, 16), (15, 1, 16), (15, 40, 4), (5, 1, 4)] {
         let grid = SimGrid::new(10, Shape::default());
-        let address = grid.back_up("monday", &grid.data(5000)).address;
+        let address = grid.first_leaf(&grid.back_up("monday", &grid.data(5000)));
         let mut nodes = grid.peers();
         nodes.extend(grid.nodes().into_iter().filter(|node| !grid.peers().contains(node)));
         let gateway = [nodes.remove(place)];
@@ -180,7 +180,7 @@ fn a_gateway_that_reaches_too_few_peers_sends_its_readers_on_after_one_wait() {
 #[test]
 fn empty_stand_ins_do_not_keep_a_reader_at_a_gateway_that_cannot_reach_their_previous_owners() {
     let grid = SimGrid::new(11, Shape { nodes: 20, ..Shape::default() });
-    let (address, peers) = (grid.back_up("monday", &grid.data(5000)).address, grid.peers());
+    let (address, peers) = (grid.first_leaf(&grid.back_up("monday", &grid.data(5000))), grid.peers());
     grid.settle();
     grid.hold(Leg::Request, |_, _: Fill| true);
     grid.execute(AdminCommand::Drain { node: peers[1].clone() });
@@ -194,7 +194,7 @@ fn empty_stand_ins_do_not_keep_a_reader_at_a_gateway_that_cannot_reach_their_pre
 #[test]
 fn a_read_waits_for_slow_disks_and_for_a_saturated_network() {
     let grid = SimGrid::new(12, Shape::default());
-    let (address, gateway) = (grid.back_up("monday", &grid.data(5000)).address, &grid.peers()[5]);
+    let (address, gateway) = (grid.first_leaf(&grid.back_up("monday", &grid.data(5000))), &grid.peers()[5]);
     grid.hold(Leg::Reply, |_, _: ReadFragments| true);
     let read = grid.begin_read_at(gateway, vec![address; 40]);
     grid.wait(Duration::from_secs(20));
@@ -211,7 +211,7 @@ fn a_read_waits_for_slow_disks_and_for_a_saturated_network() {
 #[test]
 fn a_gateway_that_is_cut_off_does_not_accuse_every_peer_that_its_readers_miss() {
     let grid = SimGrid::new(13, Shape::default());
-    let address = grid.back_up("monday", &grid.data(5000)).address;
+    let address = grid.first_leaf(&grid.back_up("monday", &grid.data(5000)));
     let gateway = grid.nodes().into_iter().find(|node| !grid.peers().contains(node)).unwrap();
     grid.cut(std::slice::from_ref(&gateway), &grid.peers()[1..]);
     for _ in 0..50 {

@@ -37,7 +37,7 @@ impl Client {
                 if block.children.is_empty() {
                     progress.done.add(block.data.len() as u64);
                 } else if pointers.insert(*address) {
-                    unread.extend(block.children.into_iter().map(|child| (child, None)));
+                    unread.extend(block.children.into_iter().map(|child| (child.address, None)));
                 }
             }
         }

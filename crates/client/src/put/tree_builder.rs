@@ -108,7 +108,7 @@ impl<'a> TreeBuilder<'a> {
     /// Adds a completed pointer block to the wave, and then any ancestors that it completes in turn.
     async fn hand_over(&mut self, mut completed: Option<Pointer<Pending>>) {
         let receipt_table = &self.upload.receipt_table;
-        while let Some(Pointer { itself, data, children }) = completed {
+        while let Some(Pointer { itself, children }) = completed {
             let leaf_bytes = if itself.subtree.height == 1 { itself.subtree.bytes } else { 0 };
             let block_ref = receipt_table.block_ref(itself.address);
             let pending = Pending { block_ref: receipt_table.block_ref(itself.address), data: None };
@@ -116,7 +116,7 @@ impl<'a> TreeBuilder<'a> {
                 // A leaf whose data is in memory may pin the whole source buffer that it was cut from.
                 let pinned = if children.iter().any(|child| child.data.is_some()) { leaf_bytes as usize } else { 0 };
                 let share = self.take_share(pinned / PERMIT_BYTES + children.len()).await;
-                self.add_to_wave(Parent { block_ref, data, children, leaf_bytes, share });
+                self.add_to_wave(Parent { block_ref, children, leaf_bytes, share });
             } else {
                 self.upload.progress.done.add(leaf_bytes);
             }

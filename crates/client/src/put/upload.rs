@@ -40,7 +40,6 @@ pub(super) struct Pending {
 /// A pointer block that has been claimed in the receipt table.
 pub(super) struct Parent {
     pub block_ref: BlockRef,
-    pub data: Bytes,
     pub children: Vec<Pending>,
     /// The total size of the children that are leaves.
     pub leaf_bytes: u64,
@@ -115,10 +114,10 @@ impl<'a> Upload<'a> {
 
     /// Waits for the receipts of a pointer block's children, and then writes the pointer block with them (R1).
     async fn store_pointer(&self, parent: Parent) -> Result<()> {
-        let compressed = Compressed::new(&parent.data);
         for _ in 0..MAX_TRIES {
             let children = self.receipts(&parent.children).await?;
-            let block = NewBlock { address: parent.block_ref.address, children, compressed: compressed.clone() };
+            let block =
+                NewBlock { address: parent.block_ref.address, children, compressed: Compressed::raw(Bytes::new()) };
             let (stored, outcome) = oneshot::channel();
             self.write_queue.push_pointer(NewPointer { block, stored });
             if outcome.await.is_ok() {

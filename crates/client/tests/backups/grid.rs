@@ -45,6 +45,8 @@ pub struct State {
     /// The delay before a write takes effect.
     pub write_time: Duration,
     pub read_time: Duration,
+    /// No receipts are derived.
+    pub suspects_a_loss: bool,
     pub announced: BTreeSet<Address>,
     versions: u64,
     answered: BTreeMap<RequestId, Option<Root>>,
@@ -93,9 +95,9 @@ impl State {
 
     fn store(&mut self, block: &NewBlock) -> Result<Receipt> {
         block.children.iter().try_for_each(|child| self.honour(child))?;
-        let children = block.children.iter().map(|child| child.address).collect();
+        let children = block.children.iter().map(Receipt::child).collect();
         let stored = StoredBlock { children, compressed: block.compressed.clone() };
-        let subtree = Subtree::of(stored.clone().verify(Domain::SHARED, block.address)?.data.len(), &block.children)?;
+        let subtree = Subtree::of(stored.clone().verify(Domain::SHARED, block.address)?.data.len(), &stored.children)?;
         self.blocks.insert(block.address, (stored, subtree));
         self.written.push(block.address);
         Ok(self.receipt(block.address).unwrap())
@@ -205,6 +207,14 @@ impl BlockApi for Door {
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
         let renew = |state: &State, old: &Receipt| state.honour(old).map(|()| state.receipt(old.address).unwrap());
         self.serve("renew", |state| receipts.iter().map(|old| renew(state, old)).collect()).await
+    }
+
+    async fn derive(&self, receipt: Receipt, blocks: Vec<Block>) -> Result<Option<Vec<Receipt>>> {
+        let derive = |state: &mut State| {
+            state.honour(&receipt)?;
+            Ok((!state.suspects_a_loss).then_some(KEY.derive(&receipt, &blocks)?))
+        };
+        self.serve("derive", derive).await
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {

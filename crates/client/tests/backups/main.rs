@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use grid::{Grid, WINDOW_BYTES};
 use gridvault_api::{Deletion, Key, Root, Version};
-use gridvault_block::{Address, Block};
+use gridvault_block::{Address, Block, Child, Subtree};
 use gridvault_client::{Client, Error, Piece, Progress, PutOptions, Result, Stored};
 
 fn noise(seed: &str, length: usize) -> Vec<u8> {
@@ -221,11 +221,8 @@ fn root_of(address: Address, bytes: u64) -> Root {
 
 /// Builds a pointer block as `docs/streams.md` specifies it.
 fn pointer(children: &[(Address, u8, u64)]) -> Block {
-    let entries = children.iter().flat_map(|(_, height, bytes)| [*height].into_iter().chain(bytes.to_le_bytes()));
-    Block {
-        children: children.iter().map(|child| child.0).collect(),
-        data: b"gvs\x01".iter().copied().chain(entries).collect(),
-    }
+    let child = |&(address, height, bytes)| Child { address, subtree: Subtree { height, bytes } };
+    Block { children: children.iter().map(child).collect(), data: Default::default() }
 }
 
 #[tokio::test(start_paused = true)]
@@ -260,7 +257,7 @@ async fn a_tree_that_lies_is_an_error() {
 async fn a_tree_that_is_no_stream_can_still_be_verified() {
     let grid = Grid::default();
     let leaf = grid.plant(Block::leaf("ab"));
-    let root = root_of(grid.plant(Block { children: vec![leaf], data: "a folder".into() }), 2);
+    let root = root_of(grid.plant(Block { data: "a folder".into(), ..pointer(&[(leaf, 0, 2)]) }), 2);
     assert!(matches!(grid.client().get_bytes(&root).await, Err(Error::NotAStream)));
     grid.client().verify(&root, &Progress::default()).await.unwrap();
     grid.state().blocks.remove(&leaf);

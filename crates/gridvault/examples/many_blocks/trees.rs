@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use gridvault_block::{Block, Domain};
+use gridvault_block::{Block, Child, Domain, Subtree};
 
 pub const FAN_OUT: u64 = 64;
 pub const BACKUP_BLOCKS: u64 = 1 + FAN_OUT * (1 + FAN_OUT * (1 + FAN_OUT));
@@ -26,7 +26,11 @@ pub fn leaf(number: u64) -> Block {
 }
 
 fn pointer(children: &[Block]) -> Block {
-    Block { children: children.iter().map(|child| child.address(Domain::SHARED)).collect(), data: "*".into() }
+    let describe = |block: &Block| Child {
+        address: block.address(Domain::SHARED),
+        subtree: Subtree::of(block.data.len(), &block.children).expect("the tree is within the limits"),
+    };
+    Block { children: children.iter().map(describe).collect(), data: "*".into() }
 }
 
 pub fn trees_of(backup: u64) -> Range<u64> {

@@ -47,7 +47,7 @@ fn key(name: &str) -> Key {
 }
 
 fn block(domain: Domain, data: &'static str, children: &[Receipt]) -> Vec<NewBlock> {
-    let block = Block { data: data.into(), children: children.iter().map(|child| child.address).collect() };
+    let block = Block { data: data.into(), children: children.iter().map(Receipt::child).collect() };
     let address = block.address(domain);
     vec![NewBlock { address, children: children.to_vec(), compressed: Compressed::raw(block.data) }]
 }
@@ -103,6 +103,7 @@ async fn try_everything(gateway: &Retrying, leaf: Receipt, name: &str) -> Vec<(&
         ("query", Role::Append, refusal(gateway.query(vec![leaf.address]).await)),
         ("announce", Role::Append, refusal(gateway.announce(vec![leaf.address]).await)),
         ("write", Role::Append, refusal(gateway.write(block(Domain::SHARED, "new", &[]), Pace::Prompt).await)),
+        ("derive", Role::Append, refusal(gateway.derive(leaf, Vec::new()).await)),
         ("renew", Role::Append, refusal(gateway.renew(vec![leaf]).await)),
         ("postpone", Role::Append, refusal(gateway.postpone(leaf.epoch).await)),
         ("retain", Role::Append, root(retention(name, leaf)).await),
@@ -247,6 +248,7 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     assert_eq!(blue.announce(vec![secret.address, unwritten]).await, Ok(vec![Answer::Missing; 2]));
     assert!(matches!(blue.read(vec![secret.address]).await, Err(Error::NotFound(_))));
     for stolen in [secret, Receipt { domain: of_blue, ..secret }] {
+        assert!(matches!(blue.derive(stolen, Vec::new()).await, Err(Error::Invalid(_))));
         assert!(matches!(blue.renew(vec![stolen]).await, Err(Error::Invalid(_))));
         assert!(matches!(blue.write(block(of_blue, "", &[stolen]), Pace::Prompt).await, Err(Error::Invalid(_))));
         assert!(matches!(blue.write_root(retention("loot", stolen)).await, Err(Error::Invalid(_))));

@@ -15,7 +15,7 @@ use gridvault_block::{
 use crate::harness::{Grid, MIB, data, recipe, wait_until};
 
 fn block(data: impl Into<Bytes>, children: &[Receipt]) -> NewBlock {
-    let block = Block { data: data.into(), children: children.iter().map(|child| child.address).collect() };
+    let block = Block { data: data.into(), children: children.iter().map(Receipt::child).collect() };
     NewBlock {
         address: block.address(Domain::SHARED),
         children: children.to_vec(),

@@ -16,7 +16,8 @@ async fn reachable_blocks(grid: &Grid) -> u64 {
     while !unread.is_empty() {
         let blocks = gateway.read(unread.iter().take(64).copied().collect()).await.unwrap();
         unread.drain(..blocks.len());
-        unread.extend(blocks.into_iter().flat_map(|block| block.children).filter(|child| reached.insert(*child)));
+        let children = blocks.into_iter().flat_map(|block| block.children).map(|child| child.address);
+        unread.extend(children.filter(|child| reached.insert(*child)));
     }
     reached.len() as u64
 }

@@ -125,7 +125,7 @@ async fn garbage_slow_and_oversized_requests_on_every_port_harm_no_other_client(
     let own = grid.gateway_as("enemy.toml");
     let large = own.look_up("large".parse().unwrap(), None).await.unwrap();
     let top = own.read(vec![large.address]).await.unwrap().remove(0);
-    let addresses = [&[0x0a, 32][..], &top.children[0].0].concat().repeat(400);
+    let addresses = [&[0x0a, 32][..], &top.children[0].address.0].concat().repeat(400);
     for (method, body, is_complete) in [
         ("Write", message(4 << 20, &[0; 10_000]), false),
         ("Query", message(4 << 20, b""), false),

@@ -10,7 +10,7 @@ use gridvault_api::{
     ListRequest, Listing, NewBlock, Pace, Reserve, Result, Role, Root, RootRequest, Serial, Status, StoredBlock,
     TokenKey, Version,
 };
-use gridvault_block::{Address, Epoch, Receipt};
+use gridvault_block::{Address, Block, Epoch, Receipt};
 
 use super::Gateway;
 use crate::Node;
@@ -88,6 +88,11 @@ impl BlockApi for Guard {
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
         self.may_store()?;
         self.0.renew(receipts).await
+    }
+
+    async fn derive(&self, receipt: Receipt, blocks: Vec<Block>) -> Result<Option<Vec<Receipt>>> {
+        self.may_store()?;
+        self.0.derive(receipt, blocks).await
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {

@@ -24,10 +24,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, Grant, GridInfo, Key, ListRequest, Listing,
-    MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_METADATA_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, Reserve, Result, Root,
-    RootRequest, Status, StoredBlock, TokenKey, Version,
+    MAX_ADDRESSES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_METADATA_BYTES, MAX_WRITE_BYTES, NewBlock, Pace, Reserve,
+    Result, Root, RootRequest, Status, StoredBlock, TokenKey, Version,
 };
-use gridvault_block::{Address, BadBlock, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
+use gridvault_block::{Address, BadBlock, Block, Epoch, MAX_DATA_BYTES, Receipt, Subtree};
 use gridvault_platform::Host;
 use gridvault_protocol::{
     manifest::Shape,
@@ -98,10 +98,11 @@ impl Gateway {
         if largest > MAX_DATA_BYTES {
             return Err(BadBlock::TooLarge(largest).into());
         }
-        let subtree = Subtree::of(compressed.data_bytes as usize, &children)?;
+        let described: Vec<_> = children.iter().map(Receipt::child).collect();
+        let subtree = Subtree::of(compressed.data_bytes as usize, &described)?;
         children.iter().try_for_each(|receipt| self.check_receipt(map, receipt))?;
         let oldest_receipt = children.iter().map(|receipt| receipt.epoch).min();
-        let children = (!children.is_empty()).then(|| children.iter().map(|receipt| receipt.address).collect());
+        let children = (!children.is_empty()).then(|| described.into());
         Ok(BlockWrite {
             address,
             shape: Shape { domain: self.grant.domain, subtree, children },
@@ -205,6 +206,24 @@ impl BlockApi for Gateway {
         Ok(renewed)
     }
 
+    async fn derive(&self, receipt: Receipt, blocks: Vec<Block>) -> Result<Option<Vec<Receipt>>> {
+        let map = self.begin(blocks.len())?;
+        check_derivation(&blocks)?;
+        self.check_receipt(&map, &receipt)?;
+        // Only a courtesy: receipts that are derived from an expired one are expired too.
+        if !map.collection.epoch.honours(receipt.epoch) {
+            return Err(Error::Expired);
+        }
+        self.postpone_for([&receipt]);
+        // R10. A gateway that is cut off from the coordinator may have an old map, so the map alone proves nothing.
+        if map.loss_suspected || !self.router.coordinators.bulletin().no_loss_suspected {
+            gridvault_protocol::mark("receipts not derived, for fear of a loss");
+            return Ok(None);
+        }
+        let key = map.receipt_key.clone();
+        Ok(Some(self.host.compute(move || key.derive(&receipt, &blocks)).await?))
+    }
+
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
         let epoch = self.router.map.current()?.collection.epoch;
         if epoch.honours(oldest) {
@@ -282,6 +301,18 @@ fn check_count(items: usize) -> Result<()> {
         ..=MAX_ADDRESSES => Ok(()),
         _ => Err(Error::Invalid(format!("a request for {items} blocks is over the limit of {MAX_ADDRESSES}"))),
     }
+}
+
+fn check_derivation(blocks: &[Block]) -> Result<()> {
+    let children: usize = blocks.iter().map(|block| block.children.len()).sum();
+    let data_bytes: usize = blocks.iter().map(|block| block.data.len()).sum();
+    if children > MAX_DERIVED || data_bytes > MAX_WRITE_BYTES {
+        return Err(Error::Invalid(format!(
+            "{children} children and {data_bytes} bytes are over the limits for deriving receipts, which are \
+             {MAX_DERIVED} and {MAX_WRITE_BYTES}"
+        )));
+    }
+    Ok(())
 }
 
 /// Checks that the request's fields make a valid combination, and are within their limits.

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use gridvault_api::{Error, Grant, MAX_READ_BYTES, Reserve, Result, StoredBlock};
-use gridvault_block::{Address, Compressed};
+use gridvault_block::{Address, Child, Compressed};
 use gridvault_platform::Host;
 use gridvault_protocol::{
     QUORUM, SLOTS,
@@ -175,7 +176,9 @@ impl Reader<'_> {
     /// Returns one block for each of `places`. A block's copies are tried from the last, which is the likeliest.
     async fn fetch(&self, map: &Map, addresses: &[Address], places: &[BlockLocation]) -> Result<Vec<Compressed>> {
         let reach = if addresses.len() >= RESTORE_BLOCKS { Reach::Around } else { Reach::Exact };
-        let mut read: Vec<Option<Compressed>> = vec![None; places.len()];
+        // A block without data, such as a stream's pointer block, is whole once it has been located.
+        let is_empty = |place: &BlockLocation| place.copies.iter().any(|copy| copy.payload.data_bytes == 0);
+        let mut read: Vec<_> = places.iter().map(|it| is_empty(it).then(|| Compressed::raw(Bytes::new()))).collect();
         for attempt in 0.. {
             let copy = |index: usize| places[index].copies.iter().nth_back(attempt).copied();
             let open = (0..places.len()).filter(|&index| read[index].is_none() && copy(index).is_some());
@@ -231,6 +234,6 @@ impl Reader<'_> {
 }
 
 /// What a block counts towards [`MAX_READ_BYTES`], with the overhead of its own entry and of its children.
-fn weight(compressed_bytes: usize, children: &[Address]) -> usize {
-    compressed_bytes + 40 * (1 + children.len())
+fn weight(compressed_bytes: usize, children: &[Child]) -> usize {
+    compressed_bytes + 56 * (1 + children.len())
 }

@@ -44,7 +44,7 @@ impl Item {
         RECORD_WEIGHT
             + match self {
                 Self::Block { shape, encoded, .. } => {
-                    encoded.payload.compressed_bytes as usize + 32 * shape.children().len()
+                    encoded.payload.compressed_bytes as usize + Shape::MAX_CHILD_BYTES * shape.children().len()
                 }
                 Self::Record(record) => frame::body_bytes(record),
             }
@@ -54,7 +54,8 @@ impl Item {
     /// so counts twice. A record counts once more, for the space that a disk keeps free for its next checkpoint.
     fn disk_bytes(&self) -> u64 {
         let Self::Block { shape, encoded, .. } = self else { return 0 };
-        2 * u64::from(encoded.payload.fragment_bytes()) + 3 * (BLOCK_RECORD_BYTES + 32 * shape.children().len() as u64)
+        let record_bytes = BLOCK_RECORD_BYTES + (Shape::MAX_CHILD_BYTES * shape.children().len()) as u64;
+        2 * u64::from(encoded.payload.fragment_bytes()) + 3 * record_bytes
     }
 }
 

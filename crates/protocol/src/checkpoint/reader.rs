@@ -3,7 +3,7 @@
 
 use std::{io, ops::Range, sync::Arc};
 
-use gridvault_block::Address;
+use gridvault_block::{Address, Child};
 
 use super::{
     Checkpoint, ReadAt, Run,
@@ -21,7 +21,7 @@ use crate::{
 /// in memory.
 const PART_BYTES: u64 = 4 << 20;
 
-pub type Children = Arc<[Address]>;
+pub type Children = Arc<[Child]>;
 
 /// A range of addresses, by their leading bits.
 #[derive(Clone, Copy, Debug)]
@@ -127,7 +127,8 @@ impl Reader {
     }
 
     pub fn children(&self, read: &impl ReadAt, addresses: &[Address]) -> io::Result<Vec<Option<Children>>> {
-        self.find(read, CHILDREN, addresses, |bytes| bytes.as_chunks().0.iter().copied().map(Address).collect())
+        let rows = self.find(read, CHILDREN, addresses, |bytes| postcard::from_bytes::<Children>(bytes).ok())?;
+        rows.into_iter().map(|row| row.map(|children| children.ok_or(Corrupt.into())).transpose()).collect()
     }
 
     /// Looks up rows, in the newest run first. It reads no page twice, and reads each run's pages in order.

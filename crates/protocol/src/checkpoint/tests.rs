@@ -8,7 +8,7 @@ use crate::{
     limits::PIECE_BYTES,
     manifest::{Record, RefCount},
     prefix::Prefix,
-    state::tests::{Chain, address, at, condemned, container, leaf, pointer},
+    state::tests::{Chain, address, at, child_at, condemned, container, leaf, pointer},
 };
 
 /// A peer's runs, and the checkpoint that its log follows.
@@ -116,7 +116,7 @@ fn wide(number: u32) -> Record {
     let Record::Block { mut shape, location, .. } = pointer(0, 0, at(container(1, 0), number), 1) else { panic!() };
     let mut address = Address([0xee; 32]);
     address.0[5..8].copy_from_slice(&number.to_le_bytes()[..3]);
-    shape.children = Some([address; 1024].into());
+    shape.children = Some([child_at(address); 1024].into());
     Record::Block { address, shape, location, oldest_receipt: None }
 }
 
@@ -169,7 +169,7 @@ fn no_older_run_brings_a_killed_block_back() {
         }
         let left: Vec<_> = (0..4).filter(|block| chain.state.index.get(&address(*block)).is_some()).collect();
         assert_eq!(left, [0, 2, 3]);
-        assert!(left.iter().all(|block| disk.children(*block).as_deref() == Some(&[address(9)])), "{plan}");
+        assert!(left.iter().all(|block| disk.children(*block).as_deref() == Some(&[child_at(address(9))])), "{plan}");
     }
 }
 

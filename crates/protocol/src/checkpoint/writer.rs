@@ -19,6 +19,7 @@ use crate::{
     rows::{leading, overlay},
     spill::{Cursor, Page, Sorter, Workspace},
     state::{Entry, RootRow, State, index_bytes},
+    varint,
 };
 
 /// The blocks that a stretch of the log has changed. Killed blocks are not listed: their old entries already read as
@@ -48,7 +49,7 @@ impl Delta {
                 Record::Block { address, shape, .. } => {
                     note(address)?;
                     if !shape.is_leaf() {
-                        let children = shape.children().iter().flat_map(|child| child.0).collect();
+                        let children = postcard::to_stdvec(shape.children()).map_err(io::Error::other)?;
                         self.children.insert(*address, self.workspace.keep(children)?);
                     }
                 }
@@ -188,7 +189,9 @@ impl Writer {
         let new: Vec<_> = new.collect::<io::Result<_>>()?;
         let new = new.iter().map(|(address, children)| (*address, &children[..]));
         let live = overlay(merge(&pages, part)?, new).filter(|(address, _)| self.state.index.get(address).is_some());
-        let live = live.inspect(|(_, children)| self.run.children += (children.len() / size_of::<Address>()) as u64);
+        // A list of children begins with its length.
+        let count = |mut children: &[u8]| varint::take(&mut children).unwrap_or(0);
+        let live = live.inspect(|(_, children)| self.run.children = self.run.children.saturating_add(count(children)));
         self.directory.children.append(live, to, offset);
         Ok(())
     }

@@ -15,7 +15,8 @@ use crate::{
 /// The approximate size in a checkpoint of `entries` index entries and `children` child pointers.
 pub fn index_bytes(entries: u64, children: u64) -> u64 {
     const ENTRY_BYTES: u64 = 56;
-    entries.saturating_mul(ENTRY_BYTES).saturating_add(children.saturating_mul(size_of::<Address>() as u64))
+    const CHILD_BYTES: u64 = 36;
+    entries.saturating_mul(ENTRY_BYTES).saturating_add(children.saturating_mul(CHILD_BYTES))
 }
 
 /// Why a block may not be on all 12 peers. A damaged block is counted and read like any other, but is reported missing

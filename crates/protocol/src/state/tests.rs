@@ -5,7 +5,7 @@ use gridvault_api::{
     Act, Amendment, Condition, Deletion, Key, ListRequest, Lock, RequestId, Retention, Role, RootRequest, Serial,
     Until, Version,
 };
-use gridvault_block::{Codec, ReceiptKey, Subtree};
+use gridvault_block::{Child, Codec, ReceiptKey, Subtree};
 
 use super::*;
 use crate::{
@@ -129,9 +129,13 @@ pub fn leaf(number: u32, location: Location) -> Record {
     Record::Block { address: address(number), shape, location, oldest_receipt: None }
 }
 
+pub fn child_at(address: Address) -> Child {
+    Child { address, subtree: SUBTREE }
+}
+
 pub fn pointer(number: u32, child: u32, location: Location, receipt: u64) -> Record {
     let subtree = Subtree { height: 1, ..SUBTREE };
-    let shape = Shape { domain: Domain::SHARED, subtree, children: Some([address(child)].into()) };
+    let shape = Shape { domain: Domain::SHARED, subtree, children: Some([child_at(address(child))].into()) };
     Record::Block { address: address(number), shape, location, oldest_receipt: Some(Epoch(receipt)) }
 }
 

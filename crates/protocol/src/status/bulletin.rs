@@ -1,4 +1,4 @@
-//! What the coordinator tells every node with each probe, so that a gateway can explain a failure or a wait.
+//! What the coordinator tells every node with each probe: news that is good only while it is fresh.
 
 use std::{fmt, time::Duration};
 
@@ -10,12 +10,14 @@ use crate::{
     placement::HealthView,
 };
 
-/// Used only for error messages and the status. Its size does not grow with the grid.
+/// Its size does not grow with the grid. The default is what a node assumes when it hears no coordinator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bulletin {
     /// The longest that any stand-in may still wait for the disk that it replaced.
     pub rebuild_in: Option<Duration>,
     pub outage: Option<Outage>,
+    /// The coordinator suspects no loss. A gateway derives receipts only while it keeps hearing this (R21).
+    pub no_loss_suspected: bool,
 }
 
 /// So few nodes work that failover cannot help, and some requests must fail until an operator acts.

@@ -171,7 +171,7 @@ impl Caller {
         let list = async { found(gateway.list(listing).await?.roots.iter().any(|listed| listed.key == root.key)) };
         self.trespass("a listing of another domain", list).await;
 
-        let child = Tree { address: root.address, data: Default::default(), children: Vec::new() };
+        let child = Tree::of_receipt(&receipt);
         let parent = self.pack(&Tree::new(stranger.domain, Default::default(), vec![child]), vec![receipt]);
         self.trespass("a child in another domain", gateway.write(vec![parent], Pace::Prompt)).await;
         self.trespass("a renewal in another domain", gateway.renew(vec![receipt])).await;

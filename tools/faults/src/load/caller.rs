@@ -176,7 +176,8 @@ impl Caller {
                 return Err(too_few_answers());
             }
             wanted.drain(..blocks.len());
-            wanted.extend(blocks.into_iter().flat_map(|block| block.children).filter(|child| seen.insert(*child)));
+            let children = blocks.into_iter().flat_map(|block| block.children).map(|child| child.address);
+            wanted.extend(children.filter(|child| seen.insert(*child)));
         }
         Ok(())
     }

@@ -106,7 +106,7 @@ impl Caller {
             let next = match self.dice.random_range(0..4) {
                 0 => self.renew(&[receipt]).await?,
                 1 => {
-                    let child = Tree { address: receipt.address, data: Default::default(), children: Vec::new() };
+                    let child = Tree::of_receipt(&receipt);
                     let parent = Tree::new(self.account.domain, noise(&self.fresh_name(), 32), vec![child]);
                     let block = self.pack(&parent, vec![receipt]);
                     self.write(&[block]).await?

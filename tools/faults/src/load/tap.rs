@@ -7,7 +7,7 @@ use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, GridInfo, Key, ListRequest, Listing, NewBlock, Pace,
     Result, Root, RootRequest, Status, StoredBlock, Version,
 };
-use gridvault_block::{Address, Domain, Epoch, Home, Receipt};
+use gridvault_block::{Address, Block, Domain, Epoch, Home, Receipt};
 use gridvault_grpc::Remote;
 
 use crate::record::{Event, Held, Id, Locks, Recorder, Sent, SentRoot, Time, now};
@@ -117,6 +117,10 @@ impl BlockApi for Tap {
     async fn renew(&self, old: Vec<Receipt>) -> Result<Vec<Receipt>> {
         let receipts = held(&old);
         self.record(self.remote.renew(old), |answer| Event::Renew { receipts, answer: answer.map(|r| held(r)) }).await
+    }
+
+    async fn derive(&self, receipt: Receipt, blocks: Vec<Block>) -> Result<Option<Vec<Receipt>>> {
+        limited(self.remote.derive(receipt, blocks)).await
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {

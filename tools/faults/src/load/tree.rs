@@ -1,7 +1,7 @@
 //! Data that is a function of its name, so that clients can share it, and bring it back, without talking.
 
 use bytes::Bytes;
-use gridvault_block::{Address, Block, Domain};
+use gridvault_block::{Address, Block, Child, Domain, Receipt, Subtree};
 
 /// About half of all names give bytes that compress.
 pub fn noise(name: &str, most_bytes: usize) -> Bytes {
@@ -18,14 +18,22 @@ pub fn noise(name: &str, most_bytes: usize) -> Bytes {
 #[derive(Clone)]
 pub struct Tree {
     pub address: Address,
+    pub subtree: Subtree,
     pub data: Bytes,
     pub children: Vec<Tree>,
 }
 
 impl Tree {
     pub fn new(domain: Domain, data: Bytes, children: Vec<Tree>) -> Self {
-        let block = Block { children: children.iter().map(|child| child.address).collect(), data };
-        Self { address: block.address(domain), data: block.data, children }
+        let described = children.iter().map(|&Tree { address, subtree, .. }| Child { address, subtree });
+        let block = Block { children: described.collect(), data };
+        let subtree = Subtree::of(block.data.len(), &block.children).expect("the load's trees are small");
+        Self { address: block.address(domain), subtree, data: block.data, children }
+    }
+
+    /// Stands for a stored tree, as the child of a new block.
+    pub fn of_receipt(&Receipt { address, subtree, .. }: &Receipt) -> Self {
+        Self { address, subtree, data: Bytes::new(), children: Vec::new() }
     }
 
     /// Each pointer block has three children, of which the first may be there twice.

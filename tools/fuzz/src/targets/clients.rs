@@ -117,6 +117,12 @@ enum Call {
     },
     Revoke(u8, Option<Number>),
     ReadLog(Number, Number),
+    /// Shows these blocks with a receipt, the first of them with a lie about the size of its first child.
+    Derive {
+        of: Held,
+        blocks: Vec<(Held, Number)>,
+        lie: Option<Number>,
+    },
 }
 
 fn key(number: u8) -> Key {
@@ -136,8 +142,8 @@ impl Enemy<'_> {
     }
 
     async fn write(&mut self, children: Vec<Receipt>, compressed: Compressed, copies: usize) -> Result<()> {
-        let addresses: Vec<_> = children.iter().map(|child| child.address).collect();
-        let address = Address::of(Domain::SHARED, &addresses, &compressed.decompress().unwrap_or_default());
+        let described: Vec<_> = children.iter().map(Receipt::child).collect();
+        let address = Address::of(Domain::SHARED, &described, &compressed.decompress().unwrap_or_default());
         let block = NewBlock { address, children, compressed };
         let copies = copies.min(1 + (5 << 20) / block.weight());
         self.receipts.extend(self.gateway.write(vec![block; copies], Pace::Prompt).await?.pop());
@@ -182,6 +188,23 @@ impl Enemy<'_> {
             }
             Call::Renew(held, times) => {
                 self.receipts.extend(gateway.renew(vec![self.held(held); times.count()]).await?.pop())
+            }
+            Call::Derive { of, blocks, lie } => {
+                let mut shown = Vec::new();
+                for (held, times) in blocks.into_iter().take(3) {
+                    let address = self.held(held).address;
+                    let block = gateway.read(vec![address]).await?.remove(0).verify(Domain::SHARED, address)?;
+                    shown.extend(vec![block.into_block(); times.count()]);
+                }
+                if let (Some(child), Some(lie)) = (shown.first_mut().and_then(|it| it.children.first_mut()), lie) {
+                    child.subtree.bytes = lie.get();
+                }
+                let receipt = self.held(of);
+                for derived in gateway.derive(receipt, shown).await?.into_iter().flatten().take(4) {
+                    assert_eq!(derived.epoch, receipt.epoch, "R21");
+                    assert!(self.receipts.iter().any(|held| held.child() == derived.child()), "R21: no such block");
+                    self.receipts.push(derived);
+                }
             }
             Call::Postpone(epoch) => drop(gateway.postpone(Epoch(epoch.get())).await?),
             Call::Root { id, epoch, key: name, retain, delete } => {

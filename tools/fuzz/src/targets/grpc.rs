@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_api::{AdminApi, AdminCommand, BlockApi, ListRequest, RequestId, RootRequest, Status};
-use gridvault_block::{Address, Epoch};
+use gridvault_block::{Address, Block, Domain, Epoch, ReceiptKey, Subtree};
 use gridvault_grpc::{Remote, proto};
 use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::{
@@ -28,7 +28,7 @@ use tokio::{
 
 use crate::canned::Canned;
 
-const METHODS: [&str; 12] = [
+const METHODS: [&str; 13] = [
     "Blocks/Hello",
     "Blocks/Query",
     "Blocks/Write",
@@ -41,6 +41,7 @@ const METHODS: [&str; 12] = [
     "Operator/Status",
     "Operator/Execute",
     "Blocks/Bases",
+    "Blocks/Derive",
 ];
 
 struct Ends {
@@ -126,7 +127,13 @@ pub fn run(input: &[u8]) {
             7 => drop(client.look_up(key, None).await),
             8 => drop(client.list(ListRequest::default()).await),
             9 => drop(client.status().await),
-            _ => drop(client.execute(AdminCommand::Scrub).await),
+            10 => drop(client.execute(AdminCommand::Scrub).await),
+            11 => drop(client.bases(key).await),
+            _ => {
+                let subtree = Subtree { height: 0, bytes: 1 };
+                let receipt = ReceiptKey([0; 32]).sign(addresses[0], Domain::SHARED, subtree, Epoch::FIRST);
+                drop(client.derive(receipt, vec![Block { children: vec![receipt.child()], data: Bytes::new() }]).await);
+            }
         }
     });
 }
@@ -138,8 +145,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Receipt { address: address.clone(), domain: 1, height: 1, subtree_bytes: 1, epoch: 1, mac: short.clone() };
     let compressed = Some(Compressed { codec: 1, data_bytes: 16, payload: short.clone() });
     let (addresses, receipts) = (vec![address.clone()], vec![receipt.clone()]);
-    let block =
-        NewBlock { address: address.clone(), children: receipts.clone(), compressed: compressed.clone() };
+    let block = NewBlock { address: address.clone(), children: receipts.clone(), compressed: compressed.clone() };
     let root = Root {
         key: key.clone(),
         version: 1,
@@ -154,7 +160,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let after = Some(list_request::After { key: key.clone(), version: 1 });
     let document = |json: &str| Document { json: json.into() }.encode_to_vec();
     let status = Status { nodes: vec![Default::default()], supernodes: vec![Default::default()], ..Default::default() };
+    let children = vec![Child { address: addresses[0].clone(), height: 0, subtree_bytes: 4 }];
+    let blocks = vec![proto::Block { children: children.clone(), data: short.clone() }];
     let messages = [
+        (12, DeriveRequest { blocks, receipt: Some(receipt.clone()) }.encode_to_vec()),
+        (12, DeriveReply { macs: short.clone(), declined: false }.encode_to_vec()),
         (0, HelloReply { domain: 1, epoch: 1, gateways: vec!["a:1".into()] }.encode_to_vec()),
         (1, QueryRequest { addresses: addresses.clone(), will_write: true }.encode_to_vec()),
         (
@@ -165,7 +175,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         (2, WriteRequest { blocks: vec![block], bulk: true }.encode_to_vec()),
         (3, RenewRequest { receipts }.encode_to_vec()),
         (4, PostponeRequest { oldest: 1 }.encode_to_vec()),
-        (5, ReadReply { blocks: vec![StoredBlock { children: addresses, compressed }] }.encode_to_vec()),
+        (5, ReadReply { blocks: vec![StoredBlock { children: children.clone(), compressed }] }.encode_to_vec()),
         (
             6,
             WriteRootRequest { id: short, epoch: 1, key: key.clone(), retain, delete, ..Default::default() }

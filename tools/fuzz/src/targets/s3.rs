@@ -11,7 +11,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use gridvault_api::*;
-use gridvault_block::{Address, Compressed, Domain, Epoch, Receipt, ReceiptKey, Subtree};
+use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Receipt, ReceiptKey, Subtree};
 use gridvault_client::{Client, Options};
 use gridvault_os::OsHost;
 use hmac::{Hmac, KeyInit, Mac};
@@ -117,7 +117,12 @@ fn root(key: Key) -> Root {
 #[async_trait]
 impl BlockApi for Agreeable {
     async fn hello(&self) -> Result<GridInfo> {
-        Ok(GridInfo { domain: Domain::SHARED, placement: Default::default(), epoch: Epoch::FIRST, gateways: Vec::new() })
+        Ok(GridInfo {
+            domain: Domain::SHARED,
+            placement: Default::default(),
+            epoch: Epoch::FIRST,
+            gateways: Vec::new(),
+        })
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
@@ -132,6 +137,10 @@ impl BlockApi for Agreeable {
 
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
         Ok(receipts)
+    }
+
+    async fn derive(&self, _: Receipt, _: Vec<Block>) -> Result<Option<Vec<Receipt>>> {
+        Ok(None)
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use arbitrary::{Arbitrary, Unstructured};
 use gridvault_api::{Root, StoredBlock, Version};
-use gridvault_block::{Block, Compressed, Domain};
+use gridvault_block::{Block, Child, Compressed, Domain, Subtree};
 use gridvault_client::{Policy, Progress};
 
 use crate::{
@@ -25,7 +25,6 @@ enum Part {
     Liar {
         height: u8,
         bytes: u8,
-        cut: u8,
     },
     Raw(Vec<u8>, Vec<u8>),
 }
@@ -40,24 +39,23 @@ pub fn run(input: &[u8]) {
     let mut built = vec![(Block::leaf("missing").address(Domain::SHARED), 0u8, 7u64)];
     for part in parts.into_iter().take(48) {
         let earlier = |back: u8| built[built.len() - 1 - usize::from(back) % built.len()];
-        let pointer = |children: Vec<(_, u8, u64)>, cut: u8| {
-            let entries =
-                children.iter().flat_map(|(_, height, bytes)| [*height].into_iter().chain(bytes.to_le_bytes()));
-            let mut data: Vec<_> = b"gvs\x01".iter().copied().chain(entries).collect();
-            data.truncate(data.len().saturating_sub(cut.into()));
+        let child = |(address, height, bytes)| Child { address, subtree: Subtree { height, bytes } };
+        let pointer = |children: Vec<(_, u8, u64)>| {
             let height = children.iter().map(|child| child.1.saturating_add(1)).max().unwrap_or(0);
             let bytes = children.iter().fold(0u64, |sum, child| sum.wrapping_add(child.2));
-            (Block { children: children.iter().map(|child| child.0).collect(), data: data.into() }, height, bytes)
+            (Block { children: children.into_iter().map(child).collect(), data: Default::default() }, height, bytes)
         };
         let (block, height, bytes) = match part {
             Part::Leaf(byte, length) => (Block::leaf(vec![byte; length.into()]), 0, length.into()),
             Part::Pointer(runs) => {
-                pointer(runs.iter().take(4).flat_map(|&(back, times)| vec![earlier(back); times.into()]).collect(), 0)
+                pointer(runs.iter().take(4).flat_map(|&(back, times)| vec![earlier(back); times.into()]).collect())
             }
-            Part::Liar { height, bytes, cut } => pointer(vec![(earlier(0).0, height, extreme(bytes))], cut / 200),
-            Part::Raw(children, data) => {
-                (Block { children: children.iter().map(|back| earlier(*back).0).collect(), data: data.into() }, 1, 1)
-            }
+            Part::Liar { height, bytes } => pointer(vec![(earlier(0).0, height, extreme(bytes))]),
+            Part::Raw(children, data) => (
+                Block { children: children.iter().map(|back| child(earlier(*back))).collect(), data: data.into() },
+                1,
+                1,
+            ),
         };
         built.push((block.address(Domain::SHARED), height, bytes));
         let stored = StoredBlock { compressed: Compressed::raw(block.data), children: block.children };

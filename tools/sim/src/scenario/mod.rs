@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::{AdminCommand, Health, Root, Status};
-use gridvault_block::Epoch;
+use gridvault_block::{Address, Epoch};
 use gridvault_protocol::map::{Map, Supernode};
 use tokio::{task::JoinHandle, time::sleep};
 use tracing::level_filters::LevelFilter;
@@ -91,6 +91,11 @@ impl SimGrid {
             let restored = async { user.client.get_bytes(&user.client.look_up(&key(name), None).await?).await };
             Ok(restored.await.map(Bytes::from).map_err(|error| error.to_string()))
         })
+    }
+
+    /// The first leaf of a backup. Unlike a pointer block, a leaf cannot be read without its fragments.
+    pub fn first_leaf(&self, root: &Root) -> Address {
+        self.grid().transcript.first_leaf(root.address)
     }
 
     pub fn read(&self, root: &Root) -> Result<(), String> {

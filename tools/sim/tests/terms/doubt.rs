@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridvault_api::{AdminCommand, Health, Pace};
-use gridvault_block::{Address, Compressed, Domain};
+use gridvault_api::{AdminCommand, Health, NewBlock, Pace};
+use gridvault_block::Compressed;
 use gridvault_sim::{ProcessFault, Shape, SimGrid};
 
-use crate::{grid, interrupt_write, is_offered, leaf, parent_of, read, receipt, write};
+use crate::{address_above, grid, interrupt_write, is_offered, leaf, parent_of, read, receipt, write};
 
 #[test]
 fn r6_an_adopted_block_is_no_hit_until_it_is_whole() {
@@ -63,10 +63,10 @@ fn r10_a_pointer_block_is_no_hit_while_its_child_may_be_lost() {
         let grid = SimGrid::new(7, shape);
         // The parent's leader must not be the one that sees the loss.
         let (map, peers) = (grid.map(), grid.peers());
-        let apart = |child| map.supernode_of(&child) != map.supernode_of(&Address::of(Domain::SHARED, &[child], &[]));
+        let apart = |child: &NewBlock| map.supernode_of(&child.address) != map.supernode_of(&address_above(child));
         let mut leaves =
             (0..100).map(|_| grid.data(500)).map(|data| (leaf(&data, Compressed::raw(data.clone())), data));
-        let (child, data) = leaves.find(|(child, _)| apart(child.address)).unwrap();
+        let (child, data) = leaves.find(|(child, _)| apart(child)).unwrap();
         let past = grid.snapshot(&peers[1..5]);
         write(&grid, &peers[0], &child).unwrap();
         let parent = parent_of(receipt(&grid, &peers[0], child.address));

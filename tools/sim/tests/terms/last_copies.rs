@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gridvault_api::{AdminCommand, Health, Pace};
-use gridvault_block::{Address, Compressed, Domain};
+use gridvault_api::{AdminCommand, Health, NewBlock, Pace};
+use gridvault_block::Compressed;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::Fill;
 
-use crate::{interrupt_write, is_offered, leaf, parent_of, read, write};
+use crate::{address_above, interrupt_write, is_offered, leaf, parent_of, read, write};
 
 const A_MINUTE: Duration = Duration::from_secs(60);
 
@@ -23,9 +23,9 @@ fn r20_a_last_batch_survives_three_holders_that_are_away_and_a_fourth_that_is_ro
     let grid = sixteen_nodes();
     let (peers, prefix) = (grid.peers(), grid.supernode().prefix);
     // The parent's leader must not be the one that sees the damage.
-    let fits = |child| prefix.contains(&child) && !prefix.contains(&Address::of(Domain::SHARED, &[child], &[]));
+    let fits = |child: &NewBlock| prefix.contains(&child.address) && !prefix.contains(&address_above(child));
     let mut leaves = (0..100).map(|_| grid.data(500)).map(|data| (leaf(&data, Compressed::raw(data.clone())), data));
-    let (child, data) = leaves.find(|(child, _)| fits(child.address)).unwrap();
+    let (child, data) = leaves.find(|(child, _)| fits(child)).unwrap();
     let (past, gateway) = (grid.snapshot(&peers[3..4]), &peers[11]);
     let receipt = grid.call(gateway, async |it| it.write(vec![child.clone()], Pace::Prompt).await).unwrap()[0];
     grid.strike(&peers[..3], ProcessFault::PowerOff);

@@ -4,6 +4,7 @@ mod acknowledging;
 mod bad_sectors;
 mod confirming;
 mod copying;
+mod deriving;
 mod doubt;
 mod ending;
 mod first_look;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gridvault_api::{Error, Key, NewBlock, Pace};
-use gridvault_block::{Address, Block, Compressed, Domain, Receipt};
+use gridvault_block::{Address, Block, Child, Compressed, Domain, Receipt, Subtree};
 use gridvault_protocol::map::Map;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
@@ -41,8 +42,14 @@ fn write(grid: &SimGrid, gateway: &str, block: &NewBlock) -> Result<(), Error> {
 }
 
 fn parent_of(child: Receipt) -> NewBlock {
-    let address = Address::of(Domain::SHARED, &[child.address], &[]);
+    let address = Address::of(Domain::SHARED, &[child.child()], &[]);
     NewBlock { address, children: vec![child], compressed: Compressed::raw(Bytes::new()) }
+}
+
+/// The address that [`parent_of`] will have, once `leaf` has a receipt.
+fn address_above(leaf: &NewBlock) -> Address {
+    let subtree = Subtree { height: 0, bytes: leaf.compressed.data_bytes.into() };
+    Address::of(Domain::SHARED, &[Child { address: leaf.address, subtree }], &[])
 }
 
 fn receipt(grid: &SimGrid, gateway: &str, address: Address) -> Receipt {

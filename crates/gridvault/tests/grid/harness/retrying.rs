@@ -7,7 +7,7 @@ use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, GridInfo, Key, ListRequest, Listing, NewBlock, Pace,
     Result, Root, RootRequest, Status, StoredBlock, Version,
 };
-use gridvault_block::{Address, Epoch, Receipt};
+use gridvault_block::{Address, Block, Epoch, Receipt};
 use gridvault_grpc::Remote;
 
 use super::TIMEOUT;
@@ -46,6 +46,10 @@ impl BlockApi for Retrying {
 
     async fn renew(&self, receipts: Vec<Receipt>) -> Result<Vec<Receipt>> {
         repeat(|| self.0.renew(receipts.clone())).await
+    }
+
+    async fn derive(&self, receipt: Receipt, blocks: Vec<Block>) -> Result<Option<Vec<Receipt>>> {
+        repeat(|| self.0.derive(receipt, blocks.clone())).await
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {
