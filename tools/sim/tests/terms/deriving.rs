@@ -8,7 +8,14 @@ use gridvault_block::{Block, Compressed, Receipt};
 use gridvault_sim::{Leg, SimGrid};
 use gridvault_wire::{control::SavedMap, leader::Query};
 
-use crate::{grid, key, leaf, parent_of, read};
+use crate::{key, leaf, parent_of, read};
+
+/// A new grid, once every node has had a heartbeat which says that nothing is lost.
+fn grid() -> SimGrid {
+    let grid = crate::grid();
+    grid.wait(Duration::from_secs(1));
+    grid
+}
 
 /// A leaf under a pointer block, with no root.
 struct Pair {
