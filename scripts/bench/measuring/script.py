@@ -27,6 +27,10 @@ def new_parser(description, epilog=None, data="the data"):
 
 def parse(parser, *also_build):
     parser.parse_args(namespace=OPTIONS)
+    build_unless_given(*also_build)
+
+
+def build_unless_given(*also_build):
     if not OPTIONS.gridvault:
         build = ["cargo", "build", "--release", "--locked", "--bin", "gridvault", *also_build]
         subprocess.run(build, cwd=REPOSITORY, check=True)
