@@ -105,6 +105,12 @@ pub trait BlockApi: Send + Sync + 'static {
 
     /// Returns one page of roots, sorted by key and then by version.
     async fn list(&self, request: ListRequest) -> Result<Listing>;
+
+    /// For a server to report to its client: how many requests the gateway has sent to supernodes' leaders for this
+    /// caller since the last time it was asked, retries included.
+    fn take_leader_calls(&self) -> u64 {
+        0
+    }
 }
 
 /// The result of [`BlockApi::announce`] for one block.

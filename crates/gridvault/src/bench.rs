@@ -77,6 +77,9 @@ pub struct RunArgs {
     /// Versions of each key to keep
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..).map(|keep| keep as usize))]
     keep: Option<usize>,
+    /// Back up to a new key each night, which ends in the date, and delete the old keys
+    #[arg(long)]
+    dated_keys: bool,
     /// The seed from which all data is generated [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -175,6 +178,7 @@ impl RunArgs {
             from_night: self.from_night,
             nights: self.nights.unwrap_or(nights),
             keep: self.keep.unwrap_or(keep),
+            dated_keys: self.dated_keys,
             duration: self.duration,
             rate: self.rate,
             sample: self.sample,
@@ -258,6 +262,10 @@ impl Connector for Clients {
 
     fn traffic(&self) -> (u64, u64) {
         (self.traffic.sent_bytes(), self.traffic.received_bytes())
+    }
+
+    fn leader_calls(&self) -> u64 {
+        self.traffic.leader_calls()
     }
 
     fn observer(&self) -> Client {

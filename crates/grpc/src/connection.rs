@@ -22,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::body::Body;
 
 use crate::{
-    ClientCredentials, DOMAIN_HEADER, FRAME_BYTES, Traffic,
+    CALLS_HEADER, ClientCredentials, DOMAIN_HEADER, FRAME_BYTES, Traffic,
     errors::{from_status, unreachable},
     proto::{PulseRequest, blocks_client::BlocksClient},
     socket::Socket,
@@ -40,6 +40,7 @@ pub struct Connection {
     sender: SendRequest<Body>,
     authorization: Option<HeaderValue>,
     domain: Option<Domain>,
+    traffic: Arc<Traffic>,
     pulse: Option<Arc<AbortOnDropHandle<()>>>,
 }
 
@@ -65,7 +66,7 @@ impl Connection {
         credentials: &ClientCredentials,
         traffic: Arc<Traffic>,
     ) -> Result<Self> {
-        let connect = async { credentials.tls.connect(Socket::connect(address, traffic).await?).await };
+        let connect = async { credentials.tls.connect(Socket::connect(address, traffic.clone()).await?).await };
         let socket = connect.await.map_err(|error| unreachable(endpoint, error))?;
         let (sender, driver) = Builder::new(TokioExecutor::new())
             .max_frame_size(FRAME_BYTES)
@@ -79,8 +80,13 @@ impl Connection {
         tokio::spawn(driver);
 
         // The heartbeat is started before any other call, or it could be queued behind megabytes of writes.
-        let bare =
-            Self { sender, authorization: credentials.authorization.clone(), domain: credentials.domain, pulse: None };
+        let bare = Self {
+            sender,
+            authorization: credentials.authorization.clone(),
+            domain: credentials.domain,
+            traffic,
+            pulse: None,
+        };
         let mut client = BlocksClient::with_origin(bare.clone(), origin);
         let mut beats = client
             .pulse(PulseRequest {})
@@ -127,7 +133,13 @@ impl tower::Service<Request<Body>> for Connection {
     fn call(&mut self, mut request: Request<Body>) -> Self::Future {
         request.headers_mut().extend(self.authorization.clone().map(|token| (AUTHORIZATION, token)));
         request.headers_mut().extend(self.domain.map(|domain| (DOMAIN_HEADER, domain.0.into())));
-        Box::pin(self.sender.send_request(request))
+        let (reply, traffic) = (self.sender.send_request(request), self.traffic.clone());
+        Box::pin(async move {
+            let reply = reply.await?;
+            let calls = reply.headers().get(CALLS_HEADER).and_then(|calls| calls.to_str().ok()?.parse().ok());
+            traffic.add_leader_calls(calls.unwrap_or(0));
+            Ok(reply)
+        })
     }
 }
 

@@ -23,6 +23,9 @@ pub use socket::Traffic;
 
 /// The header with which a call selects the domain to act in.
 const DOMAIN_HEADER: hyper::header::HeaderName = hyper::header::HeaderName::from_static("gridvault-domain");
+/// The header with which a reply says how many requests the gateway has sent to leaders since its previous reply to the
+/// same caller on the same connection.
+const CALLS_HEADER: hyper::header::HeaderName = hyper::header::HeaderName::from_static("gridvault-calls");
 
 /// The messages, clients and servers that are generated from `gridvault.proto`.
 pub mod proto {

@@ -31,7 +31,7 @@ use tonic::{Status, body::Body};
 use tower::ServiceExt;
 
 use crate::{
-    DOMAIN_HEADER, FRAME_BYTES, MAX_REQUEST_BYTES,
+    CALLS_HEADER, DOMAIN_HEADER, FRAME_BYTES, MAX_REQUEST_BYTES,
     admission::{Admission, ConnectionShare, Kind, MAX_CONNECTIONS, TokenAllowance, declared_bytes},
     errors::to_status,
     proto::{blocks_server::BlocksServer, operator_server::OperatorServer},
@@ -202,7 +202,9 @@ impl Caller {
             unread = unread.checked_sub(data.len()).ok_or_else(|| Status::out_of_range("the request is too long"))?;
             Ok::<_, Status>(Frame::data(data))
         });
-        let reply = bearer.route(Request::from_parts(head, Body::new(StreamBody::new(body))), MAX_REQUEST_BYTES).await;
+        let request = Request::from_parts(head, Body::new(StreamBody::new(body)));
+        let mut reply = bearer.route(request, MAX_REQUEST_BYTES).await;
+        reply.headers_mut().insert(CALLS_HEADER, bearer.services.0.take_leader_calls().into());
         // An error reply must stay headers-only, because gRPC libraries treat an empty body as a broken one.
         if reply.body().is_end_stream() {
             return Ok(reply);

@@ -31,11 +31,13 @@ const LONGEST_SILENCE_WHEN_LATE: Duration = Duration::from_secs(8);
 /// that arrived meanwhile.
 const GRACE_PERIOD: Duration = Duration::from_millis(100);
 
-/// Counts the bytes that a set of sockets has sent and received, including framing.
+/// Counts the bytes that a set of sockets has sent and received, including framing, and the calls to supernodes
+/// that their requests have caused.
 #[derive(Debug, Default)]
 pub struct Traffic {
     sent: AtomicU64,
     received: AtomicU64,
+    leader_calls: AtomicU64,
     /// The longest recent silence on any of the sockets, and when it ended.
     lateness: Mutex<Option<(Duration, Instant)>>,
 }
@@ -47,6 +49,15 @@ impl Traffic {
 
     pub fn received_bytes(&self) -> u64 {
         self.received.load(Relaxed)
+    }
+
+    /// As the gateways report them with their replies. So the last calls of a gateway that has died are missing.
+    pub fn leader_calls(&self) -> u64 {
+        self.leader_calls.load(Relaxed)
+    }
+
+    pub(crate) fn add_leader_calls(&self, calls: u64) {
+        self.leader_calls.fetch_add(calls, Relaxed);
     }
 
     fn recent_gap(&self) -> Duration {

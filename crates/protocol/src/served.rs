@@ -14,6 +14,8 @@ pub struct Served {
     pub writes: Calls,
     pub reads: Calls,
     pub roots: Calls,
+    /// The requests that the gateway has sent to leaders, for calls of any kind, retries included.
+    pub leader_calls: u64,
 }
 
 /// Counters wrap, since a client can describe 2^64 bytes in a few dozen blocks.
@@ -50,6 +52,7 @@ impl Served {
             writes: combine(&self.writes, &other.writes),
             reads: combine(&self.reads, &other.reads),
             roots: combine(&self.roots, &other.roots),
+            leader_calls: with(self.leader_calls, other.leader_calls),
         }
     }
 }

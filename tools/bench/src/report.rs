@@ -32,6 +32,9 @@ pub struct Phase {
     pub seconds_per_gb: Option<Spread>,
     /// The longest that a backup waited for one answer, retries included, or a restore for its next bytes.
     pub longest_stall_seconds: f64,
+    /// Requests that gateways have sent to supernodes for the clients, retries and expiry included.
+    pub calls: u64,
+    pub calls_per_gb: Option<f64>,
     pub clients: Clients,
     /// Only the leading shard meters the grid.
     pub grid: Option<Grid>,
@@ -103,6 +106,8 @@ impl Phase {
             latency_seconds: Spread::of(totals.completed.iter().map(took).collect()),
             seconds_per_gb: Spread::of(sized.map(|one| took(one) * GB / one.bytes as f64).collect()),
             longest_stall_seconds: totals.longest_stall.as_secs_f64(),
+            calls: totals.calls,
+            calls_per_gb: per(totals.calls as f64, GB),
             clients: Clients {
                 cpu_seconds,
                 cpu_seconds_per_gb: per(cpu_seconds, GB),
@@ -159,6 +164,7 @@ impl fmt::Display for Phase {
             mb(clients.received_bytes),
             clients.data_cpu_seconds
         )?;
+        writeln!(f, "  calls    {} to supernodes, {} a GB", self.calls, ratio(self.calls_per_gb))?;
         let Some(grid) = &self.grid else { return Ok(()) };
         write!(f, "  grid     {} CPU s/GB, peak {}", ratio(grid.cpu_seconds_per_gb), mb(grid.peak_memory_bytes))?;
         writeln!(f, " on {} nodes; {} new compressed", grid.nodes_up, mb(grid.new_compressed_bytes))?;

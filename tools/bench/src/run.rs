@@ -32,6 +32,9 @@ pub trait Connector: Send + Sync {
     /// The bytes that all those have sent and received so far.
     fn traffic(&self) -> (u64, u64);
 
+    /// The requests that gateways have sent to supernodes for all those so far.
+    fn leader_calls(&self) -> u64;
+
     /// A client for the bench's own questions, whose traffic is not counted.
     fn observer(&self) -> Client;
 }
@@ -47,8 +50,10 @@ pub struct Settings {
     /// Above 0 to go on with an earlier run.
     pub from_night: u32,
     pub nights: u32,
-    /// Versions of each key.
+    /// Backups of each client.
     pub keep: usize,
+    /// Each night's backup has a key of its own, rather than being a version of one key.
+    pub dated_keys: bool,
     /// Nights go on for this long, rather than for their number. For small backups, the length of each phase.
     #[serde(rename = "duration_seconds", serialize_with = "as_seconds")]
     pub duration: Option<Duration>,
@@ -174,6 +179,7 @@ async fn run_jobs<T: Send + 'static>(
 ) -> (Vec<T>, Totals) {
     process::reset_peak_memory();
     let (started, cpu_before, (sent_before, received_before)) = (Instant::now(), process::cpu(), connector.traffic());
+    let calls_before = connector.leader_calls();
     let (results, tallies): (Vec<T>, Vec<Totals>) = JoinSet::from_iter(jobs).join_all().await.into_iter().unzip();
     let (sent, received) = connector.traffic();
     let mut sum = Totals {
@@ -181,6 +187,7 @@ async fn run_jobs<T: Send + 'static>(
         cpu: process::cpu().saturating_sub(cpu_before),
         sent_bytes: sent - sent_before,
         received_bytes: received - received_before,
+        calls: connector.leader_calls() - calls_before,
         peak_memory_bytes: gridvault_os::peak_memory_bytes().unwrap_or(0),
         ..Totals::default()
     };

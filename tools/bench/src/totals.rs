@@ -14,6 +14,8 @@ pub(crate) struct Totals {
     pub new_bytes: u64,
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// Requests that gateways have sent to supernodes.
+    pub calls: u64,
     pub longest_stall: Duration,
     /// Of the whole process, `data_cpu` included.
     pub cpu: Duration,
@@ -51,6 +53,7 @@ impl Totals {
         self.new_bytes += other.new_bytes;
         self.sent_bytes += other.sent_bytes;
         self.received_bytes += other.received_bytes;
+        self.calls += other.calls;
         self.longest_stall = self.longest_stall.max(other.longest_stall);
         self.cpu += other.cpu;
         self.data_cpu += other.data_cpu;

@@ -76,7 +76,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
         lock(root),
     ));
     if args.json {
-        let mut summary = summary(&stored, sent_bytes);
+        let mut summary = summary(&stored, &traffic);
         (summary["files"], summary["failed_files"]) = (files.into(), failed_files.into());
         (summary["read_files"], summary["read_bytes"]) = (read_files.into(), read_bytes.into());
         summary["incomplete"] = root.is_incomplete().into();

@@ -12,7 +12,7 @@ use std::{
 use anyhow::Context;
 use gridvault_api::{Key, Root, Until};
 use gridvault_client::{Client, Error, Progress, PutOptions, Stored};
-use gridvault_grpc::ClientConfig;
+use gridvault_grpc::{ClientConfig, Traffic};
 use indicatif::ProgressBar;
 use serde_json::json;
 
@@ -36,7 +36,7 @@ pub struct Args {
     command: Vec<OsString>,
     #[command(flatten)]
     retention: RetentionArgs,
-    /// Print key, version, address, bytes, new_bytes and sent_bytes as JSON
+    /// Print key, version, address, bytes, new_bytes, sent_bytes and calls (to supernodes) as JSON
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -94,7 +94,7 @@ pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let (pace, new, sent) = (pace(stored.bytes, started.elapsed()), size(stored.new_bytes), size(sent_bytes));
     note(format_args!("Stored {}: {pace}, {new} new, {sent} sent{}", named(root), lock(root)));
     if args.json {
-        print_summary(root, summary(&stored, sent_bytes))?;
+        print_summary(root, summary(&stored, &traffic))?;
     }
     Ok(())
 }
@@ -171,7 +171,7 @@ pub fn print_summary(root: &Root, summary: serde_json::Value) -> anyhow::Result<
     console::print(summary).map(drop).with_context(|| format!("{} is stored, but its summary is lost", named(root)))
 }
 
-pub fn summary(stored: &Stored, sent_bytes: u64) -> serde_json::Value {
+pub fn summary(stored: &Stored, traffic: &Traffic) -> serde_json::Value {
     let root = &stored.root;
     json!({
         "key": root.key,
@@ -179,7 +179,8 @@ pub fn summary(stored: &Stored, sent_bytes: u64) -> serde_json::Value {
         "address": root.address.to_string(),
         "bytes": stored.bytes,
         "new_bytes": stored.new_bytes,
-        "sent_bytes": sent_bytes,
+        "sent_bytes": traffic.sent_bytes(),
+        "calls": traffic.leader_calls(),
         "locked_until": (root.locked_until_ms > 0).then(|| root.lock_ends()),
     })
 }

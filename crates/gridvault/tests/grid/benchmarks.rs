@@ -25,7 +25,7 @@ fn every_workload_runs_and_reports_its_phases() {
         assert_eq!(names(&report).join(" "), phases);
         let figures = "/bytes_per_second /seconds_per_gb/p99 /latency_seconds/median /clients/cpu_seconds_per_gb \
             /clients/peak_memory_bytes /clients/sent_bytes /grid/cpu_seconds_per_gb /grid/peak_memory_bytes \
-            /grid/new_packed_bytes /grid/disk_written_bytes /grid/stored_bytes";
+            /grid/new_packed_bytes /grid/disk_written_bytes /grid/stored_bytes /calls_per_gb";
         for figure in figures.split_whitespace() {
             assert!(report["phases"][0].pointer(figure).and_then(Value::as_f64) > Some(0.0), "{figure} of {report}");
         }
@@ -47,6 +47,15 @@ fn shards_run_one_workload_between_them() {
     grid.run("bench night --seed 1 --clients 10 --size 32MiB --from-night 3 --nights 1 --keep 1").succeeds();
     grid.run("bench check --seed 1 --expect 10").succeeds();
     grid.run("bench check --seed 1 --expect 11").exits(1);
+}
+
+#[test]
+fn dated_keys_are_deleted_as_they_expire() {
+    let grid = Grid::up("");
+    grid.run("bench night --seed 1 --clients 1 --size 8MiB --nights 3 --dated-keys").succeeds();
+    grid.run("bench night --seed 1 --clients 1 --size 8MiB --nights 1 --dated-keys --from-night 3").succeeds();
+    let keys: Vec<_> = grid.run("ls --json").json_lines().iter().map(|root| root["key"].clone()).collect();
+    assert_eq!(keys, ["bench/1/night/0@2027-01-01", "bench/1/night/0@2027-01-02"]);
 }
 
 #[test]

@@ -79,6 +79,8 @@ fn prometheus_sees_the_backups_and_raises_an_alert_for_a_dead_node() {
     let grid = Grid::up("");
     let prometheus = Prometheus::watch(&grid);
     let backups = [grid.back_up("first", recipe(0, 16 * MIB)), grid.back_up("same", recipe(0, 16 * MIB))];
+    let calls: u64 = backups.iter().map(|backup| backup.summary["calls"].as_u64().unwrap()).sum();
+    prometheus.sees(&format!("sum(gridvault_gateway_leader_calls_total) >= {calls} > 0"));
     grid.assert_restores(&backups[..1]);
 
     let bytes = backups[0].recipe.length();

@@ -28,6 +28,7 @@ pub fn encode(out: &mut MetricWriter, report: &NodeReport, missing_disks: usize)
     out.counter("gridvault_gateway_written_bytes", "Bytes written by clients, before compression.", served.writes.bytes as f64)?;
     out.counter("gridvault_gateway_duplicate_bytes", "Deduplicated bytes: queried by clients and found stored.", served.queries.bytes as f64)?;
     out.counter("gridvault_gateway_read_bytes", "Bytes read by clients, before compression.", served.reads.bytes as f64)?;
+    out.counter("gridvault_gateway_leader_calls", "Requests sent to supernodes' leaders for clients.", served.leader_calls as f64)?;
     calls(out, served)
 }
 

@@ -142,6 +142,10 @@ impl BlockApi for Guard {
         grant.may_name(&request.prefix)?;
         self.0.list(request).await
     }
+
+    fn take_leader_calls(&self) -> u64 {
+        self.0.take_leader_calls()
+    }
 }
 
 #[async_trait]

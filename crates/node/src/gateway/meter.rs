@@ -21,6 +21,10 @@ impl Meter {
         Timing { meter: self, kind, began: Instant::now(), bytes: None }
     }
 
+    pub fn note_leader_call(&self) {
+        self.0.lock().leader_calls += 1;
+    }
+
     pub fn served(&self) -> Served {
         *self.0.lock()
     }

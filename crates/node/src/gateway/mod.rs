@@ -19,7 +19,7 @@ mod scatter;
 mod status_poll;
 mod write_throttle;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use async_trait::async_trait;
 use gridvault_api::{
@@ -64,7 +64,13 @@ impl Gateway {
     pub fn new(node: &Node, grant: Grant, token_key: Option<TokenKey>) -> Self {
         Self {
             host: node.host.clone(),
-            router: Router { map: node.map.clone(), coordinators: node.coordinators.clone(), rpc: node.rpc.clone() },
+            router: Router {
+                map: node.map.clone(),
+                coordinators: node.coordinators.clone(),
+                rpc: node.rpc.clone(),
+                meter: node.meter.clone(),
+                leader_calls: 0.into(),
+            },
             sender: node.sender,
             block_reader: node.block_reader.clone(),
             postponements: node.postponements.clone(),
@@ -269,6 +275,10 @@ impl BlockApi for Gateway {
 
     async fn list(&self, request: ListRequest) -> Result<Listing> {
         list::list_page(&self.router, &self.grant, &request).await
+    }
+
+    fn take_leader_calls(&self) -> u64 {
+        self.router.leader_calls.swap(0, Relaxed)
     }
 }
 

@@ -1,6 +1,13 @@
 //! Routing requests to the leaders of supernodes, while leaders fail over and supernodes split.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::FutureExt;
 use gridvault_api::{Error, Result};
@@ -9,7 +16,7 @@ use gridvault_protocol::map::{Leader, Map, Supernode};
 use gridvault_wire::{Fault, Request};
 use tokio::time::sleep;
 
-use super::retries::Retries;
+use super::{Meter, retries::Retries};
 use crate::{coordinator_link::CoordinatorLink, local_map::LocalMap, rpc::Rpc};
 
 /// How long to wait for a leader that is alive. Giving up on a busy leader sooner would only add a retry to its load.
@@ -21,6 +28,9 @@ pub struct Router {
     pub map: Arc<LocalMap>,
     pub coordinators: Arc<CoordinatorLink>,
     pub rpc: Arc<Rpc>,
+    pub meter: Arc<Meter>,
+    /// The requests sent to leaders that the client has not been told of yet.
+    pub leader_calls: AtomicU64,
 }
 
 impl Router {
@@ -45,6 +55,8 @@ impl Router {
         let (node, leader) =
             supernode.leader().ok_or_else(|| Error::Unavailable("a supernode has no leader".into()))?;
         let request = request(leader);
+        self.leader_calls.fetch_add(1, Relaxed);
+        self.meter.note_leader_call();
         let is_deposed =
             |map: &Map| map.supernodes.get(&leader.prefix).and_then(Supernode::leader) != Some((node, leader));
         tokio::select! {

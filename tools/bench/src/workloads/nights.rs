@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::Result;
-use gridvault_api::{Deletion, Key, Root};
+use gridvault_api::{Deletion, Key, Root, rfc3339};
 use gridvault_client::Client;
 use tokio::time::Instant;
 
 use super::{Workload, prefix};
 use crate::{Recipe, Run, backups, run::Measured, totals::Totals};
+
+/// The date of the first night with dated keys: 30 December 2026, so that even a short run has a new year in it.
+const FIRST_NIGHT_MS: u64 = 1_798_588_800_000;
 
 /// A machine with something to back up.
 struct Machine {
@@ -20,19 +23,26 @@ struct Machine {
 }
 
 impl Machine {
-    async fn back_up(mut self, night: u32, keep: usize) -> (Self, Totals) {
+    async fn back_up(mut self, night: u32, keep: usize, dated_keys: bool) -> (Self, Totals) {
         let (recipe, mut totals) = (Recipe { night, ..self.recipe }, Totals::default());
-        self.kept.extend(backups::back_up(&self.client, &self.key, recipe, Instant::now(), &mut totals).await);
-        let expired = self.kept.len().saturating_sub(keep);
-        let last_expired = self.kept.drain(..expired).next_back();
-        if let Some(root) = last_expired
-            && let Err(error) = self.client.delete(&self.key, Deletion::Through(root.version)).await
-        {
-            tracing::error!("version {} of {} did not expire: {error}", root.version, self.key);
-            totals.failed += 1;
+        let key = if dated_keys { dated(&self.key, night) } else { self.key.clone() };
+        self.kept.extend(backups::back_up(&self.client, &key, recipe, Instant::now(), &mut totals).await);
+        let expired = self.kept.drain(..self.kept.len().saturating_sub(keep));
+        let last_expired: BTreeMap<_, _> = expired.map(|root| (root.key, root.version)).collect();
+        for (key, version) in last_expired {
+            if let Err(error) = self.client.delete(&key, Deletion::Through(version)).await {
+                tracing::error!("version {version} of {key} did not expire: {error}");
+                totals.failed += 1;
+            }
         }
         (self, totals)
     }
+}
+
+/// Appends `@` and the night's date to a key.
+fn dated(key: &Key, night: u32) -> Key {
+    let time = rfc3339(FIRST_NIGHT_MS + u64::from(night) * 86_400_000);
+    format!("{key}@{}", &time[.."YYYY-MM-DD".len()]).parse().expect("it is short, and not empty")
 }
 
 fn newest(machines: &[Machine]) -> Vec<Root> {
@@ -43,10 +53,10 @@ impl Run {
     /// Returns each machine's newest backup.
     pub(super) async fn nights(&mut self, workload: Workload) -> Result<Vec<Root>> {
         let mut machines = self.machines(workload).await?;
-        let (started, keep) = (Instant::now(), self.settings.keep);
+        let (started, keep, dated_keys) = (Instant::now(), self.settings.keep, self.settings.dated_keys);
         let mut later_nights: Option<Measured> = None;
         for (night, done) in (self.settings.from_night..u32::MAX).zip(1..) {
-            let jobs = machines.into_iter().map(|machine| machine.back_up(night, keep)).collect();
+            let jobs = machines.into_iter().map(|machine| machine.back_up(night, keep, dated_keys)).collect();
             let measured;
             (machines, measured) = self.phase(&format!("night-{night}"), jobs).await?;
             match &mut later_nights {
@@ -73,16 +83,17 @@ impl Run {
 
     async fn machines(&self, workload: Workload) -> Result<Vec<Machine>> {
         let settings = &self.settings;
-        let mut earlier: BTreeMap<Key, VecDeque<Root>> = BTreeMap::new();
+        let mut earlier: BTreeMap<String, VecDeque<Root>> = BTreeMap::new();
         if settings.from_night > 0 {
             for root in self.observer.list_all(&prefix(settings.seed), true).await? {
-                earlier.entry(root.key.clone()).or_default().push_back(root);
+                let undated = root.key.as_str().split('@').next().unwrap_or_default();
+                earlier.entry(undated.to_owned()).or_default().push_back(root);
             }
         }
         let mut machines = Vec::new();
         for (key, recipe) in workload.backups(settings.seed, settings.clients, settings.bytes) {
             if settings.shard.has(recipe.client) {
-                let kept = earlier.remove(&key).unwrap_or_default();
+                let kept = earlier.remove(key.as_str()).unwrap_or_default();
                 machines.push(Machine { client: self.client(), key, recipe, kept });
             }
         }
