@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use gridvault_block::{Domain, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{AuditEvent, AuditEventId, Issued, NewToken, Planned, Result, Serial, Status, Token};
+use crate::{AuditEvent, AuditEventId, Issued, NewToken, Placement, Planned, Result, Serial, Status, Token};
 
 /// The calls that an operator makes.
 #[async_trait]
@@ -69,9 +69,23 @@ pub enum AdminCommand {
     ReadLog {
         after: AuditEventId,
     },
-    /// List the name and number of each domain that the caller can see. Unlike other commands, it needs only the read
-    /// role.
+    /// List the domains that the caller can see. Unlike other commands, it needs only the read role.
     ListDomains,
+    /// Choose how a domain's clients place new blocks. Blocks that are stored stay where they are.
+    SetPlacement {
+        domain: String,
+        /// Filled in by the gateway, from the domain's name.
+        #[serde(default)]
+        number: Option<Domain>,
+        placement: Placement,
+    },
+}
+
+/// One domain in the reply to [`AdminCommand::ListDomains`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DomainInfo {
+    pub number: Domain,
+    pub placement: Placement,
 }
 
 /// The reply to an admin command. For a command that runs in the background, it identifies the work, so that
@@ -88,7 +102,7 @@ pub enum AdminReply {
     Token(Token),
     Tokens(Vec<Issued>),
     AuditEvents(Vec<AuditEvent>),
-    Domains(BTreeMap<String, Domain>),
+    Domains(BTreeMap<String, DomainInfo>),
 }
 
 /// The result of [`AdminCommand::Preview`].

@@ -61,7 +61,7 @@ impl Act {
         }
     }
 
-    /// The domain of the versions concerned.
+    /// The domain that the event concerns, if any.
     pub fn domain(&self) -> Option<Domain> {
         match self {
             Self::Deleted { domain, .. }
@@ -69,6 +69,7 @@ impl Act {
             | Self::Locked { domain, .. }
             | Self::Held { domain, .. }
             | Self::Annotated { domain, .. } => Some(*domain),
+            Self::Ordered(AdminCommand::SetPlacement { number, .. }) => *number,
             Self::Ordered(_) => None,
         }
     }

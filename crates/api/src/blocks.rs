@@ -1,6 +1,6 @@
 //! The block API: the deduplication query, writing and reading blocks, renewing receipts, and roots.
 
-use std::time::Duration;
+use std::{fmt, str::FromStr, time::Duration};
 
 use async_trait::async_trait;
 use gridvault_block::{Address, BadBlock, Block, Child, Compressed, Domain, Epoch, Receipt, Verified};
@@ -159,6 +159,32 @@ pub enum Placement {
     /// Neighbouring new leaves share a home. That takes far fewer calls, and stores some duplicates twice.
     #[default]
     Grouped,
+}
+
+impl Placement {
+    pub const ALL: [Self; 2] = [Self::Exact, Self::Grouped];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Exact => "exact",
+            Self::Grouped => "grouped",
+        }
+    }
+}
+
+impl fmt::Display for Placement {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+impl FromStr for Placement {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        let placement = Self::ALL.into_iter().find(|placement| placement.name() == name);
+        placement.ok_or_else(|| Error::Invalid("the placements are exact and grouped".into()))
+    }
 }
 
 /// A block to be written.

@@ -16,7 +16,7 @@ mod status;
 mod token;
 
 pub use access::{DEFAULT_DOMAIN, Gate, Grant, OpenGate, Role, Serial};
-pub use admin::{AdminApi, AdminCommand, AdminReply, ForgetCost, Preview};
+pub use admin::{AdminApi, AdminCommand, AdminReply, DomainInfo, ForgetCost, Preview};
 pub use audit_event::{Act, AuditEvent, AuditEventId, MAX_AUDIT_EVENTS};
 pub use blocks::{
     Answer, BlockApi, GridInfo, MAX_ADDRESSES, MAX_BASES, MAX_DECOMPRESSED_BYTES, MAX_DERIVED, MAX_READ_BYTES,

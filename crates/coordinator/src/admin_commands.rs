@@ -111,6 +111,10 @@ fn apply_command(map: &mut Map, watch: &Watch, now_ms: u64, command: &AdminComma
             Arc::make_mut(&mut map.access).revoked.extend(*serial);
             AdminReply::Done
         }
+        AdminCommand::SetPlacement { number, placement, .. } => {
+            Arc::make_mut(&mut map.access).placements.extend(number.map(|domain| (domain, *placement)));
+            AdminReply::Done
+        }
         // These commands are answered elsewhere, and never get here.
         AdminCommand::Preview { .. }
         | AdminCommand::CreateToken(_)

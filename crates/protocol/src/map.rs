@@ -5,7 +5,8 @@
 
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
-use gridvault_block::{Address, Epoch, ReceiptKey};
+use gridvault_api::Placement;
+use gridvault_block::{Address, Domain, Epoch, ReceiptKey};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -120,6 +121,10 @@ impl Map {
     pub fn supernode_of(&self, address: &Address) -> Option<&Supernode> {
         let (_, supernode) = self.supernodes.get_prev(&Prefix::of(address))?;
         supernode.prefix.contains(address).then_some(supernode)
+    }
+
+    pub fn placement(&self, domain: Domain) -> Placement {
+        self.access.placements.get(&domain).copied().unwrap_or(self.settings.placement)
     }
 
     /// The slots of all supernodes.
@@ -368,6 +373,8 @@ pub struct Settings {
     pub container_bytes: u64,
     /// A log shorter than this is not worth a checkpoint.
     pub checkpoint_after_bytes: u64,
+    /// The placement of each domain that has not been given its own.
+    pub placement: Placement,
 }
 
 impl Settings {
@@ -397,6 +404,7 @@ impl Default for Settings {
             budget_bytes_per_second: 200 << 20,
             container_bytes: 64 << 20,
             checkpoint_after_bytes: 4 << 20,
+            placement: Placement::default(),
         }
     }
 }

@@ -187,6 +187,7 @@ impl Plan {
     fn draw(dice: &Dice) -> Self {
         let usual = Settings::default();
         let settings = Settings {
+            placement: usual.placement,
             split_at_bytes: if dice.chance(0.5) { dice.scale(6 << 10..=40 << 10) } else { usual.split_at_bytes },
             slots_per_node: dice.within(1..=3),
             rebuild_after: dice.millis(500..=20_000),

@@ -77,6 +77,7 @@ fn describe(act: &Act) -> String {
         Act::Annotated { key, version, .. } => format!("changed the annotation of {} version {version}", shown(key)),
         Act::Ordered(AdminCommand::CreateToken(token)) => format!("created the {} token {}", token.role, token.name),
         Act::Ordered(AdminCommand::RevokeToken { name, .. }) => format!("revoked the token {}", name.escape_debug()),
+        Act::Ordered(AdminCommand::SetPlacement { placement, .. }) => format!("chose {placement} placement"),
         Act::Ordered(command) => format!("ran the admin command {}", json!(command)),
     }
 }

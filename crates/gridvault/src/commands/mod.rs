@@ -3,6 +3,7 @@
 pub mod admin_commands;
 mod backup;
 pub mod console;
+pub mod domain;
 mod expire;
 mod files;
 mod get;
@@ -56,6 +57,9 @@ pub enum Command {
     /// Create, list and revoke clients' access tokens
     #[command(subcommand)]
     Token(token::Command),
+    /// List the deduplication domains, and change their settings
+    #[command(subcommand)]
+    Domain(domain::Command),
     /// Show the audit log: who deleted what, and who ran which admin command
     Log(log::Args),
 }
@@ -76,6 +80,7 @@ impl Command {
             Self::Lock(args) => lock::run(grid, args).await,
             Self::Release(args) => release::run(grid, args).await,
             Self::Token(command) => token::run(grid, command).await,
+            Self::Domain(command) => domain::run(&grid.client()?, command).await,
             Self::Log(args) => log::run(grid, args).await,
             Self::Gc(args) => admin_commands::gc(&grid.client()?, args).await,
             Self::Budget(args) => admin_commands::budget(&grid.client()?, args).await,

@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use anyhow::{Context, bail};
-use gridvault_api::{AdminCommand, AdminReply, DEFAULT_DOMAIN, Key, Role, Root, Version};
+use anyhow::bail;
+use gridvault_api::{DEFAULT_DOMAIN, Key, Role, Root, Version};
 use gridvault_block::Domain;
 use gridvault_client::Client;
 use gridvault_grpc::{ClientConfig, Traffic};
 
+use super::domain;
 use crate::connect::GridArgs;
 
 #[derive(clap::Args)]
@@ -41,7 +42,7 @@ impl DomainArg {
         let Some(&domain) = scope.domains().await?.get(name) else {
             // Only an administrator may learn which domains exist, so any other token is told that it is not allowed.
             scope.config.grant().map_or(Ok(()), |grant| grant.require(Role::Admin, "act in another domain"))?;
-            bail!("there is no domain named {name:?}; `gridvault ls` shows the domain of each backup");
+            bail!("there is no domain named {name:?}; see `gridvault domain list`");
         };
         let client = grid.client_within(&scope.config, domain, scope.traffic.clone())?;
         Ok(Scope { client, domain: Some(domain), sees_all_domains: false, ..scope })
@@ -59,10 +60,7 @@ impl Scope {
     }
 
     async fn domains(&self) -> anyhow::Result<BTreeMap<String, Domain>> {
-        match self.unconfined.execute(AdminCommand::ListDomains).await.context("cannot list the domains")? {
-            AdminReply::Domains(domains) => Ok(domains),
-            _ => bail!("the grid did not answer with its domains"),
-        }
+        Ok(domain::list(&self.unconfined).await?.into_iter().map(|(name, domain)| (name, domain.number)).collect())
     }
 
     pub fn domain_names(&self) -> DomainNames<'_> {

@@ -4,11 +4,15 @@ use std::path::Path;
 
 use anyhow::Context;
 use clap::Args;
+use gridvault_api::Placement;
 use gridvault_protocol::map::Settings;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use toml::{Table, Value};
 
-use crate::units::{Size, Span};
+use crate::{
+    commands::domain::placements,
+    units::{Size, Span},
+};
 
 /// Reads the options in `file`, if there is one, and overrides them with `flags`.
 pub fn load<T: Serialize + DeserializeOwned>(file: Option<&Path>, flags: T) -> anyhow::Result<T> {
@@ -66,6 +70,9 @@ pub struct SettingsOptions {
     /// The smallest size of a supernode's log at which a checkpoint is written [default: 4MiB]
     #[arg(long, value_name = "SIZE")]
     checkpoint_after: Option<Size>,
+    /// How clients place new blocks, unless `domain set` says otherwise for their domain [default: grouped]
+    #[arg(long, value_parser = placements())]
+    placement: Option<Placement>,
 }
 
 impl SettingsOptions {
@@ -81,6 +88,7 @@ impl SettingsOptions {
             budget_bytes_per_second: self.budget.map_or(usual.budget_bytes_per_second, Size::bytes),
             container_bytes: self.container_size.map_or(usual.container_bytes, Size::bytes),
             checkpoint_after_bytes: self.checkpoint_after.map_or(usual.checkpoint_after_bytes, Size::bytes),
+            placement: self.placement.unwrap_or(usual.placement),
         }
     }
 }

@@ -135,6 +135,7 @@ async fn try_everything(gateway: &Retrying, leaf: Receipt, name: &str) -> Vec<(&
         AdminCommand::CreateToken(token),
         AdminCommand::RevokeToken { name, serial: None },
         AdminCommand::ListTokens,
+        AdminCommand::SetPlacement { domain: "default".into(), number: None, placement: Default::default() },
         AdminCommand::ReadLog { after: AuditEventId::default() },
         AdminCommand::Collect { audit: false },
     ] {

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use gridvault_api::{BlockApi, Error, ListRequest};
+use gridvault_api::{BlockApi, Error, ListRequest, Placement};
 use gridvault_block::Domain;
 use gridvault_grpc::{ClientConfig, Remote};
 
@@ -91,4 +91,28 @@ async fn the_api_neither_guesses_a_domain_nor_lets_a_tenant_choose_one() {
         assert!(matches!(within("red.toml", domain).look_up(ledger(), None).await, Err(Error::Denied(_))));
     }
     assert!(within("red.toml", Domain::ANY).0.look_up(ledger(), None).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_domain_has_the_grids_placement_until_an_administrator_gives_it_another() {
+    let grid = Grid::up("--placement exact");
+    grid.token("red", "--role write --domain red");
+    let placements = |grid: &Grid, config: &str| -> Vec<_> {
+        let domains = grid.run(&format!("--config {config} domain list --json")).json_lines();
+        domains.iter().map(|it| format!("{} {}", it["domain"], it["placement"]).replace('"', "")).collect()
+    };
+    assert_eq!(placements(&grid, "grid/client.toml"), ["default exact", "red exact"]);
+    assert_eq!(placements(&grid, "red.toml"), ["red exact"]);
+
+    grid.run_as("red", "domain set red --placement grouped").exits(77);
+    assert!(grid.run("domain set green --placement grouped").exits(1).stderr.contains("no domain named green"));
+    grid.run("domain set red --placement scattered").exits(2);
+    grid.run("domain set red --placement grouped").succeeds();
+    assert!(grid.run("log --domain red").succeeds().text().contains("chose grouped placement"));
+
+    grid.local("down").succeeds();
+    grid.up_again();
+    assert_eq!(placements(&grid, "grid/client.toml"), ["default exact", "red grouped"]);
+    assert_eq!(grid.gateway_as("red.toml").hello().await.unwrap().placement, Placement::Grouped);
+    assert_eq!(grid.gateway().hello().await.unwrap().placement, Placement::Exact);
 }

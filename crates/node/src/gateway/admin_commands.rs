@@ -1,12 +1,12 @@
 //! Executing admin commands. Those that change the map go to the active coordinator. Those about tokens, domains and
 //! the audit log go to the leaders that store them.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use gridvault_api::{
-    Act, AdminCommand, AdminReply, AuditEvent, AuditEventId, Error, Grant, Issued, MAX_AUDIT_EVENTS, NewToken, Result,
-    Serial, TokenKey,
+    Act, AdminCommand, AdminReply, AuditEvent, AuditEventId, DomainInfo, Error, Grant, Issued, MAX_AUDIT_EVENTS,
+    NewToken, Placement, Result, Serial, TokenKey,
 };
 use gridvault_platform::Host;
 use gridvault_protocol::{
@@ -44,13 +44,8 @@ impl AdminCommands<'_> {
             AdminCommand::CreateToken(token) => self.create_token(token).await,
             AdminCommand::RevokeToken { name, serial } => self.revoke_token(name, serial).await,
             AdminCommand::ListTokens => self.tokens(None).await.map(AdminReply::Tokens),
-            AdminCommand::ListDomains => {
-                let read = || {
-                    self.router
-                        .ask_leader_of(ADMIN_ADDRESS, |leader| ReadDomains { leader, readable: self.grant.readable() })
-                };
-                self.router.retries().run(read).await.map(AdminReply::Domains)
-            }
+            AdminCommand::ListDomains => self.domains().await.map(AdminReply::Domains),
+            AdminCommand::SetPlacement { domain, placement, .. } => self.set_placement(domain, placement).await,
             AdminCommand::ReadLog { after } => {
                 self.router.retries().run(|| self.audit_events(after)).await.map(AdminReply::AuditEvents)
             }
@@ -129,6 +124,24 @@ impl AdminCommands<'_> {
         let read =
             || self.router.ask_leader_of(ADMIN_ADDRESS, |leader| ReadTokens { leader, name: name.map(Into::into) });
         self.router.retries().run(read).await
+    }
+
+    async fn domains(&self) -> Result<BTreeMap<String, DomainInfo>> {
+        let readable = self.grant.readable();
+        let read = || self.router.ask_leader_of(ADMIN_ADDRESS, |leader| ReadDomains { leader, readable });
+        let (domains, map) = (self.router.retries().run(read).await?, self.router.map.current()?);
+        let describe = |number| DomainInfo { number, placement: map.placement(number) };
+        Ok(domains.into_iter().map(|(name, number)| (name, describe(number))).collect())
+    }
+
+    async fn set_placement(&self, domain: String, placement: Placement) -> Result<AdminReply> {
+        NewToken::check_name(&domain)?;
+        let Some(&DomainInfo { number, .. }) = self.domains().await?.get(&domain) else {
+            return Err(Error::NotFound(format!(
+                "there is no domain named {domain}; `token create --domain` makes one"
+            )));
+        };
+        self.submit_audited(AdminCommand::SetPlacement { domain, number: Some(number), placement }).await
     }
 
     /// One page of the audit log, merged from the map and from every supernode.

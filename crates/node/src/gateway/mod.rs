@@ -151,7 +151,8 @@ impl BlockApi for Gateway {
         let count = active.len().min(GATEWAYS_NAMED);
         let named = (0..count).map(|step| active[(from + step * active.len() / count) % active.len()]);
         let gateways = named.map(|member| member.info.gateway_endpoint.clone()).collect();
-        Ok(GridInfo { domain: self.grant.domain, placement: Default::default(), epoch: map.collection.epoch, gateways })
+        let domain = self.grant.domain;
+        Ok(GridInfo { domain, placement: map.placement(domain), epoch: map.collection.epoch, gateways })
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {

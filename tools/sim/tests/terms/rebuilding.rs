@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use gridvault_api::AdminCommand;
+use gridvault_api::{AdminCommand, DEFAULT_DOMAIN, Placement};
 use gridvault_block::Compressed;
 use gridvault_coordinator::RebuildError;
 use gridvault_protocol::{
@@ -154,6 +154,16 @@ fn r8_a_rebuild_of_a_registry_that_is_in_use_loses_nothing() {
     grid.let_go();
     assert_eq!(grid.finish(rebuild).unwrap().settings.budget_bytes_per_second, 12_345_678);
     assert_failover_works(&grid);
+}
+
+#[test]
+fn r8_a_domains_placement_survives_the_loss_of_the_registry() {
+    let grid = grid();
+    let placement = Placement::ALL.into_iter().find(|it| *it != grid.map().settings.placement).unwrap();
+    grid.execute(AdminCommand::SetPlacement { domain: DEFAULT_DOMAIN.into(), number: None, placement });
+    grid.lose_and_rebuild_registry();
+    assert_failover_works(&grid);
+    assert_eq!(grid.call(&grid.peers()[0], async |gateway| gateway.hello().await).unwrap().placement, placement);
 }
 
 #[test]

@@ -1,0 +1,68 @@
+//! `gridvault domain`: lists the deduplication domains, and changes their settings.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, bail};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use gridvault_api::{AdminCommand, AdminReply, DomainInfo, Placement};
+use gridvault_client::Client;
+use serde_json::json;
+
+use super::{
+    admin_commands::execute_by_name,
+    console::{note, print},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Change a domain's settings. Tokens created without a domain are in `default`
+    Set {
+        #[arg(value_name = "D")]
+        name: String,
+        /// exact: each block goes by its own hash, so every duplicate is found; grouped: neighbouring new blocks stay
+        /// together, which is faster on a large grid. Blocks that are stored stay where they are
+        #[arg(long, value_parser = placements())]
+        placement: Placement,
+    },
+    /// List the domains that the token can see, with their settings
+    #[command(alias = "ls")]
+    List {
+        /// Print one JSON object a line, with domain and placement
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+pub fn placements() -> impl TypedValueParser<Value = Placement> {
+    PossibleValuesParser::new(Placement::ALL.map(Placement::name)).try_map(|name| name.parse())
+}
+
+pub async fn run(client: &Client, command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Set { name, placement } => {
+            let command = AdminCommand::SetPlacement { domain: name.clone(), number: None, placement };
+            execute_by_name(client, command).await.with_context(|| format!("cannot change the domain {name}"))?;
+            note(format_args!("The domain {name} now has {placement} placement"));
+        }
+        Command::List { json } => {
+            let domains = list(client).await?;
+            if !json {
+                print(format_args!("{:24} PLACEMENT", "DOMAIN"))?;
+            }
+            for (name, DomainInfo { placement, .. }) in domains {
+                match json {
+                    true => print(json!({"domain": name, "placement": placement}))?,
+                    false => print(format_args!("{name:24} {placement}"))?,
+                };
+            }
+        }
+    }
+    Ok(())
+}
+
+pub(super) async fn list(client: &Client) -> anyhow::Result<BTreeMap<String, DomainInfo>> {
+    match client.execute(AdminCommand::ListDomains).await.context("cannot list the domains")? {
+        AdminReply::Domains(domains) => Ok(domains),
+        _ => bail!("the grid did not answer with its domains"),
+    }
+}
