@@ -1,12 +1,14 @@
 //! What one supernode's index costs, with entries like those of real blocks of 64 KiB.
 //!
-//! `cargo run --release -p gridvault-protocol --example index_cost -- BLOCKS`
+//! `cargo run --release -p gridvault-protocol --example index_cost -- BLOCKS [HOMES]`
+//!
+//! HOMES says where the blocks lie: `exact` (the default), `bundles`, `sparse` or `one`. See [`Homes`].
 //!
 //! Memory is what the process has resident, so it includes what the allocator wastes.
 
-use std::{ops::Bound, time::Instant};
+use std::{ops::Bound, sync::LazyLock, time::Instant};
 
-use gridvault_block::{Address, Codec, Domain, Subtree};
+use gridvault_block::{Address, Codec, Domain, Home, Subtree};
 use gridvault_protocol::{
     checkpoint::{Delta, Reader, Run, Writer},
     erasure::Payload,
@@ -18,16 +20,40 @@ use gridvault_protocol::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// As in a grid of 256 supernodes.
-const PREFIX: &str = "10110010";
+/// As in a grid of 16 supernodes, where each has 4,096 homes.
+const PREFIX: &str = "1011";
 const BATCH_BLOCKS: u64 = 128;
 const LOOKUPS: u64 = 1 << 20;
 
+enum Homes {
+    /// Each block has a home of its own.
+    Exact,
+    /// Every 64 blocks share a home.
+    Bundles,
+    /// Every 1,500 blocks share a home, so that a page of the index has a few dense clusters far apart.
+    Sparse,
+    /// All blocks have one home.
+    One,
+}
+
+static HOMES: LazyLock<Homes> = LazyLock::new(|| match std::env::args().nth(2).as_deref() {
+    None | Some("exact") => Homes::Exact,
+    Some("bundles") => Homes::Bundles,
+    Some("sparse") => Homes::Sparse,
+    Some("one") => Homes::One,
+    Some(other) => panic!("there are no homes called {other}"),
+});
+
 fn address(number: u64) -> Address {
     let words = [0, 1, 2, 3].map(|seed| xxh3_64_with_seed(&number.to_le_bytes(), seed).to_le_bytes());
-    let mut address = Address(words.as_flattened().try_into().expect("four words"));
-    address.0[0] = 0b1011_0010;
-    address
+    let home = match *HOMES {
+        Homes::Exact => xxh3_64_with_seed(&number.to_le_bytes(), 6),
+        Homes::Bundles => xxh3_64_with_seed(&(number / 64).to_le_bytes(), 6),
+        Homes::Sparse => xxh3_64_with_seed(&(number / 1500).to_le_bytes(), 6),
+        Homes::One => 0,
+    };
+    let home = Home((0b1011 << 12 | home as u16 >> 4).to_be_bytes());
+    Address(words.as_flattened().try_into().expect("four words")).at(home)
 }
 
 /// Leaves of 16 to 112 KiB, which compress to between a quarter and all of that, and a pointer block for every 64.
@@ -59,8 +85,12 @@ fn time<T>(what: &str, count: u64, work: impl FnOnce() -> T) -> T {
 
 fn look_up(blocks: u64, digest_of: impl Fn(&Address) -> Option<u64>) {
     let stored = (0..LOOKUPS).map(|turn| xxh3_64_with_seed(&turn.to_le_bytes(), 5) % blocks);
-    time("a hit", LOOKUPS, || stored.for_each(|it| assert_eq!(digest_of(&address(it)), Some(block_digest(it)))));
-    time("a miss", LOOKUPS, || (blocks..blocks + LOOKUPS).for_each(|it| assert_eq!(digest_of(&address(it)), None)));
+    time("a hit", LOOKUPS, || {
+        stored.clone().for_each(|it| assert_eq!(digest_of(&address(it)), Some(block_digest(it))))
+    });
+    // A miss is at the home of a stored block, or it would often fall between two pages.
+    let missing = stored.map(|it| address(blocks + it).at(address(it).home()));
+    time("a miss", LOOKUPS, || missing.for_each(|it| assert_eq!(digest_of(&it), None)));
 }
 
 fn block_digest(number: u64) -> u64 {

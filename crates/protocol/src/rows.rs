@@ -7,7 +7,7 @@ use gridvault_block::Address;
 /// An address, and some bytes that belong to it.
 pub type Row<'a> = (Address, &'a [u8]);
 
-/// An address's first 64 bits. Addresses are hashes, so these are uniform, and predict a row's place in a sorted list.
+/// An address's first 64 bits: its home, and 48 bits of its hash. They are not uniform, but nearly always unique.
 #[inline]
 pub fn leading(address: &Address) -> u64 {
     address.0.first_chunk().copied().map_or(0, u64::from_be_bytes)
