@@ -1,7 +1,7 @@
-//! An immutable page of the index: sorted, encoded entries in one allocation.
+//! An immutable page of the index: encoded entries in one allocation, bucketed by the leading bits of their addresses.
 //!
-//! Rows vary in length, so they are grouped into buckets of a fixed number, and a lookup finds its bucket by binary
-//! search. Interpolation would not do: writers choose the leading bits of addresses, which therefore come in clusters.
+//! Blocks that share a home share a bucket if the page spans many homes. That slows only the lookups in that bucket, and
+//! at worst to a scan of one page. The larger an index is, the fewer homes a page spans.
 
 use std::sync::Arc;
 
@@ -10,16 +10,15 @@ use gridvault_block::Address;
 use super::Entry;
 use crate::rows::{Row, leading};
 
-/// A lookup scans one bucket. This size costs a byte and a half for each block, and a few cache lines for each lookup.
-const ROWS_PER_BUCKET: usize = 8;
+/// A lookup scans one bucket. This size costs a byte a block for bucket offsets, and a few cache lines a lookup.
+const ROWS_PER_BUCKET: usize = 4;
 /// Set in a bucket's start if it has a marked entry.
 const MARKED: u32 = 1 << 31;
 
 #[derive(Clone, Default)]
 pub struct Page {
-    /// Three parts. First the leading bits of each bucket's first address, in 8 bytes each. Then where each bucket starts
-    /// and where the last ends, in 4 bytes each. Then the rows: the length of the entry, the address without the bytes
-    /// that all of them share, and the entry.
+    /// Where each bucket starts and where the last ends, in 4 bytes each. Then the rows: the length of the entry, the
+    /// address without the bytes that all of them share, and the entry.
     bytes: Option<Arc<[u8]>>,
     rows: u32,
     shared: u8,
@@ -27,6 +26,8 @@ pub struct Page {
     /// The leading bits of the first address and of the last.
     first: u64,
     last: u64,
+    /// The factor that spreads the addresses from `first` to `last` evenly over the buckets.
+    scale: u64,
 }
 
 impl Page {
@@ -34,26 +35,25 @@ impl Page {
     pub fn new(rows: &[Row]) -> Self {
         let (Some((first, _)), Some((last, _))) = (rows.first(), rows.last()) else { return Self::default() };
         let (first, last, buckets) = (leading(first), leading(last), rows.len().div_ceil(ROWS_PER_BUCKET));
-        let shared = (first ^ last).leading_zeros() as usize / 8;
-        let mut page = Self { rows: rows.len() as u32, shared: shared as u8, first, last, ..Self::default() };
+        let scale = ((buckets as u128) << 64) / (u128::from(last - first) + 1);
+        let (scale, shared) = (scale.try_into().unwrap_or(u64::MAX), (first ^ last).leading_zeros() as usize / 8);
+        let mut page = Self { rows: rows.len() as u32, shared: shared as u8, first, last, scale, ..Self::default() };
 
-        let mut bytes = Vec::with_capacity(12 * buckets + 4 + rows.iter().map(|(_, it)| 33 + it.len()).sum::<usize>());
-        bytes.extend(rows.iter().step_by(ROWS_PER_BUCKET).flat_map(|(address, _)| leading(address).to_le_bytes()));
-        bytes.resize(12 * buckets + 4, 0);
+        let header = 4 * (buckets + 1);
+        let mut bytes = Vec::with_capacity(header + rows.iter().map(|(_, entry)| 33 + entry.len()).sum::<usize>());
+        bytes.resize(header, 0);
         let mut starts = Vec::with_capacity(buckets + 1);
-        for bucket in rows.chunks(ROWS_PER_BUCKET) {
-            let is_marked = bucket.iter().any(|(_, entry)| Entry::is_marked(entry));
-            starts.push(bytes.len() as u32 | if is_marked { MARKED } else { 0 });
-            for (address, entry) in bucket {
-                page.may_have_condemned |= Entry::may_be_condemned(entry);
-                bytes.push(entry.len() as u8);
-                bytes.extend_from_slice(&address.0[shared..]);
-                bytes.extend_from_slice(entry);
-            }
+        for (address, entry) in rows {
+            let bucket = page.bucket(leading(address));
+            starts.resize(bucket + 1, bytes.len() as u32);
+            starts[bucket] |= if Entry::is_marked(entry) { MARKED } else { 0 };
+            page.may_have_condemned |= Entry::may_be_condemned(entry);
+            bytes.push(entry.len() as u8);
+            bytes.extend_from_slice(&address.0[shared..]);
+            bytes.extend_from_slice(entry);
         }
-        starts.push(bytes.len() as u32);
-        let places = bytes[8 * buckets..].as_chunks_mut().0;
-        places.iter_mut().zip(starts).for_each(|(place, start)| *place = start.to_le_bytes());
+        starts.resize(buckets + 1, bytes.len() as u32);
+        bytes.as_chunks_mut().0.iter_mut().zip(starts).for_each(|(place, start)| *place = start.to_le_bytes());
         page.bytes = Some(bytes.into());
         page
     }
@@ -72,16 +72,12 @@ impl Page {
 
     #[inline]
     pub fn get(&self, address: &Address) -> Option<&[u8]> {
-        let (bits, wanted) = (leading(address), &address.0[self.shared.into()..]);
         // This range check also compares the shared leading bytes, which the rows leave out.
-        if self.rows == 0 || !(self.first..=self.last).contains(&bits) {
+        if self.rows == 0 || !(self.first..=self.last).contains(&leading(address)) {
             return None;
         }
-        let firsts = &self.bytes().as_chunks().0[..self.buckets()];
-        let end = firsts.partition_point(|first| u64::from_le_bytes(*first) <= bits);
-        // Rows with the very same leading bits may span several buckets.
-        let from = firsts[..end].iter().rposition(|first| u64::from_le_bytes(*first) < bits).unwrap_or(0);
-        let mut rows = self.stored(from, end);
+        let (bucket, wanted) = (self.bucket(leading(address)), &address.0[self.shared.into()..]);
+        let mut rows = self.stored(bucket, bucket + 1);
         rows.find(|(tail, _)| tail[..8] == wanted[..8] && *tail == wanted).map(|(_, entry)| entry)
     }
 
@@ -103,8 +99,12 @@ impl Page {
         self.len().div_ceil(ROWS_PER_BUCKET)
     }
 
+    fn bucket(&self, leading: u64) -> usize {
+        ((u128::from(leading - self.first) * u128::from(self.scale)) >> 64) as usize
+    }
+
     fn start(&self, bucket: usize) -> u32 {
-        self.bytes().as_chunks().0.get(2 * self.buckets() + bucket).copied().map_or(0, u32::from_le_bytes)
+        self.bytes().as_chunks().0.get(bucket).copied().map_or(0, u32::from_le_bytes)
     }
 
     /// The rows from the start of one bucket to that of another, each with the tail of its address.
