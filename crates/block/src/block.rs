@@ -60,9 +60,6 @@ impl Address {
         let mut key = *b"gridvault block, v1\0\0\0\0\0\0\0\0\0\0\0\0\0";
         key[20..24].copy_from_slice(&domain.0.to_le_bytes());
         key[24..].copy_from_slice(&(children.len() as u64).to_le_bytes());
-        if children.is_empty() {
-            return Self(crate::hash::keyed_hash(&key, data));
-        }
         let mut hasher = blake3::Hasher::new_keyed(&key);
         // One long update is several times as fast as many short ones.
         let mut described = Vec::with_capacity(size_of_val(children));

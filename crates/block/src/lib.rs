@@ -8,7 +8,6 @@
 mod address;
 mod block;
 mod compressed;
-mod hash;
 mod receipt;
 pub mod zero_copy;
 
