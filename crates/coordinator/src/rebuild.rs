@@ -106,8 +106,6 @@ async fn rebuild_into(
     mut poll: Poll<'_>,
     force: bool,
 ) -> Result<Arc<Map>, RebuildError> {
-    // The nodes' promises block failover, so check that the registry is reachable before asking for them.
-    store.revision().await?;
     for _ in 0..ATTEMPTS {
         match attempt(&mut poll, store, platform.host.random(), force).await {
             Err(RebuildError::Overtaken) => {}
@@ -121,6 +119,9 @@ async fn rebuild_into(
 async fn attempt(poll: &mut Poll<'_>, store: &Store, author: u64, force: bool) -> Result<Arc<Map>, RebuildError> {
     poll.refresh().await;
     poll.merge(force).await?;
+    // Read before the nodes promise, so that the swap below cannot overwrite the map of a later rebuild. This also shows
+    // that the registry is reachable, before any promise blocks failover.
+    let revision = store.revision().await?;
     let generation = poll.highest_generation().saturating_add(1);
     poll.update(&Prepare { generation }, |before| before).await;
     if poll.nodes.values().any(|node| node.acceptor.highest_generation() >= generation) {
@@ -139,14 +140,7 @@ async fn attempt(poll: &mut Poll<'_>, store: &Store, author: u64, force: bool) -
     if poll.has_enough(&map).is_ok() {
         map.confirm();
     }
-    let stored = store.swap(store.revision().await?, map).await?.ok_or(RebuildError::Overtaken)?;
-
-    // This map may have overwritten that of a later rebuild.
-    poll.refresh().await;
-    match poll.nodes.values().any(|node| node.acceptor.promised > generation) {
-        true => Err(RebuildError::Overtaken),
-        false => Ok(stored.map),
-    }
+    Ok(store.swap(revision, map).await?.ok_or(RebuildError::Overtaken)?.map)
 }
 
 /// What the nodes have said.

@@ -60,7 +60,8 @@ impl Inspector {
 
     /// The latest term of `chain` that the disk has joined or been fenced for.
     pub fn promised(&self, chain: Prefix) -> Term {
-        Replica::load(&self.0, chain).map_or(Promise::UNKNOWN, |replica| replica.promise()).term
+        let file = self.0.salvage_all(FileName::Chain(chain, ChainFile::Promise));
+        file.map_or(Promise::UNKNOWN, |file| Promise::decode(&file.bytes)).term
     }
 
     /// Where the disk's log of `chain` ends.
@@ -79,7 +80,7 @@ impl Inspector {
     pub fn children(&self, chain: Prefix, state: &State) -> io::Result<BTreeMap<Address, Children>> {
         let pointers = state.index.range(..).filter(|(_, entry)| !entry.shape.is_leaf());
         let pointers: Vec<_> = pointers.map(|(address, _)| address).collect();
-        let children = Replica::load(&self.0, chain)?.children(&self.0, &pointers)?;
+        let children = Replica::load(&self.0, chain, &[])?.children(&self.0, &pointers)?;
         let missing = |address| io::Error::other(format!("the children of block {address} are missing"));
         pointers
             .into_iter()

@@ -27,6 +27,7 @@ enum Mistake {
     LastEndStands,
     FenceStopsNothing,
     LeaderTrustsOnePeer,
+    RemountedDiskTestifies,
     /// Two flaws at once. Either alone is harmless, since the quorum's margin covers the disks that may be rolled back.
     RemountedDiskRejoinsAndOneTooFewConfirm,
 }
@@ -55,8 +56,10 @@ struct Peer {
     rolled_back: bool,
     /// It has told the leader that it has the batch after the last that was acknowledged.
     synced: bool,
-    /// The length that it has told each candidate that is still choosing.
-    answered: [Option<u8>; 2],
+    /// How many batches it has taken from the leader. A new mount does not know.
+    taken: u8,
+    /// The `length` and `taken` that it has told each candidate that is still choosing.
+    answered: [Option<(u8, u8)>; 2],
     adopted: [bool; 2],
 }
 
@@ -142,6 +145,7 @@ impl Model for TermEnd {
                 let length = state.peers[peer].length;
                 only_if(self.follows_leader(state.peers[peer]) && length == state.acknowledged && length < BATCHES)?;
                 (next.peers[peer].length, next.peers[peer].synced) = (length + 1, true);
+                next.peers[peer].taken = length + 1;
                 if next.peers.iter().all(|peer| peer.synced) {
                     next.acknowledged += 1;
                     next.peers.iter_mut().for_each(|peer| peer.synced = false);
@@ -158,19 +162,22 @@ impl Model for TermEnd {
             }
             Action::RollBack { peer, length } => {
                 only_if(state.peers.iter().all(|peer| !peer.rolled_back) && length <= state.peers[peer].length)?;
-                next.peers[peer] = Peer { length, fenced: false, rolled_back: true, ..state.peers[peer] };
+                let taken = if self.makes(Mistake::RemountedDiskTestifies) { length } else { NOT_JOINED };
+                next.peers[peer] = Peer { length, taken, fenced: false, rolled_back: true, ..state.peers[peer] };
             }
             Action::Fence { candidate, peer } => {
                 let peer = &mut next.peers[peer];
                 peer.fenced = true;
                 if state.chosen[candidate].is_none() {
-                    peer.answered[candidate].get_or_insert(peer.length);
+                    peer.answered[candidate].get_or_insert((peer.length, peer.taken));
                 }
             }
             Action::Decide { candidate, same_mount } => {
                 let lengths = next.peers.iter_mut().filter_map(|peer| peer.answered[candidate].take());
                 // Both extremes: it leaves out no batch, or all it may, not having heard that a disk was mounted again.
-                let answers: Vec<_> = lengths.map(|length| Fenced { last: position(length), same_mount }).collect();
+                let answers: Vec<_> = lengths
+                    .map(|(last, taken)| Fenced { last: position(last), same_mount, taken: position(taken) })
+                    .collect();
                 next.chosen[candidate] = Some(self.decide(&answers)?);
             }
             Action::Adopt { candidate, peer } => {
@@ -238,7 +245,8 @@ fn a_term_ends_in_one_place_and_keeps_all_that_was_acknowledged() {
 
 #[test]
 fn the_model_reaches_a_last_batch_that_is_left_out() {
-    let answering = |length| Peer { length, fenced: true, answered: [Some(length), None], ..Peer::default() };
+    let answering =
+        |length| Peer { length, fenced: true, answered: [Some((length, NOT_JOINED)), None], ..Peer::default() };
     let fenced = State { peers: [1, 1, 1, 2].map(answering), acknowledged: 1, ..State::default() };
     let decided = TermEnd(None).next_state(&fenced, Action::Decide { candidate: 0, same_mount: true }).unwrap();
     assert_eq!(decided.chosen[0].map(kept), Some(1));
@@ -253,6 +261,7 @@ fn each_shortcut_breaks_a_promise() {
         (Mistake::RecordBeforeAdopting, STAYS_READABLE),
         (Mistake::LastEndStands, NEVER_CHANGES),
         (Mistake::FenceStopsNothing, KEEPS_ACKNOWLEDGED),
+        (Mistake::RemountedDiskTestifies, KEEPS_ACKNOWLEDGED),
         (Mistake::LeaderTrustsOnePeer, NO_STALE_LOOKUP),
         (Mistake::RemountedDiskRejoinsAndOneTooFewConfirm, NO_STALE_LOOKUP),
     ] {

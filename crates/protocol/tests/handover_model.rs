@@ -202,7 +202,8 @@ impl Model for Handover {
             }
             Action::Decide { rescuer } => {
                 let logs = next.peers.iter_mut().filter_map(|peer| peer.answered[rescuer].take());
-                let answers: Vec<_> = logs.map(|log| Fenced { last: log.last(), same_mount: true }).collect();
+                let answers: Vec<_> =
+                    logs.map(|log| Fenced { last: log.last(), same_mount: true, ..Fenced::default() }).collect();
                 let quorum = if makes(Mistake::RescueBeforeFencingAQuorum) { 1 } else { ENDING.quorum };
                 next.chosen[rescuer] = Some(match (Ending { quorum, ..ENDING }).end(&answers)? {
                     end if end == closing_position(TERM, START) => Start::Closing,
@@ -292,6 +293,6 @@ fn each_shortcut_in_a_handover_breaks_a_promise() {
 fn a_first_batch_that_follows_a_closing_batch_which_the_rescue_left_out_can_be_left_out_too() {
     let (term, start) = (TERM.next(), Log::default().last());
     let first = Position { term, number: closing_position(TERM, START).number + 1 };
-    let answers = [start, start, start, first].map(|last| Fenced { last, same_mount: true });
+    let answers = [start, start, start, first].map(|last| Fenced { last, same_mount: true, ..Fenced::default() });
     assert_eq!(Ending { term, start, ..ENDING }.end(&answers), Some(start));
 }

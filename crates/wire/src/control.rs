@@ -21,7 +21,7 @@ requests! {
     2: Submit => AdminReply, on Background;
     3: Probe => NodeReport, on Control;
     4: SavedMap => Option<Arc<Map>>, on Control;
-    5: Fence => Position, on Control;
+    5: Fence => LogEnd, on Control;
     6: Adopt => (), on Append;
     7: Deltas => u64, on Control;
     8: ReadTrend => Vec<Sample>, on Background;
@@ -95,16 +95,24 @@ pub struct Prepare {
     pub generation: u64,
 }
 
-/// Fencing (R5): makes a disk durably refuse all further batches of a term. The reply is the position where its log
-/// ends.
+/// Fencing (R5): makes a disk durably refuse all further batches of a term.
 ///
-/// That position may lie before the term's start, or in the discarded tail of an earlier term. Fails with `Fenced` if
-/// the disk has already joined a later term, and with `Disk` if it is asked again and cannot read its last batch.
+/// Fails with `Fenced` if the disk has already joined a later term, and with `Disk` if it is asked again and cannot
+/// read its last batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fence {
     pub holder: Holder,
     pub prefix: Prefix,
     pub term: Term,
+}
+
+/// A fenced disk's answer.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LogEnd {
+    /// Where the disk's log ends. That may be before the term's start, or in the discarded tail of an earlier term.
+    pub last: Position,
+    /// See [`gridvault_protocol::placement::Fenced::taken`].
+    pub taken: Position,
 }
 
 /// The step after fencing (R5): makes a disk that is fenced for `term` extend its log durably to `end`, by copying from

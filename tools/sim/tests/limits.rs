@@ -1,6 +1,12 @@
 //! R19: what is written can be read back. Most of these scenarios scale the size limits down, to get far beyond them.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use gridvault_api::{AdminCommand, Amendment, RequestId, Root, RootRequest};
 use gridvault_coordinator::{decode_map, encode_map};
@@ -10,7 +16,7 @@ use gridvault_protocol::{
     prefix::Prefix,
 };
 use gridvault_sim::{Leg, Shape, SimGrid};
-use gridvault_wire::peer::{CheckpointStep, Checkpointing};
+use gridvault_wire::peer::{CheckpointStep, Checkpointing, Fill};
 
 const HELD_BACK: &str = "a write that is held back for a checkpoint";
 const PAGE_LOST: &str = "a spilled page that cannot be read";
@@ -122,4 +128,22 @@ fn a_checkpoint_that_cannot_read_its_temporary_file_starts_again_and_the_log_is_
     grid.settle();
     assert!(!grid.has_reached("a rotten log"));
     assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn r19_a_request_that_is_lost_without_a_trace_does_not_hold_backups_up() {
+    for loses_fills in [false, true] {
+        let grid = grid_with(Limits { log_backlog_bytes: 8 << 10, ..Limits::default() });
+        grid.back_up("sunday", &grid.data(4_000));
+        let is_lost = Arc::new(AtomicBool::new(true));
+        let (fills, checkpoints) = (is_lost.clone(), is_lost.clone());
+        grid.hold(Leg::Request, move |_, _: Fill| loses_fills && fills.load(SeqCst));
+        grid.hold(Leg::Request, move |_, _: Checkpointing| !loses_fills && checkpoints.load(SeqCst));
+        grid.execute(AdminCommand::Scrub);
+        grid.back_up("monday", &grid.data(4_000));
+        wait_for(&grid, "a held request");
+        // Later requests get through. Those that are held stay so.
+        is_lost.store(false, SeqCst);
+        (0..40).for_each(|day| drop(grid.back_up(&day.to_string(), &grid.data(4_000))));
+    }
 }

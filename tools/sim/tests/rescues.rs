@@ -253,3 +253,20 @@ fn a_map_that_a_rebuild_has_missed_does_not_spread_afterwards() {
         assert_eq!(grid.restore("late"), Ok(late));
     }
 }
+
+#[test]
+fn a_handover_is_rescued_though_its_disks_have_been_fenced_for_the_next_term() {
+    let scene = Scene::new();
+    let grid = &scene.grid;
+    // Too many disks have the closing batch for it to be left out, and too few for the rescue to end without copying.
+    scene.hold_closing(5);
+    scene.begin(Change::Move);
+    grid.wait(Duration::from_millis(100));
+    grid.strike(&grid.coordinators(), ProcessFault::Kill);
+    grid.destroy(&scene.peers[..1]);
+    // A coordinator had got this far, with a map that a rebuild of the registry has left out.
+    let leader = usize::from(grid.supernode().leader);
+    (1..7).for_each(|peer| grid.fence((leader + peer) % 12));
+    grid.revive(&grid.coordinators());
+    scene.assert_whole();
+}

@@ -11,7 +11,7 @@ use gridvault_protocol::{
 };
 use gridvault_wire::{
     Fault, Request, ask,
-    control::{Adopt, Fence},
+    control::{Adopt, Fence, LogEnd},
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -58,7 +58,7 @@ struct Attempt<'a> {
 
 enum Answer {
     /// A slot's index, and where its log ends if the fence succeeded.
-    Fenced(usize, Option<Position>),
+    Fenced(usize, Option<LogEnd>),
     Adopted(bool),
 }
 
@@ -86,11 +86,12 @@ impl Attempt<'_> {
             };
             let Some(Answer::Fenced(index, last)) = answer else { break };
             awaited.retain(|other| *other != index);
-            let Some(last) = last else { continue };
+            let Some(LogEnd { last, taken }) = last else { continue };
             if settles_it(last) {
                 return ControlFlow::Break(());
             }
-            self.fenced.push((slots[index].owner, Fenced { last, same_mount: self.health_view.serves(&slots[index]) }));
+            let same_mount = self.health_view.serves(&slots[index]);
+            self.fenced.push((slots[index].owner, Fenced { last, same_mount, taken }));
         }
         ControlFlow::Continue(())
     }

@@ -76,6 +76,9 @@ impl Checkpoints {
             // disk.
             CheckpointStep::Seal(checkpoint) => {
                 let _runs = replica.runs_lock.lock().await;
+                if replica.status.lock().sealed.as_ref() == Some(&checkpoint) {
+                    return Ok(());
+                }
                 let leader = supernode_of(&*self.map.current()?, &shard)?.leading_slot().owner;
                 self.obtain(&replica, &checkpoint, (leader, shard.prefix), Some(Urgency::High)).await?;
                 replica.status.lock().sealed = Some(checkpoint);

@@ -15,7 +15,7 @@ use gridvault_platform::Host;
 use gridvault_protocol::{
     erasure::Encoded,
     manifest::ContainerId,
-    map::{Holder, Supernode},
+    map::{Holder, Supernode, Term},
 };
 use gridvault_wire::{
     Fault,
@@ -47,16 +47,19 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Missing fragments are fetched about this many bytes at a time. Decoding them reads nine times as much.
 const STEP_BYTES: u32 = 512 << 10;
 
-/// Fills of the same file run one after another, so that none can undo what another has mended.
-#[derive(Default)]
-struct FileLocks(Mutex<BTreeMap<FileName, Weak<tokio::sync::Mutex<()>>>>);
+/// A lock for each key that is in use.
+struct Locks<K>(Mutex<BTreeMap<K, Weak<tokio::sync::Mutex<()>>>>);
 
-impl FileLocks {
-    fn lock_of(&self, file: FileName) -> Arc<tokio::sync::Mutex<()>> {
-        let mut files = self.0.lock();
-        files.retain(|_, lock| lock.strong_count() > 0);
-        let lock = files.get(&file).and_then(Weak::upgrade).unwrap_or_default();
-        files.insert(file, Arc::downgrade(&lock));
+impl<K: Ord> Locks<K> {
+    fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    fn lock_of(&self, key: K) -> Arc<tokio::sync::Mutex<()>> {
+        let mut locks = self.0.lock();
+        locks.retain(|_, lock| lock.strong_count() > 0);
+        let lock = locks.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+        locks.insert(key, Arc::downgrade(&lock));
         lock
     }
 }
@@ -147,7 +150,10 @@ pub struct Filler {
     sweeper: Arc<Sweeper>,
     /// One queue for each urgency.
     turns: [Semaphore; 4],
-    file_locks: FileLocks,
+    /// Fills of the same file run one after another, so that none can undo what another has mended.
+    file_locks: Locks<FileName>,
+    /// The requests that are being served. A leader that repeats one must not double the work.
+    requests: Locks<(FileName, Term, Urgency)>,
 }
 
 impl Filler {
@@ -169,13 +175,16 @@ impl Filler {
             checks: checks.clone(),
             sweeper: sweeper.clone(),
             turns: std::array::from_fn(|_| Semaphore::new(FILLS_AT_ONCE)),
-            file_locks: FileLocks::default(),
+            file_locks: Locks::new(),
+            requests: Locks::new(),
         }
     }
 
     pub async fn fill(&self, request: Fill) -> Result<Filled, Fault> {
         let Fill { shard, container, length, urgency, .. } = request;
         check_place(&shard, request.wanted.iter().map(|wanted| wanted.offset).fold(length, u32::max))?;
+        let serving = self.requests.lock_of((own_file(&shard, container), shard.term, urgency));
+        let _serving = serving.try_lock().map_err(|_| Fault::NotNow("it is still being filled".into()))?;
         let _turn = within(QUEUE_TIMEOUT, "other repairs", self.turns[urgency as usize].acquire()).await?;
         // The budget is spent before the lock is taken: a scrub may wait for its budget as long as any repair runs, and
         // must not hold a repair up (R13). A rewrite counts twice, since it reads every byte and writes it again.
@@ -325,7 +334,7 @@ mod tests {
 
     #[test]
     fn a_fill_waits_for_another_of_the_same_file_and_not_for_a_siblings_of_the_same_number() {
-        let (locks, holder) = (FileLocks::default(), Holder { node: NodeId(0), disk: DiskId(0) });
+        let (locks, holder) = (Locks::new(), Holder { node: NodeId(0), disk: DiskId(0) });
         let lock =
             |prefix| locks.lock_of(own_file(&Shard { holder, prefix, term: Term(2), slot: 0 }, ContainerId::default()));
         let [one, other] = Prefix::ALL.children().unwrap();

@@ -83,10 +83,12 @@ impl Peer {
     /// Recovers a disk, and starts its background tasks.
     pub async fn mount(node: &Node, disk: Arc<dyn Disk>) -> io::Result<Arc<Self>> {
         let tasks = Tasks::new(node.host.clone());
-        let store =
+        let (store, promises) =
             Store::open(&tasks, disk, node.config.disk_capacity_bytes, node.config.limits, node.counters.clone())
                 .await?;
-        let load = |volume: &Volume| Ok((Arc::new(SavedMap::load(volume)?), Arc::new(Replicas::load(volume)?)));
+        let load = move |volume: &Volume| {
+            Ok((Arc::new(SavedMap::load(volume)?), Arc::new(Replicas::load(volume, &promises)?)))
+        };
         let (saved_map, replicas) = store.run(load).await.inspect_err(|_| tasks.end()).map_err(io::Error::other)?;
         let map = saved_map.latest();
         if node.map.current().is_ok_and(|known| map.as_ref().is_some_and(|map| known.grid != map.grid)) {

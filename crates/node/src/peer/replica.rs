@@ -35,6 +35,11 @@ impl Promise {
     /// Stands for a promise that cannot be read. It refuses every term.
     pub const UNKNOWN: Self = Self { term: Term(u64::MAX), fenced: true };
 
+    /// Only a failed disk is mounted with a corrupt promise. It then takes part in no term of the chain.
+    pub fn decode(file: &[u8]) -> Self {
+        if file.is_empty() { Self::default() } else { frame::decode_either(file).unwrap_or(Self::UNKNOWN) }
+    }
+
     pub fn joined(term: Term) -> Self {
         Self { term, fenced: false }
     }
@@ -66,6 +71,8 @@ pub struct ReplicaStatus {
     pub log: Log,
     /// The term whose batches this mount takes. Joining it made the log end at the term's start.
     pub joined: Option<Term>,
+    /// The last batch that this mount has reported to a leader as durable, whatever has become of the log since.
+    pub taken: Position,
     /// The scrub pass in which the log was last written afresh or verified, under this mount.
     pub checked: Option<u64>,
     /// A checkpoint that is durable and verified here, and not yet the log's base.
@@ -83,14 +90,10 @@ impl Replica {
         Self { chain, write_lock, runs_lock, checking, lookup_cache, status }
     }
 
-    /// Reads the promise and the log. Fails on a read error that may be transient.
-    pub fn load(volume: &Volume, chain: Prefix) -> io::Result<Self> {
-        let promise = match &volume.salvage_all(FileName::Chain(chain, ChainFile::Promise))?.bytes[..] {
-            [] => Promise::default(),
-            // Only a failed disk is mounted with a corrupt promise. It then takes part in no term of the chain.
-            bytes => frame::decode_either(bytes).unwrap_or(Promise::UNKNOWN),
-        };
-        let status = ReplicaStatus { promise, log: Log::load(volume, chain)?, ..ReplicaStatus::default() };
+    /// Reads the log. Fails on a read error that may be transient. `promise` is the contents of the promise file.
+    pub fn load(volume: &Volume, chain: Prefix, promise: &[u8]) -> io::Result<Self> {
+        let (promise, log) = (Promise::decode(promise), Log::load(volume, chain)?);
+        let status = ReplicaStatus { promise, log, ..ReplicaStatus::default() };
         Ok(Self { status: Mutex::new(status), ..Self::new(chain) })
     }
 

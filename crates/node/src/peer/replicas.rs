@@ -7,13 +7,15 @@ use gridvault_wire::Fault;
 use parking_lot::Mutex;
 
 use super::replica::Replica;
-use crate::store::Volume;
+use crate::store::{Promises, Volume};
 
 pub(super) struct Replicas(Mutex<BTreeMap<Prefix, Arc<Replica>>>);
 
 impl Replicas {
-    pub fn load(volume: &Volume) -> io::Result<Self> {
-        let replica = |chain| Ok((chain, Arc::new(Replica::load(volume, chain)?)));
+    pub fn load(volume: &Volume, promises: &Promises) -> io::Result<Self> {
+        let replica = |chain| {
+            Ok((chain, Arc::new(Replica::load(volume, chain, promises.get(&chain).map_or(&[], Vec::as_slice))?)))
+        };
         Ok(Self(Mutex::new(volume.chains().into_iter().map(replica).collect::<io::Result<_>>()?)))
     }
 

@@ -204,10 +204,9 @@ impl Sweeper {
         self.claims.check_unclaimed(map, chain)?;
         let saved = self.saved_map.latest().is_some_and(|saved| saved.version >= map.version);
         let promise = replica.promise();
-        // The coordinator may be a step ahead of this node's map, and count on this log to end a later term. A
-        // corrupt promise is no sign of that: it only reads as later than every term.
+        // The coordinator may be a step ahead of this node's map, and count on this log to end a later term.
         let is_ahead = map.descendants(chain).any(|descendant| promise >= Promise::joined(descendant.term));
-        if !saved || (is_ahead && promise != Promise::UNKNOWN) {
+        if !saved || is_ahead {
             return Err(Fault::NotNow("a newer map is on its way".into()));
         }
         *replica.status.lock() = Default::default();

@@ -11,11 +11,11 @@ use gridvault_protocol::{
     frame,
     limits::MAX_MANIFEST_BYTES,
     manifest::Link,
-    map::{Map, Position, Supernode, Term},
+    map::{Map, Supernode, Term},
 };
 use gridvault_wire::{
     Fault,
-    control::{Adopt, Fence},
+    control::{Adopt, Fence, LogEnd},
     peer::{Append, Confirm, Fragments, FreeSpace, Join, Joined, Shard},
 };
 
@@ -155,10 +155,13 @@ impl Terms {
             return Err(Fault::Fenced);
         }
         let offset = {
-            let log = &replica.status.lock().log;
-            match log.last() {
-                last if last >= link.position => return Ok(self.free_space()),
-                last if last == link.previous => log.bytes(),
+            let mut status = replica.status.lock();
+            match status.log.last() {
+                last if last >= link.position => {
+                    status.taken = status.taken.max(link.position);
+                    return Ok(self.free_space());
+                }
+                last if last == link.previous => status.log.bytes(),
                 _ => return Err(Fault::Misdirected),
             }
         };
@@ -184,7 +187,9 @@ impl Terms {
             }
         }
         self.store.commit_batch(edits, direct_write, pace).await?;
-        replica.status.lock().log.push(link.position, end);
+        let mut status = replica.status.lock();
+        status.log.push(link.position, end);
+        status.taken = status.taken.max(link.position);
         Ok(self.free_space())
     }
 
@@ -199,7 +204,7 @@ impl Terms {
     }
 
     /// Durably promises to take no more batches of `term`, and returns where this disk's log ends (R5).
-    pub async fn fence(&self, Fence { holder, prefix, term }: Fence) -> Result<Position, Fault> {
+    pub async fn fence(&self, Fence { holder, prefix, term }: Fence) -> Result<LogEnd, Fault> {
         // A promise must not run ahead of the saved map, or a registry rebuilt from the saved maps would have a term
         // that nobody can end.
         within(2 * MAP_TIMEOUT, "the map", self.saved_map.wait_for_term(&Shard { holder, prefix, term, slot: 0 }))
@@ -231,7 +236,8 @@ impl Terms {
         }
         // A failed disk may show batches that are not durable.
         let last = if closing.is_some() { self.replicas.last_of_descendants(prefix) } else { replica.last() };
-        self.store.volume.failure().map_or(Ok(last), |failure| Err(Fault::Disk(failure.to_string())))
+        let taken = replica.status.lock().taken;
+        self.store.volume.failure().map_or(Ok(LogEnd { last, taken }), |failure| Err(Fault::Disk(failure.to_string())))
     }
 
     /// Makes a fenced disk's log reach the end that the coordinator has chosen for the term (R5).
@@ -252,12 +258,14 @@ impl Terms {
     }
 }
 
-/// Whether the disk can take part in ending `term`, which must be the term that its node's map names.
+/// Whether the disk can take part in ending `term`, which its node's map must name: as the current term, or as one that
+/// is being handed over.
 ///
-/// The disk may have promised itself to a later term all the same, if a rebuild of the registry has left that term out
-/// (R8). That promise fences `term` too. But a disk that has a batch of the later term refuses, since all 12 peers had
-/// then joined that term, and it may have acknowledged something.
+/// The disk may have promised itself to a later term all the same: to the successor in the handover, or to a term that
+/// a rebuild of the registry has left out (R8). That promise fences `term` too. But a disk that has a batch of the later
+/// term refuses, since all 12 peers had then joined that term, and it may have acknowledged something.
 fn may_end(map: &Map, replica: &Replica, term: Term) -> bool {
-    let is_named = map.supernodes.get(&replica.chain).is_some_and(|supernode| supernode.term == term);
+    let is_named = map.supernodes.get(&replica.chain).is_some_and(|supernode| supernode.term == term)
+        || map.closing(replica.chain, term).is_some();
     is_named && replica.promise() != Promise::UNKNOWN && replica.last().term <= term
 }

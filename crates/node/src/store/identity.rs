@@ -1,9 +1,9 @@
 //! The disk's identity file, its superblock: the disk's id, and the version of the on-disk format.
 
-use std::io;
+use std::{collections::BTreeMap, io};
 
 use gridvault_platform::OtherVersion;
-use gridvault_protocol::{frame, map::DiskId};
+use gridvault_protocol::{frame, map::DiskId, prefix::Prefix};
 use gridvault_wire::Fault;
 use serde::{Deserialize, Serialize};
 
@@ -38,31 +38,42 @@ pub fn read_identity(volume: &Volume) -> io::Result<Option<DiskId>> {
     Ok(frame::decode_either(&bytes).ok().map(|Identity { disk, .. }| disk))
 }
 
+/// The contents of each chain's promise file, which may be corrupt only on a disk that has failed.
+pub type Promises = BTreeMap<Prefix, Vec<u8>>;
+
 /// Returns the disk's `known` id, or gives it the `fresh` id if it has none or a promise file is corrupt. A disk that
 /// cannot tell which terms it was fenced for must not answer under its old id.
-pub(super) fn keep_or_renew(volume: &Volume, known: Option<DiskId>, fresh: DiskId) -> io::Result<DiskId> {
-    match known {
-        Some(id) if volume.failure().is_some() || corrupt_promises(volume)?.is_empty() => Ok(id),
-        _ => write_identity(volume, fresh),
+///
+/// The promises are returned too, since a second read of them might fail where this one has not.
+pub(super) fn keep_or_renew(volume: &Volume, known: Option<DiskId>, fresh: DiskId) -> io::Result<(DiskId, Promises)> {
+    let mut promises = read_promises(volume)?;
+    let is_corrupt = |_: &Prefix, bytes: &mut Vec<u8>| frame::decode_either::<()>(bytes).is_err();
+    if let Some(id) = known.filter(|_| volume.failure().is_some()) {
+        return Ok((id, promises));
     }
+    let corrupt: Vec<_> = promises.extract_if(.., is_corrupt).collect();
+    if let Some(id) = known.filter(|_| corrupt.is_empty()) {
+        return Ok((id, promises));
+    }
+    write_identity(volume, fresh)?;
+    corrupt.into_iter().try_for_each(|(chain, _)| volume.remove(FileName::Chain(chain, ChainFile::Promise)))?;
+    Ok((fresh, promises))
 }
 
-/// Lists the corrupt promise files. Fails on a read error that may be transient, which is no reason to change the id.
-fn corrupt_promises(volume: &Volume) -> io::Result<Vec<FileName>> {
-    let mut corrupt = Vec::new();
-    for name in volume.names().into_iter().filter(|name| matches!(name, FileName::Chain(_, ChainFile::Promise))) {
-        corrupt.extend(frame::decode_either::<()>(&volume.salvage_all(name)?.bytes).is_err().then_some(name));
-    }
-    Ok(corrupt)
+/// Fails on a read error that may be transient, which is no reason to change the disk's id.
+fn read_promises(volume: &Volume) -> io::Result<Promises> {
+    let read = |name| match name {
+        FileName::Chain(chain, ChainFile::Promise) => Some(volume.salvage_all(name).map(|file| (chain, file.bytes))),
+        _ => None,
+    };
+    volume.names().into_iter().filter_map(read).collect()
 }
 
 /// Makes this a new disk in the eyes of the grid (R8). Any fragments on it are kept until leaders release them.
-fn write_identity(volume: &Volume, disk: DiskId) -> io::Result<DiskId> {
+fn write_identity(volume: &Volume, disk: DiskId) -> io::Result<()> {
     let draft = FileName::Draft(disk.0);
     volume.write(draft, 0, &frame::encode_twice(&Identity { format: FORMAT, disk }))?;
-    volume.install(draft, FileName::Identity)?;
-    corrupt_promises(volume)?.into_iter().try_for_each(|name| volume.remove(name))?;
-    Ok(disk)
+    volume.install(draft, FileName::Identity)
 }
 
 /// Fails unless a folder without a readable identity is empty or has been a disk, since mounting it would overwrite or

@@ -30,7 +30,7 @@ use self::journal::{Journal, Request};
 pub use self::{
     bad_sectors::{Salvaged, is_resource_exhaustion},
     edit::{DirectWrite, Edit},
-    identity::read_identity,
+    identity::{Promises, read_identity},
     journal::replay,
     name::{ChainFile, FileName},
     volume::{Counters, MAX_WHOLE_BYTES, Reservation, Volume},
@@ -62,14 +62,14 @@ pub struct Store {
 
 impl Store {
     /// Deletes leftover drafts and replays the journal. If a write fails meanwhile, as on a full disk, the store opens
-    /// as failed, and can still be read.
+    /// as failed, and can still be read. Also returns the promises that the disk's id was checked against.
     pub async fn open(
         tasks: &Tasks,
         disk: Arc<dyn Disk>,
         capacity_bytes: Option<u64>,
         limits: Limits,
         counters: Arc<Counters>,
-    ) -> io::Result<Arc<Self>> {
+    ) -> io::Result<(Arc<Self>, Promises)> {
         let host = tasks.host.clone();
         let (files, fresh) = (disk.files(), DiskId(host.random()));
         let recover = move |_: &dyn Files| {
@@ -83,10 +83,10 @@ impl Store {
             if volume.failure().is_none() {
                 recovered?;
             }
-            let id = identity::keep_or_renew(&volume, known, fresh)?;
-            io::Result::Ok((Mutex::new(generation::load(&volume)?), volume, id))
+            let (id, promises) = identity::keep_or_renew(&volume, known, fresh)?;
+            io::Result::Ok((Mutex::new(generation::load(&volume)?), volume, id, promises))
         };
-        let (generation, volume, id) = disk.run(recover).await?;
+        let (generation, volume, id, promises) = disk.run(recover).await?;
 
         let (journal, requests) = mpsc::channel(MAX_WAITING_COMMITS);
         let capacity_bytes = capacity_bytes.unwrap_or(volume.space().total_bytes);
@@ -106,7 +106,7 @@ impl Store {
             generation,
         });
         tasks.spawn(Journal::new(store.clone()).run(requests));
-        Ok(store)
+        Ok((store, promises))
     }
 
     /// Runs blocking file operations on one of the disk's own threads.

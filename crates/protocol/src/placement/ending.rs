@@ -11,13 +11,16 @@ use crate::{
 };
 
 /// A disk's answer to a fence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Fenced {
     /// The position at which the disk's log ends.
     pub last: Position,
     /// The disk has stayed mounted throughout the term, so it has not been rolled back. It may still have dropped a
     /// corrupt batch, and is then one of the few disks that the quorum outnumbers.
     pub same_mount: bool,
+    /// The last batch that the disk's mount has told a leader is durable. The mount keeps this in memory, so no fault
+    /// of the disk can lower it. If it is a batch of the term, no later batch of the term has been acknowledged.
+    pub taken: Position,
 }
 
 /// The rules for ending one term.
@@ -49,7 +52,16 @@ impl Ending {
         let lasts = || answers.iter().map(|answer| answer.last).filter(|last| last.term == self.term);
         let left_out = lasts().max().filter(|last| self.may_leave_out(*last, answers));
         let longest = lasts().filter(|last| Some(*last) != left_out).max();
-        enough.then(|| longest.unwrap_or(self.start))
+        enough.then(|| longest.map_or(self.start, |longest| self.without_unacknowledged(longest, answers)))
+    }
+
+    /// Leaves out the batch at `end` if some disk can testify that it was never acknowledged. Kept, the batch might
+    /// have blocks that can neither be read nor be told from lost ones, which turns off hits on pointer blocks (R10).
+    ///
+    /// A closing batch has no blocks, and the next term may already be opening on it.
+    fn without_unacknowledged(&self, end: Position, answers: &[Fenced]) -> Position {
+        let taken = answers.iter().map(|answer| answer.taken).filter(|taken| taken.term == self.term).min();
+        taken.filter(|taken| *taken < end && end != closing_position(self.term, self.start)).unwrap_or(end)
     }
 
     /// Whether the term may end without the batch at `last`, because a quorum of disks lacks it. The few disks that

@@ -10,14 +10,14 @@ use gridvault_api::AdminCommand;
 use gridvault_coordinator::MAP_KEY;
 use gridvault_platform::Service;
 use gridvault_protocol::{
-    map::{Map, Position, Settings, Supernode},
+    map::{Map, Settings, Supernode},
     report::NodeReport,
     status::status,
 };
 use gridvault_sim::world::{Process, SimRegistry};
 use gridvault_wire::{
     Fault, Request, ask,
-    control::{Deltas, Fence, Probe, Register, Submit},
+    control::{Deltas, Fence, LogEnd, Probe, Register, Submit},
 };
 use tokio::time::sleep;
 
@@ -34,7 +34,7 @@ impl Service for Echo {
     async fn handle(self: Arc<Self>, request: Bytes) -> Bytes {
         match request[1] {
             Probe::KIND => encode(&Ok::<_, Fault>(&self.0)).into(),
-            Fence::KIND => encode(&Ok::<_, Fault>(Position::default())).into(),
+            Fence::KIND => encode(&Ok::<_, Fault>(LogEnd::default())).into(),
             _ => vec![0, 0].into(),
         }
     }

@@ -136,3 +136,21 @@ fn p1_a_read_that_fails_while_all_disks_are_being_mounted_costs_no_backup() {
         assert!(grid.status().writable, "after reads of {file} have failed");
     }
 }
+
+#[test]
+fn r8_a_sector_that_goes_bad_under_a_promise_at_any_moment_of_a_mount_does_not_stop_writes() {
+    let grid = SimGrid::new(7, Shape { nodes: 12, ..Shape::default() });
+    let node = &grid.peers()[1..2];
+    for delay in (0..60).step_by(4) {
+        grid.strike(node, ProcessFault::PowerOff);
+        grid.inject_disk_fault(node, DiskFault::Sluggish(20));
+        grid.revive(node);
+        grid.wait(Duration::from_millis(delay));
+        grid.spoil(node, "promise", 0);
+        grid.wait(Duration::from_secs(1));
+        grid.calm();
+        grid.back_up("monday", &grid.data(100));
+        // Until the journal is empty, and cannot write the promise again.
+        grid.wait(Duration::from_secs(3));
+    }
+}

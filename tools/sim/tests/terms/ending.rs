@@ -10,7 +10,7 @@ use gridvault_protocol::{frame, manifest::Manifest, placement::closing_position}
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::peer::Append;
 
-use crate::{depose_leader, grid, key, leaf, read, write};
+use crate::{depose_leader, grid, is_offered, key, leaf, read, write};
 
 #[test]
 fn r5_disks_that_were_rolled_back_do_not_shorten_the_log() {
@@ -168,4 +168,24 @@ fn twelve_nodes_take_backups_after_a_loss_though_one_is_a_previous_owner() {
     grid.settle();
     grid.watch_fragments(Duration::from_secs(1));
     assert_eq!(grid.restore("monday"), Ok(ledger));
+}
+
+#[test]
+fn r5_a_batch_that_its_dead_leader_got_to_only_some_peers_leaves_no_block_in_doubt() {
+    for lucky in 1..=10 {
+        let grid = grid();
+        let (peers, data, term) = (grid.peers(), grid.data(500), grid.supernode().term);
+        let top = grid.back_up("monday", &grid.data(20_000)).address;
+        let unlucky = peers[1 + lucky..].to_vec();
+        grid.hold(Leg::Request, move |to, append: Append| {
+            append.shard.term == term && append.fragments.is_some() && unlucky.iter().any(|node| node == to)
+        });
+        let _write = grid.begin_write_at(&peers[0], vec![leaf(&data, Compressed::raw(data.clone()))]);
+        grid.wait(Duration::from_millis(100));
+        grid.assert_reached("a held request");
+        grid.destroy(&peers[..1]);
+        grid.wait(Duration::from_secs(30));
+        assert_eq!(grid.status().unconfirmed_blocks, 0, "with the batch on {lucky} peers");
+        assert!(is_offered(&grid, &peers[1], top), "R10: with the batch on {lucky} peers");
+    }
 }

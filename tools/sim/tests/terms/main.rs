@@ -80,7 +80,7 @@ fn draft_next_term(grid: &SimGrid) -> (String, Shard, Arc<Map>) {
     let slot = (next.leader + 1) % 12;
     let (holder, prefix, term) = (next.slots[usize::from(slot)].owner, next.prefix, next.term);
     grid.strike(&grid.coordinators(), ProcessFault::Kill);
-    (next.term, next.start) = (term.next(), grid.ask(&node, &Fence { holder, prefix, term }).unwrap());
+    (next.term, next.start) = (term.next(), grid.ask(&node, &Fence { holder, prefix, term }).unwrap().last);
     map.supernodes.insert(prefix, next);
     map.version += 2;
     (node, Shard { holder, prefix, term: term.next(), slot }, Arc::new(map))

@@ -308,3 +308,23 @@ fn r8_the_log_of_a_split_that_a_rebuild_left_out_is_deleted() {
     grid.calm();
     grid.collect();
 }
+
+#[test]
+fn r8_a_slow_rebuild_does_not_overwrite_the_map_of_a_later_one() {
+    let grid = grid();
+    let (nodes, is_first) = (grid.nodes(), |prepare: Prepare| prepare.generation == 1);
+    grid.lose_registry();
+    let late = nodes[0].clone();
+    grid.hold(Leg::Reply, move |to, prepare| to == late && is_first(prepare));
+    let slow = grid.begin_rebuild();
+    grid.wait(Duration::from_millis(500));
+    let later = grid.finish(grid.begin_rebuild()).unwrap();
+    grid.wait(Duration::from_secs(2));
+
+    // The slow rebuild goes on when no node can tell it of the later one.
+    grid.strike(&nodes, ProcessFault::PowerOff);
+    drop(grid.finish(slow));
+    assert!(grid.map().generation() >= later.generation());
+    grid.calm();
+    assert_failover_works(&grid);
+}

@@ -85,7 +85,7 @@ fn r8_a_coordinator_that_cannot_finish_an_abandoned_rebuild_says_so() {
     let grid = grid();
     let ledger = back_up_in_a_new_term(&grid);
     grid.finish(grid.begin_rebuild_elsewhere()).unwrap();
-    grid.strike(&grid.nodes()[..4], ProcessFault::Kill);
+    grid.strike(&grid.peers()[..4], ProcessFault::Kill);
     assert_governs_nothing(&grid, RegistryFault::NotRebuilt);
     grid.calm();
     assert_failover_works(&grid);

@@ -17,14 +17,16 @@ use gridvault_protocol::{
     state::{Damage, State},
 };
 use gridvault_wire::{
-    Fault,
-    peer::{CheckLog, CheckpointStep, Checkpointing, Fill, Wanted},
+    Fault, Request,
+    peer::{CheckLog, CheckpointStep, Checkpointing, Fill, Shard, Wanted},
 };
 
 use super::Reconciler;
 
 /// Long, because a peer's work waits for its budget.
 const TIMEOUT: Duration = Duration::from_secs(90);
+/// A request that has had no answer for this long is sent again, since it or its reply may have been lost.
+const RESEND_EVERY: Duration = Duration::from_secs(10);
 
 const ALL_SLOTS: [u8; SLOTS] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
 
@@ -58,6 +60,26 @@ impl Reconciler {
             MaintenanceTask::Checkpoint { thorough } => self.checkpoint(*thorough).await?,
         }
         Ok(Vec::new())
+    }
+
+    /// Asks an owner for work that may take long. No other task begins meanwhile, not even a checkpoint that writers are
+    /// waiting for, so a lost message must not cost the whole timeout. An owner that is still at work refuses a
+    /// repeated request, or answers it together with the first.
+    async fn ask_owner<R: Request>(&self, shard: Shard, request: &R) -> Result<R::Reply, Fault> {
+        let ask = || self.rpc.ask(shard.holder.node, request, TIMEOUT);
+        let ask_again = async {
+            loop {
+                tokio::time::sleep(RESEND_EVERY).await;
+                if let Ok(reply) = ask().await {
+                    return reply;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = ask() => reply,
+            reply = ask_again => Ok(reply),
+        }
     }
 
     /// Has the owners of `slots` verify their files of a container, and fetch what is missing or corrupt.
@@ -165,7 +187,7 @@ impl Reconciler {
         let fill = async |slot: u8| {
             let shard = self.chain.peers.shards[usize::from(slot)];
             let request = Fill { shard, container, length, wanted: wanted.clone(), urgency };
-            self.rpc.ask(shard.holder.node, &request, TIMEOUT).await
+            self.ask_owner(shard, &request).await
         };
         let mut result = FillResult::default();
         for (slot, filled) in slots.iter().zip(join_all(slots.iter().copied().map(fill)).await) {
@@ -205,7 +227,7 @@ impl Reconciler {
             return Err(Fault::Fenced);
         }
         let shard = self.chain.peers.shards[usize::from(slot)];
-        let checked = self.rpc.ask(shard.holder.node, &CheckLog(shard), TIMEOUT).await;
+        let checked = self.ask_owner(shard, &CheckLog(shard)).await;
         if let Err(fault @ Fault::Disk(_)) = &checked {
             self.chain.peers.mark_broken(fault);
         }
@@ -224,7 +246,7 @@ impl Reconciler {
             .await;
         let (mut new_run, mut offset) = (new_run.map_err(|fault| self.chain.failed_to_read(fault))?, 0);
         let tell_all = async |step: CheckpointStep| {
-            let tell = async |request: Checkpointing| self.rpc.ask(request.0.holder.node, &request, TIMEOUT).await;
+            let tell = async |request: Checkpointing| self.ask_owner(request.0, &request).await;
             try_join_all(self.chain.peers.shards.map(|shard| tell(Checkpointing(shard, step.clone())))).await
         };
         let checkpoint = loop {

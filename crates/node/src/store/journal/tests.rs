@@ -119,7 +119,7 @@ impl Disk for Gated {
 async fn commits_do_not_wait_for_a_flush_because_files_are_being_deleted() {
     let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
     let disk = Arc::new(Gated(OsDisk::open(folder.path()).unwrap(), Mutex::default()));
-    let store = Store::open(&tasks, disk.clone(), None, Limits::default(), Arc::default()).await.unwrap();
+    let (store, _) = Store::open(&tasks, disk.clone(), None, Limits::default(), Arc::default()).await.unwrap();
     let commit = |name| store.commit(Edit::replace(name, "abc"));
     commit(CONTAINER).await.unwrap();
     let (place, flush) = oneshot::channel();
@@ -177,7 +177,7 @@ fn a_commit_of_many_frames_is_replayed_whole_or_not_at_all() {
 async fn a_replay_brings_back_nothing_of_a_file_that_a_draft_has_replaced() {
     let (folder, tasks) = (tempfile::tempdir().unwrap(), Tasks::new(OsHost::current()));
     let disk = OsDisk::open(folder.path()).unwrap();
-    let store = Store::open(&tasks, disk, None, Limits::default(), Arc::default()).await.unwrap();
+    let (store, _) = Store::open(&tasks, disk, None, Limits::default(), Arc::default()).await.unwrap();
     store.commit(Edit::replace(CONTAINER, "a long old file")).await.unwrap();
     let draft = store.draft();
     store.volume.write(draft, 0, b"new").unwrap();

@@ -183,7 +183,7 @@ fn a_rebuilt_map_reuses_no_term_that_the_lost_one_may_have_given_out() {
 fn forgotten_disks_count_as_fenced_only_if_an_intact_peer_answers() {
     let start = Position { term: Term(3), number: 40 };
     let ending = Ending { term: Term(4), start, quorum: 9, forgotten: 4 };
-    let mut answers = vec![Fenced { last: Position { number: 30, ..start }, same_mount: false }; 8];
+    let mut answers = vec![Fenced { last: Position { number: 30, ..start }, ..Fenced::default() }; 8];
     assert_eq!(ending.end(&answers), None);
     answers[0].last = Position { term: Term(4), number: 41 };
     assert_eq!(ending.end(&answers), Some(answers[0].last));
@@ -195,7 +195,7 @@ fn forgotten_disks_count_as_fenced_only_if_an_intact_peer_answers() {
 fn a_batch_is_left_out_only_if_a_quorum_lacks_it_and_it_was_never_acknowledged() {
     let ending = Ending { term: Term(4), start: Position { term: Term(3), number: 40 }, quorum: 9, forgotten: 0 };
     let end = |having: usize, lacking: usize, same_mount: bool| {
-        let answer = |number| Fenced { last: Position { term: Term(4), number }, same_mount };
+        let answer = |number| Fenced { last: Position { term: Term(4), number }, same_mount, ..Fenced::default() };
         ending.end(&[vec![answer(43); having], vec![answer(42); lacking]].concat()).map(|end| end.number)
     };
     assert_eq!([end(1, 11, true), end(3, 9, true)], [Some(42); 2]);
@@ -203,11 +203,29 @@ fn a_batch_is_left_out_only_if_a_quorum_lacks_it_and_it_was_never_acknowledged()
 }
 
 #[test]
+fn one_mount_that_has_not_taken_a_batch_is_enough_to_leave_it_out() {
+    let at = |term, number| Position { term: Term(term), number };
+    let ending = Ending { term: Term(4), start: at(3, 40), quorum: 9, forgotten: 0 };
+    let end = |last, taken| {
+        let mut answers = vec![Fenced { last: at(4, 43), same_mount: true, taken: at(4, 43) }; 9];
+        answers[0] = Fenced { last, taken, ..answers[0] };
+        ending.end(&answers).map(|end| end.number)
+    };
+    // It may have copied the batch in an earlier attempt.
+    assert_eq!([end(at(4, 42), at(4, 42)), end(at(4, 43), at(4, 42))], [Some(42); 2]);
+    // It has dropped a corrupt batch, or has been mounted again.
+    assert_eq!([end(at(4, 42), at(4, 43)), end(at(4, 42), Position::default())], [Some(43); 2]);
+}
+
+#[test]
 fn a_closing_batch_is_left_out_only_if_a_quorum_lacks_it() {
     let ending = Ending { term: Term(4), start: Position { term: Term(3), number: 40 }, quorum: 9, forgotten: 0 };
     let (before, closing) = (Position { term: Term(4), number: 50 }, closing_position(ending.term, ending.start));
     let end = |lacking: usize| {
-        let answer = |slot| Fenced { last: if slot < lacking { before } else { closing }, same_mount: true };
+        let answer = |slot| {
+            let last = if slot < lacking { before } else { closing };
+            Fenced { last, same_mount: true, taken: last }
+        };
         ending.end(&(0..12).map(answer).collect::<Vec<_>>())
     };
     assert_eq!([8, 9].map(end), [Some(closing), Some(before)]);
