@@ -4,8 +4,9 @@ import os
 import random
 import shutil
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from multiprocessing import get_context
 
 from .machine import note, run
 from .script import OPTIONS
@@ -150,6 +151,14 @@ class Machine:
         images.record(night, self.name, "cat", self.image)
 
 
+def record_machine(work, rollout, roots, images, number):
+    machine = Machine(number, work)
+    for night in range(OPTIONS.nights):
+        machine.live(night, rollout, roots, images)
+    machine.image.unlink()
+    note(f"{machine.name} is recorded")
+
+
 def clones(traces, work):
     """`roots18` and `images18`: tars of the files, and the disks, of 18 clones that diverge. Needs root."""
     system = OPTIONS.system or work / "system"
@@ -161,16 +170,9 @@ def clones(traces, work):
     run("apt-get", "download", *" ".join(ROLES).split(), *ROLLOUT, cwd=work / "packages")
     rollout = random.Random(OPTIONS.seed).sample(ROLLOUT, len(ROLLOUT))
     roots, images = Recorder(traces / "roots18"), Recorder(traces / "images18")
-
-    def month(number):
-        machine = Machine(number, work)
-        for night in range(OPTIONS.nights):
-            machine.live(night, rollout, roots, images)
-        machine.image.unlink()
-        note(f"{machine.name} is recorded")
-
-    with ThreadPoolExecutor(4) as pool:
-        list(pool.map(month, range(MACHINES)))
+    # The processes are forked, and so have the options.
+    with ProcessPoolExecutor(MACHINES // 2, get_context("fork")) as pool:
+        list(pool.map(partial(record_machine, work, rollout, roots, images), range(MACHINES)))
 
 
 MAKERS = {kind: partial(database, kind) for kind in DATABASES} | {it.__name__: it for it in (releases, sources, clones)}

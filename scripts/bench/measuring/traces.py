@@ -8,35 +8,37 @@ small disk. These cuts have nothing to do with Gridvault's: a stream is replayed
 import hashlib
 import os
 import subprocess
-import threading
 from array import array
 from pathlib import Path
 
 from .machine import MIB, ensure
 
 SHORTEST_PIECE, LONGEST_PIECE = 1 << 10, 16 << 10
+ZEROS = bytes(LONGEST_PIECE)
 
 
 class Recorder:
-    """Writes a new trace, from any number of threads. Pieces begin at `marker`, so they recur in a shifted stream."""
+    """Writes a new trace. Pieces begin at `marker`, so that they recur in a stream that has shifted.
+
+    Several processes may each record with a copy of this. A piece that two of them meet is then kept twice.
+    """
 
     def __init__(self, folder, marker=b"ustar"):
         folder.mkdir(parents=True)
-        self.folder, self.marker = folder, marker
-        self.pieces, self.offsets, self.lock = open(folder / "pieces", "xb"), {}, threading.Lock()
+        self.folder, self.marker, self.offsets = folder, marker, {}
 
     def record(self, night, client, *command, **how):
         """Records what the command prints."""
         extents = array("Q")
-        with subprocess.Popen([*map(str, command)], stdout=subprocess.PIPE, **how) as source:
+        source = subprocess.Popen([*map(str, command)], stdout=subprocess.PIPE, **how)
+        with source, open(self.folder / "pieces", "ab", buffering=0) as pieces:
             for piece in self.cut(source.stdout):
-                offset = self.keep(piece)
+                offset = self.keep(piece, pieces)
                 if extents and extents[-2] + extents[-1] == offset and extents[-1] < MIB:
                     extents[-1] += len(piece)
                 else:
                     extents.extend((offset, len(piece)))
         ensure(source.returncode == 0, f"{command[0]} ended with {source.returncode}")
-        self.pieces.flush()
         (self.folder / str(night)).mkdir(exist_ok=True)
         (self.folder / str(night) / client).write_bytes(extents)
 
@@ -52,13 +54,13 @@ class Recorder:
             rest = data[start:]
         yield rest
 
-    def keep(self, piece):
-        digest = hashlib.sha256(piece).digest()
-        with self.lock:
-            if digest not in self.offsets:
-                self.offsets[digest] = self.pieces.tell()
-                self.pieces.write(piece)
-            return self.offsets[digest]
+    def keep(self, piece, pieces):
+        # Half of a disk is zeros, which are quicker to compare than to hash.
+        name = "zeros" if piece == ZEROS else hashlib.sha256(piece).digest()
+        if name not in self.offsets:
+            ensure(pieces.write(piece) == len(piece), f"{self.folder} is full")
+            self.offsets[name] = pieces.tell() - len(piece)
+        return self.offsets[name]
 
 
 class Trace:
