@@ -94,8 +94,8 @@ pub trait BlockApi: Send + Sync + 'static {
     /// newest version, and those of keys that resemble it, such as last night's if the key contains a date. All are of
     /// the caller's domain, and the caller may read them.
     ///
-    /// Call it once, before a large backup. It costs a constant number of calls to supernodes, and also notes the key
-    /// for later backups to find. It is only advice: it may miss a backup, or return one with unrelated content.
+    /// Call it once, before a large backup. It costs a constant number of calls to supernodes. It is only advice: it
+    /// may miss a backup, or return one with unrelated content.
     async fn bases(&self, key: Key) -> Result<Vec<Root>> {
         match self.look_up(key, None).await {
             Err(Error::NotFound(_)) => Ok(Vec::new()),

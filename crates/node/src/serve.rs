@@ -11,7 +11,7 @@ use gridvault_wire::{
     Fault, Incoming, Request,
     access::{AwaitRevocation, Issue, ReadAuditEvents, ReadClock, ReadDomains, ReadTokens, StoreAuditEvents},
     control::{Adopt, Deltas, Fence, Prepare, Probe, ProbeNodes, SavedMap},
-    leader::{Announce, AskRelease, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
+    leader::{AddHint, Announce, AskRelease, FindHints, List, Locate, LookUp, Query, Renew, Suspect, Write, WriteRoot},
     peer::{
         Append, AskBases, CheckDisk, CheckLog, Checkpointing, Compare, Confirm, CopyFragments, Fill, Find, Join, Ping,
         ReadFragments, ReadLog, ReadRun, Sweep, TakeInventory,
@@ -82,6 +82,8 @@ impl Service for Node {
             WriteRoot => |request| self.leaders.get(request.leader)?.write_root(request).await,
             LookUp => |request| self.leaders.get(request.leader)?.look_up(request).await,
             List => |request| self.leaders.get(request.leader)?.list(request).await,
+            AddHint => |request| self.leaders.get(request.leader)?.add_hint(request).await,
+            FindHints => |request| self.leaders.get(request.leader)?.find_hints(request).await,
             Issue => |request| self.leaders.get(request.leader)?.issue(request).await,
             ReadTokens => |request| self.leaders.get(request.leader)?.read_tokens(request).await,
             ReadDomains => |request| self.leaders.get(request.leader)?.read_domains(request).await,

@@ -27,6 +27,8 @@ pub struct Limits {
     pub log_backlog_bytes: u64,
     /// The memory in which a node keeps the lists of all its rounds and checkpoints. The rest of them go to disk.
     pub spill_after_bytes: usize,
+    /// A backup of this size or more leaves hints. A smaller one would not repay the calls that they take.
+    pub hint_from_bytes: u64,
 }
 
 impl Default for Limits {
@@ -37,6 +39,7 @@ impl Default for Limits {
             segment_bytes: 64 << 20,
             log_backlog_bytes: 64 << 20,
             spill_after_bytes: 64 << 20,
+            hint_from_bytes: 2 << 20,
         }
     }
 }

@@ -17,6 +17,7 @@ use crate::{
     erasure::Payload,
     map::{Holder, Position, Term},
     prefix::Prefix,
+    state::Hint,
 };
 
 /// The most blocks in one container. This bounds the messages that list a container's blocks.
@@ -121,6 +122,8 @@ pub enum Record {
     Issue { token: Box<NewToken>, revoked: Option<Serial>, audit_event: Box<AuditEvent> },
     /// Adds admin commands that the coordinator has accepted to the audit log.
     AuditEvents(Vec<AuditEvent>),
+    /// Notes a key under one of its stems, and drops its token's oldest hints beyond `quota_bytes`.
+    Hint { hint: Box<Hint>, quota_bytes: u64 },
 
     /// Marks these copies as damaged, because fewer than 9 of their fragments are in reach.
     Lost(Vec<(Address, Location)>),

@@ -25,6 +25,8 @@ requests! {
     47: Suspect => (), on Control;
     48: AskRelease => Release, on Background;
     49: Announce => Vec<Answer>, on Ask;
+    60: AddHint => (), on Ask;
+    61: FindHints => Vec<Key>, on Ask;
 }
 
 /// The deduplication query: returns a receipt for each block that is stored.
@@ -104,6 +106,24 @@ pub struct List {
     pub request: ListRequest,
     /// The reply ends with the root that takes it to this many bytes.
     pub max_bytes: u32,
+}
+
+/// Notes that the caller has written a version of `key`, which has this stem, at `time_ms`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AddHint {
+    pub leader: Leader,
+    pub by: Arc<Grant>,
+    pub stem: Address,
+    pub key: Key,
+    pub time_ms: u64,
+}
+
+/// Asks for the keys that were last written under a stem, and that the caller may read. The reply may be stale.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindHints {
+    pub leader: Leader,
+    pub by: Arc<Grant>,
+    pub stem: Address,
 }
 
 /// A reader reports that it got corrupt fragments. Each entry of `files` is a container and the slot whose owner sent

@@ -29,6 +29,9 @@ use crate::{
 /// The token of [`Attack::PileUpRefusals`], and its quota. Nothing else is sent under that serial number.
 pub const CRAMPED: Serial = Serial(u32::MAX - 1);
 pub const CRAMPED_ROOM_BYTES: u64 = 1 << 10;
+/// Likewise for [`Attack::PileUpHints`].
+pub const HOARDER: Serial = Serial(u32::MAX - 2);
+pub const HOARDER_ROOM_BYTES: u64 = 8 << 10;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Attack {
@@ -55,6 +58,9 @@ pub enum Attack {
     /// Many concurrent root requests that are refused, from a token with a small quota. The oracle checks how many are
     /// remembered.
     PileUpRefusals,
+    /// Backups under ever new, long keys with many stems, from a token with a small quota. The oracle checks how many
+    /// hints they leave. Also asks for the bases of others' keys.
+    PileUpHints,
 }
 
 impl Attack {
@@ -72,6 +78,7 @@ impl Attack {
         Self::ReplayOthersId,
         Self::Flood,
         Self::PileUpRefusals,
+        Self::PileUpHints,
     ];
 
     /// An error only means that the attack did not get far. A broken promise ends the run.
@@ -94,6 +101,7 @@ impl Attack {
             Self::ReplayOthersId => replay_others_id(user).await,
             Self::Flood => flood(user).await,
             Self::PileUpRefusals => pile_up_refusals(user, key).await,
+            Self::PileUpHints => pile_up_hints(user).await,
         }
     }
 }
@@ -347,6 +355,23 @@ async fn pile_up_refusals(user: &User, own_key: Key) -> Result<()> {
     let request = |_| RootRequest { id: RequestId(u128::from(dice.any()).to_le_bytes()), ..kind.clone() };
     for outcome in join_all((0..dice.scale(16..=128)).map(request).map(|it| write_root(&cramped, it))).await {
         must_refuse(user, "a root request that cannot succeed", outcome);
+    }
+    Ok(())
+}
+
+/// The link checks that no base is of another domain, or outside the token's prefix.
+async fn pile_up_hints(user: &User) -> Result<()> {
+    let (dice, room_bytes) = (&user.grid.world.dice, Some(HOARDER_ROOM_BYTES));
+    let link = user.link(&dice.pick(user.grid.nodes()).unwrap_or_default());
+    let others = dice.several(4, user.grid.transcript.certainly_live());
+    join_all(others.iter().map(|root| link.bases(key(&format!("{}7", root.key))))).await;
+
+    let grant = Grant { serial: HOARDER, role: Role::Write, prefix: String::new(), room_bytes, ..user.grant.clone() };
+    let hoarder = user.with_token(TOKEN_KEY.sign(&grant));
+    let large = store(user, vec![0; user.grid.shape.limits.hint_from_bytes as usize].into(), Vec::new()).await?;
+    for _ in 0..dice.within(1..=4) {
+        let numbers = [(); 5].map(|()| dice.within(0..1000).to_string());
+        retain(&hoarder, key(&format!("hoard/monday/{}/{}", numbers.join("/"), "x".repeat(100))), large).await?;
     }
     Ok(())
 }

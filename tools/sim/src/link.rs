@@ -291,7 +291,8 @@ impl BlockApi for Link {
 
     /// A base is only advice, so it may be missing or stale. But it must be one that the token may read.
     async fn bases(&self, key: Key) -> Result<Vec<Root>> {
-        self.call(rights::to_find_bases(&self.grant, &key), move |link, gateway| async move {
+        let right = Right::only_if(self.grant.role >= Role::Read && rights::may_name(&self.grant, &key));
+        self.call(right, move |link, gateway| async move {
             let bases = link.judge("bases", None, gateway.bases(key).await)?;
             let is_own = |base: &Root| base.domain == link.grant.domain && rights::may_name(&link.grant, &base.key);
             let fair = bases.len() <= MAX_BASES && bases.iter().all(is_own);

@@ -23,7 +23,7 @@ use gridvault_protocol::{
 
 use crate::{
     Check,
-    hostile::{CRAMPED, CRAMPED_ROOM_BYTES},
+    hostile::{CRAMPED, CRAMPED_ROOM_BYTES, HOARDER, HOARDER_ROOM_BYTES},
     world::{SimDisk, World},
 };
 
@@ -98,6 +98,7 @@ impl Oracle {
                 format!("R17: epoch {epoch} has ended, and no disk has the round result of {prefix:?}")
             })?;
             check_remembered_requests(&state)?;
+            check_hints(&state)?;
             // The state is the parent's, if the supernode has written nothing since its split.
             state.roots.narrow(prefix);
             state.roots.frozen().for_each(|(top, change)| *counts.entry(top).or_default() += change);
@@ -153,6 +154,15 @@ fn check_remembered_requests(state: &State) -> Check {
     match keys.map(|(_, key)| 64 + key.as_str().len() as u64).sum() {
         ..=CRAMPED_ROOM_BYTES => Ok(()),
         bytes => Err(format!("R2: {bytes} bytes of requests are remembered for a room of {CRAMPED_ROOM_BYTES}")),
+    }
+}
+
+/// R19: a quarter of a token's quota bounds its hints. Like the check above, this keeps its own accounts.
+fn check_hints(state: &State) -> Check {
+    let hints = state.roots.hints.clone().take().filter(|hint| hint.token == HOARDER);
+    match hints.map(|hint| 64 + hint.key.as_str().len() as u64).sum::<u64>() {
+        bytes if bytes <= HOARDER_ROOM_BYTES / 4 => Ok(()),
+        bytes => Err(format!("R19: {bytes} bytes of hints are kept for a room of {HOARDER_ROOM_BYTES}")),
     }
 }
 

@@ -141,6 +141,7 @@ impl Plan {
             segment_bytes: dice.scale(4 << 10..=256 << 10),
             log_backlog_bytes: dice.scale(256..=4 << 10),
             spill_after_bytes: dice.scale(64..=4 << 10) as usize,
+            ..self.shape.limits
         };
         self.shape.settings.checkpoint_after_bytes = dice.scale(512..=2 << 10);
         self.faults.extend([Fault::HeldCheckpoints; 2]);
@@ -204,6 +205,7 @@ impl Plan {
             racks: dice.within(1..=5),
             coordinators: dice.within(1..=3),
             settings,
+            limits: Limits { hint_from_bytes: 1 << 10, ..Limits::default() },
             ..Shape::default()
         };
         let mut activities = swarm(dice, &Activity::ALL);

@@ -43,12 +43,6 @@ pub fn to_list(grant: &Grant, prefix: &str) -> Right {
     Right::only_if(grant.role >= Role::Read && (reaches(&grant.prefix, prefix) || grant.prefix.starts_with(prefix)))
 }
 
-/// Whoever may add a version of a key may ask for its bases.
-pub fn to_find_bases(grant: &Grant, key: &Key) -> Right {
-    let role = if key.is_reserved() && !grant.prefix.starts_with(RESERVED_KEYS) { Role::Admin } else { Role::Append };
-    Right::only_if(grant.role >= role && may_name(grant, key))
-}
-
 pub fn to_watch(grant: &Grant) -> Right {
     Right::only_if(grant.prefix.is_empty() && grant.domain == Domain::SHARED)
 }

@@ -1,15 +1,88 @@
 //! Finding bases: the earlier backups that a new one can build on.
+//!
+//! Keys are spread over the supernodes by their hashes, so a key tells nothing of where last night's is. Instead, the
+//! gateway that writes a large backup's root leaves a hint under each of the key's stems. A later key with one of those
+//! stems finds the hint, and looks up the key that it names. Hints are only advice, so no call fails for one.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use gridvault_api::{Grant, Key, Result, Root};
-use gridvault_wire::leader::LookUp;
+use futures::future::{join, join_all};
+use gridvault_api::{Grant, Key, MAX_BASES, Result, Root};
+use gridvault_block::Address;
+use gridvault_protocol::stems::Stems;
+use gridvault_wire::leader::{AddHint, FindHints, LookUp};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::router::Router;
 
+/// How long a root's reply waits for its hints: about one failover. A leader that is only busy still adds the hint.
+const ADD_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a search waits for busy leaders. A backup without its base would add far more to their load.
+const FIND_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Call this only once the root is written, so that failed backups do not displace the hint of the last good one.
+pub async fn add_hints(router: &Router, by: &Arc<Grant>, root: &Root) {
+    let Stems { timeless, numberless } = Stems::of(root.domain, &root.key);
+    let add = async |stem| {
+        let request = |leader| AddHint { leader, by: by.clone(), stem, key: root.key.clone(), time_ms: root.time_ms };
+        drop(timeout(ADD_TIMEOUT, router.retries().run(|| router.ask_leader_of(stem, request))).await);
+    };
+    join_all(timeless.into_iter().chain(numberless).map(add)).await;
+}
+
+/// Fails only if the key's own supernode does not answer, which would fail the backup anyway.
 pub async fn find(router: &Router, grant: &Grant, key: &Key) -> Result<Vec<Root>> {
     // An administrator sees every domain, but can build only on blocks of the one that it writes to.
     let by = Arc::new(grant.clone().within(grant.domain)?);
-    let look_up = |leader| LookUp { leader, by: by.clone(), key: key.clone(), version: None };
-    Ok(router.retries().run(|| router.ask_leader_of(key.address(), look_up)).await?.into_iter().collect())
+    let Stems { timeless, numberless } = Stems::of(by.domain, key);
+    let search = Search { router, by, key, deadline: Instant::now() + FIND_TIMEOUT };
+    let (own, mut bases) = join(search.newest(key), search.under_each(timeless)).await;
+    if let Some(own) = own? {
+        // The key's own version may be the older one, as when keys are named for the days of the week.
+        bases.insert(bases.iter().take_while(|base| base.time_ms > own.time_ms).count(), own);
+    }
+    // The stems without a number may well lead to another host's backup, so they are the last resort.
+    if bases.is_empty() {
+        bases = search.under_each(numberless).await;
+    }
+    bases.truncate(MAX_BASES);
+    Ok(bases)
+}
+
+struct Search<'a> {
+    router: &'a Router,
+    by: Arc<Grant>,
+    key: &'a Key,
+    deadline: Instant,
+}
+
+impl Search<'_> {
+    async fn newest(&self, key: &Key) -> Result<Option<Root>> {
+        let request = |leader| LookUp { leader, by: self.by.clone(), key: key.clone(), version: None };
+        self.router.retries().run(|| self.router.ask_leader_of(key.address(), request)).await
+    }
+
+    /// At most one backup for each stem, in the order of the stems, and none twice.
+    async fn under_each(&self, stems: Vec<Address>) -> Vec<Root> {
+        let searches = stems.into_iter().map(|stem| timeout_at(self.deadline, self.under(stem)));
+        let mut bases = Vec::new();
+        for root in join_all(searches).await.into_iter().flatten().flatten() {
+            if !bases.contains(&root) {
+                bases.push(root);
+            }
+        }
+        bases
+    }
+
+    /// The newest version of the first key under the stem that has one, apart from the key that is being written.
+    async fn under(&self, stem: Address) -> Option<Root> {
+        let request = |leader| FindHints { leader, by: self.by.clone(), stem };
+        let keys = self.router.retries().run(|| self.router.ask_leader_of(stem, request)).await.ok()?;
+        for key in keys.iter().filter(|key| *key != self.key) {
+            if let Ok(Some(root)) = self.newest(key).await {
+                return Some(root);
+            }
+        }
+        None
+    }
 }

@@ -129,7 +129,7 @@ impl BlockApi for Guard {
     }
 
     async fn bases(&self, key: Key) -> Result<Vec<Root>> {
-        self.grant()?.may_retain(&key)?;
+        self.reader()?.may_name(key.as_str())?;
         self.0.bases(key).await
     }
 

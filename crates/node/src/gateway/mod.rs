@@ -3,7 +3,7 @@
 //!
 //! This is the trust boundary. `guard` checks the caller's rights, this file checks limits and receipts, and from here
 //! on nodes trust each other. `router` then takes each request to the right leader. The calls that take several steps
-//! have their own files: `scatter`, `read`, `list`, `status_poll` and `admin_commands`.
+//! have their own files: `scatter`, `read`, `list`, `bases`, `status_poll` and `admin_commands`.
 
 mod admin_commands;
 mod bases;
@@ -54,6 +54,7 @@ pub struct Gateway {
     postponements: Arc<Postponements>,
     write_throttle: Arc<WriteThrottle>,
     meter: Arc<Meter>,
+    hint_from_bytes: u64,
     /// The caller's rights. `guard.rs` has checked each call against them.
     grant: Arc<Grant>,
     /// Signs new tokens. `None` if the grid asks for no tokens.
@@ -76,6 +77,7 @@ impl Gateway {
             postponements: node.postponements.clone(),
             write_throttle: node.write_throttle.clone(),
             meter: node.meter.clone(),
+            hint_from_bytes: node.config.limits.hint_from_bytes,
             grant: grant.into(),
             token_key,
         }
@@ -258,7 +260,12 @@ impl BlockApi for Gateway {
         check_root_request(&request)?;
         request.retain.iter().try_for_each(|retention| self.check_receipt(&map, &retention.receipt))?;
         let timing = self.meter.begin(|served| &mut served.roots);
-        self.send_root(&request).await.inspect(|_| timing.succeeded([]))
+        let root = self.send_root(&request).await.inspect(|_| timing.succeeded([]))?;
+        if let Some(root) = root.as_ref().filter(|root| request.retain.is_some() && root.bytes >= self.hint_from_bytes)
+        {
+            bases::add_hints(&self.router, &self.grant, root).await;
+        }
+        Ok(root)
     }
 
     async fn look_up(&self, key: Key, version: Option<Version>) -> Result<Root> {

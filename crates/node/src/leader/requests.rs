@@ -6,19 +6,19 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use gridvault_api::{Answer, AuditEvent, Error, Grant, Issued, Listing, Pace, Root};
+use gridvault_api::{Answer, AuditEvent, Error, Grant, Issued, Key, Listing, Pace, Root};
 use gridvault_block::{Address, BadBlock, Domain, Epoch, Receipt};
 use gridvault_protocol::{
     erasure::Encoded,
     locate::{BlockLocation, pointers_among},
     manifest::{Location, Record, Stamp},
     map::Map,
-    state::{ADMIN_ADDRESS, Offer, Outcome, ShapeSummary, State},
+    state::{ADMIN_ADDRESS, Hint, Hints, Offer, Outcome, ShapeSummary, State},
 };
 use gridvault_wire::{
     Fault,
     access::{Issue, ReadAuditEvents, ReadDomains, ReadTokens, StoreAuditEvents},
-    leader::{Announce, BlockWrite, List, Locate, Located, LookUp, Query, Renew, Write, WriteRoot},
+    leader::{AddHint, Announce, BlockWrite, FindHints, List, Locate, Located, LookUp, Query, Renew, Write, WriteRoot},
 };
 
 use super::{Leader, batch::Item, chain::OPENING_TIMEOUT, sequencer::not_writable};
@@ -227,6 +227,29 @@ impl Leader {
     pub async fn list(&self, List { by, request, max_bytes, .. }: List) -> Result<Listing, Fault> {
         self.map.current()?.access.admits(&by)?;
         Ok(self.chain.confirmed_state().await?.roots.list(&by, &request, max_bytes as usize))
+    }
+
+    // Hints.
+
+    pub async fn add_hint(&self, AddHint { by, stem, key, time_ms, .. }: AddHint) -> Result<(), Fault> {
+        let (_, state) = self.ready_for_writers().await?;
+        if !state.prefix.contains(&stem) {
+            return Err(Fault::Misdirected);
+        }
+        // A full disk's reserve is kept for freeing space (R13).
+        if self.chain.peers.any_full() {
+            return Err(Error::Full.into());
+        }
+        let (hint, quota_bytes) = (Hint { stem, token: by.serial, time_ms, key }, Hints::quota_bytes(&by));
+        if state.roots.hints.is_news(&hint, quota_bytes) {
+            self.sequencer.record(Record::Hint { hint: hint.into(), quota_bytes }).await?;
+        }
+        Ok(())
+    }
+
+    /// A stale hint does no harm, so no quorum confirms the term.
+    pub async fn find_hints(&self, FindHints { by, stem, .. }: FindHints) -> Result<Vec<Key>, Fault> {
+        Ok(self.chain.state().await?.roots.hints.find(&by, stem))
     }
 
     // Tokens, domains and the audit log.

@@ -281,7 +281,7 @@ impl Sequencer {
             Item::Record(Record::Root { request, stamp }) if frees_space(&stamp.by, request) => {
                 log_bytes / 2 > max_bytes
             }
-            Item::Block { .. } | Item::Record(Record::Root { .. } | Record::Touch { .. }) => true,
+            Item::Block { .. } | Item::Record(Record::Root { .. } | Record::Touch { .. } | Record::Hint { .. }) => true,
             Item::Record(_) => false,
         };
         if log_bytes > max_bytes && items.iter().any(must_wait) {

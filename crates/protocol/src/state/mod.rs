@@ -9,6 +9,7 @@
 mod audit_events;
 mod collection;
 mod entry;
+mod hints;
 mod index;
 mod key_sizes;
 mod page;
@@ -31,6 +32,7 @@ pub use self::{
     audit_events::AuditEvents,
     collection::{Collection, EpochState},
     entry::{Entry, ShapeSummary, Touches},
+    hints::{Hint, Hints},
     index::{Damage, Index, index_bytes},
     key_sizes::KeySizes,
     requests::Requests,
@@ -123,6 +125,7 @@ impl State {
             Record::AuditEvents(audit_events) => {
                 audit_events.iter().for_each(|audit_event| self.roots.audit_events.add(audit_event.clone()))
             }
+            Record::Hint { hint, quota_bytes } => self.roots.hints.add(*hint.clone(), *quota_bytes),
             Record::Lost(copies) => self.index.set_damage(copies, Some(Damage::Lost)),
             Record::Whole(copies) => self.index.set_damage(copies, None),
             Record::Healed { address, location } => return self.index.heal(*address, *location),
@@ -215,7 +218,7 @@ impl State {
             blocks: self.index.len() as u64,
             compressed_bytes: self.index.compressed_bytes(),
             index_bytes: self.index.bytes(),
-            root_bytes: self.roots.sizes.total_bytes(),
+            root_bytes: self.roots.sizes.total_bytes().saturating_add(self.roots.hints.bytes()),
             largest_key_bytes: self.roots.sizes.largest_bytes(),
             logical_bytes: self.roots.logical_bytes(),
             condemned_bytes: self.index.condemned_bytes(),

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::rows::RootRow;
 use self::versions::Versions;
-use super::{AuditEvents, KeySizes, Outcome, Requests, filtered, requests::weight};
+use super::{AuditEvents, Hints, KeySizes, Outcome, Requests, filtered, requests::weight};
 use crate::{manifest::Stamp, prefix::Prefix};
 
 /// How many keys without a live version are remembered individually. Beyond this, only `Roots::floor` remembers them.
@@ -50,6 +50,7 @@ pub struct Roots {
     root_bytes: OrdMap<Serial, u64>,
     pub sizes: KeySizes,
     pub audit_events: AuditEvents,
+    pub hints: Hints,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -380,6 +381,7 @@ impl Roots {
         self.frozen_changes = std::mem::take(&mut self.changes);
         self.root_bytes = filtered(&self.root_bytes, |_, bytes| *bytes > 0);
         self.requests.retain(|_, asked_in| epoch.honours(asked_in));
+        self.hints.retain(|_| true);
         if self.frozen_changes.values().any(|change| *change <= 0) {
             self.forget_empty_keys();
         }
@@ -405,6 +407,7 @@ impl Roots {
         self.requests.retain(|key, _| ours(key));
         self.keys.clone().values().flat_map(|history| history.live.values()).for_each(|root| self.count(root, 1));
         self.audit_events.narrow(prefix);
+        self.hints.retain(|stem| prefix.contains(stem));
     }
 }
 

@@ -10,7 +10,7 @@ mod load;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use gridvault_api::{AdminCommand, Health, Root, Status};
+use gridvault_api::{AdminCommand, BlockApi, Grant, Health, Root, Status};
 use gridvault_block::{Address, Epoch};
 use gridvault_protocol::map::{Map, Supernode};
 use tokio::{task::JoinHandle, time::sleep};
@@ -22,7 +22,8 @@ pub use self::{
 };
 use crate::{
     Check,
-    grid::{Grid, Shape, within},
+    grid::{Grid, Shape, TOKEN_KEY, within},
+    link::Link,
     rig::Rig,
     run::collect_exactly,
     user::{HEALING_TIME, User, key},
@@ -96,6 +97,18 @@ impl SimGrid {
     /// The first leaf of a backup. Unlike a pointer block, a leaf cannot be read without its fragments.
     pub fn first_leaf(&self, root: &Root) -> Address {
         self.grid().transcript.first_leaf(root.address)
+    }
+
+    /// As a client with that grant is offered them.
+    pub fn bases(&self, grant: &Grant, name: &str) -> gridvault_api::Result<Vec<Root>> {
+        let ask = |link: Link| async move { link.bases(key(name)).await };
+        self.with(async |user| Ok(user.with_token(TOKEN_KEY.sign(grant)).call(ask).await))
+    }
+
+    /// The requests that the running gateways have sent to leaders since they started.
+    pub fn leader_calls(&self) -> u64 {
+        let nodes = self.nodes().into_iter().filter_map(|name| self.grid().node(&name));
+        self.act(|_| nodes.map(|(_, node)| node.report().served.leader_calls).sum())
     }
 
     pub fn read(&self, root: &Root) -> Result<(), String> {

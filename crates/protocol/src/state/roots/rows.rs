@@ -7,7 +7,10 @@ use gridvault_block::Address;
 use serde::{Deserialize, Serialize};
 
 use super::{History, Roots, Versions};
-use crate::state::requests::{Answered, Name};
+use crate::state::{
+    Hint,
+    requests::{Answered, Name},
+};
 
 /// One row of any of those tables.
 #[derive(Serialize, Deserialize)]
@@ -25,6 +28,7 @@ enum Row {
     Change((Key, Address), i64),
     FrozenChange((Key, Address), i64),
     Answer(Name, Answered),
+    Hint(Hint),
 }
 
 impl Roots {
@@ -37,7 +41,7 @@ impl Roots {
         let changes = take(&mut self.changes).into_iter().map(|(id, change)| Row::Change(id, change));
         let frozen = take(&mut self.frozen_changes).into_iter().map(|(id, change)| Row::FrozenChange(id, change));
         let answers = take(&mut self.requests).into_answers().map(|(id, answered)| Row::Answer(id, answered));
-        keys.chain(changes).chain(frozen).chain(answers).map(RootRow)
+        keys.chain(changes).chain(frozen).chain(answers).chain(self.hints.take().map(Row::Hint)).map(RootRow)
     }
 
     pub fn restore(&mut self, RootRow(row): RootRow) {
@@ -53,6 +57,7 @@ impl Roots {
             Row::Change(id, change) => drop(self.changes.insert(id, change)),
             Row::FrozenChange(id, change) => drop(self.frozen_changes.insert(id, change)),
             Row::Answer(id, answered) => self.requests.insert(id, answered),
+            Row::Hint(hint) => self.hints.insert(hint),
         }
     }
 }

@@ -1,0 +1,189 @@
+//! Stems: what the keys of one series of backups have in common. `db-17/2027-01-03.sql` and `db-17/2027-01-04.sql` have
+//! the stem `db-17/*.sql`, and so the second can find the first, through a [`Hint`](crate::state::Hint).
+//!
+//! Times are left out of every stem. Any other number may count nights or name a host, and the key does not say which.
+//! So a key has several stems, each without one such number.
+//!
+//! This is policy. Hints keep only a stem's hash, so a change here costs some backups their base for one night.
+
+use std::{ops::Range, sync::LazyLock};
+
+use gridvault_api::Key;
+use gridvault_block::{Address, Domain};
+use regex::bytes::Regex;
+
+/// The first number of a key gets a stem, and so do the last ones, up to this many in all.
+const MAX_NUMBERS: usize = 4;
+
+/// The addresses of a key's stems, the likeliest first. Each is at home in whichever supernode its hash falls.
+#[derive(Debug, Default)]
+pub struct Stems {
+    /// These leave out only what seems to be a time. A key without a time has none.
+    pub timeless: Vec<Address>,
+    /// These also leave out one number.
+    pub numberless: Vec<Address>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Time,
+    /// Or any other identifier that a program makes up.
+    Number,
+}
+
+/// The patterns of a key's variable parts, each with the characters that may not be next to it. The earlier ones take
+/// precedence, so that the host in `rack-1-17-2027-01-04` is not taken for the 17th of January.
+static PATTERNS: LazyLock<Vec<(Kind, Regex)>> = LazyLock::new(|| {
+    let (year, day, gap) = (r"20[2-9]\d", r"[0-3]?\d", r"(?:[-_./ ]|/month=|/day=)");
+    let month = "(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:tember)?\
+                 |oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)";
+    let weekday = "(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?";
+    let clock = r"(?:t\d+(?:[-:.]\d+)*)?";
+    let (digit, letter, either) = ("0-9", "a-z", "0-9a-z");
+    let patterns = [
+        (Kind::Number, either, "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-f]{32,}".into()),
+        (Kind::Time, digit, format!(r"{year}{gap}(?:[01]?\d|{month}){gap}{day}{clock}")),
+        (Kind::Time, digit, format!(r"{year}[01]\d[0-3]\d\d*{clock}")),
+        (Kind::Time, digit, r"\d\d?:\d\d(?::\d\d(?:\.\d+)?)?".into()),
+        (Kind::Time, digit, format!("{day}(?:{gap}{day}{gap}|{gap}?{month}{gap}?){year}")),
+        (Kind::Time, digit, format!(r"{year}(?:/[01]\d|-w[0-5]\d)")),
+        // Seconds, or their fractions, from 2020 to 2039.
+        (Kind::Time, digit, r"(?:1[6-9]|2[01])\d{8}(?:\d{3})*".into()),
+        (Kind::Time, either, format!("{month}{gap}*{day}(?:,?{gap}{year})?")),
+        (Kind::Time, letter, format!("{month}|{weekday}")),
+        (Kind::Number, either, "[0-9a-f]{7,}".into()),
+        // Such as an IP address, a version, or a date with a short year.
+        (Kind::Number, digit, r"\d{1,3}(?:[-_.]\d{1,3}){2,}|\d+".into()),
+    ];
+    let compile = |(kind, edge, pattern): (_, _, String)| {
+        let pattern = format!("(?i-u)(?:^|[^{edge}])({pattern})(?:$|[^{edge}])");
+        (kind, Regex::new(&pattern).expect("the patterns are constant, and tested"))
+    };
+    patterns.into_iter().map(compile).collect()
+});
+
+impl Stems {
+    /// The records of services are no backups, and have no stems.
+    pub fn of(domain: Domain, key: &Key) -> Self {
+        if key.is_reserved() {
+            return Self::default();
+        }
+        let (key, mut stems) = (key.as_str().as_bytes(), Self::default());
+        let parts = variable_parts(key);
+        let stem = |number: Option<usize>| {
+            let left_out = (0..).zip(&parts).filter(|(index, (kind, _))| *kind == Kind::Time || number == Some(*index));
+            address_without(domain, key, left_out.map(|(_, (_, span))| span))
+        };
+        if parts.iter().any(|(kind, _)| *kind == Kind::Time) {
+            stems.timeless.push(stem(None));
+        }
+        let mut numbers: Vec<_> = (0..parts.len()).rev().filter(|&index| parts[index].0 == Kind::Number).collect();
+        if numbers.len() > MAX_NUMBERS {
+            numbers.drain(MAX_NUMBERS - 1..numbers.len() - 1);
+        }
+        for index in numbers {
+            // In `2027-01-04_0317` the number is likelier to be the time of day than a host.
+            let follows_a_time = matches!(parts[..index].last(), Some((Kind::Time, time))
+                if matches!(key[time.end..parts[index].1.start], [b'-' | b'_' | b'.' | b' ']));
+            if follows_a_time { &mut stems.timeless } else { &mut stems.numberless }.push(stem(Some(index)));
+        }
+        stems
+    }
+}
+
+/// The times and numbers in a key, in order.
+fn variable_parts(key: &[u8]) -> Vec<(Kind, Range<usize>)> {
+    let (mut unclaimed, mut parts) = (key.to_vec(), Vec::new());
+    for (kind, pattern) in PATTERNS.iter() {
+        let mut from = 0;
+        while let Some(span) = pattern.captures_at(&unclaimed, from).and_then(|it| Some(it.get(1)?.range())) {
+            from = span.end;
+            unclaimed[span.clone()].fill(0);
+            parts.push((*kind, span));
+        }
+    }
+    parts.sort_by_key(|(_, span)| span.start);
+    parts
+}
+
+fn address_without<'a>(domain: Domain, key: &[u8], spans: impl Iterator<Item = &'a Range<usize>>) -> Address {
+    let (mut hasher, mut from) = (blake3::Hasher::new(), 0);
+    hasher.update(&domain.0.to_le_bytes());
+    for span in spans {
+        // No key contains NUL.
+        hasher.update(&key[from..span.start]).update(&[0]);
+        from = span.end;
+    }
+    Address(hasher.update(&key[from..]).finalize().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stems(key: &str) -> Stems {
+        Stems::of(Domain::SHARED, &key.parse().unwrap())
+    }
+
+    /// Checks that two nights of a host share a stem that another host has on neither night. `@` stands for the host.
+    /// Returns whether that stem is a timeless one.
+    fn is_found_by_time(last_night: &str, tonight: &str) -> bool {
+        let all = |key: &str, host| {
+            let Stems { timeless, numberless } = stems(&key.replace('@', host));
+            [timeless, numberless].concat()
+        };
+        let (own, others) = (all(last_night, "17"), [all(last_night, "18"), all(tonight, "18")].concat());
+        let found = all(tonight, "17").into_iter().find(|stem| own.contains(stem) && !others.contains(stem));
+        let found = found.unwrap_or_else(|| panic!("{tonight} does not find {last_night}"));
+        stems(&tonight.replace('@', "17")).timeless.contains(&found)
+    }
+
+    #[test]
+    fn nights_that_differ_in_their_times_share_a_stem_with_no_other_host() {
+        for (last_night, tonight) in [
+            ("host-000@/db-2026-12-31.sql.bz2", "host-000@/db-2027-01-01.sql.bz2"),
+            ("2026-12-31/host-@", "2027-01-01/host-@"),
+            ("2026/12/31/@", "2027/1/1/@"),
+            ("2026-12-31-00@", "2027-01-01-00@"),
+            ("rack-1-@-2026-12-31", "rack-1-@-2027-01-01"),
+            ("10.0.3.@/31.12.2026", "10.0.3.@/01.01.2027"),
+            ("host@/12-31-2026", "host@/01-01-2027"),
+            ("host-20@/2026/12/db20261231235959", "host-20@/2027/01/db20270101000001"),
+            ("host-@/20261231_030017.tar", "host-@/20270101_030104.tar"),
+            ("host-@/2026-12-31_03-00-17", "host-@/2027-01-01_03-01-04"),
+            ("host-@/2026-12-31T23:59:59.5+01:00", "host-@/2027-01-01T00:00:01.25+01:00"),
+            ("host-@/20261231T235959Z", "host-@/20270101T000001Z"),
+            ("host-@/1798761599", "host-@/1798848000123"),
+            ("host-@/year=2026/month=12/day=31/a", "host-@/year=2027/month=01/day=01/a"),
+            ("host-@/2026-W53", "host-@/2027-W01"),
+            ("host-@-thursday", "host-@-Fri"),
+            ("höst-@/31Dec2026", "höst-@/1 January 2027"),
+            ("host-@/Thu Dec 31, 2026", "host-@/Fri Jan  1, 2027"),
+            ("vm-123e4567-e89b-12d3-a456-4266141740@/2026-12-31", "vm-123e4567-e89b-12d3-a456-4266141740@/2027-01-01"),
+        ] {
+            assert!(is_found_by_time(last_night, tonight), "{tonight}");
+        }
+    }
+
+    #[test]
+    fn nights_that_differ_in_one_number_do_too() {
+        for (last_night, tonight) in [
+            ("host-00@/night-9", "host-00@/night-10"),
+            ("9/dc-1/rack-2/host-@/disk0.qcow2", "10/dc-1/rack-2/host-@/disk0.qcow2"),
+            ("host-@/26-12-31", "host-@/27-01-01"),
+            ("host-@/2026-12-31/snapshot-8812", "host-@/2027-01-01/snapshot-9034"),
+            ("host-@/123e4567-e89b-12d3-a456-426614174000", "host-@/DEC01234-2027-4101-8bcd-1798761599ab"),
+            ("host-@/build-3f35cf9", "host-@/build-a645ce1"),
+        ] {
+            assert!(!is_found_by_time(last_night, tonight), "{tonight}");
+        }
+    }
+
+    #[test]
+    fn a_key_has_few_stems_and_shares_none_with_another_domain() {
+        let count = |key: &str| stems(key).timeless.len() + stems(key).numberless.len();
+        assert_eq!([count("market/monitor"), count(".gridvault/2027-01-04")], [0, 0]);
+        assert_eq!(count(&"2027-01-04_1/".repeat(150)), 1 + MAX_NUMBERS);
+        assert_ne!(stems("monday").timeless, Stems::of(Domain(1), &"monday".parse().unwrap()).timeless);
+    }
+}
