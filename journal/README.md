@@ -65,6 +65,7 @@ code as it is.
 - 049 [Performance of `put`: start-up, cloned machines, files and pipes](049-put-command-performance.md)
 - 054 [Restore speed: direct I/O on SSDs, and read-ahead on hard disks](054-restore-direct-io-and-read-ahead.md)
 - 058 [Client timeouts and retries on slow links](058-client-timeouts-and-retries.md)
+- 093 [Finding a base: hints under the stems of a key](093-finding-a-base.md)
 
 ## Scale
 
