@@ -208,8 +208,8 @@ class Grid:
             self.gather_run(disk.read(f"{chain}/run-{run['id']}"), run["directory_offset"])
         for record in (record for manifest in manifests for record in manifest["records"]):
             match record:
-                case "Root", {"request": {"key": key, "retain": {"receipt": top}}, "stamp": {"time_ms": time_ms}}:
-                    self.roots.add((key, time_ms, top["address"], top["subtree"]["bytes"], top["domain"]))
+                case "Root", {"request": {"key": key, "retain": {"receipt": top}}, "stamp": stamp}:
+                    self.roots.add((key, stamp["time_ms"], top["address"], top["subtree"]["bytes"], stamp["salt"]))
                 case "Block" | "Healed", {"address": address, "location": location} as block:
                     self.note(address, location)
                     if "shape" in block:
@@ -232,7 +232,7 @@ class Grid:
         for page in directory["roots"]:
             body = next(frames(run, page["start"]), b"\0")
             for root in (row for kind, row in decode("RootPage", body) if kind == "Live"):
-                self.roots.add((root["key"], root["time_ms"], root["address"], root["bytes"], root["domain"]))
+                self.roots.add((root["key"], root["time_ms"], root["address"], root["bytes"], root["salt"]))
 
     def note(self, address, location):
         if location not in self.locations[address]:
@@ -253,9 +253,9 @@ class Grid:
             if xxhash.xxh3_64_intdigest(compressed) == payload["digest"]:
                 return zstandard.decompress(compressed, payload["data_bytes"]) if payload["codec"][0] == "Zstd" else compressed
 
-    def leaves(self, address, domain):
+    def leaves(self, address, salt):
         children = self.children.get(address, [])
-        key = b"gridvault block, v1\0" + struct.pack("<IQ", domain, len(children))
+        key = b"gridvault v2" + salt + struct.pack("<I", len(children))
         describe = lambda address, subtree: address + struct.pack("<BQ", subtree["height"], subtree["bytes"])
         described = b"".join(describe(**child) for child in children)
         is_right = lambda data: data is not None and blake3.blake3(data + described, key=key).digest()[2:] == address[2:]
@@ -266,7 +266,7 @@ class Grid:
         if not children:
             yield data
         for child in children:
-            yield from self.leaves(child["address"], domain)
+            yield from self.leaves(child["address"], salt)
 
 
 def main():
@@ -277,10 +277,10 @@ def main():
                 print(address.hex(), size, time_ms, key)
         case "get", top, *folders:
             grid = Grid(folders)
-            domains = [domain for _, _, address, _, domain in grid.roots if address.hex() == top]
-            if not domains:
+            salts = [salt for _, _, address, _, salt in grid.roots if address.hex() == top]
+            if not salts:
                 sys.exit("no root has that address")
-            sys.stdout.buffer.writelines(grid.leaves(bytes.fromhex(top), domains[0]))
+            sys.stdout.buffer.writelines(grid.leaves(bytes.fromhex(top), salts[0]))
         case _:
             sys.exit(__doc__)
 

@@ -40,7 +40,7 @@ class Grid:
         )
         options = [("grpc.ssl_target_name_override", "gridvault"), ("grpc.max_receive_message_length", 64 << 20)]
         self.gateways = [BlocksStub(grpc.secure_channel(at, credentials, options)) for at in config["gateways"]]
-        self.domain = self.call("Hello", api.HelloRequest()).domain
+        self.salt = self.call("Hello", api.HelloRequest()).salt
 
     def call(self, method, request):
         """Makes a call, with retries. Every call is idempotent, and any gateway can answer it."""
@@ -57,7 +57,7 @@ class Grid:
 
     def store(self, blocks):
         """Takes (data, the children's receipts) for each block, and returns a receipt for each."""
-        addresses = [address_of(self.domain, data, children) for data, children in blocks]
+        addresses = [address_of(self.salt, data, children) for data, children in blocks]
         answers = self.call("Query", api.QueryRequest(addresses=addresses)).answers
         missing = [
             api.NewBlock(address=address, children=children, compressed=compress(data))
@@ -67,15 +67,15 @@ class Grid:
         written = iter(self.call("Write", api.WriteRequest(blocks=missing)).receipts if missing else [])
         return [answer.receipt if answer.HasField("receipt") else next(written) for answer in answers]
 
-    def read(self, domain, addresses):
+    def read(self, salt, addresses):
         """Yields the data of the leaves under these blocks, in order."""
         while addresses:
             blocks = self.call("Read", api.ReadRequest(addresses=addresses)).blocks
             for address, block in zip(addresses, blocks):
                 data = decompress(block.compressed)
-                if address_of(domain, data, block.children)[2:] != address[2:]:  # The home is not checked.
+                if address_of(salt, data, block.children)[2:] != address[2:]:  # The home is not checked.
                     raise ValueError(f"block {address.hex()} came back wrong")
-                yield from self.read(domain, [child.address for child in block.children]) if block.children else [data]
+                yield from self.read(salt, [child.address for child in block.children]) if block.children else [data]
             addresses = addresses[len(blocks) :]
 
     def write_root(self, **change):
@@ -84,8 +84,8 @@ class Grid:
         return self.call("WriteRoot", api.WriteRootRequest(id=os.urandom(16), epoch=epoch, **change)).root
 
 
-def address_of(domain, data, children):
-    key = b"gridvault block, v1\0" + struct.pack("<IQ", domain, len(children))
+def address_of(salt, data, children):
+    key = b"gridvault v2" + salt + struct.pack("<I", len(children))
     described = (child.address + struct.pack("<BQ", child.height, child.subtree_bytes) for child in children)
     return blake3.blake3(data + b"".join(described), key=key).digest()
 
@@ -150,7 +150,7 @@ def main(command, key):
         return
     root = grid.call("LookUp", api.LookUpRequest(key=key))
     if command == "get":
-        sys.stdout.buffer.writelines(grid.read(root.domain, [root.address]))
+        sys.stdout.buffer.writelines(grid.read(root.salt, [root.address]))
     else:
         # Naming a version that we have seen spares any that is written meanwhile.
         grid.write_root(key=key, through=root.version)

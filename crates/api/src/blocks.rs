@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr, time::Duration};
 
 use async_trait::async_trait;
-use gridvault_block::{Address, BadBlock, Block, Child, Compressed, Domain, Epoch, Receipt, Verified};
+use gridvault_block::{Address, BadBlock, Block, Child, Compressed, Domain, Epoch, Receipt, Salt, Verified};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Key, ListRequest, Listing, Result, Root, RootRequest, Version};
@@ -141,8 +141,10 @@ pub enum Pace {
 /// The reply to [`BlockApi::hello`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GridInfo {
-    /// The caller's deduplication domain, which is an input to every address that the caller computes.
+    /// The caller's deduplication domain.
     pub domain: Domain,
+    /// The domain's salt, which is an input to every address that the caller computes.
+    pub salt: Salt,
     /// How the domain's administrator wants new blocks to be placed.
     pub placement: Placement,
     pub epoch: Epoch,
@@ -212,7 +214,7 @@ pub struct StoredBlock {
 
 impl StoredBlock {
     /// Decompresses the block and checks that it hashes to the requested address (R2).
-    pub fn verify(self, domain: Domain, address: Address) -> Result<Verified, BadBlock> {
-        Block { data: self.compressed.decompress()?, children: self.children }.verify(domain, address)
+    pub fn verify(self, salt: Salt, address: Address) -> Result<Verified, BadBlock> {
+        Block { data: self.compressed.decompress()?, children: self.children }.verify(salt, address)
     }
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use gridvault_block::{Address, Domain, Epoch, Receipt};
+use gridvault_block::{Address, Domain, Epoch, Receipt, Salt};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Serial};
@@ -49,7 +49,7 @@ impl Key {
 
     /// The hash that decides which supernode keeps this key's roots.
     pub fn address(&self) -> Address {
-        Address::of(Domain::SHARED, &[], self.0.as_bytes())
+        Address::of(Salt::default(), &[], self.0.as_bytes())
     }
 }
 
@@ -123,6 +123,8 @@ pub struct Root {
     pub annotation: Bytes,
     /// The domain of the tree's blocks. Only an administrator sees roots of other domains than its own.
     pub domain: Domain,
+    /// The domain's salt, which a reader needs to check the blocks against their addresses.
+    pub salt: Salt,
     /// The token that wrote the root.
     pub token: Serial,
     /// Nobody can delete the version before this time, in milliseconds since 1970. Zero if it has never been locked.

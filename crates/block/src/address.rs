@@ -90,3 +90,18 @@ impl Domain {
         self == other || self == Self::ANY
     }
 }
+
+/// An input to the hash of every block, which differs between any two domains, of one grid or of two. So no domain can
+/// write at another's addresses. A domain's number would not do, since it means nothing to a second grid that holds a copy.
+///
+/// A salt is no secret. The default is all zeros, for hashes that belong to no domain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Salt(pub [u8; 16]);
+
+impl Salt {
+    /// The salt of `domain`, in a grid that has drawn this salt at random.
+    #[must_use]
+    pub fn of_domain(self, domain: Domain) -> Self {
+        Self((u128::from_le_bytes(self.0) ^ u128::from(domain.0)).to_le_bytes())
+    }
+}

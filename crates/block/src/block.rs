@@ -5,7 +5,7 @@ use std::ops::Deref;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Domain, Subtree};
+use crate::{Address, Salt, Subtree};
 
 /// The most bytes in one block, before compression.
 pub const MAX_DATA_BYTES: usize = 1 << 20;
@@ -35,12 +35,12 @@ impl Block {
     }
 
     /// The block's address at the home that its own hash gives.
-    pub fn address(&self, domain: Domain) -> Address {
-        Address::of(domain, &self.children, &self.data)
+    pub fn address(&self, salt: Salt) -> Address {
+        Address::of(salt, &self.children, &self.data)
     }
 
-    pub fn verify(self, domain: Domain, expected: Address) -> Result<Verified, BadBlock> {
-        expected.check(self.address(domain)).map(|()| Verified(self))
+    pub fn verify(self, salt: Salt, expected: Address) -> Result<Verified, BadBlock> {
+        expected.check(self.address(salt)).map(|()| Verified(self))
     }
 }
 
@@ -54,12 +54,13 @@ impl Address {
     }
 
     /// The address of the block that has these children and this data, at the home that its own hash gives.
-    pub fn of(domain: Domain, children: &[Child], data: &[u8]) -> Self {
-        // The domain and the number of children go into the key rather than in front of the data. That keeps the
+    pub fn of(salt: Salt, children: &[Child], data: &[u8]) -> Self {
+        // The salt and the number of children go into the key rather than in front of the data. That keeps the
         // encoding unambiguous, and a leaf aligned to BLAKE3's chunks, which it needs for its full speed.
-        let mut key = *b"gridvault block, v1\0\0\0\0\0\0\0\0\0\0\0\0\0";
-        key[20..24].copy_from_slice(&domain.0.to_le_bytes());
-        key[24..].copy_from_slice(&(children.len() as u64).to_le_bytes());
+        let mut key = [0; 32];
+        key[..12].copy_from_slice(b"gridvault v2");
+        key[12..28].copy_from_slice(&salt.0);
+        key[28..].copy_from_slice(&u32::try_from(children.len()).unwrap_or(u32::MAX).to_le_bytes());
         let mut hasher = blake3::Hasher::new_keyed(&key);
         // One long update is several times as fast as many short ones.
         let mut described = Vec::with_capacity(size_of_val(children));
@@ -120,31 +121,35 @@ mod tests {
     fn a_child_cannot_pose_as_data() {
         let parent = Block { children: vec![CHILD], data: Bytes::new() };
         let described = [&CHILD.address.0[..], &[0, 5, 0, 0, 0, 0, 0, 0, 0]].concat();
-        assert_ne!(parent.address(Domain::SHARED), Block::leaf(described).address(Domain::SHARED));
+        assert_ne!(parent.address(Salt::default()), Block::leaf(described).address(Salt::default()));
     }
 
     #[test]
     fn a_block_verifies_at_any_home_but_every_other_byte_of_its_address_counts() {
         let block = Block::leaf("ledger");
         for byte in 0..32 {
-            let mut address = block.address(Domain::SHARED);
+            let mut address = block.address(Salt::default());
             address.0[byte] ^= 1;
-            assert_eq!(block.clone().verify(Domain::SHARED, address).is_ok(), byte < 2, "byte {byte}");
+            assert_eq!(block.clone().verify(Salt::default(), address).is_ok(), byte < 2, "byte {byte}");
         }
     }
 
     #[test]
     fn domains_share_no_addresses() {
         let block = Block::leaf("ledger");
-        assert!(block.clone().verify(Domain(1), block.address(Domain::SHARED)).is_err());
+        assert!(
+            block.clone().verify(Salt::default().of_domain(crate::Domain(1)), block.address(Salt::default())).is_err()
+        );
     }
 
     #[test]
     fn addresses_are_a_format() {
+        let hello = Block::leaf("hello").address(Salt::default()).to_string();
+        assert_eq!(hello, "e4341f27c11f6db2de8d17684a8eaae0c159b63be1237041dc755dc1aca8d3e4");
         let block = Block { children: vec![CHILD], data: "ledger".into() };
         assert_eq!(
-            block.address(Domain(1)).to_string(),
-            "bc48b984e01cd5f0cc258de4183a514f6dadf36f3c90e8908ddddbf5b7096c91"
+            block.address(Salt([1; 16])).to_string(),
+            "1d7931ca9864356b0b1bfe898cb60396230998fc0a48b33258246ad31db2e65e"
         );
     }
 }

@@ -11,7 +11,7 @@ mod compressed;
 mod receipt;
 pub mod zero_copy;
 
-pub use address::{Address, ContentHash, Domain, Home};
+pub use address::{Address, ContentHash, Domain, Home, Salt};
 pub use block::{BadBlock, Block, Child, MAX_CHILDREN, MAX_DATA_BYTES, MAX_HEIGHT, Verified};
 pub use compressed::{Codec, Compressed};
 pub use receipt::{Epoch, Receipt, ReceiptKey, Subtree};

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, BadBlock, Block, Child, Domain, MAX_CHILDREN, MAX_HEIGHT};
+use crate::{Address, BadBlock, Block, Child, Domain, MAX_CHILDREN, MAX_HEIGHT, Salt};
 
 /// A period of garbage collection, four hours by default. Reference counts are updated once in each epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -103,14 +103,15 @@ impl ReceiptKey {
     /// R21: returns a receipt for each child of each block, in order, of the same epoch as `receipt`. The first block
     /// must be that of `receipt`, and each later one a pointer block that is a child of an earlier one.
     ///
-    /// The caller has checked that `receipt` is genuine, and that no loss is suspected (R10).
-    pub fn derive(&self, receipt: &Receipt, blocks: &[Block]) -> Result<Vec<Receipt>, BadBlock> {
+    /// The caller has checked that `receipt` is genuine, and that no loss is suspected (R10). `salt` is that of
+    /// the receipt's domain.
+    pub fn derive(&self, salt: Salt, receipt: &Receipt, blocks: &[Block]) -> Result<Vec<Receipt>, BadBlock> {
         let Receipt { domain, epoch, .. } = *receipt;
         // A block is matched by its hash alone, since the same content has the same children at every home.
         let mut vouched_for = BTreeSet::from([receipt.address.hash()]);
         let mut derived = Vec::with_capacity(blocks.iter().map(|block| block.children.len()).sum());
         for (number, block) in blocks.iter().enumerate() {
-            if !vouched_for.contains(&block.address(domain).hash()) {
+            if !vouched_for.contains(&block.address(salt).hash()) {
                 return Err(BadBlock::Unrelated(number));
             }
             for &Child { address, subtree } in &block.children {
@@ -156,7 +157,7 @@ mod tests {
     fn pointer(children: &[Receipt]) -> (Block, Receipt) {
         let block = Block { children: children.iter().map(Receipt::child).collect(), data: Default::default() };
         let subtree = Subtree::of(0, &block.children).unwrap();
-        (block.clone(), KEY.sign(block.address(Domain(3)), Domain(3), subtree, Epoch(4)))
+        (block.clone(), KEY.sign(block.address(Salt::default()), Domain(3), subtree, Epoch(4)))
     }
 
     #[test]
@@ -164,13 +165,14 @@ mod tests {
         let leaves = [receipt(0, 10), receipt(0, 20)];
         let (low, low_receipt) = pointer(&leaves);
         let (top, top_receipt) = pointer(&[low_receipt, leaves[0]]);
-        let derive =
-            |receipt, blocks: &[&Block]| KEY.derive(&receipt, &Vec::from_iter(blocks.iter().copied().cloned()));
+        let derive = |receipt, blocks: &[&Block]| {
+            KEY.derive(Salt::default(), &receipt, &Vec::from_iter(blocks.iter().copied().cloned()))
+        };
         assert_eq!(derive(top_receipt, &[&top, &low]), Ok(vec![low_receipt, leaves[0], leaves[0], leaves[1]]));
 
         assert_eq!(derive(top_receipt, &[&low]), Err(BadBlock::Unrelated(0)));
         assert_eq!(derive(low_receipt, &[&low, &top]), Err(BadBlock::Unrelated(1)));
-        assert_eq!(derive(Receipt { domain: Domain(9), ..top_receipt }, &[&top]), Err(BadBlock::Unrelated(0)));
+        assert_eq!(KEY.derive(Salt([9; 16]), &top_receipt, std::slice::from_ref(&top)), Err(BadBlock::Unrelated(0)));
         for forged in [Subtree { height: 1, bytes: 10 }, Subtree { height: 0, bytes: 11 }] {
             let mut lying = low.clone();
             lying.children[0].subtree = forged;

@@ -6,7 +6,7 @@ use std::{
     io::{self, Read},
 };
 
-use gridvault_block::{Address, Domain};
+use gridvault_block::{Address, Salt};
 use gridvault_client::Chunking;
 
 fn main() -> io::Result<()> {
@@ -15,7 +15,7 @@ fn main() -> io::Result<()> {
         ended = stdin.by_ref().take(1 << 20).read_to_end(&mut buffer)? == 0;
         let mut rest = &buffer[..];
         while let Some(length @ 1..) = Chunking::STANDARD.first_leaf(rest, ended) {
-            black_box(Address::of(Domain::SHARED, &[], &rest[..length]));
+            black_box(Address::of(Salt::default(), &[], &rest[..length]));
             rest = &rest[length..];
         }
         buffer.drain(..buffer.len() - rest.len());

@@ -88,6 +88,7 @@ mod tests {
     ) -> Vec<u64> {
         let root = |hour| Root {
             domain: Default::default(),
+            salt: Default::default(),
             token: Default::default(),
             locked_until_ms: 0,
             held_until_ms: 0,

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::future::select_ok;
 use gridvault_api::{self as api, Gateway};
-use gridvault_block::{Domain, Epoch};
+use gridvault_block::{Epoch, Salt};
 use gridvault_platform::Host;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -56,7 +56,7 @@ struct State {
     /// When a call in this turn was last refused as expired.
     expired_at: Option<Instant>,
     has_learnt: bool,
-    domain: Option<Domain>,
+    salt: Option<Salt>,
     epoch: Epoch,
 }
 
@@ -101,7 +101,7 @@ impl Gateways {
         let mut queue = state.queue.clone();
         let first = queue.remove(steps)?;
         queue.push_front(first);
-        let state = State { queue, untried: true, has_learnt: true, domain: state.domain, ..State::default() };
+        let state = State { queue, untried: true, has_learnt: true, salt: state.salt, ..State::default() };
         let (host, connect, known) = (self.host.clone(), self.connect.clone(), self.known.clone());
         Some(Self { host, connect, known, looking: Default::default(), state: Mutex::new(state) })
     }
@@ -242,12 +242,12 @@ impl Gateways {
         state.queue.extend(endpoints);
     }
 
-    pub fn domain(&self) -> Option<Domain> {
-        self.state.lock().domain
+    pub fn salt(&self) -> Option<Salt> {
+        self.state.lock().salt
     }
 
-    pub fn set_domain(&self, domain: Domain) {
-        self.state.lock().domain = Some(domain);
+    pub fn set_salt(&self, salt: Salt) {
+        self.state.lock().salt = Some(salt);
     }
 
     /// The latest epoch that the grid is known to have reached.

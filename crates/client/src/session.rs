@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
 use gridvault_api::{self as api, Gateway, TRANSFER_TIMEOUT};
-use gridvault_block::{Domain, Epoch};
+use gridvault_block::{Epoch, Salt};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, Error, Result, progress::Counter};
@@ -166,16 +166,16 @@ impl Session {
         Duration::from_micros(self.longest_wait_us.get())
     }
 
-    /// Returns the client's domain. Also updates the epoch and the gateways that the client knows.
-    pub async fn hello(&self) -> Result<Domain> {
+    /// Returns the salt of the client's domain. Also updates the epoch and the gateways that the client knows.
+    pub async fn hello(&self) -> Result<Salt> {
         let grid_info = self.call(|gateway| async move { gateway.hello().await }).await?;
         let gateways = &self.client.gateways;
         gateways.saw_epoch(grid_info.epoch);
-        gateways.set_domain(grid_info.domain);
+        gateways.set_salt(grid_info.salt);
         if self.client.options.discover {
             gateways.learn(grid_info.gateways);
         }
-        Ok(grid_info.domain)
+        Ok(grid_info.salt)
     }
 
     /// Asks the grid to postpone the epoch in which receipts from `oldest` would expire. This is best effort: errors
@@ -189,9 +189,9 @@ impl Session {
         Ok(())
     }
 
-    pub async fn domain(&self) -> Result<Domain> {
-        match self.client.gateways.domain() {
-            Some(domain) => Ok(domain),
+    pub async fn salt(&self) -> Result<Salt> {
+        match self.client.gateways.salt() {
+            Some(salt) => Ok(salt),
             None => self.hello().await,
         }
     }

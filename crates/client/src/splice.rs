@@ -11,7 +11,7 @@ use std::{io, ops::Range, sync::Arc};
 use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt, future::ready, stream};
 use gridvault_api::{Key, Root};
-use gridvault_block::{Domain, Receipt};
+use gridvault_block::{Receipt, Salt};
 
 use crate::{
     Chunking, Client, Error, Part, Result,
@@ -36,15 +36,15 @@ impl Client {
         stretches.iter_mut().for_each(|(root, range)| range.end = range.end.min(root.bytes));
         stretches.retain(|(_, range)| !range.is_empty());
         let session = Session::new(self);
-        let domain = session.domain().await?;
-        if stretches.iter().all(|(root, _)| root.domain == domain) {
+        let salt = session.salt().await?;
+        if stretches.iter().all(|(root, _)| root.salt == salt) {
             if let [(root, range)] = &stretches[..]
                 && *range == (0..root.bytes)
                 && let Some(receipt) = ask_for(&session, root.address).await?
             {
                 return Ok(receipt);
             }
-            match store_leaves(&session, false, spliced(&session, domain, &stretches)).await {
+            match store_leaves(&session, false, spliced(&session, salt, &stretches)).await {
                 // Either a leaf is damaged and must be sent again, or another program chunked the stream. Copy the data
                 // instead.
                 Err(error) if error.is_expired() || matches!(error, Error::NotAStream) => {}
@@ -65,7 +65,7 @@ impl Client {
 
 fn spliced<'a>(
     session: &'a Session,
-    domain: Domain,
+    salt: Salt,
     stretches: &'a [(Root, Range<u64>)],
 ) -> impl Stream<Item = Result<Vec<Leaf>>> + Send + 'a {
     let longest = LONGEST_STRETCH * session.client.options.chunking.mean_leaf_bytes() as u64;
@@ -82,7 +82,7 @@ fn spliced<'a>(
     let with_an_end = laid_out.buffered(SEAMS_AT_ONCE).chain(stream::once(ready(Ok(Stretch::default()))));
     let seams = with_an_end.map_ok(move |after| {
         let after = Arc::new(after);
-        join(session, domain, std::mem::replace(&mut before, after.clone()), after)
+        join(session, salt, std::mem::replace(&mut before, after.clone()), after)
     });
     seams.try_buffered(SEAMS_AT_ONCE).boxed()
 }
@@ -115,7 +115,7 @@ impl Stretch {
             if pointers.is_empty() {
                 break;
             }
-            for (pointer, block) in pointers.iter().zip(read(session, root.domain, &wanted(&pointers)).await?) {
+            for (pointer, block) in pointers.iter().zip(read(session, root.salt, &wanted(&pointers)).await?) {
                 unread.extend(pointer.children(&block)?);
             }
         }
@@ -138,10 +138,10 @@ impl Stretch {
         self.leaves.iter().map(|leaf| leaf.offset).find(|&offset| self.resumes_at(offset)).unwrap_or(self.unsure_from)
     }
 
-    async fn read(&self, session: &Session, domain: Domain, range: Range<u64>) -> Result<Bytes> {
+    async fn read(&self, session: &Session, salt: Salt, range: Range<u64>) -> Result<Bytes> {
         let leaves: Vec<Part> = self.leaves.iter().filter(|leaf| leaf.overlaps(&range)).copied().collect();
         let mut bytes = BytesMut::new();
-        for (leaf, block) in leaves.iter().zip(read(session, domain, &wanted(&leaves)).await?) {
+        for (leaf, block) in leaves.iter().zip(read(session, salt, &wanted(&leaves)).await?) {
             bytes.extend_from_slice(&leaf.data_within(&block, &range)?);
         }
         Ok(bytes.freeze())
@@ -150,15 +150,15 @@ impl Stretch {
 
 /// Returns the leaves from `before.unsure_from` to `after.unsure_from`: the seam's new leaves, and then the reused
 /// ones.
-async fn join(session: &Session, domain: Domain, before: Arc<Stretch>, after: Arc<Stretch>) -> Result<Vec<Leaf>> {
+async fn join(session: &Session, salt: Salt, before: Arc<Stretch>, after: Arc<Stretch>) -> Result<Vec<Leaf>> {
     let (host, chunking) = (&session.client.host, session.client.options.chunking);
     let start = after.range.start;
     let (seam, resumed) = if before.unsure_from == before.range.end && after.resumes_at(start) {
         (Vec::new(), start)
     } else {
-        recut(session, domain, chunking, &before, &after).await?
+        recut(session, salt, chunking, &before, &after).await?
     };
-    let hash = move || seam.into_iter().map(|data| Leaf::new(domain, data)).collect::<Vec<_>>();
+    let hash = move || seam.into_iter().map(|data| Leaf::new(salt, data)).collect::<Vec<_>>();
     let mut leaves = host.compute(hash).await;
     let kept = after.leaves.iter().filter(|leaf| (resumed..after.unsure_from).contains(&leaf.offset));
     leaves.extend(kept.map(|leaf| Leaf { child: leaf.child, data: None }));
@@ -168,19 +168,19 @@ async fn join(session: &Session, domain: Domain, before: Arc<Stretch>, after: Ar
 /// Chunks a seam again. Returns its new leaves, and the offset in `after` at which they end.
 async fn recut(
     session: &Session,
-    domain: Domain,
+    salt: Salt,
     chunking: Chunking,
     before: &Stretch,
     after: &Stretch,
 ) -> Result<(Vec<Bytes>, u64)> {
     let Range { start, end } = after.range;
     let reaches = REACHES.map(|leaves| end.min(start.saturating_add(leaves * chunking.mean_leaf_bytes() as u64)));
-    let tail = before.read(session, domain, before.unsure_from..before.range.end);
-    let (tail, head) = futures::future::try_join(tail, after.read(session, domain, start..reaches[0])).await?;
+    let tail = before.read(session, salt, before.unsure_from..before.range.end);
+    let (tail, head) = futures::future::try_join(tail, after.read(session, salt, start..reaches[0])).await?;
     let (mut chunker, mut leaves, mut read_to) = (Chunker::new(chunking), Vec::new(), reaches[0]);
     [tail.clone(), head].into_iter().for_each(|piece| chunker.push(piece, &mut leaves));
     for reach in reaches {
-        chunker.push(after.read(session, domain, read_to..reach).await?, &mut leaves);
+        chunker.push(after.read(session, salt, read_to..reach).await?, &mut leaves);
         read_to = reach;
         if after.ends_all && read_to == end {
             chunker.finish(&mut leaves);
@@ -199,7 +199,7 @@ async fn recut(
     // Repetitive data can keep two chunkers out of step for ever. A forced cut gives a valid stream that deduplicates
     // less.
     let forced = after.first_cut();
-    let head = after.read(session, domain, start..forced).await?;
+    let head = after.read(session, salt, start..forced).await?;
     let (mut chunker, mut leaves) = (Chunker::new(chunking), Vec::new());
     [tail, head].into_iter().for_each(|piece| chunker.push(piece, &mut leaves));
     chunker.finish(&mut leaves);

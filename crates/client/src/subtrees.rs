@@ -28,7 +28,7 @@ impl Client {
         unread.retain(|_| first_after(0).is_some_and(|range| range.start < root.bytes));
         while !unread.is_empty() {
             let pointers = unread.split_off(unread.len().saturating_sub(POINTERS_AT_ONCE));
-            for (pointer, block) in pointers.iter().zip(read(&session, root.domain, &wanted(&pointers)).await?) {
+            for (pointer, block) in pointers.iter().zip(read(&session, root.salt, &wanted(&pointers)).await?) {
                 let children = match *pointer == top {
                     true if !is_of_a_stream(&block) => return Err(Error::NotAStream),
                     true if block.children.is_empty() && block.data.len() as u64 == root.bytes => {

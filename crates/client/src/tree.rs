@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use gridvault_api::Root;
 pub use gridvault_block::Child;
-use gridvault_block::{Address, Block, Domain, MAX_DATA_BYTES, MAX_HEIGHT, Subtree};
+use gridvault_block::{Address, Block, MAX_DATA_BYTES, MAX_HEIGHT, Salt, Subtree};
 
 use crate::{Chunking, Error, Result};
 
@@ -99,7 +99,7 @@ pub(crate) struct Pointer<T> {
 /// Builds a tree from the left. It keeps only the right edge: at each height, the blocks that have no parent yet.
 pub(crate) struct Builder<T> {
     chunking: Chunking,
-    domain: Domain,
+    salt: Salt,
     edge: Vec<Vec<(Child, T)>>,
 }
 
@@ -112,8 +112,8 @@ pub(crate) enum Closing<T> {
 }
 
 impl<T> Builder<T> {
-    pub fn new(chunking: Chunking, domain: Domain) -> Self {
-        Self { chunking, domain, edge: Vec::new() }
+    pub fn new(chunking: Chunking, salt: Salt) -> Self {
+        Self { chunking, salt, edge: Vec::new() }
     }
 
     /// Adds a block. If that completes a pointer block, the caller must push the returned block next.
@@ -151,7 +151,7 @@ impl<T> Builder<T> {
         let (described, children): (Vec<Child>, _) = std::mem::take(&mut self.edge[height]).into_iter().unzip();
         let bytes = described.iter().map(|child| child.subtree.bytes).sum();
         let itself = Child {
-            address: Address::of(self.domain, &described, &[]),
+            address: Address::of(self.salt, &described, &[]),
             subtree: Subtree { height: height as u8 + 1, bytes },
         };
         Pointer { itself, children }
@@ -163,13 +163,13 @@ mod tests {
     use super::*;
 
     fn leaf(number: u32) -> Child {
-        let address = Address::of(Domain::SHARED, &[], &number.to_le_bytes());
+        let address = Address::of(Salt::default(), &[], &number.to_le_bytes());
         Child { address, subtree: Subtree { height: 0, bytes: 4 } }
     }
 
     /// Every pointer block with its number of children. The last is the top.
     fn pointers(chunking: Chunking, leaves: impl IntoIterator<Item = u32>) -> Vec<(Child, usize)> {
-        let (mut builder, mut pointers) = (Builder::new(chunking, Domain::SHARED), Vec::new());
+        let (mut builder, mut pointers) = (Builder::new(chunking, Salt::default()), Vec::new());
         let mut leaves = leaves.into_iter();
         loop {
             let mut completed = match leaves.next() {
@@ -191,11 +191,11 @@ mod tests {
         let pointers = pointers(Chunking::STANDARD, 0..400);
         assert_eq!(
             pointers.iter().map(|(_, children)| *children).collect::<Vec<_>>(),
-            [26, 43, 65, 47, 34, 71, 23, 40, 33, 18, 10]
+            [41, 24, 29, 37, 53, 34, 44, 22, 94, 22, 10]
         );
         assert_eq!(
             pointers.last().unwrap().0.address.to_string(),
-            "d33a9a30eadbb66df52131c323bd60697ab621c5e28695fc63846b7cb1c70036"
+            "2c37fa3e59dda6db57ecc26125d400d1c7bf7e0d1cba4e64450e2c84f3e8516b"
         );
     }
 

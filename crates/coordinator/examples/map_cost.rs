@@ -25,6 +25,7 @@ fn main() {
     let mut map = placement::form(
         GridId(1),
         ReceiptKey([7; 32]),
+        Default::default(),
         Settings { slots_per_node: 0, ..Settings::default() },
         0,
         &reports,

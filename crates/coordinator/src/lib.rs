@@ -40,7 +40,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use gridvault_api::{AdminReply, RegistryFault, Status, Ungoverned};
-use gridvault_block::ReceiptKey;
+use gridvault_block::{ReceiptKey, Salt};
 use gridvault_platform::{Platform, Registry, Service};
 use gridvault_protocol::{
     SLOTS,
@@ -80,6 +80,8 @@ pub struct CoordinatorConfig {
     pub name: String,
     /// A new grid is formed once this many nodes have registered, and never with fewer than 12.
     pub form_at: usize,
+    /// The salt of the grid, if this coordinator forms one. Draw it at random.
+    pub salt: Salt,
     /// These replace the map's when this coordinator becomes active, except for the budget, which is set live.
     pub settings: Settings,
 }
@@ -200,8 +202,8 @@ impl Coordinator {
         }
         let host = &self.platform.host;
         let (grid, now_ms, settings) = (GridId(host.random()), host.wall_clock_ms(), self.config.settings.clone());
-        let key = ReceiptKey(std::array::from_fn(|_| host.random() as u8));
-        let Some(map) = host.compute(move || placement::form(grid, key, settings, now_ms, &nodes)).await else {
+        let (key, salt) = (ReceiptKey(std::array::from_fn(|_| host.random() as u8)), self.config.salt);
+        let Some(map) = host.compute(move || placement::form(grid, key, salt, settings, now_ms, &nodes)).await else {
             return Ok(None);
         };
         tracing::info!(nodes = map.nodes.len(), supernodes = map.supernodes.len(), "forming a new grid");

@@ -7,7 +7,7 @@ use gridvault_api::{
     Amendment, Condition, Deletion, Error, GridInfo, ListRequest, Listing, Lock, NewBlock, Placement, RequestId,
     Result, Retention, Root, RootRequest, Serial, StoredBlock, Until, Version,
 };
-use gridvault_block::{Address, Block, Child, Codec, Compressed, Domain, Epoch, Receipt, Subtree};
+use gridvault_block::{Address, Block, Child, Codec, Compressed, Domain, Epoch, Receipt, Salt, Subtree};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::proto::{self, write_root_request};
@@ -53,6 +53,18 @@ impl Wire for Address {
 
     fn decode(bytes: Bytes) -> Result<Self> {
         exactly(&bytes, "an address").map(Self)
+    }
+}
+
+impl Wire for Salt {
+    type Message = Bytes;
+
+    fn encode(self) -> Bytes {
+        Bytes::copy_from_slice(&self.0)
+    }
+
+    fn decode(bytes: Bytes) -> Result<Self> {
+        exactly(&bytes, "a salt").map(Self)
     }
 }
 
@@ -177,6 +189,7 @@ impl Wire for GridInfo {
         };
         proto::HelloReply {
             domain: self.domain.0,
+            salt: self.salt.encode(),
             placement: placement.into(),
             epoch: self.epoch.0,
             gateways: self.gateways,
@@ -188,7 +201,13 @@ impl Wire for GridInfo {
             proto::Placement::Exact => Placement::Exact,
             proto::Placement::Grouped => Placement::Grouped,
         };
-        Ok(Self { domain: Domain(reply.domain), placement, epoch: Epoch(reply.epoch), gateways: reply.gateways })
+        Ok(Self {
+            domain: Domain(reply.domain),
+            salt: Wire::decode(reply.salt)?,
+            placement,
+            epoch: Epoch(reply.epoch),
+            gateways: reply.gateways,
+        })
     }
 }
 
@@ -205,6 +224,7 @@ impl Wire for Root {
             metadata: self.metadata,
             annotation: self.annotation,
             domain: self.domain.0,
+            salt: self.salt.encode(),
             token: self.token.0,
             locked_until_ms: self.locked_until_ms,
             held_until_ms: self.held_until_ms,
@@ -221,6 +241,7 @@ impl Wire for Root {
             metadata: root.metadata,
             annotation: root.annotation,
             domain: Domain(root.domain),
+            salt: Wire::decode(root.salt)?,
             token: Serial(root.token),
             locked_until_ms: root.locked_until_ms,
             held_until_ms: root.held_until_ms,

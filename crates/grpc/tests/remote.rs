@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use gridvault_api::{Pace, *};
-use gridvault_block::{Address, Block, Child, Compressed, Domain, Epoch, Receipt, Subtree};
+use gridvault_block::{Address, Block, Child, Compressed, Domain, Epoch, Receipt, Salt, Subtree};
 use gridvault_grpc::{Remote, Traffic, proto};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use prost::Message;
@@ -50,6 +50,7 @@ fn root_telling(key: Key, question: impl std::fmt::Debug) -> Root {
         time_ms: 3,
         metadata,
         domain: Domain(4),
+        salt: Salt([4; 16]),
         token: gridvault_api::Serial(5),
         locked_until_ms: 6,
         held_until_ms: 7,
@@ -72,6 +73,7 @@ impl BlockApi for Mirror {
         self.failure.clone().map_or(
             Ok(GridInfo {
                 domain: Domain(1),
+                salt: Salt([1; 16]),
                 placement: Default::default(),
                 epoch: Epoch(2),
                 gateways: vec!["a:1".into()],
@@ -89,7 +91,11 @@ impl BlockApi for Mirror {
         self.writes_held.subscribe().wait_for(|held| !held).await.unwrap();
         let tell = |new: NewBlock| {
             let children: Vec<_> = new.children.iter().chain([&receipt(new.address)]).map(Receipt::child).collect();
-            receipt(Address::of(Domain(new.compressed.data_bytes), &children, &new.compressed.bytes))
+            receipt(Address::of(
+                Salt::default().of_domain(Domain(new.compressed.data_bytes)),
+                &children,
+                &new.compressed.bytes,
+            ))
         };
         Ok(blocks.into_iter().map(tell).collect())
     }

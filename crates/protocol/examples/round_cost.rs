@@ -10,7 +10,7 @@
 use std::{collections::HashMap, error::Error, fs::File, io, os::unix::fs::FileExt, sync::Arc, time::Instant};
 
 use gridvault_api::{Deletion, RequestId, Retention, RootRequest, Version};
-use gridvault_block::{Address, Child, Codec, Domain, ReceiptKey, Subtree};
+use gridvault_block::{Address, Child, Codec, Domain, ReceiptKey, Salt, Subtree};
 use gridvault_protocol::{
     erasure::Payload,
     limits::Limits,
@@ -65,7 +65,7 @@ impl Grid {
     fn store(&mut self, name: [u64; 4], height: u8, children: Vec<Address>) -> Address {
         let subtree = Subtree { height: height.saturating_sub(1), bytes: 0 };
         let children: Vec<_> = children.into_iter().map(|address| Child { address, subtree }).collect();
-        let address = Address::of(Domain::SHARED, &children, name.map(u64::to_le_bytes).as_flattened());
+        let address = Address::of(Salt::default(), &children, name.map(u64::to_le_bytes).as_flattened());
         let at = supernode(&address);
         if self.states[at].index.get(&address).is_none() {
             let payload = Payload { codec: Codec::Raw, data_bytes: 36, compressed_bytes: 36, digest: 0 };

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use gridvault_api::{AuditEvent, Grant, NewToken, RootRequest, Serial};
-use gridvault_block::{Address, Child, Domain, Epoch, Subtree};
+use gridvault_block::{Address, Child, Domain, Epoch, Salt, Subtree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -145,6 +145,8 @@ pub enum Record {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub by: Arc<Grant>,
+    /// The salt of that grant's domain.
+    pub salt: Salt,
     /// The time by the leader's clock, unless that clock is far from its peers'.
     pub time_ms: u64,
     /// The time by the clocks of most peers, so that one wrong clock cannot expire a lock. Set only for requests that
@@ -154,7 +156,7 @@ pub struct Stamp {
 
 impl Default for Stamp {
     fn default() -> Self {
-        Self { by: Grant::founder().into(), time_ms: 0, witnessed_ms: None }
+        Self { by: Grant::founder().into(), salt: Salt::default(), time_ms: 0, witnessed_ms: None }
     }
 }
 

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use gridvault_api::Placement;
-use gridvault_block::{Address, Domain, Epoch, ReceiptKey};
+use gridvault_block::{Address, Domain, Epoch, ReceiptKey, Salt};
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -78,6 +78,8 @@ pub struct Map {
     /// The map's ancestry. Two registries can give the same version to different maps, and this tells them apart.
     pub lineage: Lineage,
     pub receipt_key: ReceiptKey,
+    /// Drawn at random when the grid is formed. See [`Self::salt_of`].
+    pub salt: Salt,
     pub settings: Settings,
     /// Like `supernodes`, a persistent map: it shares unchanged entries with earlier versions, so copies and
     /// comparisons cost only as much as has changed.
@@ -121,6 +123,12 @@ impl Map {
     pub fn supernode_of(&self, address: &Address) -> Option<&Supernode> {
         let (_, supernode) = self.supernodes.get_prev(&Prefix::of(address))?;
         supernode.prefix.contains(address).then_some(supernode)
+    }
+
+    /// The salt of a domain's addresses. A client never states one, so it cannot store a block at an address of another
+    /// domain.
+    pub fn salt_of(&self, domain: Domain) -> Salt {
+        self.salt.of_domain(domain)
     }
 
     pub fn placement(&self, domain: Domain) -> Placement {

@@ -11,7 +11,7 @@ use std::{
 };
 
 use gridvault_api::{Deletion, Key, RequestId, Retention, RootRequest, Version};
-use gridvault_block::{Address, Child, Codec, Domain, Epoch, Receipt, Subtree};
+use gridvault_block::{Address, Child, Codec, Domain, Epoch, Receipt, Salt, Subtree};
 use gridvault_protocol::{
     checkpoint::{Children, Delta, Reader, Run, Writer},
     erasure::Payload,
@@ -460,7 +460,8 @@ impl Dice {
 
 fn random_world(dice: &mut Dice) -> World {
     let blocks = 0..3 + dice.below(8);
-    let addresses = blocks.clone().map(|block| Address::of(Domain::SHARED, &[], &[block as u8, dice.below(256) as u8]));
+    let addresses =
+        blocks.clone().map(|block| Address::of(Salt::default(), &[], &[block as u8, dice.below(256) as u8]));
     let addresses = addresses.collect();
     // A parent may name a child twice.
     let children = blocks.map(|block| (0..dice.below(4).min(block)).map(|_| dice.below(block)).collect()).collect();

@@ -178,7 +178,7 @@ impl Machine {
 pub type Image = Vec<(String, Vec<u8>)>;
 
 pub fn start_coordinator(process: &Arc<Process>, registry: &Arc<SimRegistry>, settings: Settings, tap: Tap) {
-    let config = CoordinatorConfig { name: COORDINATOR.into(), form_at: 12, settings };
+    let config = CoordinatorConfig { name: COORDINATOR.into(), form_at: 12, salt: Default::default(), settings };
     process.world.wires.listen(process, Coordinator::start(config, tapped(process, tap), registry.connect(process)));
 }
 

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_api::{Gate, Gateway, Grant, TokenKey};
-use gridvault_block::Epoch;
+use gridvault_block::{Domain, Epoch, Salt};
 use gridvault_coordinator::{Coordinator, CoordinatorConfig, MAP_KEY, decode_map};
 use gridvault_node::{Node, NodeConfig};
 use gridvault_protocol::{
@@ -26,6 +26,11 @@ use crate::{
 
 /// Every simulated grid asks for tokens, and signs them with this.
 pub const TOKEN_KEY: TokenKey = TokenKey([7; 32]);
+
+/// Every simulated grid has the default salt, so that a test can compute addresses without asking.
+pub(crate) fn salt_of(domain: Domain) -> Salt {
+    Salt::default().of_domain(domain)
+}
 
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -303,7 +308,8 @@ impl Grid {
 
     async fn run_coordinator(self: Arc<Self>, process: Arc<Process>, registry: Arc<SimRegistry>) {
         let Shape { nodes, settings, .. } = self.shape.clone();
-        let config = CoordinatorConfig { name: process.name.clone(), form_at: nodes, settings };
+        let config =
+            CoordinatorConfig { name: process.name.clone(), form_at: nodes, salt: Default::default(), settings };
         let coordinator = Coordinator::start(config, process.platform(), registry.connect(&process));
         if self.coordinators().contains(&process.name) {
             self.world.wires.listen(&process, coordinator);

@@ -287,6 +287,7 @@ mod tests {
             metadata: Bytes::new(),
             annotation: Bytes::new(),
             domain: Domain::SHARED,
+            salt: Default::default(),
             token: Grant::founder().serial,
             locked_until_ms: 0,
             held_until_ms: 0,

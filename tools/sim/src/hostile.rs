@@ -22,6 +22,7 @@ use gridvault_block::{
 
 use crate::{
     grid::TOKEN_KEY,
+    grid::salt_of,
     user::{User, key},
     workload::{await_epoch, blank_request, retain, store},
 };
@@ -134,7 +135,7 @@ async fn write_root(user: &User, request: RootRequest) -> Result<Option<gridvaul
 
 fn block(user: &User, data: Bytes, children: Vec<Receipt>) -> NewBlock {
     let described = children.iter().map(Receipt::child).collect();
-    let address = Block { children: described, data: data.clone() }.address(user.grant.domain);
+    let address = Block { children: described, data: data.clone() }.address(salt_of(user.grant.domain));
     NewBlock { address, children, compressed: Compressed::raw(data) }
 }
 

@@ -19,6 +19,7 @@ use tokio::time::sleep;
 use crate::{
     Check,
     grid::Grid,
+    grid::salt_of,
     history::Refusal,
     rights::{self, Right},
     world::{Direction, Miss, Process},
@@ -235,7 +236,7 @@ impl BlockApi for Link {
                 let domain = link.grid.transcript.domain_of(&address).unwrap_or(Domain::SHARED);
                 let foreign = || format!("{:?} has read {address:?} of {domain:?}", link.grant);
                 link.expect(rights::sees(&link.grant, domain).then_some(()).ok_or_else(foreign));
-                let verified = block.clone().verify(domain, address);
+                let verified = block.clone().verify(salt_of(domain), address);
                 link.expect(verified.map(drop).map_err(|bad| format!("P1: a read returned wrong bytes: {bad}")));
             }
             link.transfer(Direction::Out, blocks.iter().map(|block| &block.compressed)).await;

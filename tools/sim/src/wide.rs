@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use gridvault_api::{self as api, BlockApi, NewBlock, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Address, Compressed, Domain, MAX_HEIGHT, Receipt};
+use gridvault_block::{Address, Compressed, MAX_HEIGHT, Receipt, Salt};
 
 use crate::{
     user::{User, key},
@@ -65,7 +65,7 @@ fn block(dice: &Dice, children: Vec<Receipt>, aimed: bool) -> NewBlock {
     let described: Vec<_> = children.iter().map(Receipt::child).collect();
     loop {
         let data = Bytes::from(dice.bytes(8));
-        let address = Address::of(Domain::SHARED, &described, &data);
+        let address = Address::of(Salt::default(), &described, &data);
         if !aimed || address.0[0] >= 0xe0 {
             return NewBlock { address, children, compressed: Compressed::raw(data) };
         }

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{
     access::{AccessActivity, PREFIXES},
     grid::TOKEN_KEY,
+    grid::salt_of,
     hostile::Attack,
     rights,
     user::{User, key},
@@ -217,7 +218,8 @@ pub async fn retain(user: &User, key: Key, receipt: Receipt) -> api::Result<Root
 pub async fn store(user: &User, data: Bytes, children: Vec<Receipt>) -> api::Result<Receipt> {
     let dice = &user.grid.world.dice;
     let compressed = if dice.chance(0.5) { Compressed::new(&data) } else { Compressed::raw(data.clone()) };
-    let address = Block { children: children.iter().map(Receipt::child).collect(), data }.address(user.grant.domain);
+    let address =
+        Block { children: children.iter().map(Receipt::child).collect(), data }.address(salt_of(user.grant.domain));
     if dice.chance(0.7)
         && let [Some(hit)] = user.call(|link| async move { link.query(vec![address]).await }).await?[..]
     {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use gridvault_api::{AdminCommand, NewBlock, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Address, Compressed, Domain, Receipt, Subtree};
+use gridvault_block::{Address, Compressed, Domain, Receipt, Salt, Subtree};
 use gridvault_node::{Node, NodeConfig, inspect::Inspector};
 use gridvault_platform::{Files, Network};
 use gridvault_protocol::{
@@ -170,7 +170,7 @@ fn a_client_that_describes_more_bytes_than_can_be_counted_harms_no_status() {
         let mut children = Vec::<Receipt>::new();
         for _ in 0..8 {
             let described: Vec<_> = children.iter().map(Receipt::child).collect();
-            let (address, compressed) = (Address::of(Domain::SHARED, &described, b"x"), Compressed::raw("x".into()));
+            let (address, compressed) = (Address::of(Salt::default(), &described, b"x"), Compressed::raw("x".into()));
             children = gateway.write(vec![NewBlock { address, children, compressed }], Pace::Prompt).await?.repeat(512);
         }
         let receipt = children[0];

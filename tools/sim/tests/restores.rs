@@ -163,7 +163,7 @@ fn a_streams_pointer_block_is_read_without_any_fragment() {
     grid.hold(Leg::Request, |_, _: ReadFragments| true);
     let read = || {
         let block = grid.finish(grid.begin_read_at(&peers[5], vec![root.address])).unwrap().remove(0);
-        assert!(!block.verify(root.domain, root.address).unwrap().children.is_empty());
+        assert!(!block.verify(root.salt, root.address).unwrap().children.is_empty());
     };
     read();
     grid.strike(&[grid.coordinators(), peers[..1].to_vec()].concat(), ProcessFault::Kill);

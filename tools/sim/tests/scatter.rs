@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridvault_api::{NewBlock, Pace};
-use gridvault_block::{Block, Compressed, Domain};
+use gridvault_block::{Block, Compressed, Salt};
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::leader::Write;
 use tokio::time::Instant;
@@ -19,7 +19,7 @@ fn large_grid() -> SimGrid {
 /// For most supernodes.
 fn new_blocks(grid: &SimGrid) -> Vec<NewBlock> {
     let leaf = |data: bytes::Bytes| NewBlock {
-        address: Block::leaf(data.clone()).address(Domain::SHARED),
+        address: Block::leaf(data.clone()).address(Salt::default()),
         children: Vec::new(),
         compressed: Compressed::raw(data),
     };

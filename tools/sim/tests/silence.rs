@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gridvault_api::{AdminCommand, Error, Gateway, Key, NewBlock, Pace};
-use gridvault_block::{Address, Block, Compressed, Domain};
+use gridvault_block::{Address, Block, Compressed, Salt};
 use gridvault_protocol::map::Slot;
 use gridvault_sim::{Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
@@ -28,7 +28,7 @@ fn terms(grid: &SimGrid) -> u64 {
 
 fn leaf(grid: &SimGrid) -> NewBlock {
     let data = grid.data(500);
-    let address = Block::leaf(data.clone()).address(Domain::SHARED);
+    let address = Block::leaf(data.clone()).address(Salt::default());
     NewBlock { address, children: Vec::new(), compressed: Compressed::raw(data) }
 }
 

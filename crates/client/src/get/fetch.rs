@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridvault_api::{self as api, StoredBlock};
-use gridvault_block::{Address, Block, Codec, Domain};
+use gridvault_block::{Address, Block, Codec, Salt};
 use gridvault_platform::completion;
 
 use crate::{
@@ -42,8 +42,8 @@ pub(crate) struct Checking {
 }
 
 /// Fetches and verifies the wanted blocks, and returns them in order.
-pub(crate) async fn read(session: &Session, domain: Domain, wanted: &[Wanted]) -> Result<Vec<Block>> {
-    fetch(session, wanted).await?.check(session, domain, wanted).or_read_again(session, domain, wanted).await
+pub(crate) async fn read(session: &Session, salt: Salt, wanted: &[Wanted]) -> Result<Vec<Block>> {
+    fetch(session, wanted).await?.check(session, salt, wanted).or_read_again(session, salt, wanted).await
 }
 
 /// Fetches each distinct block once. Stops early at a reply that has a block of the wrong size.
@@ -84,17 +84,17 @@ fn strip_padding(reply: &mut [StoredBlock]) {
 
 impl Fetched {
     /// Starts to decompress and verify the `wanted` blocks, on another core.
-    pub fn check(&self, session: &Session, domain: Domain, wanted: &[Wanted]) -> Checking {
+    pub fn check(&self, session: &Session, salt: Salt, wanted: &[Wanted]) -> Checking {
         let stored: Vec<_> = wanted.iter().map(|wanted| (*wanted, self.blocks.get(&wanted.0).cloned())).collect();
         let (done, outcome) = completion();
-        session.client.host.compute_boxed(Box::new(move || done.send(check(domain, stored))));
+        session.client.host.compute_boxed(Box::new(move || done.send(check(salt, stored))));
         Checking { turn: self.turn, outcome: Box::pin(outcome) }
     }
 }
 
 impl Checking {
     /// Waits for the verified blocks. If any is corrupt, fails over to another gateway and fetches them again.
-    pub async fn or_read_again(mut self, session: &Session, domain: Domain, wanted: &[Wanted]) -> Result<Vec<Block>> {
+    pub async fn or_read_again(mut self, session: &Session, salt: Salt, wanted: &[Wanted]) -> Result<Vec<Block>> {
         let mut wrong_replies = 0;
         loop {
             match self.outcome.await {
@@ -102,7 +102,7 @@ impl Checking {
                     tracing::warn!(%error, "asking another gateway");
                     session.client.gateways.failed(self.turn);
                     wrong_replies += 1;
-                    self = fetch(session, wanted).await?.check(session, domain, wanted);
+                    self = fetch(session, wanted).await?.check(session, salt, wanted);
                 }
                 outcome => return outcome,
             }
@@ -127,14 +127,14 @@ async fn read_some(session: &Session, addresses: &[Address]) -> Result<Vec<Store
 }
 
 /// Decompresses and verifies blocks. A repeated block is decompressed only once.
-fn check(domain: Domain, stored: Vec<(Wanted, Option<StoredBlock>)>) -> Result<Vec<Block>> {
+fn check(salt: Salt, stored: Vec<(Wanted, Option<StoredBlock>)>) -> Result<Vec<Block>> {
     let mut checked = BTreeMap::<Address, Block>::new();
     let check = |((address, bytes), block): (Wanted, Option<StoredBlock>)| {
         let block = block.filter(|block| has_size(block, bytes)).ok_or_else(|| not_as_described(address))?;
         if let Some(block) = checked.get(&address) {
             return Ok(block.clone());
         }
-        let block = block.verify(domain, address).map_err(|bad| Error::Broken(bad.to_string()))?.into_block();
+        let block = block.verify(salt, address).map_err(|bad| Error::Broken(bad.to_string()))?.into_block();
         checked.insert(address, block.clone());
         Ok(block)
     };
@@ -164,6 +164,6 @@ mod tests {
         strip_padding(&mut reply);
         let [stored] = reply;
         assert_eq!(stored.compressed.bytes.len(), 100);
-        assert!(stored.verify(Domain::SHARED, block.address(Domain::SHARED)).is_ok());
+        assert!(stored.verify(Salt::default(), block.address(Salt::default())).is_ok());
     }
 }

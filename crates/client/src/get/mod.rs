@@ -13,7 +13,7 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use gridvault_api::{self as api, Root};
-use gridvault_block::Domain;
+use gridvault_block::Salt;
 use tokio::sync::{mpsc, oneshot};
 
 use self::fetch::{Fetched, fetch, read, wanted};
@@ -53,13 +53,13 @@ impl Client {
         let range = range.start.min(root.bytes)..range.end.min(root.bytes);
         let left_bytes = range.end.saturating_sub(range.start);
         let (jobs, receiver) = mpsc::channel(JOBS);
-        let (top, domain) = (Part::top(root), root.domain);
+        let (top, salt) = (Part::top(root), root.salt);
         let restore = Restore { session: Arc::new(Session::new(self)), range };
         self.host.spawn(async move {
             tokio::select! {
                 biased;
                 () = jobs.closed() => {}
-                restored = restore.run(domain, top, &jobs) => if let Err(error) = restored {
+                restored = restore.run(salt, top, &jobs) => if let Err(error) = restored {
                     drop(jobs.send(async { Err(error) }.boxed()).await);
                 }
             }
@@ -133,13 +133,13 @@ struct Unvisited {
 }
 
 impl Restore {
-    async fn run(&self, domain: Domain, top: Part, jobs: &mpsc::Sender<PendingResult<Vec<Bytes>>>) -> Result<()> {
+    async fn run(&self, salt: Salt, top: Part, jobs: &mpsc::Sender<PendingResult<Vec<Bytes>>>) -> Result<()> {
         if self.range.is_empty() {
             return Ok(());
         }
         // The first call also discovers the grid's other gateways.
-        self.session.domain().await?;
-        let block = read(&self.session, domain, &wanted([&top])).await?.swap_remove(0);
+        self.session.salt().await?;
+        let block = read(&self.session, salt, &wanted([&top])).await?.swap_remove(0);
         if !is_of_a_stream(&block) {
             return Err(Error::NotAStream);
         }
@@ -152,13 +152,13 @@ impl Restore {
         let top = Unvisited { part: top, children: Some(top.children(&block)?) };
         let (batches, fetched) = mpsc::channel(BATCHES - 1);
         let walking = async move {
-            if let Err(error) = self.walk(domain, top, &batches).await {
+            if let Err(error) = self.walk(salt, top, &batches).await {
                 // The error is queued like a batch, so that the reader still gets all the data before it.
                 drop(batches.send(async { Err(error) }.boxed()).await);
             }
             Ok(())
         };
-        futures::future::try_join(walking, self.decompress(domain, fetched, jobs)).await.map(drop)
+        futures::future::try_join(walking, self.decompress(salt, fetched, jobs)).await.map(drop)
     }
 
     fn batch_bytes(&self) -> u64 {
@@ -174,7 +174,7 @@ impl Restore {
     }
 
     /// Walks the tree depth first, and starts a fetch for each batch of leaves.
-    async fn walk(&self, domain: Domain, top: Unvisited, batches: &mpsc::Sender<PendingResult<Batch>>) -> Result<()> {
+    async fn walk(&self, salt: Salt, top: Unvisited, batches: &mpsc::Sender<PendingResult<Batch>>) -> Result<()> {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         let mut sessions = self.sessions();
         // The blocks still to be visited. The next is on top.
@@ -185,7 +185,7 @@ impl Restore {
                 stack.extend(within.rev().map(|part| Unvisited { part, children: None }));
             } else if !next.part.is_leaf() {
                 stack.push(next);
-                self.read_pointers(domain, &mut stack).await?;
+                self.read_pointers(salt, &mut stack).await?;
             } else {
                 bytes += next.part.child.subtree.bytes;
                 batch.push(next.part);
@@ -205,11 +205,11 @@ impl Restore {
     }
 
     /// Reads the pointer block on top of the stack, and those that come right after it.
-    async fn read_pointers(&self, domain: Domain, stack: &mut [Unvisited]) -> Result<()> {
+    async fn read_pointers(&self, salt: Salt, stack: &mut [Unvisited]) -> Result<()> {
         let unread = stack.iter_mut().rev().take_while(|next| !next.part.is_leaf() && next.children.is_none());
         let pointers: Vec<_> = unread.take(POINTERS_AHEAD).collect();
         let wanted = wanted(pointers.iter().map(|pointer| &pointer.part));
-        for (pointer, block) in pointers.into_iter().zip(read(&self.session, domain, &wanted).await?) {
+        for (pointer, block) in pointers.into_iter().zip(read(&self.session, salt, &wanted).await?) {
             pointer.children = Some(pointer.part.children(&block)?);
         }
         Ok(())
@@ -217,7 +217,7 @@ impl Restore {
 
     async fn decompress(
         &self,
-        domain: Domain,
+        salt: Salt,
         mut batches: mpsc::Receiver<PendingResult<Batch>>,
         jobs: &mpsc::Sender<PendingResult<Vec<Bytes>>>,
     ) -> Result<()> {
@@ -232,9 +232,9 @@ impl Restore {
                     job.push(leaf);
                 }
                 let (session, range, wanted) = (session.clone(), self.range.clone(), wanted(&job));
-                let checking = fetched.check(&session, domain, &wanted);
+                let checking = fetched.check(&session, salt, &wanted);
                 permit.send(Box::pin(async move {
-                    let blocks = checking.or_read_again(&session, domain, &wanted).await?;
+                    let blocks = checking.or_read_again(&session, salt, &wanted).await?;
                     job.iter().zip(&blocks).map(|(leaf, block)| leaf.data_within(block, &range)).collect()
                 }));
             }

@@ -26,14 +26,14 @@ impl Client {
 
     async fn verify_any_tree(&self, root: &Root, progress: &Progress) -> Result<()> {
         let session = Session::new(self);
-        let domain = root.domain;
+        let salt = root.salt;
         let mut unread = vec![(root.address, None)];
         // Each pointer block is visited once: a few that share their children can form more paths than could ever be
         // walked.
         let mut pointers = BTreeSet::new();
         while !unread.is_empty() {
             let wanted = unread.split_off(unread.len().saturating_sub(BLOCKS_AT_ONCE));
-            for ((address, _), block) in wanted.iter().zip(read(&session, domain, &wanted).await?) {
+            for ((address, _), block) in wanted.iter().zip(read(&session, salt, &wanted).await?) {
                 if block.children.is_empty() {
                     progress.done.add(block.data.len() as u64);
                 } else if pointers.insert(*address) {

@@ -15,7 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use gridvault_block::{Address, Domain, Subtree};
+use gridvault_block::{Address, Salt, Subtree};
 use gridvault_platform::{Completion, Host, completion};
 use parking_lot::Mutex;
 
@@ -32,22 +32,22 @@ pub(crate) struct Leaf {
 }
 
 impl Leaf {
-    pub fn new(domain: Domain, data: Bytes) -> Self {
+    pub fn new(salt: Salt, data: Bytes) -> Self {
         let subtree = Subtree { height: 0, bytes: data.len() as u64 };
-        Self { child: Child { address: Address::of(domain, &[], &data), subtree }, data: Some(data) }
+        Self { child: Child { address: Address::of(salt, &[], &data), subtree }, data: Some(data) }
     }
 }
 
 /// Returns the leaves of the portion `first` and of the rest of `source`, in order.
 pub(super) fn leaves<'a>(
     client: &'a Client,
-    domain: Domain,
+    salt: Salt,
     first: Portion,
     source: &'a mut Source<'_>,
 ) -> impl Stream<Item = Result<Vec<Leaf>>> + Send + 'a {
     let queue = JobQueue { idle: Some(Chunker::new(client.options.chunking)), next: 0, waiting: BTreeMap::new() };
     let pipeline =
-        Arc::new(Pipeline { host: client.host.clone(), domain, queue: Mutex::new(queue), has_ended: false.into() });
+        Arc::new(Pipeline { host: client.host.clone(), salt, queue: Mutex::new(queue), has_ended: false.into() });
     let jobs =
         stream::unfold((pipeline, 0, Some(first), source), move |(pipeline, number, first, source)| async move {
             let reads_ahead = first.is_none() && matches!(source, Source::Seekable { .. });
@@ -81,7 +81,7 @@ impl Options {
 /// The jobs of one stream, which take turns to use its chunker.
 struct Pipeline {
     host: Arc<dyn Host>,
-    domain: Domain,
+    salt: Salt,
     queue: Mutex<JobQueue>,
     /// Once one portion has reached the end, later portions are ignored. A growing file may have data there, after a
     /// gap.
@@ -153,7 +153,7 @@ impl Pipeline {
             false => cut(&mut chunker, portion),
         });
         self.start(self.change(|queue| queue.idle = Some(chunker)));
-        finish.send(cut.map(|cut| hash(self.domain, cut)));
+        finish.send(cut.map(|cut| hash(self.salt, cut)));
     }
 }
 
@@ -172,7 +172,7 @@ fn cut(chunker: &mut Chunker, portion: Portion) -> Vec<Piece> {
     cut
 }
 
-fn hash(domain: Domain, cut: Vec<Piece>) -> Vec<Leaf> {
+fn hash(salt: Salt, cut: Vec<Piece>) -> Vec<Leaf> {
     let mut leaves: Vec<Leaf> = Vec::with_capacity(cut.len());
     for piece in cut {
         leaves.push(match (piece, leaves.last()) {
@@ -180,7 +180,7 @@ fn hash(domain: Domain, cut: Vec<Piece>) -> Vec<Leaf> {
             (Piece::Data(data), Some(last)) if last.data.as_ref() == Some(&data) => {
                 Leaf { child: last.child, data: Some(data) }
             }
-            (Piece::Data(data), _) => Leaf::new(domain, data),
+            (Piece::Data(data), _) => Leaf::new(salt, data),
             (Piece::Stored(child), _) => Leaf { child, data: None },
             (Piece::Cut | Piece::Omission, _) => continue,
         });

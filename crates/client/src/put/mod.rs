@@ -40,7 +40,7 @@ use futures::{
     stream,
 };
 use gridvault_api::{self as api, Deletion, INCOMPLETE_MARKER, Key, Lock, MAX_METADATA_BYTES, Retention, Root, Until};
-use gridvault_block::{Domain, Receipt};
+use gridvault_block::{Receipt, Salt};
 use tokio::{sync::mpsc, time::sleep};
 
 use self::{
@@ -140,10 +140,10 @@ impl Client {
             return Err(invalid(format!("the metadata is over the limit of {MAX_METADATA_BYTES} bytes")));
         }
         let session = Session::new(self);
-        let domain = session.domain().await?;
+        let salt = session.salt().await?;
         let progress = &options.progress;
         let first = input.first(self).await?;
-        let put = Put { session: &session, domain, key, options: &options };
+        let put = Put { session: &session, salt, key, options: &options };
         let root = if first.is_last { put.small(first, &mut input).await } else { put.run(first, &mut input).await }?;
         progress.done.raise_to(root.bytes);
         Ok(Stored {
@@ -161,15 +161,15 @@ impl Client {
     /// Nothing renews the returned receipt, so pass it to [`Client::change`] at once.
     pub async fn store(&self, _key: &Key, source: impl Stream<Item = io::Result<Bytes>> + Send) -> Result<Receipt> {
         let session = Session::new(self);
-        let domain = session.domain().await?;
+        let salt = session.salt().await?;
         let mut input =
             Source::Stream(Input::new(source.map_ok(Piece::Data), self.options.job_bytes(), Arc::default()));
         let first = input.first(self).await?;
         if !first.is_last {
-            return store_leaves(&session, false, leaves(self, domain, first, &mut input)).await;
+            return store_leaves(&session, false, leaves(self, salt, first, &mut input)).await;
         }
         for _ in 0..MAX_TRIES {
-            match store_leaves(&session, true, leaves(self, domain, first.clone(), &mut input)).await {
+            match store_leaves(&session, true, leaves(self, salt, first.clone(), &mut input)).await {
                 Err(error) if error.is_expired() => {}
                 outcome => return outcome,
             }
@@ -184,7 +184,7 @@ impl Client {
 
 struct Put<'a> {
     session: &'a Session,
-    domain: Domain,
+    salt: Salt,
     key: &'a Key,
     options: &'a PutOptions,
 }
@@ -208,7 +208,7 @@ impl Put<'_> {
         let mut keeping = pin!(keep_alive(&upload));
         let top = tokio::select! {
             biased;
-            top = store_tree(&upload, self.domain, leaves(&session.client, self.domain, first, input)) => top?,
+            top = store_tree(&upload, self.salt, leaves(&session.client, self.salt, first, input)) => top?,
             error = &mut keeping => return Err(error),
         };
         // From here a renewal error must not cancel the root request, because the request's outcome would then be
@@ -284,9 +284,9 @@ pub(crate) async fn store_leaves(
     is_small: bool,
     leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send,
 ) -> Result<Receipt> {
-    let (domain, progress) = (session.domain().await?, Progress::default());
+    let (salt, progress) = (session.salt().await?, Progress::default());
     let upload = Upload::new(session, &progress, is_small);
-    let storing = async { upload.top_receipt(&store_tree(&upload, domain, leaves).await?).await };
+    let storing = async { upload.top_receipt(&store_tree(&upload, salt, leaves).await?).await };
     tokio::select! {
         biased;
         receipt = storing => receipt,
@@ -305,11 +305,11 @@ async fn keep_alive(upload: &Upload<'_>) -> Error {
 /// Returns the top block of the tree once every block under it is stored.
 async fn store_tree<'u>(
     upload: &'u Upload<'u>,
-    domain: Domain,
+    salt: Salt,
     leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send,
 ) -> Result<Pending> {
     let (waves, mut to_store) = mpsc::unbounded_channel();
-    let mut tree_builder = TreeBuilder::new(upload, domain, waves);
+    let mut tree_builder = TreeBuilder::new(upload, salt, waves);
     let building = async move {
         tree_builder.push_leaves(leaves).await?;
         Ok(tree_builder.close().await)

@@ -7,7 +7,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt};
-use gridvault_block::Domain;
+use gridvault_block::Salt;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     time::{Instant, timeout_at},
@@ -30,7 +30,7 @@ const LINGER: Duration = Duration::from_millis(250);
 
 pub(super) struct TreeBuilder<'a> {
     upload: &'a Upload<'a>,
-    domain: Domain,
+    salt: Salt,
     builder: Builder<Pending>,
     window: Arc<Semaphore>,
     window_permits: usize,
@@ -42,13 +42,13 @@ pub(super) struct TreeBuilder<'a> {
 }
 
 impl<'a> TreeBuilder<'a> {
-    pub fn new(upload: &'a Upload<'a>, domain: Domain, waves: mpsc::UnboundedSender<Wave<'a>>) -> Self {
+    pub fn new(upload: &'a Upload<'a>, salt: Salt, waves: mpsc::UnboundedSender<Wave<'a>>) -> Self {
         let options = upload.session.client.options;
         let window_permits = (options.window_bytes / PERMIT_BYTES).clamp(1, 1 << 24);
         Self {
             upload,
-            domain,
-            builder: Builder::new(options.chunking, domain),
+            salt,
+            builder: Builder::new(options.chunking, salt),
             window: Arc::new(Semaphore::new(window_permits)),
             window_permits,
             wave: Vec::new(),
@@ -100,7 +100,7 @@ impl<'a> TreeBuilder<'a> {
                     self.upload.write_queue.set_flushing(true);
                     return top;
                 }
-                Closing::Empty => self.push_leaf(Leaf::new(self.domain, Bytes::new())).await,
+                Closing::Empty => self.push_leaf(Leaf::new(self.salt, Bytes::new())).await,
             }
         }
     }

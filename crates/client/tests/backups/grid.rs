@@ -13,7 +13,7 @@ use std::{
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use gridvault_api::{Pace, *};
-use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Receipt, ReceiptKey, Subtree};
+use gridvault_block::{Address, Block, Compressed, Domain, Epoch, Receipt, ReceiptKey, Salt, Subtree};
 use gridvault_client::{Chunking, Client, Options};
 use gridvault_platform::{Host, Job, ProcessUsage};
 use parking_lot::{Mutex, MutexGuard};
@@ -76,7 +76,7 @@ impl Grid {
 
     /// Stores a block as a hostile client might.
     pub fn plant(&self, block: Block) -> Address {
-        let address = block.address(Domain::SHARED);
+        let address = block.address(Salt::default());
         let stored = StoredBlock { children: block.children, compressed: Compressed::new(&block.data) };
         self.state().blocks.insert(address, (stored, Subtree { height: 0, bytes: 0 }));
         address
@@ -97,7 +97,7 @@ impl State {
         block.children.iter().try_for_each(|child| self.honour(child))?;
         let children = block.children.iter().map(Receipt::child).collect();
         let stored = StoredBlock { children, compressed: block.compressed.clone() };
-        let subtree = Subtree::of(stored.clone().verify(Domain::SHARED, block.address)?.data.len(), &stored.children)?;
+        let subtree = Subtree::of(stored.clone().verify(Salt::default(), block.address)?.data.len(), &stored.children)?;
         self.blocks.insert(block.address, (stored, subtree));
         self.written.push(block.address);
         Ok(self.receipt(block.address).unwrap())
@@ -124,6 +124,7 @@ impl State {
                 time_ms: 0,
                 metadata,
                 domain: Default::default(),
+                salt: Default::default(),
                 token: Default::default(),
                 locked_until_ms: 0,
                 held_until_ms: 0,
@@ -170,7 +171,13 @@ impl BlockApi for Door {
     async fn hello(&self) -> Result<GridInfo> {
         let gateways = ["a", "b", "c"].map(String::from).into();
         self.serve("hello", |state| {
-            Ok(GridInfo { domain: Domain::SHARED, placement: Default::default(), epoch: state.epoch, gateways })
+            Ok(GridInfo {
+                domain: Domain::SHARED,
+                salt: Default::default(),
+                placement: Default::default(),
+                epoch: state.epoch,
+                gateways,
+            })
         })
         .await
     }
@@ -212,7 +219,7 @@ impl BlockApi for Door {
     async fn derive(&self, receipt: Receipt, blocks: Vec<Block>) -> Result<Option<Vec<Receipt>>> {
         let derive = |state: &mut State| {
             state.honour(&receipt)?;
-            Ok((!state.suspects_a_loss).then_some(KEY.derive(&receipt, &blocks)?))
+            Ok((!state.suspects_a_loss).then_some(KEY.derive(Salt::default(), &receipt, &blocks)?))
         };
         self.serve("derive", derive).await
     }

@@ -212,6 +212,7 @@ fn root_of(address: Address, bytes: u64) -> Root {
         time_ms: 0,
         metadata: Bytes::new(),
         domain: Default::default(),
+        salt: Default::default(),
         token: Default::default(),
         locked_until_ms: 0,
         held_until_ms: 0,

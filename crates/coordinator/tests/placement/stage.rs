@@ -113,7 +113,8 @@ impl Stage {
 
     pub fn start(&self, name: &str) {
         let (life, form_at) = (CancellationToken::new(), self.0.lock().nodes.len());
-        let config = CoordinatorConfig { name: name.into(), form_at, settings: Settings::default() };
+        let config =
+            CoordinatorConfig { name: name.into(), form_at, salt: Default::default(), settings: Settings::default() };
         let coordinator = Coordinator::start(config, self.process(name, life.clone()), Arc::new(self.clone()));
         self.0.lock().coordinators.insert(name.into(), (coordinator, life));
     }

@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use gridvault_api::{BlockApi, NewBlock, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{Block, Compressed, Domain, Receipt};
+use gridvault_block::{Block, Compressed, Receipt};
 use gridvault_grpc::{ClientConfig, Remote};
 
 use crate::trees::{BACKUP_BLOCKS, FAN_OUT, Tree};
@@ -61,7 +61,7 @@ impl Grid {
     async fn write(&self, number: u64, blocks: &[Block], children: &[Receipt], pace: Pace) -> Result<Vec<Receipt>> {
         let mut children = children.chunks(FAN_OUT as usize);
         let new = |block: &Block| NewBlock {
-            address: block.address(Domain::SHARED),
+            address: block.address(trees::salt()),
             children: children.next().unwrap_or_default().to_vec(),
             compressed: Compressed::raw(block.data.clone()),
         };
@@ -78,7 +78,7 @@ impl Grid {
 
     async fn back_up(&self, backup: u64) -> Result<()> {
         let top = tokio::task::spawn_blocking(move || trees::top_of(backup, drop)).await?;
-        let address = top.address(Domain::SHARED);
+        let address = top.address(trees::salt());
         let receipt = match self.call(backup, |gateway| gateway.query(vec![address])).await?[0] {
             Some(receipt) => receipt,
             None => {
@@ -99,14 +99,14 @@ impl Grid {
         for (number, is_stored) in [(number, true), (number + stored.end, false)] {
             let Tree { leaves, pointers, .. } = Tree::new(number);
             for blocks in [leaves, pointers] {
-                let addresses: Vec<_> = blocks.iter().map(|block| block.address(Domain::SHARED)).collect();
+                let addresses: Vec<_> = blocks.iter().map(|block| block.address(trees::salt())).collect();
                 let receipts = self.call(number, |gateway| gateway.query(addresses.clone())).await?;
                 ensure!(receipts.iter().all(|receipt| receipt.is_some() == is_stored), "tree {number} is misjudged");
                 if read && is_stored {
                     let found = self.call(number, |gateway| gateway.read(addresses[..64].to_vec())).await?;
                     ensure!(found.len() == 64, "tree {number} came back short");
                     for (block, address) in found.into_iter().zip(addresses) {
-                        block.verify(Domain::SHARED, address)?;
+                        block.verify(trees::salt(), address)?;
                     }
                 }
             }
@@ -119,7 +119,7 @@ impl Grid {
         while began.elapsed().as_secs() < seconds {
             // Enough to meet every supernode.
             let blocks: Vec<_> = (0..256).map(|_| trees::leaf(rand::random::<u64>() | 1 << 63)).collect();
-            let (asked, old) = (Instant::now(), vec![trees::leaf(0).address(Domain::SHARED)]);
+            let (asked, old) = (Instant::now(), vec![trees::leaf(0).address(trees::salt())]);
             self.write(0, &blocks, &[], Pace::Prompt).await?;
             let hit = self.call(0, |gateway| gateway.query(old.clone())).await?[0];
             ensure!(hit.is_some(), "an old block is reported missing");
@@ -149,6 +149,9 @@ async fn main() -> Result<()> {
     let config = ClientConfig::read(&dir.join("client.toml"))?;
     let connect = |endpoint: &String| Ok(Remote::new(endpoint, &config.credentials()?, Default::default())?);
     let grid: &Grid = Box::leak(Box::new(Grid(config.gateways.iter().map(connect).collect::<Result<_>>()?)));
+    if !matches!(command, Command::Plant { .. }) {
+        _ = trees::SALT.set(grid.call(0, |gateway| gateway.hello()).await?.salt);
+    }
     match command {
         Command::Fill { blocks } => {
             let backups = blocks.div_ceil(BACKUP_BLOCKS);

@@ -32,7 +32,7 @@ use gridvault_protocol::{
     state::State,
 };
 
-use crate::trees::{FAN_OUT, top_of};
+use crate::trees::{self, FAN_OUT, top_of};
 
 /// One supernode, which must have had no blocks.
 struct Bed {
@@ -54,6 +54,7 @@ pub fn plant(dir: &Path, backups: u64) -> Result<()> {
     }
     let maps = disks.values().filter_map(|(_, disk)| disk.saved_map());
     let map = maps.max_by_key(|map| map.version).context("no disk has a map")?;
+    _ = trees::SALT.set(map.salt_of(Domain::SHARED));
     let mut beds = BTreeMap::new();
     for (prefix, supernode) in &map.supernodes {
         let state = disks[&supernode.leading_slot().owner.disk].1.state(*prefix)?.context("a leader has no log")?;
@@ -71,7 +72,7 @@ pub fn plant(dir: &Path, backups: u64) -> Result<()> {
         {
             let mut shares = BTreeMap::<Prefix, Vec<_>>::new();
             let mut add = |height: u8, block: Block| {
-                let (address, bytes) = (block.address(Domain::SHARED), 9 * FAN_OUT.pow(height.into()));
+                let (address, bytes) = (block.address(trees::salt()), 9 * FAN_OUT.pow(height.into()));
                 let children = (height > 0).then(|| block.children.into());
                 let shape = Shape { domain: Domain::SHARED, subtree: Subtree { height, bytes }, children };
                 let prefix = map.supernode_of(&address).expect("they cover every address").prefix;

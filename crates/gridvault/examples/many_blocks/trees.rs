@@ -1,8 +1,8 @@
 //! The blocks: a backup is 64 trees, a tree 64 pointer blocks, and a pointer block 64 leaves that hold their numbers.
 
-use std::ops::Range;
+use std::{ops::Range, sync::OnceLock};
 
-use gridvault_block::{Block, Child, Domain, Subtree};
+use gridvault_block::{Block, Child, Salt, Subtree};
 
 pub const FAN_OUT: u64 = 64;
 pub const BACKUP_BLOCKS: u64 = 1 + FAN_OUT * (1 + FAN_OUT * (1 + FAN_OUT));
@@ -21,13 +21,20 @@ impl Tree {
     }
 }
 
+/// The salt of the grid's default domain. It is set once, before any block is made.
+pub static SALT: OnceLock<Salt> = OnceLock::new();
+
+pub fn salt() -> Salt {
+    *SALT.get().expect("the grid has been asked for its salt")
+}
+
 pub fn leaf(number: u64) -> Block {
     Block::leaf([&b"#"[..], &number.to_le_bytes()].concat())
 }
 
 fn pointer(children: &[Block]) -> Block {
     let describe = |block: &Block| Child {
-        address: block.address(Domain::SHARED),
+        address: block.address(salt()),
         subtree: Subtree::of(block.data.len(), &block.children).expect("the tree is within the limits"),
     };
     Block { children: children.iter().map(describe).collect(), data: "*".into() }

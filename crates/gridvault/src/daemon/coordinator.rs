@@ -4,6 +4,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, bail};
 use clap::{Args, Subcommand};
+use gridvault_block::Salt;
 use gridvault_coordinator::{Coordinator, CoordinatorConfig};
 use gridvault_os::{EtcdRegistry, FileRegistry};
 use gridvault_platform::{Endpoint, Registry};
@@ -126,8 +127,12 @@ async fn serve(options: Options) -> anyhow::Result<()> {
         None => format!("{}:{}", host_name()?, address.port()),
     };
     tracing::info!(version = env!("CARGO_PKG_VERSION"), name, %address, "the coordinator is listening");
-    let config =
-        CoordinatorConfig { name, form_at: options.form_at.unwrap_or(SLOTS), settings: options.settings.settings() };
+    let config = CoordinatorConfig {
+        name,
+        form_at: options.form_at.unwrap_or(SLOTS),
+        salt: Salt(rand::random()),
+        settings: options.settings.settings(),
+    };
     let (platform, network) = super::platform(&security)?;
     let coordinator = Coordinator::start(config, platform, registry);
     let watched = WatchedCoordinator { coordinator: coordinator.clone(), key: security.token_key() };

@@ -17,7 +17,7 @@ use gridvault_api::{
     Grant, Key, ListRequest, Lock, NewBlock, NewToken, Pace, RequestId, Retention, Role, Root, RootRequest, Serial,
     Token, TokenKey, Until, Version,
 };
-use gridvault_block::{Block, Compressed, Domain, Receipt};
+use gridvault_block::{Block, Compressed, Receipt, Salt};
 use gridvault_grpc::{ClientConfig, Remote};
 
 use crate::harness::{Grid, MIB, Outcome, Retrying, TIMEOUT, data, recipe, wait_until};
@@ -46,9 +46,9 @@ fn key(name: &str) -> Key {
     name.parse().unwrap()
 }
 
-fn block(domain: Domain, data: &'static str, children: &[Receipt]) -> Vec<NewBlock> {
+fn block(salt: Salt, data: &'static str, children: &[Receipt]) -> Vec<NewBlock> {
     let block = Block { data: data.into(), children: children.iter().map(Receipt::child).collect() };
-    let address = block.address(domain);
+    let address = block.address(salt);
     vec![NewBlock { address, children: children.to_vec(), compressed: Compressed::raw(block.data) }]
 }
 
@@ -80,7 +80,12 @@ fn is_denied<T>(outcome: Result<T, Error>) -> bool {
 }
 
 /// Every call that there is, with the least role that may make it, and its error if it had one.
-async fn try_everything(gateway: &Retrying, leaf: Receipt, name: &str) -> Vec<(&'static str, Role, Option<Error>)> {
+async fn try_everything(
+    gateway: &Retrying,
+    salt: Salt,
+    leaf: Receipt,
+    name: &str,
+) -> Vec<(&'static str, Role, Option<Error>)> {
     let (first, all) = (Version(1), Deletion::Through(Version(u64::MAX)));
     let bare = || RootRequest { retain: None, ..retention(name, leaf) };
     let lock = |version| Some(Lock { version, until: Until::At { time_ms: 1 } });
@@ -102,7 +107,7 @@ async fn try_everything(gateway: &Retrying, leaf: Receipt, name: &str) -> Vec<(&
         ("announce", Role::Append, refusal(gateway.announce(vec![leaf.address]).await)),
         ("query", Role::Append, refusal(gateway.query(vec![leaf.address]).await)),
         ("announce", Role::Append, refusal(gateway.announce(vec![leaf.address]).await)),
-        ("write", Role::Append, refusal(gateway.write(block(Domain::SHARED, "new", &[]), Pace::Prompt).await)),
+        ("write", Role::Append, refusal(gateway.write(block(salt, "new", &[]), Pace::Prompt).await)),
         ("derive", Role::Append, refusal(gateway.derive(leaf, Vec::new()).await)),
         ("renew", Role::Append, refusal(gateway.renew(vec![leaf]).await)),
         ("postpone", Role::Append, refusal(gateway.postpone(leaf.epoch).await)),
@@ -148,7 +153,7 @@ async fn try_everything(gateway: &Retrying, leaf: Receipt, name: &str) -> Vec<(&
 async fn each_role_is_refused_all_that_it_may_not_do() {
     let grid = Grid::up("");
     let admin = grid.gateway();
-    let leaf = admin.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
+    let leaf = admin.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     admin.write_root(retention("kept", leaf)).await.unwrap();
 
     let config = ClientConfig::read(&grid.path("grid/client.toml")).unwrap();
@@ -159,7 +164,8 @@ async fn each_role_is_refused_all_that_it_may_not_do() {
     let promoted = Token { id: config.token.clone().unwrap().id, ..reader };
     for token in [None, Some(TokenKey([0; 32]).sign(&Grant::founder())), Some(promoted), "a.b".parse().ok()] {
         fs::write(grid.path("forged.toml"), ClientConfig { token, ..config.clone() }.text().unwrap()).unwrap();
-        for (call, _, refusal) in try_everything(&grid.gateway_as("forged.toml"), leaf, "kept").await {
+        for (call, _, refusal) in try_everything(&grid.gateway_as("forged.toml"), grid.salt().await, leaf, "kept").await
+        {
             assert!(matches!(refusal, Some(Error::Denied(_))), "{call} without a good token: {refusal:?}");
         }
         grid.run_as("forged", "get kept").exits(77);
@@ -169,7 +175,7 @@ async fn each_role_is_refused_all_that_it_may_not_do() {
         let name = format!("is-{role}");
         let gateway = grid.token(&name, &format!("--role {role}"));
         admin.write_root(retention(&name, leaf)).await.unwrap();
-        for (call, least, refusal) in try_everything(&gateway, leaf, &name).await {
+        for (call, least, refusal) in try_everything(&gateway, grid.salt().await, leaf, &name).await {
             assert_eq!(matches!(refusal, Some(Error::Denied(_))), role < least, "{role}, {call}: {refusal:?}");
         }
         let survives = admin.look_up(key(&name), Some(Version(1))).await.is_ok();
@@ -211,10 +217,11 @@ async fn each_role_is_refused_all_that_it_may_not_do() {
 async fn nothing_crosses_a_prefix_or_a_domain() {
     let grid = Grid::up("");
     let confined = grid.token("db", "--role write --prefix db/");
-    let leaf = confined.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
+    let leaf = confined.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     grid.gateway().write_root(retention("dbx", leaf)).await.unwrap();
-    for (call, least, refusal) in try_everything(&confined, leaf, "dbx").await {
-        let names_no_key = ["hello", "read", "list", "query", "announce", "write", "renew", "postpone"].contains(&call);
+    for (call, least, refusal) in try_everything(&confined, grid.salt().await, leaf, "dbx").await {
+        let names_no_key =
+            ["hello", "read", "list", "query", "announce", "write", "derive", "renew", "postpone"].contains(&call);
         assert_eq!(matches!(refusal, Some(Error::Denied(_))), !names_no_key, "{call} ({least}): {refusal:?}");
     }
     grid.run_as("db", "put db/a").succeeds();
@@ -239,23 +246,23 @@ async fn nothing_crosses_a_prefix_or_a_domain() {
     }
     grid.run_as("blue", "status").exits(77);
 
-    let [of_red, of_blue] = [red.hello().await.unwrap().domain, blue.hello().await.unwrap().domain];
-    let secret = red.write(block(of_red, "secret", &[]), Pace::Prompt).await.unwrap()[0];
-    let own = blue.write(block(of_blue, "secret", &[]), Pace::Prompt).await.unwrap()[0];
+    let [of_red, of_blue] = [red.hello().await.unwrap(), blue.hello().await.unwrap()];
+    let secret = red.write(block(of_red.salt, "secret", &[]), Pace::Prompt).await.unwrap()[0];
+    let own = blue.write(block(of_blue.salt, "secret", &[]), Pace::Prompt).await.unwrap()[0];
     assert_ne!(secret.address, own.address);
     assert_eq!(blue.query(vec![secret.address]).await, Ok(vec![None]));
-    let unwritten = block(of_red, "unwritten", &[])[0].address;
+    let unwritten = block(of_red.salt, "unwritten", &[])[0].address;
     red.announce(vec![unwritten]).await.unwrap();
     assert_eq!(blue.announce(vec![secret.address, unwritten]).await, Ok(vec![Answer::Missing; 2]));
     assert!(matches!(blue.read(vec![secret.address]).await, Err(Error::NotFound(_))));
-    for stolen in [secret, Receipt { domain: of_blue, ..secret }] {
+    for stolen in [secret, Receipt { domain: of_blue.domain, ..secret }] {
         assert!(matches!(blue.derive(stolen, Vec::new()).await, Err(Error::Invalid(_))));
         assert!(matches!(blue.renew(vec![stolen]).await, Err(Error::Invalid(_))));
-        assert!(matches!(blue.write(block(of_blue, "", &[stolen]), Pace::Prompt).await, Err(Error::Invalid(_))));
+        assert!(matches!(blue.write(block(of_blue.salt, "", &[stolen]), Pace::Prompt).await, Err(Error::Invalid(_))));
         assert!(matches!(blue.write_root(retention("loot", stolen)).await, Err(Error::Invalid(_))));
     }
     for guess in ["secret", "not stored"] {
-        assert!(matches!(blue.write(block(of_red, guess, &[]), Pace::Prompt).await, Err(Error::Invalid(_))));
+        assert!(matches!(blue.write(block(of_red.salt, guess, &[]), Pace::Prompt).await, Err(Error::Invalid(_))));
     }
 
     // Under the same name, another domain neither hides a backup nor deletes it.
@@ -292,7 +299,7 @@ async fn a_lock_binds_everybody_until_it_ends() {
         grid.command(line).feed(&b"ransom"[..]).exits(77);
     }
     let admin = grid.gateway();
-    let leaf = admin.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
+    let leaf = admin.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     let (locked, bare) = (Version(2), || RootRequest { retain: None, ..retention("ledger", leaf) });
     let before = admin.look_up(key("ledger"), Some(locked)).await.unwrap();
     let amend = Some(Amendment { annotation: "junk".into(), ..Amendment::hold(&before, 0) });
@@ -317,7 +324,7 @@ async fn a_lock_binds_everybody_until_it_ends() {
     wait_until("the lock has ended", || grid.run("rm brief").code == Some(0));
 
     // Roots cannot be piled up without end, and others are not kept out by the attempt.
-    let leaf = client.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
+    let leaf = client.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     let retain = Some(Retention { receipt: leaf, metadata: vec![0; 8 << 10].into() });
     let mut taken = 0;
     while !is_denied(client.write_root(RootRequest { retain: retain.clone(), ..retention("pile", leaf) }).await) {
@@ -341,7 +348,7 @@ fn a_token_that_is_given_no_limit_cannot_lock_for_years() {
 async fn refused_deletions_take_no_more_than_a_tokens_room_however_many_come_at_once() {
     let grid = Grid::up("");
     let enemy = grid.token("enemy", "--role write --room 64KiB");
-    let leaf = enemy.write(block(Domain::SHARED, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
+    let leaf = enemy.write(block(grid.salt().await, "leaf", &[]), Pace::Prompt).await.unwrap()[0];
     let name = "k".repeat(2000);
     enemy.write_root(retention(&name, leaf)).await.unwrap();
     // Not repeated: a request that finds no room is told to try again, and those answers are counted.
@@ -366,7 +373,7 @@ async fn what_a_small_request_can_make_the_grid_hold_or_decompress_is_bounded() 
     assert!(is_invalid(refusal(client.list(prefixed(2049)).await)));
 
     let zeros = Block { data: vec![0; 1 << 20].into(), children: Vec::new() };
-    let (address, compressed) = (zeros.address(Domain::SHARED), Compressed::new(&zeros.data));
+    let (address, compressed) = (zeros.address(grid.salt().await), Compressed::new(&zeros.data));
     let zeros = NewBlock { address, children: Vec::new(), compressed };
     let leaf = client.write(vec![zeros.clone(); 16], Pace::Prompt).await.unwrap()[0];
     assert!(is_invalid(refusal(client.write(vec![zeros; 17], Pace::Prompt).await)));
@@ -467,16 +474,17 @@ async fn a_revoked_token_is_ended_on_every_node_and_all_is_on_record() {
 async fn a_full_grid_keeps_its_reserve_and_tells_no_domain_of_another() {
     let grid = Grid::up("--node-capacity 16MiB");
     let enemy = grid.token("enemy", "--role append --domain enemy");
-    let domain = enemy.hello().await.unwrap().domain;
-    let own = enemy.write(block(domain, "own", &[]), Pace::Prompt).await.unwrap()[0];
+    let salt = enemy.hello().await.unwrap().salt;
+    let own = enemy.write(block(salt, "own", &[]), Pace::Prompt).await.unwrap()[0];
     let admin = grid.gateway();
-    let mut secrets = admin.write(block(Domain::SHARED, "secret", &[]), Pace::Prompt).await.unwrap();
+    let mut secrets = admin.write(block(grid.salt().await, "secret", &[]), Pace::Prompt).await.unwrap();
     for _ in 0..30 {
-        secrets
-            .extend(admin.write(block(Domain::SHARED, "", &secrets[secrets.len() - 1..]), Pace::Prompt).await.unwrap());
+        secrets.extend(
+            admin.write(block(grid.salt().await, "", &secrets[secrets.len() - 1..]), Pace::Prompt).await.unwrap(),
+        );
     }
     let is_full = async |address| {
-        let guess = NewBlock { address, ..block(domain, "guess", &[]).remove(0) };
+        let guess = NewBlock { address, ..block(salt, "guess", &[]).remove(0) };
         enemy.write(vec![guess], Pace::Prompt).await == Err(Error::Full)
     };
     // One refusal does not show that the grid stays full: journals are emptied, and full disks get stand-ins. So it is

@@ -8,19 +8,13 @@ use std::{
 
 use bytes::Bytes;
 use gridvault_api::{BlockApi, Error, MAX_ADDRESSES, NewBlock, Pace, RequestId, Retention, RootRequest};
-use gridvault_block::{
-    Address, Block, Codec, Compressed, Domain, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, Receipt, Subtree,
-};
+use gridvault_block::{Address, Block, Codec, Compressed, Epoch, MAX_CHILDREN, MAX_DATA_BYTES, Receipt, Salt, Subtree};
 
 use crate::harness::{Grid, MIB, data, recipe, wait_until};
 
-fn block(data: impl Into<Bytes>, children: &[Receipt]) -> NewBlock {
+fn block(salt: Salt, data: impl Into<Bytes>, children: &[Receipt]) -> NewBlock {
     let block = Block { data: data.into(), children: children.iter().map(Receipt::child).collect() };
-    NewBlock {
-        address: block.address(Domain::SHARED),
-        children: children.to_vec(),
-        compressed: Compressed::raw(block.data),
-    }
+    NewBlock { address: block.address(salt), children: children.to_vec(), compressed: Compressed::raw(block.data) }
 }
 
 #[track_caller]
@@ -53,25 +47,25 @@ fn empty_and_huge_keys_are_refused() {
 #[tokio::test]
 async fn bad_blocks_are_refused_and_not_stored() {
     let grid = Grid::up("");
-    let gateway = grid.gateway();
-    let leaf = gateway.write(vec![block("leaf", &[])], Pace::Prompt).await.unwrap()[0];
+    let (gateway, salt) = (grid.gateway(), grid.salt().await);
+    let leaf = gateway.write(vec![block(salt, "leaf", &[])], Pace::Prompt).await.unwrap()[0];
     let nothing = Receipt { address: Address([7; 32]), ..leaf };
     let zeros =
-        |length| NewBlock { compressed: Compressed::new(&vec![0; length].into()), ..block(vec![0; length], &[]) };
+        |length| NewBlock { compressed: Compressed::new(&vec![0; length].into()), ..block(salt, vec![0; length], &[]) };
     let bomb = zeros(256 << 20);
     let garbled = Compressed { codec: Codec::Zstd, data_bytes: 7, bytes: "garbled".into() };
     let cases = [
-        ("oversized", block(vec![1; MAX_DATA_BYTES + 1], &[])),
-        ("larger than a message", block(vec![1; 16 << 20], &[])),
-        ("wrong address", NewBlock { address: block("other", &[]).address, ..block("bytes", &[]) }),
+        ("oversized", block(salt, vec![1; MAX_DATA_BYTES + 1], &[])),
+        ("larger than a message", block(salt, vec![1; 16 << 20], &[])),
+        ("wrong address", NewBlock { address: block(salt, "other", &[]).address, ..block(salt, "bytes", &[]) }),
         ("bomb", bomb.clone()),
         ("bomb that lies", NewBlock { compressed: Compressed { data_bytes: 1000, ..bomb.compressed }, ..zeros(1000) }),
-        ("not zstd", NewBlock { compressed: garbled, ..block("garbled", &[]) }),
-        ("forged MAC", block("a", &[Receipt { mac: [0; 16], ..leaf }])),
-        ("forged size", block("b", &[Receipt { subtree: Subtree { height: 0, bytes: 5 }, ..leaf }])),
-        ("forged epoch", block("c", &[Receipt { epoch: Epoch(1 << 40), ..leaf }])),
-        ("pointer to nothing", block("d", &[leaf, nothing])),
-        ("too many children", block("e", &vec![leaf; MAX_CHILDREN + 1])),
+        ("not zstd", NewBlock { compressed: garbled, ..block(salt, "garbled", &[]) }),
+        ("forged MAC", block(salt, "a", &[Receipt { mac: [0; 16], ..leaf }])),
+        ("forged size", block(salt, "b", &[Receipt { subtree: Subtree { height: 0, bytes: 5 }, ..leaf }])),
+        ("forged epoch", block(salt, "c", &[Receipt { epoch: Epoch(1 << 40), ..leaf }])),
+        ("pointer to nothing", block(salt, "d", &[leaf, nothing])),
+        ("too many children", block(salt, "e", &vec![leaf; MAX_CHILDREN + 1])),
     ];
     for (case, bad) in cases {
         let address = bad.address;
@@ -84,9 +78,9 @@ async fn bad_blocks_are_refused_and_not_stored() {
 
     let mut top = leaf;
     for _ in 0..32 {
-        top = gateway.write(vec![block("", &[top])], Pace::Prompt).await.unwrap()[0];
+        top = gateway.write(vec![block(salt, "", &[top])], Pace::Prompt).await.unwrap()[0];
     }
-    assert_invalid("too high", gateway.write(vec![block("", &[top])], Pace::Prompt).await);
+    assert_invalid("too high", gateway.write(vec![block(salt, "", &[top])], Pace::Prompt).await);
     assert_eq!(grid.status().blocks, 33);
     assert_unharmed(&grid);
 }
@@ -94,8 +88,8 @@ async fn bad_blocks_are_refused_and_not_stored() {
 #[tokio::test]
 async fn a_root_needs_a_genuine_receipt_and_is_applied_once() {
     let grid = Grid::up("");
-    let gateway = grid.gateway();
-    let leaf = gateway.write(vec![block("leaf", &[])], Pace::Prompt).await.unwrap()[0];
+    let (gateway, salt) = (grid.gateway(), grid.salt().await);
+    let leaf = gateway.write(vec![block(salt, "leaf", &[])], Pace::Prompt).await.unwrap()[0];
     let request = |id, receipt, metadata: Vec<u8>| RootRequest {
         retain: Some(Retention { receipt, metadata: metadata.into() }),
         ..RootRequest::blank(RequestId([id; 16]), leaf.epoch, "key".parse().unwrap())

@@ -1,6 +1,6 @@
 //! An administrator sees every domain, and never has one chosen for it.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 use gridvault_api::{BlockApi, Error, ListRequest, Placement};
 use gridvault_block::Domain;
@@ -115,4 +115,14 @@ async fn a_domain_has_the_grids_placement_until_an_administrator_gives_it_anothe
     assert_eq!(placements(&grid, "grid/client.toml"), ["default exact", "red grouped"]);
     assert_eq!(grid.gateway_as("red.toml").hello().await.unwrap().placement, Placement::Grouped);
     assert_eq!(grid.gateway().hello().await.unwrap().placement, Placement::Exact);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn no_two_domains_have_the_same_salt_even_in_two_grids() {
+    let mut salts = BTreeSet::new();
+    for grid in [Grid::up("--nodes 12"), Grid::up("--nodes 12")] {
+        let red = grid.token("red", "--role write --domain red");
+        salts.extend([grid.salt().await, red.hello().await.unwrap().salt]);
+    }
+    assert_eq!(salts.len(), 4);
 }

@@ -171,6 +171,7 @@ mod tests {
             metadata: vec![0; 8 << 10].into(),
             annotation: Default::default(),
             domain: Domain::SHARED,
+            salt: Default::default(),
             token: Default::default(),
             locked_until_ms: 0,
             held_until_ms: 0,

@@ -154,7 +154,13 @@ impl BlockApi for Gateway {
         let named = (0..count).map(|step| active[(from + step * active.len() / count) % active.len()]);
         let gateways = named.map(|member| member.info.gateway_endpoint.clone()).collect();
         let domain = self.grant.domain;
-        Ok(GridInfo { domain, placement: map.placement(domain), epoch: map.collection.epoch, gateways })
+        Ok(GridInfo {
+            domain,
+            salt: map.salt_of(domain),
+            placement: map.placement(domain),
+            epoch: map.collection.epoch,
+            gateways,
+        })
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
@@ -230,7 +236,8 @@ impl BlockApi for Gateway {
             return Ok(None);
         }
         let key = map.receipt_key.clone();
-        Ok(Some(self.host.compute(move || key.derive(&receipt, &blocks)).await?))
+        let salt = map.salt_of(receipt.domain);
+        Ok(Some(self.host.compute(move || key.derive(salt, &receipt, &blocks)).await?))
     }
 
     async fn postpone(&self, oldest: Epoch) -> Result<Epoch> {

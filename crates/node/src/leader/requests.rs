@@ -104,8 +104,11 @@ impl Leader {
         let hits = uploads.iter().map(is_hit).collect();
         let data_bytes: usize = uploads.iter().map(|upload| upload.compressed.data_bytes as usize).sum();
         let verified = match data_bytes <= WORTH_A_THREAD_BYTES {
-            true => verify_and_encode(uploads, hits),
-            false => self.host.compute(|| verify_and_encode(uploads, hits)).await,
+            true => verify_and_encode(&map, uploads, hits),
+            false => {
+                let map = map.clone();
+                self.host.compute(move || verify_and_encode(&map, uploads, hits)).await
+            }
         };
         let (blocks, items) = verified.map_err(Error::from)?;
 
@@ -198,7 +201,7 @@ impl Leader {
         let meets_a_lock =
             request.lock.is_some() || request.held_until_ms > 0 || state.roots.first_locked(&by, &request, 0).is_some();
         let witnessed_ms = if meets_a_lock { Some(self.clock.quorum_time_ms().await?) } else { None };
-        let stamp = Stamp { by, time_ms: self.clock.date_ms().await?, witnessed_ms };
+        let stamp = Stamp { salt: map.salt_of(by.domain), by, time_ms: self.clock.date_ms().await?, witnessed_ms };
         let bytes = request.retain.as_ref().map_or(deleted_bytes, |retain| retain.receipt.subtree.bytes);
         let pace = if bytes >= LARGE_BYTES { Pace::Bulk } else { Pace::Prompt };
         let outcome = match state.roots.screen_on_arrival(&request, &stamp, state.epoch(), self.chain.peers.any_full())
@@ -332,10 +335,14 @@ struct Verified {
 
 /// Checks every upload against its address, even a duplicate (R2), and erasure-codes the uploads that are not hits.
 /// Returns all the blocks, and an item for each that is not a hit.
-fn verify_and_encode(uploads: Vec<BlockWrite>, hits: Vec<bool>) -> Result<(Vec<Verified>, Vec<Item>), BadBlock> {
+fn verify_and_encode(
+    map: &Map,
+    uploads: Vec<BlockWrite>,
+    hits: Vec<bool>,
+) -> Result<(Vec<Verified>, Vec<Item>), BadBlock> {
     let (mut blocks, mut items) = (Vec::with_capacity(uploads.len()), Vec::new());
     for (BlockWrite { address, shape, oldest_receipt, compressed }, is_hit) in uploads.into_iter().zip(hits) {
-        address.check(Address::of(shape.domain, shape.children(), &compressed.decompress()?))?;
+        address.check(Address::of(map.salt_of(shape.domain), shape.children(), &compressed.decompress()?))?;
         blocks.push(Verified { address, shape: (&shape).into(), is_hit });
         if !is_hit {
             items.push(Item::Block { address, shape, oldest_receipt, encoded: Encoded::new(&compressed) });

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridvault_block::{Epoch, ReceiptKey};
+use gridvault_block::{Epoch, ReceiptKey, Salt};
 
 use super::{HealthView, Layout, admit, layout::sort_key, preview::settle_at_once};
 use crate::{
@@ -17,6 +17,7 @@ use crate::{
 pub fn form(
     grid: GridId,
     receipt_key: ReceiptKey,
+    salt: Salt,
     settings: Settings,
     now_ms: u64,
     nodes: &[NodeReport],
@@ -26,6 +27,7 @@ pub fn form(
         version: 1,
         lineage: Lineage::first(grid.0),
         receipt_key,
+        salt,
         settings,
         nodes: Default::default(),
         supernodes: Default::default(),

@@ -1,4 +1,4 @@
-use gridvault_block::{Address, Domain};
+use gridvault_block::{Address, Salt};
 
 use super::*;
 
@@ -32,7 +32,7 @@ fn workspace(room: usize) -> (Workspace, Arc<Memory>, File) {
 }
 
 fn address(number: u64) -> Address {
-    Address::of(Domain::SHARED, &[], &number.to_le_bytes())
+    Address::of(Salt::default(), &[], &number.to_le_bytes())
 }
 
 /// Adds `rows` rows for `distinct` addresses, and checks their sums.

@@ -276,6 +276,7 @@ impl Roots {
             metadata,
             annotation: Bytes::new(),
             domain: receipt.domain,
+            salt: stamp.salt,
             token: by.serial,
             locked_until_ms,
             held_until_ms,

@@ -284,7 +284,7 @@ impl fmt::Debug for Table {
 mod tests {
     use std::collections::BTreeMap;
 
-    use gridvault_block::{Domain, Epoch, Subtree};
+    use gridvault_block::{Domain, Epoch, Salt, Subtree};
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
@@ -314,7 +314,7 @@ mod tests {
         /// Some share their first 8 bytes, or all but their last.
         fn address(&mut self) -> Address {
             let number = self.number() % 30_000;
-            let mut address = Address::of(Domain::SHARED, &[], &(number / 2).to_le_bytes());
+            let mut address = Address::of(Salt::default(), &[], &(number / 2).to_le_bytes());
             address.0[31] ^= (number % 2) as u8;
             if number % 200 < 2 {
                 address.0[..8].fill(0x40);

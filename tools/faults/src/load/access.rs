@@ -4,10 +4,10 @@
 //! answered, leaves a history that nothing explains.
 
 use gridvault_api::{
-    AdminApi, AdminCommand, AdminReply, Amendment, Answer, BlockApi, Deletion, Error, Grant, ListRequest, NewToken,
-    Pace, Result, Role, Root, RootRequest, Token, TokenKey,
+    AdminApi, AdminCommand, AdminReply, Amendment, Answer, BlockApi, Deletion, Error, Grant, GridInfo, ListRequest,
+    NewToken, Pace, Result, Role, Root, RootRequest, Token, TokenKey,
 };
-use gridvault_block::{Domain, Receipt};
+use gridvault_block::Receipt;
 use gridvault_grpc::ClientConfig;
 use rand::prelude::*;
 
@@ -47,29 +47,35 @@ pub fn token_in(admin_reply: AdminReply) -> Result<Token> {
 
 impl Caller {
     pub async fn make_tokens(&mut self, config: &ClientConfig) -> anyhow::Result<Lesser> {
-        let account = |token: Option<Token>, domain| Account::new(&ClientConfig { token, ..config.clone() }, domain);
+        let salt = self.load.admin.salt;
+        let account = |token: Option<Token>| Account::new(&ClientConfig { token, ..config.clone() }, salt);
         let (own, aside) = (self.load.prefix.clone(), self.load.aside.clone());
         let mut make = async |role, prefix: &str, has_domain: bool| {
             let name = self.fresh_name();
             let command = &new_token(name.clone(), role, prefix.into(), has_domain.then_some(name));
             let token =
                 token_in(self.retry(Need::Write, |tap| async move { tap.execute(command.clone()).await }).await?)?;
-            let domain = Token::stated_grant(&token.id)?.domain;
-            account(Some(token), domain)
+            account(Some(token))
         };
         let tenant = make(Role::Write, &own, true).await?;
-        Ok(Lesser {
-            visitor: Account::within(config, tenant.domain)?,
+        let mut lesser = Lesser {
+            visitor: tenant.clone(),
             tenant,
             neighbour: make(Role::Write, &own, false).await?,
             appender: make(Role::Append, &own, false).await?,
             reader: make(Role::Read, &own, false).await?,
             bucket_appender: make(Role::Append, &aside, false).await?,
             bucket_reader: make(Role::Read, &aside, false).await?,
-            impostor: account(Some(TokenKey([0; 32]).sign(&Grant::founder())), Domain::SHARED)?,
-            anonymous: account(None, Domain::SHARED)?,
+            impostor: account(Some(TokenKey([0; 32]).sign(&Grant::founder())))?,
+            anonymous: account(None)?,
             config: config.clone(),
-        })
+        };
+        let admin = std::mem::replace(&mut self.account, lesser.tenant.clone());
+        let grid_info = self.retry(Need::Write, |tap| async move { tap.hello().await }).await;
+        self.account = admin;
+        let GridInfo { domain, salt, .. } = grid_info?;
+        (lesser.tenant.salt, lesser.visitor) = (salt, Account::within(config, domain, salt)?);
+        Ok(lesser)
     }
 
     /// Backs up the same files as the others do, but in another domain.
@@ -172,7 +178,7 @@ impl Caller {
         self.trespass("a listing of another domain", list).await;
 
         let child = Tree::of_receipt(&receipt);
-        let parent = self.pack(&Tree::new(stranger.domain, Default::default(), vec![child]), vec![receipt]);
+        let parent = self.pack(&Tree::new(stranger.salt, Default::default(), vec![child]), vec![receipt]);
         self.trespass("a child in another domain", gateway.write(vec![parent], Pace::Prompt)).await;
         self.trespass("a renewal in another domain", gateway.renew(vec![receipt])).await;
         let request = self.request(&self.key("stolen")?, Some(receipt), None);

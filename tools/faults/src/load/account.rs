@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use gridvault_api::Token;
-use gridvault_block::Domain;
+use gridvault_block::{Domain, Salt};
 use gridvault_grpc::{ClientConfig, ClientCredentials, Remote};
 
 use super::tap::Tap;
@@ -13,30 +13,30 @@ use crate::record::Recorder;
 pub struct Account {
     pub gateways: Arc<[(String, Arc<Remote>)]>,
     /// That of the blocks which it writes and reads.
-    pub domain: Domain,
+    pub salt: Salt,
     pub token: Option<Token>,
 }
 
 impl Account {
-    pub fn new(config: &ClientConfig, domain: Domain) -> anyhow::Result<Self> {
-        Self::with_pass(config, config.credentials()?, domain)
+    pub fn new(config: &ClientConfig, salt: Salt) -> anyhow::Result<Self> {
+        Self::with_pass(config, config.credentials()?, salt)
     }
 
     /// An administrator who acts in one domain alone, as with `--domain`.
-    pub fn within(config: &ClientConfig, domain: Domain) -> anyhow::Result<Self> {
-        Self::with_pass(config, config.credentials()?.within(domain), domain)
+    pub fn within(config: &ClientConfig, domain: Domain, salt: Salt) -> anyhow::Result<Self> {
+        Self::with_pass(config, config.credentials()?.within(domain), salt)
     }
 
-    fn with_pass(config: &ClientConfig, pass: ClientCredentials, domain: Domain) -> anyhow::Result<Self> {
+    fn with_pass(config: &ClientConfig, pass: ClientCredentials, salt: Salt) -> anyhow::Result<Self> {
         let mut gateways = Vec::new();
         for endpoint in &config.gateways {
             gateways.push((endpoint.clone(), Arc::new(Remote::new(endpoint, &pass, Arc::default())?)));
         }
-        Ok(Self { gateways: gateways.into(), domain, token: config.token.clone() })
+        Ok(Self { gateways: gateways.into(), salt, token: config.token.clone() })
     }
 
     pub fn tap(&self, recorder: &Arc<Recorder>, client: &str, index: usize) -> Tap {
         let (endpoint, remote) = self.gateways[index % self.gateways.len()].clone();
-        Tap { remote, endpoint, recorder: recorder.clone(), client: client.into(), domain: self.domain }
+        Tap { remote, endpoint, recorder: recorder.clone(), client: client.into(), salt: self.salt }
     }
 }

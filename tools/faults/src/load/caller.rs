@@ -69,14 +69,14 @@ impl Caller {
     }
 
     pub fn fresh_tree(&mut self, height: u32) -> Tree {
-        Tree::named(self.account.domain, &self.fresh_name(), height)
+        Tree::named(self.account.salt, &self.fresh_name(), height)
     }
 
     /// One of a few trees that all clients use. Each goes out of fashion for some epochs, and then returns.
     pub fn shared_tree(&mut self, height: u32) -> Tree {
         let number = (self.load.epoch().0 + self.dice.random_range(0..3)) % 11;
         let name = format!("{}shared/{height}/{number}/{}", self.load.prefix, self.dice.random_range(0..3));
-        Tree::named(self.account.domain, &name, height)
+        Tree::named(self.account.salt, &name, height)
     }
 
     pub async fn pause(&mut self, milliseconds: Range<u64>) {

@@ -29,7 +29,7 @@ impl Caller {
             async move {
                 let mut seen = BTreeSet::new();
                 for root in roots.iter().take_while(|_| now() < give_up) {
-                    reader.account.domain = root.domain;
+                    reader.account.salt = root.salt;
                     // Failures are in the record.
                     let _ = reader.look_up(&root.key, None).await;
                     let _ = reader.walk(vec![root.address], &mut seen).await;

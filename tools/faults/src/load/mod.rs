@@ -23,7 +23,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use gridvault_api::{AdminApi, BlockApi, Root};
-use gridvault_block::{Domain, Epoch};
+use gridvault_block::{Epoch, Salt};
 use gridvault_grpc::ClientConfig;
 use gridvault_os::OsHost;
 use parking_lot::Mutex;
@@ -155,7 +155,7 @@ pub async fn run(
     options: Options,
     until: impl Future<Output = ()>,
 ) -> Result<()> {
-    let load = Arc::new(greet(Account::new(&config, Domain::SHARED)?, endpoints, recorder, options).await?);
+    let load = Arc::new(greet(Account::new(&config, Salt::default())?, endpoints, recorder, options).await?);
     let lesser = match config.token {
         Some(_) => Some(Arc::new(Caller::new(&load, "token".into()).make_tokens(&config).await?)),
         None => None,
@@ -198,7 +198,7 @@ async fn greet(admin: Account, endpoints: Vec<String>, recorder: Arc<Recorder>, 
             && status.writable
         {
             return Ok(Load {
-                admin: Account { domain: grid_info.domain, ..load.admin },
+                admin: Account { salt: grid_info.salt, ..load.admin },
                 epoch: grid_info.epoch.0.into(),
                 ..load
             });

@@ -2,7 +2,6 @@
 //! on.
 
 use gridvault_api::{AdminCommand, BlockApi, Deletion, Error, ListRequest, Result, Role};
-use gridvault_block::Domain;
 use gridvault_grpc::ClientConfig;
 
 use super::{
@@ -19,7 +18,7 @@ impl Caller {
         let name = self.fresh_name();
         let token = token_in(self.execute(&new_token(name.clone(), Role::Write, String::new(), None)).await?)?;
         let config = ClientConfig { token: Some(token), ..lesser.config.clone() };
-        let bearer = Account::new(&config, Domain::SHARED).map_err(|error| Error::Invalid(error.to_string()))?;
+        let bearer = Account::new(&config, self.account.salt).map_err(|error| Error::Invalid(error.to_string()))?;
         self.account = bearer.clone();
         let (key, tree) = (name.parse()?, self.fresh_tree(1));
         let receipt = self.store(&tree).await?;

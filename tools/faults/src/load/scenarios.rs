@@ -19,7 +19,7 @@ impl Caller {
         let most_bytes = if self.dice.random_ratio(1, 40) { (1 << 20) - 16 } else { 16 << 10 };
         let mut trees = vec![self.shared_tree(0)];
         for _ in 0..self.dice.random_range(1..4) {
-            trees.push(Tree::new(self.account.domain, noise(&self.fresh_name(), most_bytes), Vec::new()));
+            trees.push(Tree::new(self.account.salt, noise(&self.fresh_name(), most_bytes), Vec::new()));
         }
         let receipts = self.store_all(&trees).await?;
         self.pause(0..200).await;
@@ -36,7 +36,7 @@ impl Caller {
         let mut retain = None;
         if delete.is_none() || self.dice.random() {
             let children = vec![self.shared_tree(1), self.fresh_tree(0)];
-            retain = Some(self.store(&Tree::new(self.account.domain, Default::default(), children)).await?);
+            retain = Some(self.store(&Tree::new(self.account.salt, Default::default(), children)).await?);
         }
         let request = self.request(&key, retain, delete);
         self.send_badly(&request).await
@@ -107,7 +107,7 @@ impl Caller {
                 0 => self.renew(&[receipt]).await?,
                 1 => {
                     let child = Tree::of_receipt(&receipt);
-                    let parent = Tree::new(self.account.domain, noise(&self.fresh_name(), 32), vec![child]);
+                    let parent = Tree::new(self.account.salt, noise(&self.fresh_name(), 32), vec![child]);
                     let block = self.pack(&parent, vec![receipt]);
                     self.write(&[block]).await?
                 }
@@ -127,7 +127,7 @@ impl Caller {
     pub async fn archivist(&mut self) -> Result<()> {
         let key = self.fresh_name().parse()?;
         let children = vec![self.fresh_tree(2), self.fresh_tree(2), self.fresh_tree(1)];
-        let receipt = self.store(&Tree::new(self.account.domain, Default::default(), children)).await?;
+        let receipt = self.store(&Tree::new(self.account.salt, Default::default(), children)).await?;
         let root = self.retain(&key, receipt).await?;
         self.load.archive.lock().push(root);
         self.pause(100..400).await;
@@ -145,7 +145,8 @@ impl Caller {
         let (leaf, absent) = (self.fresh_tree(0), self.fresh_tree(0));
         let genuine = self.store(&leaf).await?;
         let stolen = Receipt { address: absent.address, ..genuine };
-        let parent_of = |child: &Tree| Tree::new(genuine.domain, Default::default(), vec![child.clone()]);
+        let salt = self.account.salt;
+        let parent_of = |child: &Tree| Tree::new(salt, Default::default(), vec![child.clone()]);
         let mut wrong_bytes = self.pack(&absent, Vec::new());
         wrong_bytes.compressed = Compressed::raw(leaf.data.clone());
         let postdated = Receipt { epoch: Epoch(genuine.epoch.0 + 1), ..genuine };

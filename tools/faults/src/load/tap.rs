@@ -7,7 +7,7 @@ use gridvault_api::{
     AdminApi, AdminCommand, AdminReply, Answer, BlockApi, Error, GridInfo, Key, ListRequest, Listing, NewBlock, Pace,
     Result, Root, RootRequest, Status, StoredBlock, Version,
 };
-use gridvault_block::{Address, Block, Domain, Epoch, Home, Receipt};
+use gridvault_block::{Address, Block, Epoch, Home, Receipt, Salt};
 use gridvault_grpc::Remote;
 
 use crate::record::{Event, Held, Id, Locks, Recorder, Sent, SentRoot, Time, now};
@@ -20,7 +20,7 @@ pub struct Tap {
     pub recorder: Arc<Recorder>,
     pub client: String,
     pub endpoint: String,
-    pub domain: Domain,
+    pub salt: Salt,
 }
 
 /// Records a call even if its caller walks away, since it may still take effect.
@@ -65,7 +65,7 @@ impl Tap {
     /// The address that the block would have at `home`.
     fn hash(&self, block: &StoredBlock, home: Home) -> Id {
         let data = block.compressed.decompress();
-        data.map_or(Id(0), |data| Address::of(self.domain, &block.children, &data).at(home).into())
+        data.map_or(Id(0), |data| Address::of(self.salt, &block.children, &data).at(home).into())
     }
 }
 

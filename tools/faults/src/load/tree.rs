@@ -1,7 +1,7 @@
 //! Data that is a function of its name, so that clients can share it, and bring it back, without talking.
 
 use bytes::Bytes;
-use gridvault_block::{Address, Block, Child, Domain, Receipt, Subtree};
+use gridvault_block::{Address, Block, Child, Receipt, Salt, Subtree};
 
 /// About half of all names give bytes that compress.
 pub fn noise(name: &str, most_bytes: usize) -> Bytes {
@@ -24,11 +24,11 @@ pub struct Tree {
 }
 
 impl Tree {
-    pub fn new(domain: Domain, data: Bytes, children: Vec<Tree>) -> Self {
+    pub fn new(salt: Salt, data: Bytes, children: Vec<Tree>) -> Self {
         let described = children.iter().map(|&Tree { address, subtree, .. }| Child { address, subtree });
         let block = Block { children: described.collect(), data };
         let subtree = Subtree::of(block.data.len(), &block.children).expect("the load's trees are small");
-        Self { address: block.address(domain), subtree, data: block.data, children }
+        Self { address: block.address(salt), subtree, data: block.data, children }
     }
 
     /// Stands for a stored tree, as the child of a new block.
@@ -37,14 +37,14 @@ impl Tree {
     }
 
     /// Each pointer block has three children, of which the first may be there twice.
-    pub fn named(domain: Domain, name: &str, height: u32) -> Self {
+    pub fn named(salt: Salt, name: &str, height: u32) -> Self {
         if height == 0 {
-            return Self::new(domain, noise(name, 4 << 10), Vec::new());
+            return Self::new(salt, noise(name, 4 << 10), Vec::new());
         }
-        let mut children: Vec<_> = (0..3).map(|i| Self::named(domain, &format!("{name}.{i}"), height - 1)).collect();
+        let mut children: Vec<_> = (0..3).map(|i| Self::named(salt, &format!("{name}.{i}"), height - 1)).collect();
         if children[0].address.0[0].is_multiple_of(4) {
             children.push(children[0].clone());
         }
-        Self::new(domain, noise(name, 32), children)
+        Self::new(salt, noise(name, 32), children)
     }
 }

@@ -43,6 +43,7 @@ fn an_amendment_lasts_and_changes_only_the_annotation() {
         metadata: "as written".into(),
         annotation: "second".into(),
         domain: Domain::SHARED,
+        salt: Default::default(),
         token: Default::default(),
         locked_until_ms: 0,
         held_until_ms: 0,

@@ -8,7 +8,7 @@ use gridvault_api::{
     AdminCommand, AdminReply, Amendment, AuditEventId, Condition, Deletion, Gateway, Grant, Health, Key, ListRequest,
     NewBlock, NewToken, Pace, RequestId, Result, Retention, Role, RootRequest, Serial, Until, Version,
 };
-use gridvault_block::{Address, Codec, Compressed, Domain, Epoch, Receipt};
+use gridvault_block::{Address, Codec, Compressed, Epoch, Receipt, Salt};
 use gridvault_protocol::map::Settings;
 use tokio::time::sleep;
 
@@ -143,7 +143,7 @@ impl Enemy<'_> {
 
     async fn write(&mut self, children: Vec<Receipt>, compressed: Compressed, copies: usize) -> Result<()> {
         let described: Vec<_> = children.iter().map(Receipt::child).collect();
-        let address = Address::of(Domain::SHARED, &described, &compressed.decompress().unwrap_or_default());
+        let address = Address::of(Salt::default(), &described, &compressed.decompress().unwrap_or_default());
         let block = NewBlock { address, children, compressed };
         let copies = copies.min(1 + (5 << 20) / block.weight());
         self.receipts.extend(self.gateway.write(vec![block; copies], Pace::Prompt).await?.pop());
@@ -183,7 +183,7 @@ impl Enemy<'_> {
             Call::Read(held, times) => {
                 let address = self.held(held).address;
                 if let Some(block) = gateway.read(vec![address; times.count()]).await?.pop() {
-                    block.verify(Domain::SHARED, address).expect("P1: a read gives the right bytes");
+                    block.verify(Salt::default(), address).expect("P1: a read gives the right bytes");
                 }
             }
             Call::Renew(held, times) => {
@@ -193,7 +193,7 @@ impl Enemy<'_> {
                 let mut shown = Vec::new();
                 for (held, times) in blocks.into_iter().take(3) {
                     let address = self.held(held).address;
-                    let block = gateway.read(vec![address]).await?.remove(0).verify(Domain::SHARED, address)?;
+                    let block = gateway.read(vec![address]).await?.remove(0).verify(Salt::default(), address)?;
                     shown.extend(vec![block.into_block(); times.count()]);
                 }
                 if let (Some(child), Some(lie)) = (shown.first_mut().and_then(|it| it.children.first_mut()), lie) {

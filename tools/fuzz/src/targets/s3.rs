@@ -98,7 +98,7 @@ fn root(key: Key) -> Root {
         _ => METADATA.lock().clone(),
     };
     let (domain, bytes, token) = (Domain::SHARED, DATA.len() as u64, Serial(0));
-    let (version, address) = (Version(1), Address::of(domain, &[], DATA));
+    let (version, address) = (Version(1), Address::of(Default::default(), &[], DATA));
     Root {
         key,
         version,
@@ -106,7 +106,7 @@ fn root(key: Key) -> Root {
         bytes,
         time_ms: u64::MAX,
         metadata,
-        domain,
+        domain, salt: Default::default(),
         token,
         locked_until_ms: 0,
         held_until_ms: 0,
@@ -118,7 +118,7 @@ fn root(key: Key) -> Root {
 impl BlockApi for Agreeable {
     async fn hello(&self) -> Result<GridInfo> {
         Ok(GridInfo {
-            domain: Domain::SHARED,
+            domain: Domain::SHARED, salt: Default::default(),
             placement: Default::default(),
             epoch: Epoch::FIRST,
             gateways: Vec::new(),

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use arbitrary::{Arbitrary, Unstructured};
 use gridvault_api::{Root, StoredBlock, Version};
-use gridvault_block::{Block, Child, Compressed, Domain, Subtree};
+use gridvault_block::{Block, Child, Compressed, Subtree, Salt};
 use gridvault_client::{Policy, Progress};
 
 use crate::{
@@ -36,7 +36,7 @@ pub fn run(input: &[u8]) {
         return;
     };
     let mut canned = Canned::default();
-    let mut built = vec![(Block::leaf("missing").address(Domain::SHARED), 0u8, 7u64)];
+    let mut built = vec![(Block::leaf("missing").address(Salt::default()), 0u8, 7u64)];
     for part in parts.into_iter().take(48) {
         let earlier = |back: u8| built[built.len() - 1 - usize::from(back) % built.len()];
         let child = |(address, height, bytes)| Child { address, subtree: Subtree { height, bytes } };
@@ -57,7 +57,7 @@ pub fn run(input: &[u8]) {
                 1,
             ),
         };
-        built.push((block.address(Domain::SHARED), height, bytes));
+        built.push((block.address(Salt::default()), height, bytes));
         let stored = StoredBlock { compressed: Compressed::raw(block.data), children: block.children };
         canned.0.insert(built[built.len() - 1].0, stored);
     }
@@ -71,7 +71,7 @@ pub fn run(input: &[u8]) {
         bytes,
         time_ms,
         metadata: Default::default(),
-        domain: Default::default(),
+        domain: Default::default(), salt: Default::default(),
         token: Default::default(),
         locked_until_ms: 0,
         held_until_ms: 0,

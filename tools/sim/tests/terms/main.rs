@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gridvault_api::{Error, Key, NewBlock, Pace};
-use gridvault_block::{Address, Block, Child, Compressed, Domain, Receipt, Subtree};
+use gridvault_block::{Address, Block, Child, Compressed, Receipt, Salt, Subtree};
 use gridvault_protocol::map::Map;
 use gridvault_sim::{DiskFault, Leg, ProcessFault, Shape, SimGrid};
 use gridvault_wire::{
@@ -34,7 +34,7 @@ fn key(name: &str) -> Key {
 }
 
 fn leaf(data: &Bytes, compressed: Compressed) -> NewBlock {
-    NewBlock { address: Block::leaf(data.clone()).address(Domain::SHARED), children: Vec::new(), compressed }
+    NewBlock { address: Block::leaf(data.clone()).address(Salt::default()), children: Vec::new(), compressed }
 }
 
 fn write(grid: &SimGrid, gateway: &str, block: &NewBlock) -> Result<(), Error> {
@@ -42,14 +42,14 @@ fn write(grid: &SimGrid, gateway: &str, block: &NewBlock) -> Result<(), Error> {
 }
 
 fn parent_of(child: Receipt) -> NewBlock {
-    let address = Address::of(Domain::SHARED, &[child.child()], &[]);
+    let address = Address::of(Salt::default(), &[child.child()], &[]);
     NewBlock { address, children: vec![child], compressed: Compressed::raw(Bytes::new()) }
 }
 
 /// The address that [`parent_of`] will have, once `leaf` has a receipt.
 fn address_above(leaf: &NewBlock) -> Address {
     let subtree = Subtree { height: 0, bytes: leaf.compressed.data_bytes.into() };
-    Address::of(Domain::SHARED, &[Child { address: leaf.address, subtree }], &[])
+    Address::of(Salt::default(), &[Child { address: leaf.address, subtree }], &[])
 }
 
 fn receipt(grid: &SimGrid, gateway: &str, address: Address) -> Receipt {

@@ -214,7 +214,12 @@ impl Grid {
         self.gateway_as("grid/client.toml")
     }
 
-    /// The same, with the token in the configuration of this name.
+    /// The salt of the default domain.
+    pub async fn salt(&self) -> gridvault_block::Salt {
+        gridvault_api::BlockApi::hello(&self.gateway()).await.unwrap().salt
+    }
+
+    /// Like [`Self::gateway`], with the token in the configuration of this name.
     pub fn gateway_as(&self, config: &str) -> Retrying {
         let pass = gridvault_grpc::ClientConfig::read(&self.path(config)).unwrap().credentials().unwrap();
         Retrying(Remote::new(&self.endpoint(), &pass, Arc::default()).unwrap())

@@ -36,14 +36,15 @@ fn a_map_is_read_only_if_its_supernodes_cover_every_address_once() {
 #[test]
 fn no_setting_asks_for_millions_of_supernodes() {
     let settings = Settings { slots_per_node: u32::MAX, ..Settings::default() };
-    let map = form(GridId(1), ReceiptKey([0; 32]), settings, 0, &alike(0..12).collect::<Vec<_>>()).unwrap();
+    let map = form(GridId(1), ReceiptKey([0; 32]), Default::default(), settings, 0, &alike(0..12).collect::<Vec<_>>())
+        .unwrap();
     assert_eq!(map.supernodes.len(), 256);
 }
 
 #[test]
 fn a_map_that_claims_more_entries_than_memory_holds_is_not_read() {
     let map = Grid::new(alike(0..12)).map;
-    let head = (map.grid, map.version, &map.lineage, &map.receipt_key, &map.settings);
+    let head = (map.grid, map.version, &map.lineage, &map.receipt_key, map.salt, &map.settings);
     assert!(frame::decode::<Map>(&frame::encode(&(head, u64::MAX / 2))).is_err());
     assert!(frame::decode::<Map>(&frame::encode(&(head, &map.nodes, u64::MAX / 2))).is_err());
 }

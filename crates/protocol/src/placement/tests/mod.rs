@@ -58,7 +58,7 @@ struct Grid {
 impl Grid {
     fn new(nodes: impl IntoIterator<Item = NodeReport>) -> Self {
         let nodes: Vec<_> = nodes.into_iter().collect();
-        let map = form(GridId(1), ReceiptKey([0; 32]), Settings::default(), 0, &nodes).unwrap();
+        let map = form(GridId(1), ReceiptKey([0; 32]), Default::default(), Settings::default(), 0, &nodes).unwrap();
         let up = map.nodes.keys().copied().zip(nodes).collect();
         let mut grid = Self { map, up, on_probation: BTreeSet::new(), compressed_bytes: 0, moved: 0.0 };
         grid.work();

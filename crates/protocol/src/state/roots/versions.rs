@@ -144,6 +144,7 @@ mod tests {
                     metadata: Default::default(),
                     annotation: Default::default(),
                     domain,
+                    salt: Default::default(),
                     token: Default::default(),
                     locked_until_ms: dice[3].saturating_sub(128),
                     held_until_ms: dice[4].saturating_sub(128),
