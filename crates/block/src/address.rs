@@ -20,6 +20,13 @@ pub struct Home(pub [u8; 2]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ContentHash(pub [u8; 30]);
 
+impl ContentHash {
+    /// The first 64 bits, for an index in which a rare mix-up is harmless.
+    pub fn short(&self) -> u64 {
+        self.0.first_chunk().copied().map_or(0, u64::from_be_bytes)
+    }
+}
+
 impl Address {
     pub fn home(&self) -> Home {
         Home([self.0[0], self.0[1]])

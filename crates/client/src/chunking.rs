@@ -38,6 +38,15 @@ impl Chunking {
         self.mean_leaf_bytes
     }
 
+    pub(crate) fn mean_children(self) -> usize {
+        self.mean_children
+    }
+
+    /// The mean size of the data under one of the lowest pointer blocks.
+    pub(crate) fn mean_segment_bytes(self) -> u64 {
+        (self.mean_leaf_bytes * self.mean_children) as u64
+    }
+
     /// How many bytes of the stream, from a leaf's start, the chunker looks at before it ends a leaf of this length.
     pub(crate) fn lookahead_bytes(self, leaf_bytes: u64) -> u64 {
         (self.mean_leaf_bytes as u64 * 3 / 2).max(leaf_bytes + 1)
@@ -78,6 +87,10 @@ impl Chunking {
         let chosen = usize::from(u16::from_le_bytes([low, high])).is_multiple_of(self.mean_children - fewest + 1);
         children >= fewest && (chosen || children >= 3 * self.mean_children)
     }
+}
+
+pub(crate) fn is_run_of_one_byte(data: &[u8]) -> bool {
+    run_length(data) == data.len()
 }
 
 /// How many bytes at the start of `data` equal its first.

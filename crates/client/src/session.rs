@@ -3,7 +3,7 @@
 
 use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
-use gridvault_api::{self as api, Gateway, TRANSFER_TIMEOUT};
+use gridvault_api::{self as api, Gateway, GridInfo, Placement, TRANSFER_TIMEOUT};
 use gridvault_block::{Epoch, Salt};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -168,14 +168,23 @@ impl Session {
 
     /// Returns the salt of the client's domain. Also updates the epoch and the gateways that the client knows.
     pub async fn hello(&self) -> Result<Salt> {
+        Ok(self.grid_info().await?.salt)
+    }
+
+    /// Asks anew each time, so that a long-lived client notices when an administrator changes it.
+    pub async fn placement(&self) -> Result<Placement> {
+        Ok(self.grid_info().await?.placement)
+    }
+
+    async fn grid_info(&self) -> Result<GridInfo> {
         let grid_info = self.call(|gateway| async move { gateway.hello().await }).await?;
         let gateways = &self.client.gateways;
         gateways.saw_epoch(grid_info.epoch);
         gateways.set_salt(grid_info.salt);
         if self.client.options.discover {
-            gateways.learn(grid_info.gateways);
+            gateways.learn(grid_info.gateways.clone());
         }
-        Ok(grid_info.salt)
+        Ok(grid_info)
     }
 
     /// Asks the grid to postpone the epoch in which receipts from `oldest` would expire. This is best effort: errors

@@ -17,7 +17,7 @@ use crate::{
     Chunking, Client, Error, Part, Result,
     chunking::Chunker,
     get::fetch::{read, wanted},
-    put::{Leaf, store_leaves},
+    put::{BaseHint, Leaf, store_leaves},
     roots::ask_for,
     session::Session,
 };
@@ -44,7 +44,8 @@ impl Client {
             {
                 return Ok(receipt);
             }
-            match store_leaves(&session, false, spliced(&session, salt, &stretches)).await {
+            let hint = BaseHint { key, named: None, offset: 0 };
+            match store_leaves(&session, hint, false, spliced(&session, salt, &stretches)).await {
                 // Either a leaf is damaged and must be sent again, or another program chunked the stream. Copy the data
                 // instead.
                 Err(error) if error.is_expired() || matches!(error, Error::NotAStream) => {}
@@ -161,7 +162,7 @@ async fn join(session: &Session, salt: Salt, before: Arc<Stretch>, after: Arc<St
     let hash = move || seam.into_iter().map(|data| Leaf::new(salt, data)).collect::<Vec<_>>();
     let mut leaves = host.compute(hash).await;
     let kept = after.leaves.iter().filter(|leaf| (resumed..after.unsure_from).contains(&leaf.offset));
-    leaves.extend(kept.map(|leaf| Leaf { child: leaf.child, data: None }));
+    leaves.extend(kept.map(|leaf| Leaf::stored(leaf.child)));
     Ok(leaves)
 }
 

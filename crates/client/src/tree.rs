@@ -124,11 +124,6 @@ impl<T> Builder<T> {
         self.chunking.ends_pointer(self.edge[height].len(), child.address).then(|| self.complete(height))
     }
 
-    /// The address of the last leaf, if it has no parent yet.
-    pub fn open_leaf(&self) -> Option<Address> {
-        self.edge.first()?.last().map(|(leaf, _)| leaf.address)
-    }
-
     /// Completes the lowest unfinished pointer block under `height`. Call this until it returns `None` before pushing a
     /// block of that height.
     pub fn close_below(&mut self, height: u8) -> Option<Pointer<T>> {

@@ -29,12 +29,18 @@ const MAX_JOBS: usize = 3;
 pub(crate) struct Leaf {
     pub child: Child,
     pub data: Option<Bytes>,
+    /// The address is where an earlier backup has the block. Otherwise it is at the home of its own hash, and may move.
+    pub is_placed: bool,
 }
 
 impl Leaf {
     pub fn new(salt: Salt, data: Bytes) -> Self {
         let subtree = Subtree { height: 0, bytes: data.len() as u64 };
-        Self { child: Child { address: Address::of(salt, &[], &data), subtree }, data: Some(data) }
+        Self { child: Child { address: Address::of(salt, &[], &data), subtree }, data: Some(data), is_placed: false }
+    }
+
+    pub fn stored(child: Child) -> Self {
+        Self { child, data: None, is_placed: true }
     }
 }
 
@@ -178,10 +184,10 @@ fn hash(salt: Salt, cut: Vec<Piece>) -> Vec<Leaf> {
         leaves.push(match (piece, leaves.last()) {
             // Comparing is far cheaper than hashing, and a run of one byte gives the same leaf again and again.
             (Piece::Data(data), Some(last)) if last.data.as_ref() == Some(&data) => {
-                Leaf { child: last.child, data: Some(data) }
+                Leaf { child: last.child, data: Some(data), is_placed: false }
             }
             (Piece::Data(data), _) => Leaf::new(salt, data),
-            (Piece::Stored(child), _) => Leaf { child, data: None },
+            (Piece::Stored(child), _) => Leaf::stored(child),
             (Piece::Cut | Piece::Omission, _) => continue,
         });
     }

@@ -9,21 +9,26 @@
 //! A block passes through the files in this order:
 //!
 //! 1. `source` reads the stream a buffer at a time (a *portion*), and `leaves` chunks and hashes it.
-//! 2. `tree_builder` builds pointer blocks over the leaves, and passes them on in groups called waves.
-//! 3. `upload` asks the grid which of a wave's blocks it already has, and queues the missing blocks.
-//! 4. `write_queue` collects those until they are worth a write, and `writer` compresses and sends them.
-//! 5. `receipt_table` holds each block's receipt until its parent is stored, and `renewal` keeps the receipt valid.
+//! 2. `segments` groups the leaves by the pointer block that they will share, and passes them on in *batches*.
+//! 3. `base` finds a batch's blocks in an earlier backup, and takes over those that have not changed.
+//! 4. `tree_builder` gathers batches into a *wave*, has `homes` choose where its new leaves go, and builds its pointer
+//!    blocks.
+//! 5. `upload` asks the grid which of a wave's blocks it already has, and `writer` compresses and sends the rest.
+//!
+//! `receipt_table` holds each block's receipt until its parent is stored, and `renewal` keeps the receipt valid.
 //!
 //! This file runs the stages together, and then writes the root, which commits the backup. The window
 //! (`Options::window_bytes`) provides backpressure: reading stops while that much data is in flight.
 
+mod base;
+mod homes;
 mod leaves;
 mod receipt_table;
 mod renewal;
+mod segments;
 mod source;
 mod tree_builder;
 mod upload;
-mod write_queue;
 mod writer;
 
 use std::{
@@ -36,16 +41,20 @@ use std::{
 use bytes::Bytes;
 use futures::{
     Stream, StreamExt, TryStreamExt,
-    future::{BoxFuture, try_join},
+    future::{BoxFuture, try_join, try_join4},
     stream,
 };
-use gridvault_api::{self as api, Deletion, INCOMPLETE_MARKER, Key, Lock, MAX_METADATA_BYTES, Retention, Root, Until};
+use gridvault_api::{
+    self as api, Deletion, INCOMPLETE_MARKER, Key, Lock, MAX_METADATA_BYTES, Placement, Retention, Root, Until,
+};
 use gridvault_block::{Receipt, Salt};
 use tokio::{sync::mpsc, time::sleep};
 
 use self::{
+    base::{Base, find_candidates, take_over},
     leaves::leaves,
     renewal::keep_receipts_valid,
+    segments::Batcher,
     source::{Input, Portion, Seekable, Source},
     tree_builder::TreeBuilder,
     upload::{Pending, Upload},
@@ -54,6 +63,7 @@ use crate::{
     Change, Client, Error, Progress, Result, roots,
     session::{MAX_TRIES, POSTPONE_EVERY, Session},
 };
+pub(crate) use base::BaseHint;
 pub(crate) use leaves::Leaf;
 pub use source::Piece;
 
@@ -65,6 +75,9 @@ pub struct PutOptions {
     pub refuse_empty: bool,
     /// A retention lock: nobody can delete the new version before this time.
     pub lock: Option<Until>,
+    /// The key whose newest version is likeliest to share data with this backup. Without it, the backup builds on the
+    /// newest version of its own key, or of a key that resembles it.
+    pub base: Option<Key>,
     /// Opaque bytes that are stored and returned with the root.
     pub metadata: Bytes,
     /// The counters that the put updates. Do not share them between puts.
@@ -158,18 +171,30 @@ impl Client {
     /// Stores a stream without writing a root, for a caller that knows the root's metadata only at the end of the
     /// stream.
     ///
-    /// Nothing renews the returned receipt, so pass it to [`Client::change`] at once.
-    pub async fn store(&self, _key: &Key, source: impl Stream<Item = io::Result<Bytes>> + Send) -> Result<Receipt> {
+    /// Nothing renews the returned receipt, so pass it to [`Client::change`] at once. `key` is where the stream is
+    /// headed, and serves only to find a base.
+    pub async fn store(&self, key: &Key, source: impl Stream<Item = io::Result<Bytes>> + Send) -> Result<Receipt> {
+        self.store_part(key, 0, source).await
+    }
+
+    /// Like [`Self::store`], for a stream that will be the part of a backup from about `offset` on.
+    pub async fn store_part(
+        &self,
+        key: &Key,
+        offset: u64,
+        source: impl Stream<Item = io::Result<Bytes>> + Send,
+    ) -> Result<Receipt> {
         let session = Session::new(self);
         let salt = session.salt().await?;
         let mut input =
             Source::Stream(Input::new(source.map_ok(Piece::Data), self.options.job_bytes(), Arc::default()));
         let first = input.first(self).await?;
+        let hint = BaseHint { key, named: None, offset };
         if !first.is_last {
-            return store_leaves(&session, false, leaves(self, salt, first, &mut input)).await;
+            return store_leaves(&session, hint, false, leaves(self, salt, first, &mut input)).await;
         }
         for _ in 0..MAX_TRIES {
-            match store_leaves(&session, true, leaves(self, salt, first.clone(), &mut input)).await {
+            match store_leaves(&session, hint, true, leaves(self, salt, first.clone(), &mut input)).await {
                 Err(error) if error.is_expired() => {}
                 outcome => return outcome,
             }
@@ -203,12 +228,13 @@ impl Put<'_> {
     }
 
     async fn run(&self, first: Portion, input: &mut Source<'_>) -> Result<Root> {
-        let (session, is_small) = (self.session, first.is_last);
-        let upload = Upload::new(session, &self.options.progress, is_small);
+        let (session, is_small) = (self.session, first.is_small_stream());
+        let upload = Upload::new(session, self.salt, &self.options.progress, is_small);
+        let hint = BaseHint { key: self.key, named: self.options.base.as_ref(), offset: 0 };
         let mut keeping = pin!(keep_alive(&upload));
         let top = tokio::select! {
             biased;
-            top = store_tree(&upload, self.salt, leaves(&session.client, self.salt, first, input)) => top?,
+            top = store_tree(&upload, hint, leaves(&session.client, self.salt, first, input)) => top?,
             error = &mut keeping => return Err(error),
         };
         // From here a renewal error must not cancel the root request, because the request's outcome would then be
@@ -281,12 +307,13 @@ fn invalid(why: impl Into<String>) -> Error {
 /// Stores the tree over `leaves` without writing a root, and returns the receipt of its top block.
 pub(crate) async fn store_leaves(
     session: &Session,
+    hint: BaseHint<'_>,
     is_small: bool,
     leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send,
 ) -> Result<Receipt> {
     let (salt, progress) = (session.salt().await?, Progress::default());
-    let upload = Upload::new(session, &progress, is_small);
-    let storing = async { upload.top_receipt(&store_tree(&upload, salt, leaves).await?).await };
+    let upload = Upload::new(session, salt, &progress, is_small);
+    let storing = async { upload.top_receipt(&store_tree(&upload, hint, leaves).await?).await };
     tokio::select! {
         biased;
         receipt = storing => receipt,
@@ -305,26 +332,43 @@ async fn keep_alive(upload: &Upload<'_>) -> Error {
 /// Returns the top block of the tree once every block under it is stored.
 async fn store_tree<'u>(
     upload: &'u Upload<'u>,
-    salt: Salt,
+    hint: BaseHint<'_>,
     leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send,
 ) -> Result<Pending> {
-    let (waves, mut to_store) = mpsc::unbounded_channel();
-    let mut tree_builder = TreeBuilder::new(upload, salt, waves);
-    let building = async move {
-        tree_builder.push_leaves(leaves).await?;
-        Ok(tree_builder.close().await)
+    let session = upload.session;
+    // A small stream has too few blocks to gain from a base or from bundles, and they would cost it round trips.
+    let (placement, candidates) = match upload.is_small {
+        true => (Placement::Exact, Vec::new()),
+        false => try_join(session.placement(), find_candidates(session, upload.salt, hint)).await?,
     };
-    let waves = stream::poll_fn(|context| to_store.poll_recv(context)).map(Ok);
-    // The polling order matters: the tree builder must take window space that a wave has freed before the write queue
-    // would flush for lack of space.
-    let storing = async {
-        tokio::select! {
-            biased;
-            error = upload.run_writer() => Err(error),
-            stored = waves.try_for_each_concurrent(None, |wave| upload.store(wave)) => stored,
+    // The window limits how much these channels can hold. A receiver is dropped only when the whole backup ends.
+    let (batches, to_take_over) = mpsc::unbounded_channel();
+    let (runs, to_build_on) = mpsc::unbounded_channel();
+    let (waves, to_store) = mpsc::unbounded_channel();
+
+    let reading = async move {
+        let mut batcher = Batcher::new(session.client.options, leaves);
+        let mut base = Base::new(upload, &candidates, hint.offset);
+        while let Some(mut batch) = batcher.next().await? {
+            let proofs = base.look_up(&mut batch.segments).await?;
+            drop(batches.send(take_over(upload, batch, proofs)));
         }
+        Ok(())
     };
+    let taking_over = async move {
+        let mut taken = received(to_take_over).buffered(usize::MAX);
+        while let Some(run) = taken.try_next().await? {
+            drop(runs.send(run));
+        }
+        Ok(())
+    };
+    let building = TreeBuilder::new(upload, placement).run(to_build_on, waves);
+    let storing = received(to_store).map(Ok).try_for_each_concurrent(None, |wave| upload.store(wave));
     // The future is boxed because rustc cannot otherwise prove that a put is `Send`.
-    let both: BoxFuture<'_, _> = Box::pin(try_join(building, storing));
-    both.await.map(|(top, ())| top)
+    let all: BoxFuture<'_, _> = Box::pin(try_join4(reading, taking_over, building, storing));
+    all.await.map(|((), (), top, ())| top)
+}
+
+fn received<T>(mut channel: mpsc::UnboundedReceiver<T>) -> impl Stream<Item = T> {
+    stream::poll_fn(move |context| channel.poll_recv(context))
 }

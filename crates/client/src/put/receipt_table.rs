@@ -19,6 +19,8 @@ pub(super) struct ReceiptTable {
 struct Entry {
     /// The number of [`BlockRef`]s to the block. The entry is removed when the last is dropped.
     references: usize,
+    /// The backup can do without the block, which is the top of a base.
+    is_optional: bool,
     state: State,
 }
 
@@ -39,8 +41,24 @@ pub(super) struct BlockRef {
 
 impl ReceiptTable {
     pub fn block_ref(self: &Arc<Self>, address: Address) -> BlockRef {
-        self.entries.lock().entry(address).or_insert(Entry { references: 0, state: State::Unknown }).references += 1;
+        self.add_reference(address, false)
+    }
+
+    /// A reference to a block whose loss does not fail the backup.
+    pub fn optional_ref(self: &Arc<Self>, address: Address) -> BlockRef {
+        self.add_reference(address, true)
+    }
+
+    fn add_reference(self: &Arc<Self>, address: Address, is_optional: bool) -> BlockRef {
+        let mut entries = self.entries.lock();
+        let entry = entries.entry(address).or_insert(Entry { references: 0, is_optional, state: State::Unknown });
+        entry.references += 1;
+        entry.is_optional &= is_optional;
         BlockRef { receipt_table: self.clone(), address }
+    }
+
+    pub fn is_optional(&self, address: &Address) -> bool {
+        self.entries.lock().get(address).is_none_or(|entry| entry.is_optional)
     }
 
     /// Stores each receipt whose block is in the table, unless the table has one that is at least as new.
@@ -108,6 +126,11 @@ impl State {
 impl BlockRef {
     pub fn state(&self) -> State {
         self.receipt_table.entries.lock().get(&self.address).map_or(State::Unknown, |entry| entry.state)
+    }
+
+    /// A reference to another block in the same table.
+    pub fn for_another(&self, address: Address) -> Self {
+        self.receipt_table.block_ref(address)
     }
 
     pub async fn wait_while_claimed(&self) {

@@ -137,6 +137,13 @@ pub(super) struct Portion {
     pub is_last: bool,
 }
 
+impl Portion {
+    /// Whether this first portion is all of a small stream. One that takes over stored subtrees may be of any size.
+    pub fn is_small_stream(&self) -> bool {
+        self.is_last && !self.pieces.iter().any(|piece| matches!(piece, Piece::Stored(_)))
+    }
+}
+
 impl<'a> Input<'a> {
     pub fn new(
         source: impl Stream<Item = io::Result<Piece>> + Send + 'a,

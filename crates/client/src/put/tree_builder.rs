@@ -1,163 +1,123 @@
-//! Builds a stream's Merkle tree, which needs no call to the grid, and passes its pointer blocks to `upload` in waves.
+//! Gathers a stream's blocks into waves, has their homes chosen, and builds the Merkle tree over them.
 //!
-//! A wave is a group of pointer blocks that are queried together. A call costs the grid about as much for one address
-//! as for a hundred, so a wave is as large as the window allows.
-
-use std::{pin::pin, sync::Arc, time::Duration};
+//! A *wave* is a group of pointer blocks that are stored together, with the new leaves under them. What a batch takes
+//! over from the base holds no data and so little of the window, and a wave of a later night spans many batches.
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt};
-use gridvault_block::Salt;
+use gridvault_api::Placement;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::mpsc::{UnboundedReceiver, UnboundedSender},
     time::{Instant, timeout_at},
 };
 
 use super::{
+    homes::Homes,
     leaves::Leaf,
-    upload::{Parent, Pending, Upload, Wave},
-    write_queue::PERMIT_BYTES,
+    segments::LINGER,
+    upload::{Lookup, Parent, Pending, Run, Upload, Wave},
 };
 use crate::{
     Result,
     tree::{Builder, Closing, Pointer},
 };
 
-/// The window holds three waves: one being filled, one being queried, and one whose missing blocks are being written.
-const WAVES_IN_WINDOW: usize = 3;
-/// The longest that a wave waits for a slow source to fill it.
-const LINGER: Duration = Duration::from_millis(250);
-
 pub(super) struct TreeBuilder<'a> {
     upload: &'a Upload<'a>,
-    salt: Salt,
+    /// `None` under exact placement.
+    homes: Option<Homes<'a>>,
     builder: Builder<Pending>,
-    window: Arc<Semaphore>,
-    window_permits: usize,
-    wave: Vec<Parent>,
-    /// When `wave` is sent even if it is not full.
-    due: Option<Instant>,
-    /// The window limits how much this channel can hold.
-    waves: mpsc::UnboundedSender<Wave<'a>>,
+    /// The pointer blocks of the next wave.
+    parents: Vec<Parent>,
 }
 
 impl<'a> TreeBuilder<'a> {
-    pub fn new(upload: &'a Upload<'a>, salt: Salt, waves: mpsc::UnboundedSender<Wave<'a>>) -> Self {
-        let options = upload.session.client.options;
-        let window_permits = (options.window_bytes / PERMIT_BYTES).clamp(1, 1 << 24);
+    pub fn new(upload: &'a Upload<'a>, placement: Placement) -> Self {
         Self {
             upload,
-            salt,
-            builder: Builder::new(options.chunking, salt),
-            window: Arc::new(Semaphore::new(window_permits)),
-            window_permits,
-            wave: Vec::new(),
-            due: None,
-            waves,
+            homes: (placement == Placement::Grouped).then(|| Homes::new(upload)),
+            builder: Builder::new(upload.session.client.options.chunking, upload.salt),
+            parents: Vec::new(),
         }
     }
 
-    pub async fn push_leaves(&mut self, leaves: impl Stream<Item = Result<Vec<Leaf>>>) -> Result<()> {
-        let mut leaves = pin!(leaves);
+    /// Returns the top block, once every block under it has been passed on in a wave.
+    pub async fn run(mut self, mut runs: UnboundedReceiver<Run>, waves: UnboundedSender<Wave>) -> Result<Pending> {
         loop {
-            let next = match self.due {
-                Some(due) => timeout_at(due, leaves.next()).await,
-                None => Ok(leaves.next().await),
-            };
-            match next {
-                Ok(Some(hashed)) => {
-                    for leaf in hashed? {
-                        self.push_leaf(leaf).await;
-                    }
-                }
-                Ok(None) => return Ok(()),
-                Err(_) => self.send_wave(),
+            let (run, is_last) = self.gather(&mut runs).await;
+            let (mut blocks, share) = run.map_or((Vec::new(), None), |run| (run.blocks, Some(run.share)));
+            if let Some(homes) = &mut self.homes {
+                homes.place(&mut blocks).await?;
+            }
+            blocks.into_iter().for_each(|block| self.push(block));
+            let top = is_last.then(|| self.close());
+            // The receiver is dropped only when the whole backup ends.
+            drop(waves.send(Wave { parents: std::mem::take(&mut self.parents), share }));
+            if let Some(top) = top {
+                return Ok(top);
             }
         }
     }
 
-    async fn push_leaf(&mut self, Leaf { child, data }: Leaf) {
-        // In a run of identical leaves, only the first keeps its data.
-        let data = data.filter(|_| self.builder.open_leaf() != Some(child.address));
-        while let Some(pointer) = self.builder.close_below(child.subtree.height) {
-            self.hand_over(Some(pointer)).await;
+    /// Returns the blocks of the next wave, and whether the stream ends with them.
+    async fn gather(&self, runs: &mut UnboundedReceiver<Run>) -> (Option<Run>, bool) {
+        let Some(mut wave) = runs.recv().await else { return (None, true) };
+        let options = self.upload.session.client.options;
+        let (due, mut new_leaves) = (Instant::now() + LINGER, wave.new_leaves());
+        while wave.share.num_permits() < options.wave_permits() {
+            // However slow the source, leaves wait until there are enough for a bundle.
+            let next = match self.homes.is_some() && new_leaves < options.chunking.mean_children() {
+                true => Ok(runs.recv().await),
+                false => timeout_at(due, runs.recv()).await,
+            };
+            let Ok(next) = next else { break };
+            let Some(run) = next else { return (Some(wave), true) };
+            new_leaves += run.new_leaves();
+            wave.blocks.extend(run.blocks);
+            wave.share.merge(run.share);
         }
-        if child.subtree.height > 0 {
-            self.upload.progress.done.add(child.subtree.bytes);
-        }
-        let completed =
-            self.builder.push(child, Pending { block_ref: self.upload.receipt_table.block_ref(child.address), data });
-        self.hand_over(completed).await;
+        (Some(wave), false)
     }
 
-    /// Finishes the tree, and returns its top block once every block under it has been passed on.
-    pub async fn close(mut self) -> Pending {
+    fn push(&mut self, block: Pending) {
+        while let Some(pointer) = self.builder.close_below(block.child.subtree.height) {
+            self.add_parents(Some(pointer));
+        }
+        if block.child.subtree.height > 0 && block.lookup != Lookup::InBase {
+            self.upload.progress.done.add(block.child.subtree.bytes);
+        }
+        let completed = self.builder.push(block.child, block);
+        self.add_parents(completed);
+    }
+
+    /// Finishes the tree, and returns its top block.
+    fn close(&mut self) -> Pending {
         loop {
             match self.builder.close() {
-                Closing::Pointer(pointer) => self.hand_over(Some(pointer)).await,
-                Closing::Top(top) => {
-                    self.send_wave();
-                    self.upload.write_queue.set_flushing(true);
-                    return top;
+                Closing::Pointer(pointer) => self.add_parents(Some(pointer)),
+                Closing::Top(top) => return top,
+                Closing::Empty => {
+                    let Leaf { child, data, .. } = Leaf::new(self.upload.salt, Bytes::new());
+                    self.push(self.upload.pending(child, data, Lookup::Due));
                 }
-                Closing::Empty => self.push_leaf(Leaf::new(self.salt, Bytes::new())).await,
             }
         }
     }
 
     /// Adds a completed pointer block to the wave, and then any ancestors that it completes in turn.
-    async fn hand_over(&mut self, mut completed: Option<Pointer<Pending>>) {
-        let receipt_table = &self.upload.receipt_table;
-        while let Some(Pointer { itself, children }) = completed {
-            let leaf_bytes = if itself.subtree.height == 1 { itself.subtree.bytes } else { 0 };
-            let block_ref = receipt_table.block_ref(itself.address);
-            let pending = Pending { block_ref: receipt_table.block_ref(itself.address), data: None };
-            if block_ref.claim() {
-                // A leaf whose data is in memory may pin the whole source buffer that it was cut from.
-                let pinned = if children.iter().any(|child| child.data.is_some()) { leaf_bytes as usize } else { 0 };
-                let share = self.take_share(pinned / PERMIT_BYTES + children.len()).await;
-                self.add_to_wave(Parent { block_ref, children, leaf_bytes, share });
+    fn add_parents(&mut self, mut completed: Option<Pointer<Pending>>) {
+        while let Some(Pointer { mut itself, children }) = completed {
+            let in_base = children.last().and_then(|last| last.parent_home);
+            if let Some(home) = in_base.or_else(|| self.homes.as_mut()?.for_pointer(&children)) {
+                itself.address = itself.address.at(home);
+            }
+            let parent = Parent { block_ref: self.upload.receipt_table.block_ref(itself.address), children };
+            let pending = self.upload.pending(itself, None, Lookup::Due);
+            if parent.block_ref.claim() {
+                self.parents.push(parent);
             } else {
-                self.upload.progress.done.add(leaf_bytes);
+                self.upload.progress.done.add(parent.leaf_bytes());
             }
             completed = self.builder.push(itself, pending);
-        }
-    }
-
-    /// Takes space in the window, and waits if it is full. This is the backpressure on reading.
-    async fn take_share(&mut self, permits: usize) -> OwnedSemaphorePermit {
-        let permits = permits.min(self.window_permits) as u32;
-        if let Ok(share) = self.window.clone().try_acquire_many_owned(permits) {
-            return share;
-        }
-        // No more blocks will come until space is freed, so whatever is waiting for more must be sent now.
-        if self.wave_permits() + permits as usize > self.window_permits {
-            self.send_wave();
-        }
-        self.upload.write_queue.set_flushing(true);
-        let share = self.window.clone().acquire_many_owned(permits).await;
-        self.upload.write_queue.set_flushing(false);
-        share.expect("the window is never closed")
-    }
-
-    fn add_to_wave(&mut self, parent: Parent) {
-        self.wave.push(parent);
-        self.due.get_or_insert_with(|| Instant::now() + LINGER);
-        if !self.upload.is_small && self.wave_permits() >= self.window_permits / WAVES_IN_WINDOW {
-            self.send_wave();
-        }
-    }
-
-    fn wave_permits(&self) -> usize {
-        self.wave.iter().map(|parent| parent.share.num_permits()).sum()
-    }
-
-    fn send_wave(&mut self) {
-        if self.due.take().is_some() {
-            let wave =
-                Wave { parents: std::mem::take(&mut self.wave), in_flight: self.upload.write_queue.begin_wave() };
-            // The receiver is dropped only when the whole backup ends.
-            drop(self.waves.send(wave));
         }
     }
 }

@@ -1,25 +1,30 @@
-//! Deduplication: asks the grid which of a wave's blocks it has, and queues only the missing blocks for writing.
+//! Deduplication: asks the grid which of a wave's blocks it has, and writes only the missing blocks.
 //!
 //! Pointer blocks are queried first. A hit on a pointer block covers its whole subtree (R1), so only the children of
 //! the missing pointer blocks need a second query.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use gridvault_api::{Answer, MAX_ADDRESSES, NewBlock};
-use gridvault_block::{Address, Compressed, Receipt};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use gridvault_block::{Address, Child, Compressed, Home, Receipt, Salt};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::sleep,
+};
 
 use super::{
     receipt_table::{BlockRef, ReceiptTable, State},
-    write_queue::{Batch, InFlight, NewLeaf, NewPointer, PERMIT_BYTES, WriteQueue},
+    segments::PERMIT_BYTES,
+    writer::NewLeaf,
 };
 use crate::{
     Error, Progress, Result,
@@ -29,35 +34,98 @@ use crate::{
 /// The limit on memory for compressed blocks. They, and the messages that they are copied into, are in addition to the
 /// window.
 const MAX_COMPRESSED_BYTES: usize = 18 << 20;
+/// The pauses between queries for blocks that another client has announced. If that client has died, they are all that
+/// it costs.
+const PAUSES_FOR_OTHERS_MS: [u64; 5] = [25, 50, 100, 200, 400];
 
 /// A block whose parent is not stored yet.
 pub(super) struct Pending {
+    pub child: Child,
     pub block_ref: BlockRef,
-    /// A leaf's data, until the grid has been queried for the leaf. `None` for other blocks.
+    /// A leaf's data, until it is known whether the grid has the leaf. `None` for other blocks.
     pub data: Option<Bytes>,
+    pub lookup: Lookup,
+    /// On the last leaf of a segment that the base has: the home of the base's pointer block.
+    pub parent_home: Option<Home>,
+}
+
+/// What is known about whether the grid has a block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lookup {
+    /// Nothing, and the block may still move from the home of its own hash to another.
+    Unplaced,
+    /// The block is to be queried at its address, unless it has a receipt by then.
+    Due,
+    /// The base has the block, and its receipt has been derived.
+    InBase,
+    /// A probe has just found the block missing.
+    Missing,
+    /// The block is in a new bundle, and is taken to be missing.
+    Bundled,
+}
+
+impl Pending {
+    pub fn data_bytes(&self) -> usize {
+        self.data.as_ref().map_or(0, Bytes::len)
+    }
+
+    pub fn move_to(&mut self, home: Home, lookup: Lookup) {
+        self.child.address = self.child.address.at(home);
+        self.block_ref = self.block_ref.for_another(self.child.address);
+        self.lookup = lookup;
+    }
+}
+
+/// Consecutive children of the tree's lowest pointer blocks, or subtrees that are already stored, with their share of
+/// the window.
+pub(super) struct Run {
+    pub blocks: Vec<Pending>,
+    pub share: OwnedSemaphorePermit,
+}
+
+impl Run {
+    pub fn new_leaves(&self) -> usize {
+        self.blocks.iter().filter(|block| block.data.is_some()).count()
+    }
 }
 
 /// A pointer block that has been claimed in the receipt table.
 pub(super) struct Parent {
     pub block_ref: BlockRef,
     pub children: Vec<Pending>,
-    /// The total size of the children that are leaves.
-    pub leaf_bytes: u64,
-    /// The block's share of the window. Each missing leaf takes its own part of the share with it to the write queue.
-    pub share: OwnedSemaphorePermit,
 }
 
-/// Pointer blocks that are queried together.
-pub(super) struct Wave<'a> {
+impl Parent {
+    /// The total size of the children that are leaves, and do not count as done yet.
+    pub fn leaf_bytes(&self) -> u64 {
+        let leaves = self.children.iter().filter(|it| it.child.subtree.height == 0 && it.lookup != Lookup::InBase);
+        leaves.map(|leaf| leaf.child.subtree.bytes).sum()
+    }
+
+    fn height(&self) -> Option<u8> {
+        self.children.iter().map(|block| block.child.subtree.height).max()
+    }
+
+    /// Whether a query for this block is likely to save more than it costs. A changed segment of the base is not
+    /// likely to be stored, and nor is one with a missing leaf.
+    fn is_worth_a_query(&self) -> bool {
+        self.height() > Some(0)
+            || self.children.iter().all(|leaf| matches!(leaf.lookup, Lookup::Unplaced | Lookup::Due))
+    }
+}
+
+/// Pointer blocks that are stored together.
+pub(super) struct Wave {
     pub parents: Vec<Parent>,
-    pub in_flight: InFlight<'a>,
+    /// Each missing leaf takes its part of the share with it to the writer.
+    pub share: Option<OwnedSemaphorePermit>,
 }
 
 /// The state that the stages of one backup share.
 pub(super) struct Upload<'a> {
     pub session: &'a Session,
+    pub salt: Salt,
     pub receipt_table: Arc<ReceiptTable>,
-    pub write_queue: WriteQueue,
     pub compressed_memory: Semaphore,
     pub progress: &'a Progress,
     /// The whole stream fits in one portion. Saving a round trip then matters more than saving a few addresses.
@@ -68,12 +136,11 @@ pub(super) struct Upload<'a> {
 }
 
 impl<'a> Upload<'a> {
-    pub fn new(session: &'a Session, progress: &'a Progress, is_small: bool) -> Self {
-        let write_queue = WriteQueue::new(session.client.options.window_bytes);
+    pub fn new(session: &'a Session, salt: Salt, progress: &'a Progress, is_small: bool) -> Self {
         Self {
             session,
+            salt,
             receipt_table: Arc::default(),
-            write_queue,
             compressed_memory: Semaphore::new(MAX_COMPRESSED_BYTES / PERMIT_BYTES),
             progress,
             is_small,
@@ -81,48 +148,91 @@ impl<'a> Upload<'a> {
         }
     }
 
-    /// Returns once every pointer block of the wave has a receipt.
-    pub async fn store(&self, Wave { mut parents, in_flight }: Wave<'_>) -> Result<()> {
-        let wave_bytes: u64 = parents.iter().map(|parent| parent.leaf_bytes).sum();
-        let at_once = self.is_small || self.is_all_new.load(Relaxed);
-        let mut asked: Vec<_> = parents.iter().map(|parent| parent.block_ref.address).collect();
-        if at_once {
-            asked.extend(unknown(parents.iter().flat_map(|parent| &parent.children)));
-        }
-        let mut expected = self.announce(&asked).await?;
-        for stored in parents.extract_if(.., |parent| parent.block_ref.state().receipt().is_some()) {
-            self.progress.done.add(stored.leaf_bytes);
-        }
-        if !at_once {
-            expected = self.announce(&unknown(parents.iter().flat_map(|parent| &parent.children))).await?;
-        }
-
-        let missing: Vec<_> = parents.iter_mut().flat_map(Parent::claim_missing).collect();
-        let is_all_new = missing.iter().map(|leaf| leaf.data.len() as u64).sum::<u64>() > wave_bytes / 8 * 7;
-        self.is_all_new.store(is_all_new, Relaxed);
-        for leaf in missing {
-            let is_deferred = !self.is_small && expected.contains(&leaf.address);
-            // Leaves that will wait are copied, so that a few of them do not pin the source's large buffers.
-            let goes_at_once = self.is_small || (is_all_new && !is_deferred);
-            let leaf =
-                NewLeaf { data: if goes_at_once { leaf.data } else { Bytes::copy_from_slice(&leaf.data) }, ..leaf };
-            if is_deferred { self.write_queue.defer(leaf) } else { self.write_queue.push_leaf(leaf) }
-        }
-        drop(in_flight);
-        try_join_all(parents.into_iter().map(|parent| self.store_pointer(parent))).await.map(drop)
+    pub fn pending(&self, child: Child, data: Option<Bytes>, lookup: Lookup) -> Pending {
+        Pending { child, block_ref: self.receipt_table.block_ref(child.address), data, lookup, parent_home: None }
     }
 
-    /// Waits for the receipts of a pointer block's children, and then writes the pointer block with them (R1).
-    async fn store_pointer(&self, parent: Parent) -> Result<()> {
+    /// Returns once every pointer block of the wave has a receipt.
+    pub async fn store(&self, Wave { mut parents, mut share }: Wave) -> Result<()> {
+        let wave_bytes: u64 = parents.iter().map(Parent::leaf_bytes).sum();
+        let answers = self.deduplicate(&mut parents).await?;
+        let mut missing = claim_missing(&mut parents, &mut share);
+        let is_all_new = missing.iter().map(|leaf| leaf.data.len() as u64).sum::<u64>() > wave_bytes / 8 * 7;
+        self.is_all_new.store(is_all_new, Relaxed);
+        let is_expected = |leaf: &NewLeaf| !self.is_small && answers.get(&leaf.address) == Some(&Answer::Expected);
+        for leaf in missing.iter_mut().filter(|leaf| !self.is_small && (!is_all_new || is_expected(leaf))) {
+            // A few leaves must not keep the source's large buffers alive.
+            leaf.data = Bytes::copy_from_slice(&leaf.data);
+        }
+        let (expected, missing) = missing.into_iter().partition(is_expected);
+        try_join(self.write_leaves(missing), self.write_unless_others_do(expected)).await?;
+
+        parents.sort_by_key(Parent::height);
+        for level in parents.chunk_by(|a, b| a.height() == b.height()) {
+            self.store_pointers(level).await?;
+            self.progress.done.add(level.iter().map(Parent::leaf_bytes).sum());
+        }
+        Ok(())
+    }
+
+    /// Queries a wave's blocks, and drops the pointer blocks that are stored. Returns the answers for the leaves.
+    async fn deduplicate(&self, parents: &mut Vec<Parent>) -> Result<BTreeMap<Address, Answer>> {
+        let children = |parents: &[Parent]| {
+            let children = parents.iter().flat_map(|parent| &parent.children);
+            unknown(children.filter(|child| !matches!(child.lookup, Lookup::Missing | Lookup::Bundled)))
+        };
+        let at_once = self.is_small || self.is_all_new.load(Relaxed);
+        let pointers = parents.iter().filter(|parent| parent.is_worth_a_query());
+        let mut asked: Vec<_> = pointers.map(|parent| parent.block_ref.address).collect();
+        if at_once {
+            asked.extend(children(parents));
+        }
+        let answers = self.announce(&asked).await?;
+        for stored in parents.extract_if(.., |parent| parent.block_ref.state().receipt().is_some()) {
+            self.progress.done.add(stored.leaf_bytes());
+        }
+        if at_once { Ok(answers) } else { self.announce(&children(parents)).await }
+    }
+
+    async fn write_unless_others_do(&self, mut leaves: Vec<NewLeaf>) -> Result<()> {
+        let addresses: Vec<_> = leaves.iter().map(|leaf| leaf.address).collect();
+        self.wait_for_others(&addresses, |hits| hits == addresses.len()).await?;
+        leaves.retain(|leaf| self.receipt_table.is_claimed(&leaf.address));
+        self.write_leaves(leaves).await
+    }
+
+    /// Polls for blocks that another client has announced, until the number of hits `is_enough` or it is time to give
+    /// up. Returns the hits.
+    pub async fn wait_for_others(&self, blocks: &[Address], is_enough: impl Fn(usize) -> bool) -> Result<Vec<Receipt>> {
+        let (mut awaited, mut hits) = (BTreeSet::from_iter(blocks.iter().copied()), Vec::new());
+        for pause in PAUSES_FOR_OTHERS_MS.map(Duration::from_millis) {
+            if awaited.is_empty() || is_enough(hits.len()) {
+                break;
+            }
+            sleep(pause).await;
+            for hit in self.query(&Vec::from_iter(awaited.iter().copied())).await? {
+                awaited.remove(&hit.address);
+                hits.push(hit);
+            }
+        }
+        Ok(hits)
+    }
+
+    /// Waits for the receipts of the children of pointer blocks, and then writes the blocks with them (R1).
+    async fn store_pointers(&self, parents: &[Parent]) -> Result<()> {
         for _ in 0..MAX_TRIES {
-            let children = self.receipts(&parent.children).await?;
-            let block =
-                NewBlock { address: parent.block_ref.address, children, compressed: Compressed::raw(Bytes::new()) };
-            let (stored, outcome) = oneshot::channel();
-            self.write_queue.push_pointer(NewPointer { block, stored });
-            if outcome.await.is_ok() {
-                self.progress.done.add(parent.leaf_bytes);
-                return Ok(());
+            let mut blocks = Vec::new();
+            for parent in parents.iter().filter(|parent| parent.block_ref.state().receipt().is_none()) {
+                let children = self.receipts(&parent.children).await?;
+                blocks.push(NewBlock {
+                    address: parent.block_ref.address,
+                    children,
+                    compressed: Compressed::new(&Bytes::new()),
+                });
+            }
+            match self.write_blocks(blocks).await {
+                Err(error) if error.is_expired() => {}
+                outcome => return outcome,
             }
         }
         Err(Error::EXPIRED)
@@ -139,7 +249,7 @@ impl<'a> Upload<'a> {
                 return Ok(receipts);
             }
             let expired = unknown(blocks);
-            if self.query(&expired).await? < expired.len() {
+            if self.query(&expired).await?.len() < expired.len() {
                 return Err(Error::EXPIRED);
             }
         }
@@ -151,56 +261,49 @@ impl<'a> Upload<'a> {
         if let Some(data) = top.data.clone()
             && top.block_ref.claim()
         {
-            let leaf = NewLeaf { address: top.block_ref.address, data, share: None };
-            self.write_batch(Batch { leaves: vec![leaf], pointers: Vec::new() }).await?;
+            self.write_leaves(vec![NewLeaf { address: top.block_ref.address, data, share: None }]).await?;
         }
         top.block_ref.state().receipt().ok_or(Error::EXPIRED)
     }
 
-    /// Announces blocks and records the receipts of the hits. Returns the blocks that another client is about to write.
-    async fn announce(&self, addresses: &[Address]) -> Result<BTreeSet<Address>> {
-        let mut expected = BTreeSet::new();
-        for addresses in addresses.chunks(MAX_ADDRESSES) {
-            let answers = self.session.call(|gateway| async move {
+    /// Queries blocks that will be written if they are missing, and records the receipts of the hits.
+    pub async fn announce(&self, addresses: &[Address]) -> Result<BTreeMap<Address, Answer>> {
+        let calls = addresses.chunks(MAX_ADDRESSES).map(|addresses| {
+            self.session.call(move |gateway| async move {
                 self.progress.sent.add(size_of_val(addresses) as u64);
                 check_answer_count(addresses.len(), gateway.announce(addresses.to_vec()).await?)
-            });
-            let answers = answers.await?;
-            self.receipt_table.record(answers.iter().filter_map(Answer::receipt).copied());
-            let answers = addresses.iter().zip(answers);
-            expected.extend(answers.filter(|(_, answer)| *answer == Answer::Expected).map(|(address, _)| address));
-        }
-        Ok(expected)
+            })
+        });
+        let answers = try_join_all(calls).await?.concat();
+        self.receipt_table.record(answers.iter().filter_map(Answer::receipt).copied());
+        Ok(addresses.iter().copied().zip(answers).collect())
     }
 
-    /// Queries blocks and records the receipts of the hits. Returns the number of hits.
-    pub async fn query(&self, addresses: &[Address]) -> Result<usize> {
-        let mut hits = 0;
-        for addresses in addresses.chunks(MAX_ADDRESSES) {
-            let answers = self.session.call(|gateway| async move {
+    /// Queries blocks, and records and returns the receipts of the hits.
+    pub async fn query(&self, addresses: &[Address]) -> Result<Vec<Receipt>> {
+        let calls = addresses.chunks(MAX_ADDRESSES).map(|addresses| {
+            self.session.call(move |gateway| async move {
                 self.progress.sent.add(size_of_val(addresses) as u64);
                 check_answer_count(addresses.len(), gateway.query(addresses.to_vec()).await?)
-            });
-            self.receipt_table.record(answers.await?.into_iter().flatten().inspect(|_| hits += 1));
-        }
+            })
+        });
+        let hits: Vec<_> = try_join_all(calls).await?.into_iter().flatten().flatten().collect();
+        self.receipt_table.record(hits.iter().copied());
         Ok(hits)
     }
 }
 
-impl Parent {
-    /// Claims and returns the leaves that the query found missing, and frees the data of the others.
-    fn claim_missing(&mut self) -> Vec<NewLeaf> {
-        // The parent keeps one permit for each child, so that the window also bounds the size of the receipt table.
-        let spare = self.share.num_permits().saturating_sub(self.children.len());
-        let mut spare = self.share.split(spare);
-        let claim = |child: &mut Pending| {
-            let data = child.data.take().filter(|_| child.block_ref.claim())?;
-            let share =
-                spare.as_mut().and_then(|spare| spare.split(spare.num_permits().min(data.len() / PERMIT_BYTES)));
-            Some(NewLeaf { address: child.block_ref.address, data, share })
-        };
-        self.children.iter_mut().filter_map(claim).collect()
-    }
+/// Claims and returns the leaves that have no receipt, and frees the data of the others. Of the wave's share, one
+/// permit is left for each child, so that the window also bounds the size of the receipt table.
+fn claim_missing(parents: &mut [Parent], share: &mut Option<OwnedSemaphorePermit>) -> Vec<NewLeaf> {
+    let children: usize = parents.iter().map(|parent| parent.children.len()).sum();
+    let mut spare = share.as_mut().and_then(|share| share.split(share.num_permits().saturating_sub(children)));
+    let claim = |child: &mut Pending| {
+        let data = child.data.take().filter(|_| child.block_ref.claim())?;
+        let share = spare.as_mut().and_then(|spare| spare.split(spare.num_permits().min(data.len() / PERMIT_BYTES)));
+        Some(NewLeaf { address: child.block_ref.address, data, share })
+    };
+    parents.iter_mut().flat_map(|parent| &mut parent.children).filter_map(claim).collect()
 }
 
 /// The distinct addresses of those `blocks` that have no valid receipt, and for which no task is getting one.

@@ -106,6 +106,8 @@ async fn a_backup_does_not_wait_for_ever_on_a_receipt_for_another_block() {
 async fn leaves_that_another_client_has_announced_are_sent_only_if_it_does_not() {
     for dies in [false, true] {
         let (grid, data) = (Grid::default(), noise("update", 20_000));
+        // The first client must still be on its way when it dies, or when the second one asks.
+        grid.state().write_time = Duration::from_millis(500);
         let (_input, first) = open_backup(&grid, &data);
         while grid.state().announced.is_empty() {
             sleep(Duration::from_millis(10)).await;

@@ -36,7 +36,8 @@ pub struct State {
     pub blocks: BTreeMap<Address, (StoredBlock, Subtree)>,
     pub roots: Vec<Root>,
     pub calls: Vec<&'static str>,
-    pub asked: usize,
+    pub asked: Vec<Address>,
+    pub is_grouped: bool,
     pub written: Vec<Address>,
     /// The oldest epoch in the last `postpone`.
     pub postponed: Epoch,
@@ -84,6 +85,10 @@ impl Grid {
 }
 
 impl State {
+    pub fn leaves(&self) -> impl Iterator<Item = Address> {
+        self.blocks.iter().filter(|(_, (block, _))| block.children.is_empty()).map(|(address, _)| *address)
+    }
+
     fn receipt(&self, address: Address) -> Option<Receipt> {
         Some(KEY.sign(address, Domain::SHARED, self.blocks.get(&address)?.1, self.epoch))
     }
@@ -171,21 +176,17 @@ impl BlockApi for Door {
     async fn hello(&self) -> Result<GridInfo> {
         let gateways = ["a", "b", "c"].map(String::from).into();
         self.serve("hello", |state| {
-            Ok(GridInfo {
-                domain: Domain::SHARED,
-                salt: Default::default(),
-                placement: Default::default(),
-                epoch: state.epoch,
-                gateways,
-            })
+            let placement = if state.is_grouped { Placement::Grouped } else { Placement::Exact };
+            Ok(GridInfo { domain: Domain::SHARED, salt: Salt::default(), placement, epoch: state.epoch, gateways })
         })
         .await
     }
 
     async fn query(&self, addresses: Vec<Address>) -> Result<Vec<Option<Receipt>>> {
         self.serve("query", |state| {
-            state.asked += addresses.len();
-            Ok(addresses.iter().map(|address| state.receipt(*address)).collect())
+            state.asked.extend(&addresses);
+            let is_hit = |receipt: &Receipt| receipt.subtree.height == 0 || !state.suspects_a_loss;
+            Ok(addresses.iter().map(|address| state.receipt(*address).filter(is_hit)).collect())
         })
         .await
     }

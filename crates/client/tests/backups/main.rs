@@ -1,5 +1,6 @@
 //! Tests of backup and restore against a fake grid, on a virtual clock.
 
+mod bases;
 mod faults;
 mod grid;
 mod splice;
@@ -62,10 +63,10 @@ async fn a_later_night_sends_what_changed_and_asks_mostly_for_pointer_blocks() {
     assert_eq!(put(&client, &monday).await.unwrap().new_bytes, 400_000);
     let blocks = grid.state().blocks.len();
 
-    grid.state().asked = 0;
+    grid.state().asked.clear();
     let tuesday = put(&client, &[&monday[..99_000], b"one more line", &monday[99_000..]].concat()).await.unwrap();
     assert!((13..2000).contains(&tuesday.new_bytes), "{tuesday:?}");
-    assert!(grid.state().asked < blocks / 3);
+    assert!(grid.state().asked.len() < blocks / 3);
 }
 
 #[tokio::test(start_paused = true)]
@@ -77,8 +78,8 @@ async fn scattered_changes_are_asked_for_and_written_together() {
     grid.state().calls.clear();
     put(&client, &data).await.unwrap();
     let calls = |name| grid.state().calls.iter().filter(|call| **call == name).count();
-    // For 200 changes, in a tree of over a thousand pointer blocks.
-    assert!(calls("query") < 200 && calls("write") < 60, "{} and {}", calls("query"), calls("write"));
+    // For 200 changes, in a tree of over a thousand pointer blocks. A wave takes a write for each of its levels.
+    assert!(calls("query") < 40 && calls("write") < 130, "{} and {}", calls("query"), calls("write"));
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,7 +8,7 @@ use gridvault_directory::{BackedUp, BackupOptions, Exclusions, Problem};
 
 use super::{
     console::{self, count, named, note, size},
-    put::{RetentionArgs, lock, print_summary, show, summary},
+    put::{VersionArgs, lock, print_summary, show, summary},
     target::{DomainArg, Scope},
 };
 use crate::{connect::GridArgs, local::OwnFolder};
@@ -35,7 +35,7 @@ pub struct Args {
     #[arg(long)]
     read_all: bool,
     #[command(flatten)]
-    retention: RetentionArgs,
+    version: VersionArgs,
     /// Print a JSON summary: the fields of `put --json`, and files, read_files, read_bytes, failed_files and incomplete
     #[arg(long)]
     json: bool,
@@ -45,7 +45,7 @@ pub struct Args {
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let Scope { config, client, traffic, .. } = args.domain.connect(grid).await?;
-    let put = args.retention.options(&config, &args.key)?;
+    let put = args.version.options(&config, &args.key)?;
     let progress = put.progress.clone();
     let options = BackupOptions {
         put,

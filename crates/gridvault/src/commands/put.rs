@@ -35,7 +35,7 @@ pub struct Args {
     #[arg(last = true, conflicts_with = "file")]
     command: Vec<OsString>,
     #[command(flatten)]
-    retention: RetentionArgs,
+    version: VersionArgs,
     /// Print key, version, address, bytes, new_bytes, sent_bytes and calls (to supernodes) as JSON
     #[arg(long)]
     json: bool,
@@ -43,9 +43,9 @@ pub struct Args {
     domain: DomainArg,
 }
 
-/// Whether and how the new version is retained.
+/// What the new version builds on, and whether and how it is retained.
 #[derive(clap::Args)]
-pub struct RetentionArgs {
+pub struct VersionArgs {
     /// Delete the key's older versions in the same step
     #[arg(long)]
     replace: bool,
@@ -55,9 +55,12 @@ pub struct RetentionArgs {
     /// Store even an empty directory, or empty input on top of a version that is not empty
     #[arg(long)]
     allow_empty: bool,
+    /// Build on this key's newest version [default: that of KEY, or of a key like it, such as last night's]
+    #[arg(long, value_name = "KEY")]
+    base: Option<Key>,
 }
 
-impl RetentionArgs {
+impl VersionArgs {
     pub fn options(&self, config: &ClientConfig, key: &Key) -> anyhow::Result<PutOptions> {
         // The grid would refuse too, but only after the whole backup had been sent.
         if let Some(grant) = config.grant() {
@@ -68,6 +71,7 @@ impl RetentionArgs {
             replace: self.replace,
             refuse_empty: !self.allow_empty,
             lock: self.lock_for.map(Until::After),
+            base: self.base.clone(),
             ..PutOptions::default()
         })
     }
@@ -75,7 +79,7 @@ impl RetentionArgs {
 
 pub async fn run(grid: &GridArgs, args: Args) -> anyhow::Result<()> {
     let Scope { config, client, traffic, .. } = args.domain.connect(grid).await?;
-    let options = args.retention.options(&config, &args.key)?;
+    let options = args.version.options(&config, &args.key)?;
     let (file, producer) = match args.command.split_first() {
         Some((program, arguments)) => Producer::start(program, arguments).map(|(output, it)| (output, Some(it)))?,
         None => (open(args.file.as_deref())?, None),

@@ -65,10 +65,16 @@ fn a_later_night_sends_and_stores_only_about_what_changed() {
 
 #[test]
 fn clients_share_blocks_even_when_they_write_them_at_once() {
-    let grid = Grid::up("");
-    let first = grid.back_up("first", Recipe { image: true, ..recipe(0, 64 * MIB) });
-    let second = grid.back_up("second", Recipe { image: true, ..recipe(1, 64 * MIB) });
-    assert!(count(&second, "new_bytes") < count(&first, "new_bytes") - 7 * MIB, "they share 8 MiB: {second:?}");
+    // Under grouped placement, the second client stores again the bundle in which the shared part ends.
+    clients_share_blocks("exact", 8 * MIB, 7 * MIB);
+    clients_share_blocks("grouped", 32 * MIB, 19 * MIB);
+}
+
+fn clients_share_blocks(placement: &str, shared: u64, saved: u64) {
+    let grid = Grid::up(&format!("--placement {placement}"));
+    let first = grid.back_up("first", Recipe { image: true, ..recipe(0, 8 * shared) });
+    let second = grid.back_up("second", Recipe { image: true, ..recipe(1, 8 * shared) });
+    assert!(count(&second, "new_bytes") < count(&first, "new_bytes") - saved, "{second:?}");
 
     let before = grid.status().compressed_bytes;
     std::thread::scope(|scope| {

@@ -1,0 +1,169 @@
+//! The pointer blocks of a base that are in memory, with an index from a block's hash to its parent among them.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    iter,
+    ops::Range,
+    sync::Arc,
+};
+
+use gridvault_block::{Address, Block, Child, Salt};
+
+use crate::{
+    Result,
+    get::fetch::{read, wanted},
+    put::{segments::Segment, upload::Upload},
+    tree::Part,
+};
+
+/// The cache holds one child for so many bytes of the window. A child takes about 100 bytes of memory, so the default
+/// window gives 7 MiB, which covers 4.5 GiB of a stream.
+const WINDOW_BYTES_PER_CHILD: usize = 512;
+const MIN_CHILDREN: usize = 4096;
+const POINTERS_AT_ONCE: usize = 256;
+
+/// A pointer block of a base, which has been checked against its address.
+pub(super) struct Node {
+    pub candidate: usize,
+    pub part: Part,
+    /// The number of ancestors.
+    pub depth: u8,
+    pub block: Block,
+    parent: Option<Arc<Node>>,
+}
+
+impl Node {
+    /// The node, and its ancestors up to the top.
+    pub fn path(self: Arc<Self>) -> impl Iterator<Item = Arc<Self>> {
+        iter::successors(Some(self), |node| node.parent.clone())
+    }
+
+    fn key(&self) -> NodeKey {
+        (self.candidate, self.part.offset, self.depth)
+    }
+}
+
+/// A node's candidate, offset and depth.
+type NodeKey = (usize, u64, u8);
+
+pub(super) struct Cache {
+    nodes: BTreeMap<NodeKey, Arc<Node>>,
+    /// The nodes in the order in which they were read, and will be evicted.
+    queue: VecDeque<Arc<Node>>,
+    /// For the short hash of each child of a cached node: that node, and the child's index in it.
+    parents: BTreeMap<u64, (Arc<Node>, usize)>,
+    children: usize,
+    max_children: usize,
+}
+
+impl Cache {
+    pub fn new(window_bytes: usize) -> Self {
+        let max_children = MIN_CHILDREN.max(window_bytes / WINDOW_BYTES_PER_CHILD);
+        Self { nodes: BTreeMap::new(), queue: VecDeque::new(), parents: BTreeMap::new(), children: 0, max_children }
+    }
+
+    /// Finds the block that has the hash of `address`, at whichever home. Returns it with its parent.
+    pub fn find(&self, address: Address) -> Option<(Child, &Arc<Node>)> {
+        let (node, index) = self.parents.get(&address.hash().short())?;
+        let child = node.block.children[*index];
+        (child.address.hash() == address.hash()).then_some((child, node))
+    }
+
+    /// Moves a segment's leaves to the homes that they have in the base, and notes if the base has the whole segment.
+    /// Returns the nodes whose children the segment takes over.
+    pub fn match_segment(&self, salt: Salt, segment: &mut Segment) -> Vec<Arc<Node>> {
+        let mut parents = Vec::new();
+        for leaf in &mut segment.children {
+            // A block that the source took from a stored stream already has its home.
+            let found = self.find(leaf.child.address).filter(|(child, _)| !leaf.is_placed || *child == leaf.child);
+            if let Some((child, parent)) = found {
+                (leaf.child, leaf.is_placed) = (child, true);
+                parents.push(parent);
+            }
+        }
+        if parents.len() == segment.children.len() {
+            let children: Vec<_> = segment.children.iter().map(|leaf| leaf.child).collect();
+            if let Some((pointer, parent)) = self.find(Address::of(salt, &children, &[]))
+                && pointer.subtree.height == 1
+            {
+                segment.in_base = Some(pointer);
+                return vec![parent.clone()];
+            }
+        }
+        parents.dedup_by_key(|node| node.key());
+        parents.into_iter().cloned().collect()
+    }
+
+    /// Brings the pointer blocks over `range` into the cache, from left to right, and calls `on_read` for each that
+    /// was not there. Stops before it would evict them again, and returns the offset that it reached.
+    pub async fn read(
+        &mut self,
+        upload: &Upload<'_>,
+        candidate: usize,
+        top: Part,
+        range: Range<u64>,
+        mut on_read: impl FnMut(&Node),
+    ) -> Result<u64> {
+        // The leftmost block is last.
+        let mut unvisited: Vec<(Part, Option<Arc<Node>>)> = vec![(top, None)];
+        unvisited.retain(|(top, _)| top.overlaps(&range));
+        let mut visited_children = 0;
+        while let Some((next, _)) = unvisited.last() {
+            if visited_children > self.max_children / 2 {
+                return Ok(next.offset.max(range.start + 1));
+            }
+            let group = unvisited.split_off(unvisited.len().saturating_sub(POINTERS_AT_ONCE));
+            let depth = |parent: &Option<Arc<Node>>| parent.as_ref().map_or(0, |parent| parent.depth + 1);
+            let cached = group.iter().map(|(part, parent)| self.nodes.get(&(candidate, part.offset, depth(parent))));
+            let cached: Vec<_> = cached.map(|node| node.cloned()).collect();
+            let absent = group.iter().zip(&cached).filter(|(_, node)| node.is_none()).map(|((part, _), _)| part);
+            let absent = wanted(absent);
+            let mut blocks = match absent.is_empty() {
+                true => Vec::new().into_iter(),
+                false => read(upload.session, upload.salt, &absent).await?.into_iter(),
+            };
+            for ((part, parent), cached) in group.into_iter().zip(cached) {
+                let is_cached = cached.is_some();
+                let depth = depth(&parent);
+                let Some(node) = cached.or_else(|| {
+                    // A block with data is a leaf at the top, or belongs to no stream. It stands for an empty part.
+                    let block = Some(blocks.next()?).filter(|block| block.data.is_empty()).unwrap_or_default();
+                    Some(Arc::new(Node { candidate, part, depth, block, parent }))
+                }) else {
+                    continue;
+                };
+                if !is_cached {
+                    on_read(&node);
+                    self.insert(node.clone());
+                }
+                visited_children += node.block.children.len();
+                if part.child.subtree.height > 1 && !node.block.children.is_empty() {
+                    let below = part.children(&node.block)?.into_iter().rev();
+                    let below = below.filter(|part| !part.is_leaf() && part.overlaps(&range));
+                    unvisited.extend(below.map(|part| (part, Some(node.clone()))));
+                }
+            }
+        }
+        Ok(range.end)
+    }
+
+    fn insert(&mut self, node: Arc<Node>) {
+        for (index, child) in node.block.children.iter().enumerate() {
+            self.parents.insert(child.address.hash().short(), (node.clone(), index));
+        }
+        self.children += 1 + node.block.children.len();
+        self.nodes.insert(node.key(), node.clone());
+        self.queue.push_back(node);
+        while self.children > self.max_children
+            && let Some(oldest) = self.queue.pop_front()
+        {
+            self.children -= 1 + oldest.block.children.len();
+            self.nodes.remove(&oldest.key());
+            for hash in oldest.block.children.iter().map(|child| child.address.hash().short()) {
+                if self.parents.get(&hash).is_some_and(|(parent, _)| Arc::ptr_eq(parent, &oldest)) {
+                    self.parents.remove(&hash);
+                }
+            }
+        }
+    }
+}

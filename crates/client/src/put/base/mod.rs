@@ -1,0 +1,282 @@
+//! Builds a backup on a *base*: an earlier tree, usually last night's. The client reads the base's pointer blocks, and
+//! asks no leader about a block that it finds there. The gateway derives that block's receipt from the receipt for the
+//! base's top (R21).
+//!
+//! A base is only a hint. The client hashes every byte itself, and a base can only tell it where a block with that hash
+//! is stored. So a base that is unrelated, deleted, damaged or hostile costs time, and never a wrong byte.
+//!
+//! A base may be far too large for memory, so `cache` holds only the part near the *position*: the place in the base
+//! that corresponds to where the stream is now. The position moves on with the stream, and jumps whenever a segment
+//! matches one of the `anchors`, which are kept for all of the base that has been read. When a batch is found nowhere,
+//! as after a large deletion, a *search* reads further on for more anchors.
+//!
+//! The grid may name several candidates for the base. The backup begins on the likeliest, and the search covers them
+//! all, so the content decides.
+
+mod anchors;
+mod cache;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use gridvault_api::{Key, MAX_ADDRESSES, MAX_BASES, MAX_DERIVED, Root};
+use gridvault_block::{Address, Block, Receipt, Salt};
+
+use self::{
+    anchors::Anchors,
+    cache::{Cache, Node},
+};
+use super::{
+    receipt_table::BlockRef,
+    segments::{Batch, PERMIT_BYTES, Segment},
+    upload::{Lookup, Run, Upload},
+};
+use crate::{
+    Error, Result,
+    session::{Session, check_answer_count},
+    tree::Part,
+};
+
+/// The base is read this many times as far ahead as the stream has come, up to a limit. So a short stream reads little
+/// of a large base, and a long stream reads it in few calls.
+const READ_AHEAD_FACTOR: u64 = 16;
+/// That limit, in segments.
+const MAX_READ_AHEAD: u64 = 256;
+/// A batch that is found nowhere extends the search by this many times its size. After a deletion, about this fraction
+/// of the deleted bytes is taken for new. The search costs at most 8% of the new bytes on the wire, however large a
+/// hostile base claims to be.
+const SEARCH_FACTOR: u64 = 128;
+
+/// Where to look for a base.
+#[derive(Clone, Copy)]
+pub(crate) struct BaseHint<'a> {
+    /// The key that is being written.
+    pub key: &'a Key,
+    /// A key that the caller names as the base. Its newest version is tried first.
+    pub named: Option<&'a Key>,
+    /// About where in the base the stream begins, if it is only a part of a backup.
+    pub offset: u64,
+}
+
+/// A place in one of the candidates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Position {
+    candidate: usize,
+    offset: u64,
+}
+
+struct Candidate {
+    top: Part,
+    /// Keeps the receipt for the top renewed, and so the whole tree stored even if its version is deleted.
+    top_ref: Arc<BlockRef>,
+    /// The search goes on from here.
+    searched_to: u64,
+}
+
+pub(super) struct Base<'a> {
+    upload: &'a Upload<'a>,
+    candidates: Vec<Candidate>,
+    cache: Cache,
+    anchors: Anchors,
+    /// Where the next batch is expected to begin.
+    position: Position,
+    /// The bytes of the stream so far.
+    stream_bytes: u64,
+}
+
+/// The pointer blocks of one candidate that lead from its top to the blocks that a batch takes over.
+pub(super) struct Proof {
+    top_ref: Arc<BlockRef>,
+    /// By offset and then depth, so that each comes after its parent.
+    nodes: BTreeMap<(u64, u8), Arc<Node>>,
+}
+
+/// Asks the grid for the backups that a stream may build on, the likeliest first.
+pub(super) async fn find_candidates(session: &Session, salt: Salt, hint: BaseHint<'_>) -> Result<Vec<Root>> {
+    let named = match hint.named {
+        Some(key) => or_nothing(crate::roots::newest_own(session, key).await)?,
+        None => None,
+    };
+    let similar = session.call(|gateway| async move { gateway.bases(hint.key.clone()).await }).await;
+    let mut tops = BTreeSet::new();
+    let roots = named.into_iter().chain(or_nothing(similar)?);
+    Ok(roots.filter(|root| root.salt == salt && tops.insert(root.address)).take(MAX_BASES).collect())
+}
+
+/// A backup goes on without what it cannot get of a base, unless the grid does not answer at all.
+fn or_nothing<T: Default>(outcome: Result<T>) -> Result<T> {
+    match outcome {
+        Err(error) if !matches!(error, Error::TimedOut(_)) => {
+            tracing::debug!(%error, "going on without a part of the base");
+            Ok(T::default())
+        }
+        outcome => outcome,
+    }
+}
+
+impl<'a> Base<'a> {
+    pub fn new(upload: &'a Upload<'a>, roots: &[Root], offset: u64) -> Self {
+        let candidate = |root: &Root| Candidate {
+            top: Part::top(root),
+            top_ref: Arc::new(upload.receipt_table.optional_ref(root.address)),
+            searched_to: offset,
+        };
+        Self {
+            upload,
+            candidates: roots.iter().map(candidate).collect(),
+            cache: Cache::new(upload.session.client.options.window_bytes),
+            anchors: Anchors::default(),
+            position: Position { candidate: 0, offset },
+            stream_bytes: 0,
+        }
+    }
+
+    /// Gives the batch's blocks the addresses that they have in the base, and returns what proves that they are there.
+    pub async fn look_up(&mut self, segments: &mut [Segment]) -> Result<Vec<Proof>> {
+        if self.candidates.is_empty() {
+            return Ok(Vec::new());
+        }
+        let bytes = segments.iter().map(Segment::bytes).sum();
+        self.stream_bytes = self.stream_bytes.saturating_add(bytes);
+        self.follow(segments, bytes).await?;
+        if self.is_lost(segments) {
+            self.search(bytes).await?;
+            self.follow(segments, bytes).await?;
+        }
+        self.position.offset = self.position.offset.saturating_add(bytes);
+
+        let mut proofs = BTreeMap::<usize, Proof>::new();
+        for node in segments.iter_mut().flat_map(|segment| self.cache.match_segment(self.upload.salt, segment)) {
+            let top_ref = &self.candidates[node.candidate].top_ref;
+            let proof = proofs.entry(node.candidate);
+            let proof = proof.or_insert_with(|| Proof { top_ref: top_ref.clone(), nodes: BTreeMap::new() });
+            proof.nodes.extend(node.path().map(|node| ((node.part.offset, node.depth), node)));
+        }
+        // A top has no receipt at first, nor while the grid suspects a loss (R10).
+        let tops = proofs.values().map(|proof| &proof.top_ref).filter(|top| top.state().receipt().is_none());
+        self.upload.query(&Vec::from_iter(tops.map(|top| top.address))).await?;
+        Ok(proofs.into_values().collect())
+    }
+
+    /// Reads the parts of the base in which a batch is likely to lie, and moves the position to the last of them.
+    async fn follow(&mut self, segments: &[Segment], bytes: u64) -> Result<()> {
+        let mut before = 0;
+        for segment in segments {
+            before += segment.bytes();
+            if let Some(end) = self.anchors.end_of(segment.children.iter().map(|leaf| leaf.child)) {
+                let start = Position { offset: end.offset.saturating_sub(before), ..end };
+                if start.candidate != self.position.candidate || start.offset.abs_diff(self.position.offset) > bytes {
+                    self.read_around_position(bytes, bytes).await?;
+                }
+                self.position = start;
+            }
+        }
+        let segment_bytes = self.upload.session.client.options.chunking.mean_segment_bytes();
+        let ahead = self.stream_bytes.saturating_mul(READ_AHEAD_FACTOR).min(MAX_READ_AHEAD * segment_bytes);
+        self.read_around_position(bytes, ahead).await
+    }
+
+    /// Reads at least `bytes` before and after a batch of that size, and up to about `ahead` more.
+    async fn read_around_position(&mut self, bytes: u64, ahead: u64) -> Result<()> {
+        let Position { candidate, offset } = self.position;
+        // Rounding the end makes it move seldom, and so by many blocks at a time.
+        let step = (ahead / 2).next_power_of_two();
+        let end = offset.saturating_add(bytes.saturating_mul(2)).saturating_add(step / 2) | (step - 1);
+        self.read(candidate, offset.saturating_sub(bytes)..end).await.map(drop)
+    }
+
+    /// Whether the cache has hardly any of the leaves. A few, such as leaves of zeros, are found anywhere.
+    fn is_lost(&self, segments: &[Segment]) -> bool {
+        let leaves = || segments.iter().flat_map(|segment| &segment.children).filter(|leaf| leaf.data.is_some());
+        leaves().filter(|leaf| self.cache.find(leaf.child.address).is_some()).count() * 8 < leaves().count()
+    }
+
+    async fn search(&mut self, lost_bytes: u64) -> Result<()> {
+        for candidate in 0..self.candidates.len() {
+            let from = self.candidates[candidate].searched_to;
+            let range = from..from.saturating_add(lost_bytes.saturating_mul(SEARCH_FACTOR));
+            self.candidates[candidate].searched_to = self.read(candidate, range).await?;
+        }
+        Ok(())
+    }
+
+    /// Brings the pointer blocks over `range` into the cache, and notes their anchors. Returns how far it got.
+    async fn read(&mut self, candidate: usize, range: Range<u64>) -> Result<u64> {
+        let (top, anchors) = (self.candidates[candidate].top, &mut self.anchors);
+        let note = |node: &Node| {
+            anchors.note(node.block.children.iter().copied(), Position { candidate, offset: node.part.range().end });
+        };
+        let end = range.end;
+        let reached = self.cache.read(self.upload, candidate, top, range, note).await.map(Some);
+        Ok(or_nothing(reached)?.unwrap_or(end))
+    }
+}
+
+/// Gets receipts for the blocks that a batch takes over from the base, and frees their data.
+///
+/// The data is kept until now because the gateway derives nothing while a block may be lost (R10). The leaves are then
+/// queried at their addresses in the base, and the missing ones are written there, which also heals older versions.
+pub(super) async fn take_over(upload: &Upload<'_>, batch: Batch, proofs: Vec<Proof>) -> Result<Run> {
+    let mut derived = BTreeMap::new();
+    for proof in proofs {
+        derived.extend(proof.derive(upload).await?.into_iter().map(|receipt| (receipt.address, receipt)));
+    }
+    let (mut blocks, mut receipts) = (Vec::new(), Vec::new());
+    for segment in batch.segments {
+        if let Some(pointer) = segment.in_base.filter(|pointer| derived.contains_key(&pointer.address)) {
+            blocks.push(upload.pending(pointer, None, Lookup::InBase));
+            continue;
+        }
+        for leaf in segment.children {
+            blocks.push(match (derived.contains_key(&leaf.child.address), leaf.is_placed) {
+                (true, _) => upload.pending(leaf.child, None, Lookup::InBase),
+                (false, true) => upload.pending(leaf.child, leaf.data, Lookup::Due),
+                (false, false) => upload.pending(leaf.child, leaf.data, Lookup::Unplaced),
+            });
+        }
+        if let Some(last) = blocks.last_mut() {
+            last.parent_home = segment.in_base.map(|pointer| pointer.address.home());
+        }
+    }
+    for block in &mut blocks {
+        receipts.extend(derived.get(&block.child.address));
+        // A few new leaves must not keep the source's large buffers alive while they wait for more.
+        if let Some(data) = block.data.as_mut().filter(|_| !derived.is_empty()) {
+            *data = Bytes::copy_from_slice(data);
+        }
+    }
+    upload.progress.done.add(receipts.iter().map(|receipt: &Receipt| receipt.subtree.bytes).sum());
+    upload.receipt_table.record(receipts);
+    let needed: usize = blocks.iter().map(|block| 1 + block.data_bytes() / PERMIT_BYTES).sum();
+    let mut share = batch.share;
+    drop(share.split(share.num_permits().saturating_sub(needed)));
+    Ok(Run { blocks, share })
+}
+
+impl Proof {
+    /// Returns the receipts of the children of the proof's blocks, or nothing if the gateway will not derive them.
+    async fn derive(&self, upload: &Upload<'_>) -> Result<Vec<Receipt>> {
+        // Whatever is beyond the limits of one call is queried instead.
+        let mut children = 0;
+        let blocks = self.nodes.values().map(|node| &node.block).take(MAX_ADDRESSES).take_while(|block| {
+            children += block.children.len();
+            children <= MAX_DERIVED
+        });
+        let blocks: Vec<Block> = blocks.cloned().collect();
+        let addresses: Vec<Address> = blocks.iter().flat_map(|it| &it.children).map(|child| child.address).collect();
+        let deriving = upload.session.call(|gateway| {
+            // Each attempt picks up a renewed receipt.
+            let (top, blocks, count) = (self.top_ref.state().receipt(), blocks.clone(), addresses.len());
+            async move {
+                let Some(top) = top else { return Ok(None) };
+                upload.progress.sent.add((count * size_of::<Address>()) as u64);
+                gateway.derive(top, blocks).await?.map(|receipts| check_answer_count(count, receipts)).transpose()
+            }
+        });
+        Ok(or_nothing(deriving.await)?.unwrap_or_default())
+    }
+}

@@ -1,0 +1,127 @@
+//! Groups a stream's leaves into segments, and the segments into batches. This is where a backup waits for room in its
+//! window.
+//!
+//! A *segment* is the children of one of the lowest pointer blocks. The rule that ends it looks only at the leaves'
+//! hashes, so segments are known before any leaf has a home.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{Stream, StreamExt, stream::BoxStream};
+use gridvault_block::Child;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, timeout_at},
+};
+
+use super::leaves::Leaf;
+use crate::{Chunking, Options, Result};
+
+/// The window is a semaphore, in which each permit stands for this many bytes of data, or for one block that is waiting
+/// for its parent.
+pub(super) const PERMIT_BYTES: usize = 256;
+/// The longest that a batch or a wave waits for a slow source to fill it.
+pub(super) const LINGER: Duration = Duration::from_millis(250);
+
+impl Options {
+    /// A third of the window. A batch and a wave are passed on once they hold this much, and no segment takes more. So
+    /// an unfinished batch and an unfinished wave always leave room for the next segment.
+    pub(super) fn wave_permits(&self) -> usize {
+        (self.window_bytes / 3 / PERMIT_BYTES).clamp(1, 1 << 22)
+    }
+}
+
+pub(super) struct Segment {
+    /// The leaves, or else one subtree that the source has taken over from a stored stream.
+    pub children: Vec<Leaf>,
+    /// The base's pointer block over exactly these leaves, if it has one.
+    pub in_base: Option<Child>,
+}
+
+impl Segment {
+    pub fn bytes(&self) -> u64 {
+        self.children.iter().map(|leaf| leaf.child.subtree.bytes).sum()
+    }
+
+    fn permits(&self) -> usize {
+        self.children.iter().map(|leaf| 1 + leaf.data.as_ref().map_or(0, |data| data.len() / PERMIT_BYTES)).sum()
+    }
+}
+
+/// Consecutive segments, which are looked up in the base together.
+pub(super) struct Batch {
+    pub segments: Vec<Segment>,
+    pub share: OwnedSemaphorePermit,
+}
+
+pub(super) struct Batcher<'a> {
+    leaves: BoxStream<'a, Result<Vec<Leaf>>>,
+    /// Leaves that have been hashed, and are in no segment yet.
+    hashed: std::vec::IntoIter<Leaf>,
+    /// The leaves of the unfinished segment. They are outside the window.
+    open: Vec<Leaf>,
+    chunking: Chunking,
+    window: Arc<Semaphore>,
+    wave_permits: usize,
+}
+
+impl<'a> Batcher<'a> {
+    pub fn new(options: Options, leaves: impl Stream<Item = Result<Vec<Leaf>>> + Send + 'a) -> Self {
+        Self {
+            leaves: leaves.fuse().boxed(),
+            hashed: Vec::new().into_iter(),
+            open: Vec::new(),
+            chunking: options.chunking,
+            window: Arc::new(Semaphore::new(3 * options.wave_permits())),
+            wave_permits: options.wave_permits(),
+        }
+    }
+
+    /// Returns the next batch, or `None` at the end of the stream.
+    pub async fn next(&mut self) -> Result<Option<Batch>> {
+        let Some(first) = self.next_segment().await? else { return Ok(None) };
+        let mut batch = Batch { share: self.take_share(&first).await, segments: vec![first] };
+        let due = Instant::now() + LINGER;
+        while batch.share.num_permits() < self.wave_permits
+            && let Ok(next) = timeout_at(due, self.next_segment()).await
+            && let Some(segment) = next?
+        {
+            batch.share.merge(self.take_share(&segment).await);
+            batch.segments.push(segment);
+        }
+        Ok(Some(batch))
+    }
+
+    /// Takes room in the window, and waits if it is full. This is the backpressure on reading.
+    async fn take_share(&mut self, segment: &Segment) -> OwnedSemaphorePermit {
+        let permits = segment.permits().min(self.wave_permits) as u32;
+        self.window.clone().acquire_many_owned(permits).await.expect("the window is never closed")
+    }
+
+    /// Cancelling this loses no leaf.
+    async fn next_segment(&mut self) -> Result<Option<Segment>> {
+        loop {
+            while let Some(next) = self.hashed.as_slice().first() {
+                let Child { address, subtree } = next.child;
+                if subtree.height > 0 && !self.open.is_empty() {
+                    return Ok(self.close());
+                }
+                // In a run of identical leaves, only the first keeps its data.
+                let is_repeat = self.open.last().is_some_and(|last| last.child.address == address);
+                let leaf = self.hashed.next().map(|leaf| Leaf { data: leaf.data.filter(|_| !is_repeat), ..leaf });
+                self.open.extend(leaf);
+                if subtree.height > 0 || self.chunking.ends_pointer(self.open.len(), address) {
+                    return Ok(self.close());
+                }
+            }
+            match self.leaves.next().await {
+                Some(hashed) => self.hashed = hashed?.into_iter(),
+                None => return Ok(self.close()),
+            }
+        }
+    }
+
+    fn close(&mut self) -> Option<Segment> {
+        let children = std::mem::take(&mut self.open);
+        (!children.is_empty()).then_some(Segment { children, in_base: None })
+    }
+}

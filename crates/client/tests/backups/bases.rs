@@ -1,0 +1,236 @@
+//! Tests of building on a base, and of the homes that new leaves get.
+
+use std::collections::BTreeSet;
+
+use futures::{future::join_all, stream};
+use gridvault_api::{self as api, Key, Placement, Root};
+use gridvault_block::{Block, Child, Epoch, Subtree};
+use gridvault_client::{Client, PutOptions, Stored};
+
+use crate::{
+    grid::{Fault, Grid},
+    ledger, noise, put, root_of,
+};
+
+const PLACEMENTS: [Placement; 2] = [Placement::Exact, Placement::Grouped];
+
+fn grid_with(placement: Placement) -> Grid {
+    let grid = Grid::default();
+    grid.state().is_grouped = placement == Placement::Grouped;
+    grid
+}
+
+/// Stores `data`, and checks that it comes back.
+async fn back_up(client: &Client, key: &str, base: Option<&str>, data: &[u8]) -> Stored {
+    let options = PutOptions { base: base.map(|base| base.parse().unwrap()), ..PutOptions::default() };
+    let stored = client.put_bytes(&key.parse::<Key>().unwrap(), data.to_vec(), options).await.unwrap();
+    assert!(client.get_bytes(&stored.root).await.unwrap() == data);
+    stored
+}
+
+fn changed_every(step: usize, data: &[u8]) -> Vec<u8> {
+    let mut data = data.to_vec();
+    data.iter_mut().skip(step / 2).step_by(step).for_each(|byte| *byte ^= 1);
+    data
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_leaf_of_the_base_is_queried() {
+    for placement in PLACEMENTS {
+        let (grid, monday) = (grid_with(placement), noise("monday", 1_000_000));
+        let client = grid.client();
+        back_up(&client, "ledger", None, &monday).await;
+        let leaves: BTreeSet<_> = grid.state().leaves().map(|address| address.hash()).collect();
+        grid.state().asked.clear();
+        let tuesday = back_up(&client, "ledger", None, &changed_every(20_000, &monday)).await;
+        assert!(tuesday.new_bytes < 50 * 600, "{tuesday:?}");
+        assert!(!grid.state().asked.iter().any(|address| leaves.contains(&address.hash())));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_of_placement_sends_nothing_again() {
+    for placement in PLACEMENTS {
+        let (grid, data) = (grid_with(placement), noise("same", 300_000));
+        let client = grid.client();
+        let before = back_up(&client, "ledger", None, &data).await;
+        grid.state().is_grouped ^= true;
+        grid.state().written.clear();
+        assert_eq!(back_up(&client, "ledger", None, &data).await.root.address, before.root.address);
+        assert!(grid.state().written.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_neighbours_share_a_home_only_if_placement_is_grouped() {
+    for placement in PLACEMENTS {
+        let grid = grid_with(placement);
+        back_up(&grid.client(), "ledger", None, &noise("new", 300_000)).await;
+        let state = grid.state();
+        let homes: BTreeSet<_> = state.leaves().map(|address| address.home()).collect();
+        assert_eq!(homes.len() < state.leaves().count() / 3, placement == Placement::Grouped);
+    }
+}
+
+/// The base is several times as large as the cache, and each jump goes far beyond it.
+#[tokio::test(start_paused = true)]
+async fn a_backup_finds_its_place_in_the_base_after_large_insertions_deletions_and_moves() {
+    let (grid, old) = (grid_with(Placement::Grouped), noise("large", 8_000_000));
+    let client = grid.client();
+    back_up(&client, "old", None, &old).await;
+    let old_leaves: BTreeSet<_> = grid.state().leaves().map(|address| address.hash()).collect();
+    let part = |millions: usize, count: usize| &old[millions * 1_000_000..][..count * 1_000_000];
+    let (inserted, zeros) = (noise("inserted", 2_000_000), vec![0; 2_000_000]);
+    for new in [
+        [part(0, 1), part(5, 3)].concat(),
+        [part(0, 1), &inserted, part(1, 2)].concat(),
+        [part(0, 1), &zeros, part(1, 2)].concat(),
+        [part(6, 2), part(3, 1), part(0, 2)].concat(),
+    ] {
+        grid.state().asked.clear();
+        grid.state().roots.truncate(1);
+        back_up(&client, "new", Some("old"), &changed_every(5000, &new)).await;
+        let asked: BTreeSet<_> = grid.state().asked.iter().map(|address| address.hash()).collect();
+        let missed = asked.intersection(&old_leaves).count();
+        assert!(missed < old_leaves.len() / 20, "{missed} of {}", old_leaves.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_content_decides_between_candidates() {
+    let (grid, data) = (grid_with(Placement::Grouped), noise("right", 500_000));
+    let client = grid.client();
+    back_up(&client, "ledger", None, &data).await;
+    back_up(&client, "unrelated", None, &noise("wrong", 500_000)).await;
+    grid.state().asked.clear();
+    assert_eq!(back_up(&client, "ledger", Some("unrelated"), &data).await.new_bytes, 0);
+    assert!(grid.state().asked.len() < data.len() / 256 / 5);
+    back_up(&client, "ledger", Some("no such key"), &data).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn r10_a_loss_does_not_spread_through_a_base_and_the_next_backup_heals_it() {
+    for (placement, derived_before) in PLACEMENTS.into_iter().flat_map(|it| [(it, 0), (it, 5)]) {
+        let (grid, monday) = (grid_with(placement), noise("healed", 500_000));
+        let client = grid.client();
+        let old = back_up(&client, "ledger", None, &monday).await.root;
+        // The first part of the stream has been taken over by the time of the loss, so only later leaves are lost.
+        let later = client.subtrees_for_ranges(&old, std::slice::from_ref(&(250_000..500_000))).await.unwrap();
+        let mut lost: Vec<_> = later.iter().map(|part| part.child.address).collect();
+        while let Some(index) = lost.iter().position(|it| !grid.state().blocks[it].0.children.is_empty()) {
+            let parent = lost.swap_remove(index);
+            lost.extend(grid.state().blocks[&parent].0.children.iter().map(|child| child.address));
+        }
+        let mut derived = 0;
+        grid.fail(move |state, _, call| {
+            if call == "derive" && derived == derived_before {
+                lost.iter().step_by(5).for_each(|leaf| drop(state.blocks.remove(leaf)));
+                state.suspects_a_loss = true;
+            }
+            derived += usize::from(call == "derive");
+            Fault::None
+        });
+        let tuesday = back_up(&client, "ledger", None, &[&monday[..1000], b"new", &monday[1000..]].concat()).await;
+        assert!(tuesday.new_bytes > 30_000);
+        assert!(client.get_bytes(&old).await.unwrap() == monday);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_base_that_is_collected_before_it_is_used_costs_only_time() {
+    for placement in PLACEMENTS {
+        for moment in ["read", "query", "derive"] {
+            let (grid, data) = (grid_with(placement), noise("collected", 200_000));
+            let client = grid.client();
+            back_up(&client, "ledger", None, &data).await;
+            grid.fail(move |state, _, call| {
+                if call == moment && state.epoch < Epoch(9) {
+                    state.epoch = Epoch(9);
+                    state.blocks.clear();
+                }
+                Fault::None
+            });
+            assert_eq!(back_up(&client, "ledger", None, &data).await.new_bytes, 200_000);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_refuses_to_derive_costs_only_time() {
+    let (grid, data) = (grid_with(Placement::Grouped), noise("refused", 200_000));
+    let client = grid.client();
+    back_up(&client, "ledger", None, &data).await;
+    grid.fail(
+        |_, _, call| if call == "derive" { Fault::Refuse(api::Error::Invalid("no".into())) } else { Fault::None },
+    );
+    assert_eq!(back_up(&client, "ledger", None, &data).await.new_bytes, 0);
+}
+
+/// A few blocks can describe a stream of petabytes.
+#[tokio::test(start_paused = true)]
+async fn a_hostile_base_is_read_only_in_proportion_to_the_stream() {
+    for fan_out in [2, 1024] {
+        let grid = grid_with(Placement::Grouped);
+        let mut top = Child { address: grid.plant(Block::leaf("x")), subtree: Subtree { height: 0, bytes: 1 } };
+        while top.subtree.bytes < 1 << 50 && top.subtree.height < 32 {
+            let address = grid.plant(Block { children: vec![top; fan_out], data: Default::default() });
+            let subtree = Subtree { height: top.subtree.height + 1, bytes: top.subtree.bytes * fan_out as u64 };
+            top = Child { address, subtree };
+        }
+        grid.state().roots.push(Root { key: ledger(), ..root_of(top.address, top.subtree.bytes) });
+        put(&grid.client(), &noise("victim", 100_000)).await.unwrap();
+        assert!(grid.state().calls.len() < 3000, "{}", grid.state().calls.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_builds_on_its_stretch_of_the_base() {
+    let (grid, data) = (grid_with(Placement::Grouped), noise("whole", 4_000_000));
+    let client = grid.client();
+    back_up(&client, "ledger", None, &data).await;
+    grid.state().asked.clear();
+    let part = stream::iter([Ok(data[3_000_000..3_100_000].to_vec().into())]);
+    client.store_part(&ledger(), 3_000_000, part).await.unwrap();
+    assert!(grid.state().asked.len() < 100_000 / 256 / 4, "{}", grid.state().asked.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_that_clients_share_is_stored_about_once() {
+    let stream_of = |client: usize| {
+        let file = |file: usize| noise(&format!("{file} {}", if file % 4 == client % 4 { client } else { 99 }), 20_000);
+        (0..40).flat_map(file).collect::<Vec<_>>()
+    };
+    for at_once in [false, true] {
+        let [exact, grouped] = PLACEMENTS.map(grid_with);
+        for grid in [&exact, &grouped] {
+            let client = grid.client();
+            let back_up = async |number: usize| back_up(&client, &number.to_string(), None, &stream_of(number)).await;
+            if at_once {
+                join_all((0..8).map(back_up)).await;
+            } else {
+                for number in 0..8 {
+                    back_up(number).await;
+                }
+            }
+        }
+        let [exact, grouped] = [exact, grouped].map(|grid| grid.state().leaves().count());
+        assert!(grouped < exact * 11 / 10, "{grouped} against {exact}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_source_is_bundled_all_the_same() {
+    let (grid, data) = (grid_with(Placement::Grouped), noise("slow", 400_000));
+    let client = grid.client();
+    back_up(&client, "ledger", None, &data).await;
+    grid.state().written.clear();
+    let changed = changed_every(8000, &data);
+    let source = stream::unfold(changed.chunks(8000), async |mut pieces| {
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        Some((Ok(pieces.next()?.to_vec().into()), pieces))
+    });
+    client.put(&ledger(), source, PutOptions::default()).await.unwrap();
+    let state = grid.state();
+    let leaves: Vec<_> = state.written.iter().filter(|address| state.blocks[address].0.children.is_empty()).collect();
+    assert!(leaves.iter().map(|leaf| leaf.home()).collect::<BTreeSet<_>>().len() < leaves.len() * 2 / 3);
+}
